@@ -5,8 +5,8 @@ use std::io;
 use bytes::{Buf, BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-/// Room for the registry's whole state in one message: a view of up to 50 MiB, which a recovery keeps twice.
-pub const MAX_FRAME_BYTES: usize = 128 << 20;
+/// Room for the registry's whole state in one message: a view of up to 75 MiB, which a recovery keeps twice.
+pub const MAX_FRAME_BYTES: usize = 256 << 20;
 
 pub(crate) const HEADER_BYTES: usize = 4;
 /// The most that one TLS record holds.

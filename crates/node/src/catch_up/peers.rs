@@ -59,6 +59,8 @@ pub(super) struct Asked {
     pub peer: IncarnationId,
     pub ask: Ask,
     pub at: Duration,
+    /// Whether the peer was storing new blocks in time.
+    was_prompt: bool,
 }
 
 impl Default for Peers {
@@ -102,7 +104,16 @@ impl Peers {
                 ask: ask.clone(),
             },
         );
-        self.asked.insert(id, Asked { peer, ask, at });
+        let was_prompt = self.prompt.contains(seat);
+        self.asked.insert(
+            id,
+            Asked {
+                peer,
+                ask,
+                at,
+                was_prompt,
+            },
+        );
     }
 
     /// `usual`, or longer on a slow link, where a repeat would only queue behind the first answer.
@@ -150,7 +161,12 @@ impl Peers {
         }
         let patience = self.patience();
         let is_lost = |asked: &Asked, cx: &mut Context| {
-            cx.seat_of(&asked.peer).is_none() || cx.due(asked.at + patience)
+            let Some(seat) = cx.seat_of(&asked.peer) else {
+                return true;
+            };
+            // It may have died, and what passed for a slow link may have been one pause.
+            let has_stopped = asked.was_prompt && !prompt.contains(seat);
+            cx.due(asked.at + if has_stopped { PATIENCE } else { patience })
         };
         let lost: Vec<_> = self
             .asked

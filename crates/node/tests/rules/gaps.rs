@@ -147,3 +147,28 @@ fn answer(script: &mut Script, peer: IncarnationId, id: u64, with: &Block) -> (I
     });
     questions.next().expect("the node stopped asking")
 }
+
+#[test]
+fn one_late_answer_does_not_leave_a_node_waiting_for_a_source_that_has_died() {
+    let mut script = Script::serving();
+    let notes = Notes {
+        audit: vec![0; 1 << 20].into(),
+        ..Notes::default()
+    };
+    let first = Block::of(child_of(&script.header).header().clone(), &[], notes);
+    script.anchor(&child_of(first.header()));
+    let tell_prompt = |script: &mut Script, seats: &[_]| {
+        let mut spread = script.news_of(&first);
+        (spread.block, spread.route.prompt) = (None, seats.iter().copied().collect());
+        script.hear(script.process(SEQUENCER), Message::Spread(spread));
+    };
+    tell_prompt(&mut script, &[SEQUENCER, OTHER]);
+    let (source, id, _) = script.await_question();
+    // The node was paused, and the answer waited for it.
+    script.now += 100 * SECOND;
+    script.hear(source, blocks(&script, id, &first));
+    script.outputs.clear();
+    tell_prompt(&mut script, &[]);
+    script.confirm();
+    script.await_question();
+}

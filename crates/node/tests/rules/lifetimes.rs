@@ -516,6 +516,17 @@ fn a_put_keeps_the_history_of_a_secret_that_only_the_servers_clocks_have_ended()
 }
 
 #[test]
+fn a_late_repeat_of_a_keyed_put_brings_back_no_value_that_has_expired() {
+    let mut scene = Scene::new();
+    scene.write(put("token", Some(70)));
+    scene.set_time(START + 80_000);
+    scene.run();
+    scene.write(keyed("late", put("token", None)));
+    let previous = scene.permit().get(&caller(), "token", Which::Previous);
+    assert!(previous.is_err());
+}
+
+#[test]
 fn a_node_without_news_gives_no_key_to_a_certificate_that_may_have_expired_since() {
     let mut scene = Scene::new();
     let gate = scene.script.node.gate();

@@ -114,12 +114,12 @@ fn a_store_with_a_bad_sector_is_opened_without_it_only_beside_a_majority() {
     assert!(!matches!(script.refusal(), Some(Refusal::Disk(_))));
 }
 
-/// Two million revoked clients take 31 MiB, and apps and roles 8 MiB each.
+/// See `server/tests/sizes.rs`.
 #[test]
 fn the_largest_view_is_read_back() {
     let (disk, keys) = (MemDisk::new(), [SecretKey::from_bytes([1; 32])]);
     let (view, rng) = (
-        vec![7; 64 << 20],
+        vec![7; 80 << 20],
         &mut rand_chacha::ChaCha20Rng::seed_from_u64(0),
     );
     write_sealed(&*disk, "view", &keys[0], &view, rng).unwrap();

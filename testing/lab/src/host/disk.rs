@@ -89,7 +89,7 @@ pub fn splice(old: &Path, data: &Path, rng: &mut impl Rng) -> Result<()> {
         .try_for_each(|name| copy(&old.join(name), &data.join(name)))
 }
 
-/// The zeros that end a replica's log are left out, since damage there would test nothing.
+/// The zeros that end a replica's log, and a node's ballast, are left out, since damage there would test nothing.
 fn sized_files(data: &Path) -> Vec<(PathBuf, u64)> {
     let sized = |path: PathBuf| {
         let size = match path.ends_with("registry.log") {
@@ -100,6 +100,7 @@ fn sized_files(data: &Path) -> Vec<(PathBuf, u64)> {
     };
     files(data)
         .into_iter()
+        .filter(|name| !name.ends_with("ballast"))
         .filter_map(|name| sized(data.join(name)))
         .collect()
 }

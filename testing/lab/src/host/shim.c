@@ -27,7 +27,7 @@ struct settings {
     int64_t real_anchor, fake_anchor; /* monotonic nanoseconds that correspond */
     int64_t rate_permille;
     int64_t wall_offset;
-    int64_t disk_full, disk_stalled;
+    int64_t disk_full, disk_stalled, reads_fail;
 };
 
 /* The lab fills the slot that is not in use, then switches to it. */
@@ -116,6 +116,13 @@ static int on_disk(int fd, struct undo_entry *entry) {
     return 1;
 }
 
+/* The store reads at offsets. Files that are read whole, as the configuration is, stay readable. */
+ssize_t pread64(int fd, void *into, size_t length, off64_t offset) {
+    struct undo_entry entry;
+    if (settings().reads_fail && on_disk(fd, &entry)) return errno = EIO, -1;
+    return REAL(pread64)(fd, into, length, offset);
+}
+
 /* The server may have opened the file for writing only, so old bytes are read through /proc. */
 static ssize_t read_old(int fd, void *into, size_t length, off_t offset) {
     char path[32] = "/proc/self/fd/", *end = path + 14;
@@ -123,7 +130,7 @@ static ssize_t read_old(int fd, void *into, size_t length, off_t offset) {
     while (fd / unit >= 10) unit *= 10;
     for (; unit; unit /= 10) *end++ = '0' + fd / unit % 10;
     int readable = open(path, O_RDONLY | O_CLOEXEC);
-    ssize_t got = pread(readable, into, length, offset);
+    ssize_t got = REAL(pread64)(readable, into, length, offset);
     close(readable);
     return got < 0 ? 0 : got;
 }
@@ -172,6 +179,7 @@ int ftruncate64(int fd, off64_t length) {
     return may_change(fd, length, SIZE_MAX, 0) ? REAL(ftruncate64)(fd, length) : -1;
 }
 
+ssize_t pread(int, void *, size_t, off_t) __attribute__((alias("pread64")));
 ssize_t pwrite(int, const void *, size_t, off_t) __attribute__((alias("pwrite64")));
 ssize_t pwritev(int, const struct iovec *, int, off_t) __attribute__((alias("pwritev64")));
 int ftruncate(int, off_t) __attribute__((alias("ftruncate64")));

@@ -1,4 +1,4 @@
-//! Controls the library (`shim.c`) that is preloaded into a server: its clocks, a full disk, and power loss.
+//! Controls the library (`shim.c`) that is preloaded into a server: its clocks, a full or failing disk, and power loss.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -14,7 +14,7 @@ use super::disk;
 
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
 const WORD: usize = size_of::<i64>();
-const SETTINGS_WORDS: usize = 6;
+const SETTINGS_WORDS: usize = 7;
 const ENTRY_WORDS: usize = 5;
 
 /// One host's settings. They take effect at once, and outlast restarts of the server.
@@ -28,6 +28,7 @@ pub struct Shim {
     wall_offset: i64,
     disk_full: bool,
     disk_stalled: bool,
+    reads_fail: bool,
     tracks_writes: bool,
 }
 
@@ -47,6 +48,7 @@ impl Shim {
             wall_offset: 0,
             disk_full: false,
             disk_stalled: false,
+            reads_fail: false,
             tracks_writes,
         };
         shim.publish()?;
@@ -102,6 +104,12 @@ impl Shim {
         self.publish()
     }
 
+    /// While reads fail, each `pread` of a file gives `EIO`.
+    pub fn set_reads_fail(&mut self, fail: bool) -> Result<()> {
+        self.reads_fail = fail;
+        self.publish()
+    }
+
     /// Undoes every write under `data` that no completed sync covers. The server must be dead.
     /// Creating, renaming and deleting files count as durable at once.
     pub fn lose_unsynced(&self, data: &Path) -> Result<()> {
@@ -144,6 +152,7 @@ impl Shim {
             self.wall_offset,
             self.disk_full.into(),
             self.disk_stalled.into(),
+            self.reads_fail.into(),
         ];
         let slot = (1 + self.in_use * SETTINGS_WORDS) * WORD;
         self.control

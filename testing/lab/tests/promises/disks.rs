@@ -197,6 +197,29 @@ fn full_disks_acknowledge_nothing_and_service_returns_with_the_space() -> Result
 }
 
 #[test]
+fn reads_that_fail_on_every_disk_for_a_while_lose_nothing() -> Result<()> {
+    let mut scene = Scene::start(Spec::new(3))?;
+    put(&scene.library, "before", "kept")?;
+    let nodes = scene.cluster.nodes();
+    for &node in &nodes {
+        scene.cluster[node].shim().set_reads_fail(true)?;
+    }
+    // Two start in the outage, and the third runs through it, for longer than its scrub rests.
+    scene.cluster.kill_servers(&nodes[1..]);
+    scene.cluster.start_servers(&nodes[1..])?;
+    std::thread::sleep(Duration::from_secs(15));
+    assert!(nodes.iter().all(|&it| scene.cluster[it].ready().is_err()));
+    for &node in &nodes {
+        scene.cluster[node].shim().set_reads_fail(false)?;
+    }
+    scene.expect_service()?;
+    scene.cluster.kill_servers(&nodes);
+    scene.cluster.start_servers(&nodes)?;
+    expect(&scene.plain(nodes[0])?, "before", Some("kept"))?;
+    scene.finish().map(drop)
+}
+
+#[test]
 fn the_library_gets_leases_and_keys_while_every_disk_is_full() -> Result<()> {
     let mut scene = Scene::start(Spec::new(3))?;
     let nodes = scene.cluster.nodes();

@@ -32,7 +32,7 @@ use crate::message::ClientWrite;
 const DATE_HOLDS_FOR_MS: u64 = MAX_SEQUENCER_SLOW_FOR.as_millis() as u64 - MAX_LIFETIME_LAG_MS;
 /// Hosts may have held cluster time back this far when a secret's lifetime began, and still erase nothing early.
 const HELD_BACK_MS: u64 = 3_600_000;
-/// A write tells the time of its first attempt.
+/// A write tells the time of its first attempt. One with a key may be repeated for its whole window.
 const LONGEST_RETRY_MS: u64 = RECEIPTS_KEPT_FOR.as_millis() as u64;
 /// The most records that one sweep changes in each queue, and the most apps that it looks at.
 const SWEEP: usize = 2000;
@@ -187,7 +187,11 @@ fn spare_keys(app: AppId, facts: &Facts<'_>) -> usize {
 
 /// Whether a put is to keep an expired secret's history, since by its writer's clock nothing has ended.
 pub(super) fn outlives(expired: &Record, job: &ClientWrite) -> bool {
-    let clock_ms = job.id.clock_ms().map(|it| it + LONGEST_RETRY_MS);
+    let retried_ms = match job.hashed.write.idempotency_key {
+        Some(_) => WINDOW_MS,
+        None => LONGEST_RETRY_MS,
+    };
+    let clock_ms = job.id.clock_ms().map(|it| it + retried_ms);
     matches!(job.hashed.write.action, Action::Put { .. })
         && clock_ms.is_some()
         && clock_ms < expired.expires_ms
