@@ -13,7 +13,6 @@ use smallvec::SmallVec;
 use crate::{
     chain::History,
     index::{Index, PackedKey, Place, Placed, SavedLeaf},
-    parity::Sum,
 };
 
 /// Replaying a frame over a state that already includes it does no harm.
@@ -49,6 +48,14 @@ pub enum Frame {
     Loose(Vec<ValueRef>),
     /// Among a checkpoint's leaves, from format 4.
     Parity(Sum),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Sum {
+    /// Each frame's offset, and its length before it was sealed.
+    pub frames: Vec<(u64, usize)>,
+    /// Their XOR.
+    pub bytes: Vec<u8>,
 }
 
 /// The variant's number.

@@ -5,21 +5,15 @@
 use std::collections::BTreeMap;
 
 use kedge_core::wire;
-use serde::{Deserialize, Serialize};
 
-use crate::{file::DataFile, frame::Frame};
+use crate::{
+    file::DataFile,
+    frame::{Frame, Sum},
+};
 
 /// Neighbours go into different sums, since damage does not stop at a frame's end.
 const SUMS: usize = 4;
 const FRAMES_A_SUM: usize = 8;
-
-#[derive(Default, Serialize, Deserialize)]
-pub struct Sum {
-    /// Each frame's offset, and its length before it was sealed.
-    frames: Vec<(u64, usize)>,
-    /// Their XOR.
-    bytes: Vec<u8>,
-}
 
 #[derive(Default)]
 pub struct Parity {
