@@ -59,7 +59,7 @@ fn lose_a_value(world: &mut World) -> Checked<Vec<(MachineId, MemDisk)>> {
             while name.starts_with("log-") && at < bytes.len() {
                 let [frame, values] = [8, 12].map(|it| field(at + it) as usize);
                 at += 16 + frame + values;
-                if values >= LARGE {
+                if (LARGE..LARGE + 100).contains(&values) {
                     disk.corrupt(&name, (at - LARGE / 2) as u64);
                 }
             }
