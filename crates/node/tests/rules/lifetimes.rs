@@ -639,7 +639,6 @@ fn known_issue_an_undated_repeat_applies_again_once_newer_keys_have_taken_its_pl
 }
 
 #[test]
-#[ignore = "no caller dates a key yet"]
 fn keys_from_a_clock_that_was_ahead_make_room_once_they_are_old() {
     let mut scene = Scene::new();
     let quota = Quota {

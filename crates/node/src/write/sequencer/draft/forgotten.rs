@@ -75,7 +75,6 @@ impl Draft {
     }
 
     /// A key whose end is far off also says when it began, or one wrong clock could take its app's room until then.
-    #[allow(dead_code)]
     pub(super) fn put_key(
         &mut self,
         key: Key,
