@@ -149,3 +149,29 @@ fn only_a_node_with_its_data_denies_that_an_earlier_era_had_a_generation() {
         [Ok(0), Err(Code::Unavailable), Err(Code::Invalid)]
     );
 }
+
+#[test]
+fn the_registry_carries_no_seed() {
+    let mut script = Script::serving();
+    change(&mut script, GenerationChange::Order(FIRST));
+    script.begin_term(ME);
+    script.pass(SECOND / 10);
+    let has_seed = |message: &Message| {
+        let Message::Spread(spread) = message else {
+            return false;
+        };
+        let mut effects = spread.block.iter().flat_map(Block::effects);
+        effects.any(|it| it.key().app == OWNER)
+    };
+    assert!(script.sent().any(|(_, message)| has_seed(message)));
+    let carries = |it: &Output| {
+        matches!(
+            it,
+            Output::Registry {
+                message: ToRegistry::Carry { .. },
+                ..
+            }
+        )
+    };
+    assert!(!script.outputs.iter().any(carries));
+}

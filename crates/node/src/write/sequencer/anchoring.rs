@@ -30,6 +30,8 @@ pub(super) struct Anchoring {
     requested: Option<(u64, Duration)>,
     /// The height last sent to be carried, and when this run of carried blocks began.
     carried: (u64, Duration),
+    /// The last block that may hold a new generation's seed.
+    seeded: u64,
     /// An anchor that no client waits for, with its deadline.
     held: Option<(ToRegistry, Duration)>,
     /// The height of each unanchored block that has lifetimes, and the time from which they count.
@@ -45,6 +47,7 @@ impl Anchoring {
             recorded: stamp.stored,
             stored: stamp.stored,
             requested: None,
+            seeded: 0,
             held: None,
             lifetimes: VecDeque::new(),
             carried: (stamp.head.height, Duration::ZERO),
@@ -123,6 +126,13 @@ impl Anchoring {
         let above = |height: u64| {
             flight.range(flight.partition_point(|block| block.head().height <= height)..)
         };
+        if cx.view.policy.generations.pending(cx.view.era).is_some() {
+            self.seeded = flight.back().map_or(self.seeded, |it| it.head().height);
+        }
+        // † The registry's copy is sealed under generation 0, which a rotation takes to be stolen.
+        if self.stored < self.seeded {
+            return;
+        }
         let unsent = above(self.carried.0.max(self.stored));
         if unsent.clone().all(Block::is_empty) {
             return;
