@@ -77,6 +77,6 @@ spec:
         - name: token
           projected:
             sources:
-              - serviceAccountToken: {path: token, audience: kedge, expirationSeconds: 600}
+              - serviceAccountToken: {path: token, audience: kedge-prod, expirationSeconds: 600}
         - name: run
           emptyDir: {medium: Memory}

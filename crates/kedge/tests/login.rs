@@ -429,3 +429,39 @@ fn logins_follow_the_root_and_a_retired_ones_certificates_end() {
     wait_until("the old one to end", || statuses() == [0, 200]);
     assert_eq!(run(&cluster, "ci.toml", "derive k").ok(), key);
 }
+
+#[test]
+fn a_second_cluster_with_the_same_keys_needs_an_audience_of_its_own() {
+    let ((first, key), second) = (with_issuer(MAP), Cluster::start());
+    let add = |rest: &str| {
+        let mut add = kedge(&second.manifest.admin);
+        let line = format!(
+            "ca add-issuer ci --issuer https://ci --keys keys.json --claim repo --claim run {MAP}{rest}"
+        );
+        add.current_dir(first.path("")).args(line.split(' ')).run()
+    };
+    add("").fails(1, "its own --audience");
+    add(" --audience kedge-staging").ok();
+    // It stays when the order is given again.
+    add("").ok();
+    admin(&second, "ca profile ci --token-file token --out ci.toml").ok();
+    write_token(&second, &key, |_| {});
+    run(&second, "ci.toml", "derive k").fails(7, "audience is not");
+    write_token(&second, &key, |it| it["aud"] = "kedge-staging".into());
+    run(&second, "ci.toml", "derive k").ok();
+}
+
+/// Neither cluster, nor either command, can know of the other.
+#[test]
+#[should_panic(expected = "it takes the other's token")]
+fn known_issue_clusters_that_are_set_up_apart_share_the_default_audience() {
+    let ((first, key), second) = (with_issuer(MAP), Cluster::start());
+    write_keys(&second, &[&key]);
+    trust(&second, MAP);
+    admin(&second, "ca profile ci --token-file token --out ci.toml").ok();
+    fs::copy(first.path("token"), second.path("token")).unwrap();
+    assert!(
+        run(&second, "ci.toml", "derive k").code != Some(0),
+        "it takes the other's token"
+    );
+}

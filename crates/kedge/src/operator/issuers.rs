@@ -1,5 +1,7 @@
 //! `kedge ca add-issuer` and `ca profile`: clients that log in with a token. Also what bundles share with them.
 
+mod takers;
+
 use std::{
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
@@ -16,6 +18,7 @@ use kedge_server::{
 };
 use serde_json::json;
 
+use self::takers::Takers;
 use super::{Operator, Registry, issue, naming, proposal};
 use crate::report::{Report, quoted};
 
@@ -30,9 +33,9 @@ pub struct AddIssuer {
     /// Its tokens' `iss`
     #[arg(long, value_name = "URL", value_parser = parse_text)]
     issuer: String,
-    /// The `aud` that its tokens must have. Use one that nothing else takes
-    #[arg(long, default_value = "kedge", value_parser = parse_text)]
-    audience: String,
+    /// The `aud` that its tokens must have. Give each cluster its own [default: as it is, or else kedge]
+    #[arg(long, value_parser = parse_text)]
+    audience: Option<String>,
     /// Its JSON Web Key Set
     #[arg(long, value_name = "FILE")]
     keys: PathBuf,
@@ -95,16 +98,24 @@ impl AddIssuer {
                  with all but letters, digits and -._:@ percent-encoded, as %2F for a slash"
             );
         }
+        let anchors = read(&self.keys, anchors::of_issuer)?;
+        let status = Registry::connect(operator)?.status(operator)?;
+        operator.check_genesis(&status.view)?;
+        let listed = status.view.policy.ca_named(&self.name);
+        let listed = listed.and_then(|it| Some(it.1.tokens()?.audience.clone()));
+        let takers = Takers::of(&self.keys, &self.issuer, &anchors, &status.view);
+        let audience = match self.audience.or(listed) {
+            Some(audience) => audience,
+            None => takers.default_audience()?,
+        };
+        takers.note(&audience);
         let tokens = Tokens {
             issuer: self.issuer,
-            audience: self.audience,
+            audience,
             claims,
             lifetime_seconds: self.lifetime.as_secs() as u32,
         };
-        let anchors = read(&self.keys, anchors::of_issuer)?;
         let ca = named(self.name, anchors, self.keeper, Some(tokens), self.mappings)?;
-        let status = Registry::connect(operator)?.status(operator)?;
-        operator.check_genesis(&status.view)?;
         order(operator, ca, &status)
     }
 }
