@@ -96,3 +96,12 @@ fn a_cluster_whose_every_node_was_revoked_comes_back_whole() {
     cluster.await_safe();
     assert_eq!(cluster.curl("demo", 2).get("name").ok(), "value");
 }
+
+/// A copy of `client-ca.key` may have certified any name, on no record.
+#[test]
+#[should_panic(expected = "it exits with 0")]
+fn known_issue_a_mistyped_revocation_only_warns_where_a_key_file_certifies() {
+    let cluster = Cluster::start();
+    let mistyped = cluster.admin(&["app", "revoke", "demo", "--instance", "apl"]);
+    assert!(mistyped.code != Some(0), "it exits with 0");
+}

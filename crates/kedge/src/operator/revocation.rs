@@ -1,6 +1,7 @@
 //! `kedge app revoke`, `restore` and `destroy`.
 
 mod pieces;
+mod typos;
 
 use std::{
     io::{BufRead, IsTerminal, stderr, stdin},
@@ -107,14 +108,7 @@ impl Revoke {
         if is_mapped && given.iter().any(|it| !it.contains("://")) {
             report.text += "\nA bare name is that of a client of `app issue`. Any other goes by its whole URI.";
         }
-        let is_unheard_of = |name: &&String| {
-            !name.contains("://") && naming::last_issued(operator, app, name).is_none()
-        };
-        if let Some(name) = target.instances.iter().find(is_unheard_of) {
-            report.text += &format!(
-                "\nThis profile's folder has issued no instance {name:?}. If that name is mistyped, its client is still served: --certificate reads the right one."
-            );
-        }
+        typos::check(operator, view, app, &target.instances, &mut report);
         Ok(report)
     }
 }

@@ -25,14 +25,20 @@ pub struct Certify {
     pub key: Vec<u8>,
 }
 
+impl Certify {
+    /// How the admin log names its client.
+    pub fn words_for(app: &AppName, instance: &str) -> String {
+        format!("as instance {instance:?} of app {app} ")
+    }
+}
+
 impl fmt::Display for Certify {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "certify key {:.16} as instance {:?} of app {} ({}) until Unix time {}{}",
+            "certify key {:.16} {}({}) until Unix time {}{}",
             Hash::of_bytes(&self.key),
-            self.instance,
-            self.app,
+            Self::words_for(&self.app, &self.instance),
             kedge_core::policy::Access::of(self.may_write, self.role.as_ref()),
             self.from_s.saturating_add(self.lifetime_s),
             if self.is_renewable { ", renewable" } else { "" }

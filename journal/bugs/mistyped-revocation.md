@@ -1,0 +1,19 @@
+# A mistyped revocation said "Done"
+
+**Found by.** A model tester of the project's admitted limits.
+
+**How it showed.** `app revoke pay --instance apl` exited with 0. Its warning went by what the admin's own folder had issued. In a cluster that follows
+the install guide a job issues, so the warning came for every right name too.
+
+**Cause.** Nothing asked the admin log, which there has every certificate.
+
+**Fix.** The name is revoked first, whatever it is. Then, if the registry holds the key of each of the cluster's own CAs and has never been recovered, the
+command looks in the log, and exits with 3 for a name that it has never certified.
+
+Where `client-ca.key` or a user's own CA certifies, no record is complete, and a name that is unknown here may be a thief's. That stays a warning.
+
+**Tried and dropped.** On paper: refusing a name that is close to a known one. `api-2` is close to `api-1`, and a revocation must never be refused on a guess.
+
+**Cost.** Such a command reads the whole admin log, after its order has passed. Not measured.
+
+**Test.** `a_mistyped_revocation_fails_where_the_registry_has_every_name`. What stays is `known_issue_a_mistyped_revocation_only_warns_where_a_key_file_certifies`.
