@@ -240,3 +240,16 @@ fn a_development_clusters_admin_undoes_a_bad_deploy_and_clones_the_cluster() {
     );
     dev.stop(Signal::TERM);
 }
+
+/// The same command is a drill, which must not stop it, and a script can't be asked.
+#[test]
+#[should_panic(expected = "the old cluster takes a write")]
+fn known_issue_a_restore_from_a_script_leaves_the_old_cluster_taking_writes() {
+    let (old, ip) = (Cluster::start(), own_ip());
+    admin(&old, "backup --out b").ok();
+    let shape = format!("--authority {ip}:7400 --registry a={ip}:7410 --node a={ip}:7443");
+    let restored = admin(&old, &format!("restore b --out new --json {shape}"));
+    assert_eq!(restored.json()["old_cluster_serves"], true);
+    let written = old.kedge("demo").args(["put", "late"]).feed(b"lost");
+    assert!(written.code != Some(0), "the old cluster takes a write");
+}

@@ -2,8 +2,13 @@
 
 mod app;
 pub mod cluster;
+mod old;
 
-use std::{collections::BTreeSet, path::PathBuf};
+use std::{
+    collections::BTreeSet,
+    io::{IsTerminal, stderr, stdin},
+    path::PathBuf,
+};
 
 use anyhow::{Result, ensure};
 use clap::{ArgGroup, Args};
@@ -99,6 +104,16 @@ impl Restore {
             folder: self.out.expect("clap requires one target"),
             shape: self.shape,
         };
-        cluster::restore(&init, self.nodes.into_iter().map(options).collect(), opened)
+        let serves = old::serves(profile, &opened.contents.label);
+        if stdin().is_terminal() && stderr().is_terminal() {
+            old::declare(serves, stdin().lock())?;
+        }
+        let nodes = self.nodes.into_iter().map(options).collect();
+        let mut report = cluster::restore(&init, nodes, opened)?;
+        report.json["old_cluster_serves"] = serves.into();
+        if serves == Some(true) {
+            report.text += &format!("\nThe old cluster still serves. {}", old::FENCE);
+        }
+        Ok(report)
     }
 }
