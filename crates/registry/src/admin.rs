@@ -35,6 +35,8 @@ pub use status::{
 
 /// What an order is pending for when [`Call::Insist`] can help.
 pub const NOT_TAKEN_UP: &str = "the sequencer has not yet taken it up";
+/// Begins a refusal that goes by what one replica sees now. A copy of the order that was passed on earlier may still be carried out.
+pub const FOR_NOW: &str = "for now, ";
 /// A replica says so by its own state, which may be behind.
 pub const NO_ADMIN: &str =
     "this key is not one of the cluster's admins, nor a delegate for this: use another profile";
@@ -115,6 +117,8 @@ pub enum Call {
     Saved(u64),
     /// The registry's signature on [`Listed`](kedge_core::attest::Listed), for an allowed release. From format 4 on.
     Receipt(Hash),
+    /// Every change of admins. For anyone, since each proves itself, and it takes them to check a replica.
+    Successions,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -150,6 +154,7 @@ pub enum Answer {
     /// False if too few members store blocks, so that waiting would not help.
     Saved(bool),
     Receipt(Signature),
+    Successions(Vec<Succession>),
 }
 
 /// What it takes to read one key node's audit trail, and to see that none of it is missing.

@@ -21,8 +21,8 @@ pub(crate) use shelf::Shelf;
 use crate::{
     Clock, Output, Registry,
     admin::{
-        Action, Answer, Call, Loss, NO_ADMIN, NOT_TAKEN_UP, Order, Recover, Reply, Request,
-        Session, Trail,
+        Action, Answer, Call, FOR_NOW, Loss, NO_ADMIN, NOT_TAKEN_UP, Order, Recover, Reply,
+        Request, Session, Trail,
     },
     candidate::{Lineage, MAX_SLOTS},
     message::Errand,
@@ -84,6 +84,8 @@ struct Pending {
     hash: Hash,
     send_at: Duration,
     insists: bool,
+    /// A copy has gone to the leader.
+    is_on_its_way: bool,
 }
 
 /// A recovery that answered this replica's challenge, until it has ended.
@@ -112,6 +114,7 @@ impl Pending {
             signed,
             send_at: Duration::ZERO,
             insists: false,
+            is_on_its_way: false,
         }
     }
 }
@@ -120,6 +123,11 @@ impl Registry {
     pub fn receive_admin(&mut self, clock: Clock, from: IncarnationId, request: Request) {
         self.read(clock);
         let Request { id, session, call } = request;
+        if let Call::Successions = call {
+            let known = [&self.desk.remembered, &self.state().view.policy.successions];
+            let longest = known.into_iter().max_by_key(|it| it.len()).cloned();
+            return self.reply(from, id, Answer::Successions(longest.unwrap_or_default()));
+        }
         match self.take_call(from, &session, call) {
             Ok(_) if self.desk.calls.len() >= MAX_CALLS => {
                 self.reply(from, id, Answer::Pending("other admins' calls".into()));
@@ -164,7 +172,7 @@ impl Registry {
             Call::RootFor(platform) => return Ok(Wish::Root(platform)),
             Call::Saved(epoch) => return Ok(Wish::Saved(epoch)),
             Call::Receipt(release) => return Ok(Wish::Receipt(release)),
-            Call::Status => return Ok(Wish::Status),
+            Call::Status | Call::Successions => return Ok(Wish::Status),
             Call::Actions => return Ok(Wish::Actions(u64::MAX)),
             Call::ActionsThrough(last) => return Ok(Wish::Actions(last)),
             Call::Admits(caller) => return Ok(Wish::Admits(caller)),
@@ -393,10 +401,18 @@ impl Registry {
         }
         let checked = (state.check_order(&order.signed))
             .and_then(|()| state.scrutinize(&order.signed))
-            .and_then(|()| state.check_renewers(&order.signed.order.action, &self.trust))
-            .and_then(|()| self.check_spare(&mut order.signed));
-        if let Err(why) = checked.and_then(|()| self.check_readers(&mut order.signed)) {
+            .and_then(|()| state.check_renewers(&order.signed.order.action, &self.trust));
+        if let Err(why) = checked {
             return Some(Answer::Refused(why));
+        }
+        let among = order.signed.spared_among.clone();
+        let checked = (self.check_spare(&mut order.signed))
+            .and_then(|()| self.check_readers(&mut order.signed));
+        // The log passes over a copy that was judged among other replicas.
+        order.is_on_its_way &= among == order.signed.spared_among;
+        if let Err(why) = checked {
+            // † The log does not make these checks, so it would carry out what was refused.
+            return (!order.is_on_its_way).then(|| Answer::Refused(format!("{FOR_NOW}{why}")));
         }
         if !is_recovery && !self.state().defers(&order.signed.order.action) {
             self.submit(order, RESEND_AFTER);
@@ -413,7 +429,7 @@ impl Registry {
 
     fn submit(&mut self, order: &mut Pending, resend_after: Duration) {
         if self.now() >= order.send_at {
-            order.send_at = self.now() + resend_after;
+            (order.send_at, order.is_on_its_way) = (self.now() + resend_after, true);
             self.tell_leader(Errand::Order(Box::new(order.signed.clone())));
         }
     }

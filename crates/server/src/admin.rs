@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use crate::{
     ask::{STAGGER, ask_each},
     replica::STRANGER_MESSAGE_BYTES,
+    successions,
     vetting::Vetting,
 };
 
@@ -49,6 +50,7 @@ struct Links {
     idle: Mutex<BTreeMap<String, Vec<Link>>>,
     /// The slot that last gave a conclusive answer.
     best: Mutex<Option<u8>>,
+    sent: AtomicU64,
 }
 
 /// A replica sends its replies to a key, by any link that has it. So each link has a key of its own.
@@ -79,6 +81,7 @@ impl Admin {
             vetting: None,
             idle: Mutex::default(),
             best: Mutex::default(),
+            sent: AtomicU64::new(0),
         });
         Self { replicas, links }
     }
@@ -93,6 +96,11 @@ impl Admin {
     /// Asks the replicas in turn. [`Answer::Pending`], or a status that is not confirmed, means that none knew better.
     pub async fn call(&self, call: Call) -> Result<Answer, Unreachable> {
         self.ask(None, call).await
+    }
+
+    /// How many requests it has sent. One call can go to several replicas.
+    pub fn sent(&self) -> u64 {
+        self.links.sent.load(Relaxed)
     }
 
     /// Asks only the replica in `slot`, at whichever address it is.
@@ -167,6 +175,7 @@ impl Links {
         );
         let (id, session) = (0, link.session.clone());
         let request = wire::encode(&Request { id, session, call });
+        self.sent.fetch_add(1, Relaxed);
         link.connection.send(request.into()).await?;
         let reply: Reply = wire::decode(&link.connection.receive(MAX_FRAME_BYTES).await?)?;
         link.used_at = Instant::now();
@@ -180,8 +189,14 @@ impl Links {
         if let Some(vetting) = &self.vetting {
             endpoint = vetting.guard(endpoint);
         }
+        let mut opened = Connection::open(&endpoint, address).await;
+        if let (Err(LinkError::Unvetted(_)), Some(vetting)) = (&opened, &self.vetting)
+            && successions::fetch(vetting, &[address.into()]).await
+        {
+            opened = Connection::open(&endpoint, address).await;
+        }
         Ok(Link {
-            connection: Connection::open(&endpoint, address).await?,
+            connection: opened?,
             session: Session::new(&self.key, &self.cluster, key.id(), self.successions.clone()),
             used_at: Instant::now(),
         })

@@ -27,8 +27,8 @@ use crate::{
 /// The reply to [`Evidence`]. An error says why it was refused.
 pub(crate) type Ruling = Result<Attestation, String>;
 
-/// Evidence and attestations are under 1 KiB, plus a few hundred bytes for each admin succession.
-pub(crate) const MESSAGE_BYTES: usize = 64 << 10;
+/// Evidence and attestations are under 1 KiB, plus twice a few hundred bytes for each admin succession.
+pub(crate) const MESSAGE_BYTES: usize = 512 << 10;
 /// A ruling takes a fraction of a millisecond. Beyond this, links wait.
 const QUEUE: usize = 64;
 /// Handshakes cost more than rulings, and a whole cluster boots within a second on this many.

@@ -23,6 +23,7 @@ pub mod overview;
 mod process;
 pub mod replica;
 mod request;
+mod successions;
 pub mod vetting;
 pub mod x509;
 

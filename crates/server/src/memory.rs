@@ -40,3 +40,18 @@ fn lock() -> std::io::Result<()> {
 fn lock() -> std::io::Result<()> {
     Err(std::io::ErrorKind::Unsupported.into())
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    #[test]
+    fn memory_is_locked_unless_the_limit_forbids_it() {
+        let locked = super::lock();
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let line = status.lines().find(|it| it.starts_with("VmLck")).unwrap();
+        assert_eq!(
+            line.ends_with(" 0 kB"),
+            locked.is_err(),
+            "{line}: {locked:?}"
+        );
+    }
+}

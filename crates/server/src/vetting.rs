@@ -15,6 +15,7 @@ use kedge_core::{
 };
 use kedge_net::{Endpoint, Peer, Role};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::genesis::{Memory, RegistryMemo};
 
@@ -28,6 +29,8 @@ pub struct Vetting {
     /// Whether it is a replica's.
     registers_nodes: bool,
     known: Mutex<Known>,
+    /// How many successions the last evidence took that had more than are known, or 0.
+    pub(crate) wanted: watch::Sender<usize>,
 }
 
 #[derive(Default)]
@@ -36,6 +39,8 @@ struct Known {
     format: Format,
     /// The longest seen, for evidence that had no room for all of its own.
     successions: Vec<Succession>,
+    /// For the same purpose, on anyone's word. They may lead to admins who never ruled.
+    fetched: Vec<Succession>,
     registry: Option<Arc<RegistryMemo>>,
     processes: HashMap<IncarnationId, ReplicaPapers>,
     /// Those that this process has disk keys for. No file or view takes one back.
@@ -64,6 +69,7 @@ impl Vetting {
             trust,
             registers_nodes: false,
             known,
+            wanted: watch::Sender::new(0),
         };
         vetting.note(memory);
         vetting
@@ -90,6 +96,14 @@ impl Vetting {
         {
             known.successions.clone_from(&memo.successions);
         }
+    }
+
+    pub(crate) fn trust(&self) -> &TrustRoot {
+        &self.trust
+    }
+
+    pub(crate) fn take_fetched(&self, successions: Vec<Succession>) {
+        self.known.lock().fetched = successions;
     }
 
     /// † Asked at each message, since a link may be older than the raise, or than its replica's departure.
@@ -146,14 +160,23 @@ impl Vetting {
         };
         let (mut evidence, left_out): (Evidence, [usize; 2]) =
             wire::decode(shown).map_err(|why| why.to_string())?;
+        let needed = left_out
+            .into_iter()
+            .max()
+            .filter(|it| *it > known.successions.len());
+        let want = |why: String| {
+            needed.inspect(|it| _ = self.wanted.send_replace(*it));
+            why
+        };
         for (chain, count) in evidence.successions_mut().into_iter().zip(left_out) {
-            let earlier = known.successions.get(..count);
-            let earlier = earlier.ok_or("its admins are newer than this process knows")?;
+            let earlier = (known.successions.get(..count)).or(known.fetched.get(..count));
+            let earlier = earlier
+                .ok_or_else(|| want("its admins are newer than this process knows".into()))?;
             chain.splice(..0, earlier.iter().cloned());
         }
         drop(known);
         let platform = evidence.verify_peer(&self.trust, &peer.id, role);
-        let platform = platform.map_err(|why| why.to_string())?;
+        let platform = platform.map_err(|why| want(why.to_string()))?;
         let mut known = self.known.lock();
         if known.processes.len() >= MAX_PROCESSES {
             known.processes.clear();

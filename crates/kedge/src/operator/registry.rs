@@ -20,8 +20,8 @@ use kedge_core::{
     trust::{Endorsed, Succession, TrustRoot},
 };
 use kedge_registry::admin::{
-    Action, ActionRecord, Answer, Call, Member, Members, NOT_TAKEN_UP, Order, Outlook, Status,
-    Trail,
+    Action, ActionRecord, Answer, Call, FOR_NOW, Member, Members, NOT_TAKEN_UP, Order, Outlook,
+    Status, Trail,
 };
 use kedge_server::{
     admin::Admin,
@@ -274,7 +274,7 @@ impl Registry {
             Action::Recover(recover) => (Some(self.slot_of(recover.challenge)?), RECOVERY_PATIENCE),
             _ => (None, PATIENCE),
         };
-        let (start, mut told) = (Instant::now(), String::new());
+        let (start, mut told, sent) = (Instant::now(), String::new(), self.admin.sent());
         loop {
             let call = match told == NOT_TAKEN_UP && start.elapsed() > INSIST_AFTER {
                 true => Call::Insist,
@@ -286,6 +286,12 @@ impl Registry {
                     return Ok(epoch);
                 }
                 Ok(Answer::Pending(obstacle)) => obstacle,
+                // † An earlier copy may be in the log already, or on its way there.
+                Ok(Answer::Refused(why))
+                    if why.starts_with(FOR_NOW) && self.admin.sent() > sent + 1 =>
+                {
+                    why
+                }
                 Ok(Answer::WouldLose(loss)) => return Err(loss.into()),
                 Ok(other) => return Err(unexpected(other)),
                 Err(_) if matches!(order.statement.action, Action::RaiseFormat(_)) => {
@@ -351,3 +357,6 @@ pub fn is_unavailable(error: &anyhow::Error) -> bool {
     let error = error.downcast_ref::<Error>();
     error.is_some_and(|error| error.code == Code::Unavailable)
 }
+
+#[cfg(test)]
+mod tests;

@@ -3,7 +3,11 @@
 //! A replica makes them at every format before it passes an order on. The log's commands make them
 //! only from format 4, since until then a replica of an older release applies the same log.
 
-use kedge_core::{custody::CustodyChange, policy::Scope, trust::Succession};
+use kedge_core::{
+    custody::CustodyChange,
+    policy::{Scope, Subject},
+    trust::Succession,
+};
 
 use super::{SignedOrder, State, orders::require};
 use crate::admin::{Action, Instances, Revocation};
@@ -34,9 +38,11 @@ impl State {
                 self.view.secret.is_anchored(),
                 "a certificate must name the master secret, and there is none yet: start the key nodes",
             ),
+            // Folders remember either kind as a former replica, also after `node restore`.
             Action::ReplaceReplica { platform, .. } => require(
-                !policy.custody.roots.former_replicas.contains(platform),
-                "that platform has been a replica before: make a new key on its machine",
+                !policy.custody.roots.former_replicas.contains(platform)
+                    && !policy.standings.contains_key(&Subject::Node(*platform)),
+                "that platform has been a replica before, or revoked: make a new key on its machine",
             ),
             Action::Custody(CustodyChange::Escrow(escrow)) => {
                 require(

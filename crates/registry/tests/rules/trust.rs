@@ -518,3 +518,53 @@ fn a_raise_whose_last_signer_leaves_out_the_admins_lets_no_new_node_in() {
     world.run(500);
     assert!(admits(&mut world, new));
 }
+
+#[test]
+fn a_platform_that_was_once_revoked_gets_no_registry_slot() {
+    let (mut world, platform) = (World::with_replicas(3), NodeId([1; 16]));
+    world.must(Action::Revoke(Revocation::Node(platform)));
+    world.must(Action::Restore(Revocation::Node(platform)));
+    world.must_refuse(
+        Action::ReplaceReplica { slot: 0, platform },
+        "make a new key",
+    );
+}
+
+/// Keys from a later root would be lost with that root. See journal/bugs/limits-of-trust.md.
+#[test]
+#[should_panic(expected = "the first root gives it")]
+fn known_issue_the_first_root_opens_later_audit_records() {
+    let (mut world, node) = (World::with_replicas(3), NodeId([1; 16]));
+    leave_out_the_third(&mut world);
+    let Answer::Audit(trails) = world.call(Call::Audit(vec![node])) else {
+        panic!("no trails");
+    };
+    let newest = trails[0].keys.last().unwrap().key.expose();
+    let kept = world.keys.root.node_keys(&node, 9);
+    let mut kept = kedge_core::audit::AuditKey::all(&kept);
+    assert!(
+        kept.all(|it| it.key.expose() != newest),
+        "the first root gives it"
+    );
+}
+
+#[test]
+fn an_order_that_is_on_its_way_to_the_log_is_not_refused() {
+    let mut world = World::at_format(3, Format::V3);
+    let order = world.draft(Action::RaiseFormat(Format::V4));
+    let (order, session) = (
+        world.keys.endorse(order),
+        world.session(&world.keys.admins[0]),
+    );
+    world.replicas.iter_mut().for_each(|it| it.sync_ms = 400);
+    let id = world.begin_call(session, Call::Order(Box::new(order)));
+    world.run(200);
+    world
+        .process(2)
+        .unwrap()
+        .note_authority_release("a:1", true);
+    world.run(3000);
+    assert_eq!(world.view().format, Format::V4);
+    let answer = world.answer_to(id);
+    assert!(!matches!(answer, Answer::Refused(_)), "{answer:?}");
+}

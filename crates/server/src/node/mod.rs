@@ -90,6 +90,10 @@ async fn serve(config: NodeConfig) -> Result<()> {
         threads.get().max(2),
     )?;
     let (root, vetting) = (boot.root.clone(), Arc::new(boot.vetting(&memory)));
+    background.spawn(crate::successions::keep_fetching(
+        vetting.clone(),
+        config.registry.clone(),
+    ));
     let endpoint = boot
         .vetted_endpoint(Badge::Node, &vetting)
         .dialling_from(config.peer.listen.ip());

@@ -107,6 +107,10 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
     }
 
     let vetting = Arc::new(boot.vetting(&memory).for_replica());
+    background.spawn(crate::successions::keep_fetching(
+        vetting.clone(),
+        config.registry.clone(),
+    ));
     let endpoint = boot
         .vetted_endpoint(Badge::Replica(registry.pass().clone()), &vetting)
         .dialling_from(config.listen.ip());

@@ -35,6 +35,10 @@ impl World {
 
     pub fn call_as(&mut self, session: Session, call: Call) -> Answer {
         let id = self.begin_call(session, call);
+        self.answer_to(id)
+    }
+
+    pub fn answer_to(&mut self, id: u64) -> Answer {
         // The answer to a call that a test only began may come first.
         self.until(1500, |it| it.replies.iter().any(|it| it.id == id));
         self.replies.retain(|it| it.id == id);

@@ -1,0 +1,81 @@
+use bytes::Bytes;
+use kedge_core::{
+    crypto::{SecretKey, SigningKey},
+    trust::ReplicaPass,
+    wire,
+};
+use kedge_net::{Badge, BootKey, Charge, Endpoint, Inbox, Network, Peer};
+use kedge_registry::admin::Reply;
+use tokio::{net::TcpListener, sync::mpsc};
+
+use super::*;
+
+struct Callers(mpsc::UnboundedSender<Peer>);
+
+impl Inbox for Callers {
+    const STRANGER_MESSAGE_BYTES: usize = 1 << 16;
+
+    async fn deliver(&self, from: Peer, _: &Bytes, _: Charge) {
+        self.0.send(from).unwrap();
+    }
+}
+
+/// Of an order to a replica that gives these answers in turn.
+fn outcome(answers: Vec<Answer>) -> Result<u64> {
+    let (key, boot) = (
+        SigningKey::from_seed(&SecretKey::from_bytes([1; 32])),
+        BootKey::generate(),
+    );
+    let trust = TrustRoot {
+        registry: key.public(),
+        ..TrustRoot::empty(Format::NEWEST)
+    };
+    let (runtime, incarnation) = (Runtime::new()?, boot.id());
+    let pass = key.sign(
+        &trust.cluster(),
+        ReplicaPass {
+            slot: 0,
+            incarnation,
+        },
+    );
+    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0"))?;
+    let admin = Admin::new(
+        &trust,
+        vec![listener.local_addr()?.to_string()],
+        &key,
+        Vec::new(),
+    );
+    let endpoint = Endpoint::new(&boot, Badge::Replica(pass), trust.cluster(), trust.registry);
+    runtime.spawn(async move {
+        let ((inbox, mut callers), handle) =
+            (mpsc::unbounded_channel(), runtime::Handle::current());
+        let network = Network::start(endpoint, listener, usize::MAX, Callers(inbox), handle);
+        let mut answers = answers.into_iter();
+        while let Some((caller, answer)) = callers.recv().await.zip(answers.next()) {
+            network.reply(caller.id, wire::encode(&Reply { id: 0, answer }).into());
+        }
+    });
+    let order = Order {
+        nonce: Nonce::default(),
+        era: 0,
+        after: 0,
+        action: Action::RaiseFormat(Format::NEWEST),
+        basis: None,
+    };
+    let registry = Registry {
+        admin,
+        runtime,
+        trust,
+        folder: PathBuf::new(),
+    };
+    registry.carry_out(&Endorsed::unsigned(order, Vec::new()))
+}
+
+#[test]
+fn a_passing_refusal_of_an_order_that_was_sent_before_is_no_outcome() {
+    let (waits, done) = (Answer::Pending("it".into()), Answer::Done { epoch: 7 });
+    let [passing, lasting] = [FOR_NOW, "never"].map(|it| Answer::Refused(it.into()));
+    assert!(outcome(vec![passing.clone(), done.clone()]).is_err());
+    assert!(outcome(vec![waits.clone(), lasting, done.clone()]).is_err());
+    assert_eq!(outcome(vec![waits, passing, done]).unwrap(), 7);
+}
