@@ -1,27 +1,46 @@
 # What is left under the trust model's limits, and why
 
-Model testers read each limit against the code, to see whether it is a bug that was written down. Three were, and have their own files:
-[disk keys](former-admin-opens-a-new-node.md), [leases](first-root-signs-leases.md) and [named keys at a frozen node](frozen-node-named-keys.md). These stay.
+Model testers read each limit against the code, to see whether it is a bug that was written down. Those that were have their own files:
+[disk keys](former-admin-opens-a-new-node.md), [leases](first-root-signs-leases.md), [named keys at a frozen node](frozen-node-named-keys.md),
+[nodes' certificates](node-certificates-last-a-month.md) and [a second secret](certificate-that-names-no-secret.md). These stay.
 
-| Limit | Why no fix removes it |
+| Limit | Why no fix removes it | Expected failure |
+|---|---|---|
+| An outage of the registry stops the service | A node that is cut off can't tell an outage from its own revocation. To stop in 10 s in the one case, it must stop in the other | |
+| A snapshot that is resumed twice | Both copies have the same keys and state, and give the same messages. No peer can tell them from one process whose messages are repeated | |
+| An old disk opens with the keys of its time | The disk, the executable and those keys are all that the old cluster was. Replaying them is a run that was once right, and no later order is in it. Rewriting the disk does not help against a host that has kept a copy. On one that has not, every segment is rewritten within about a week | `…the_keys_of_its_time_open_a_copy_of_a_disk` |
+| A present replica's host can help former ones | See below | |
+| The first root opens copies of the audit trail | Not inherent, but a trade. A guard is public, and protects nothing outside an enclave, so the keys would have to come from a later root. A rollback of the registry can lose such a root, or make two of one number. The trail could then not be read, and a node would clear its files away as scrap. It has names and no values, so we keep it readable | `…the_first_root_opens_later_audit_records` |
+| What was sent before a revocation arrives after it | The receiver has no clock, and the sender has already sent | |
+| Hosts hold cluster time back, or push it ahead | See [cluster time](../../docs/time.md#limits). Every server's clock is its host's | In the registry's `time` |
+| 4,096 derives at a frozen node | See its file | `…a_node_that_hears_no_news_derives_for_a_client_that_claims_a_lease` |
+| A plain client can't tell a revoked node for two days | It asks nobody but that node, which can repeat all that it showed before its revocation. Only the certificate's end stops that, and it must leave room for clocks | `…a_revoked_nodes_certificate_is_good_for_two_days` |
+| A root's former holders can vouch for a node to that root's clients | They have all that the registry had. A client can only learn of a later root from someone whom it trusts, which is `repoint`. Certificates from before format 3 have no near end, so for those only the move helps | |
+| A plain client of your own CA can get a second secret's keys | After every folder has gone back, the cluster is one that is starting for the first time. Only something outside it can remember, and such a client keeps nothing | `…a_plain_client_of_your_own_ca_gets_keys_of_a_second_secret` |
+| Everything is rolled back at once | That is a restart at that moment | In the registry's `branches` |
+
+## Can former admins read later data?
+This is an argument from the code, and no run. Later data is under a guard, and a node has that key only while it hears nobody but replicas that the guard admits.
+
+With Kedge's own code on every replica, they can't. A present replica whose host rolls it back obeys them again, so they can add a CA of their own there. That history has no guard.
+They can give it the same guard by replaying the true change of admins, whose signatures are public. But then they are no admins in it, and its head is not the
+one on the node's disk. Only a recovery joins the two, and that goes by the newer admins.
+
+With other code under a former replica's key they can, by reading. The stand-in enclave lets whoever has that key run anything. A present replica that is rolled back to their
+time takes any state from them, and the guard admits it. It can't refuse: that replica once rightly followed them, and knows of nothing later. A node could
+instead need a majority of the guard's replicas to agree on each view, which is a protocol for broken replicas. The model has none, and real hardware would have none. So destroy a former replica's key.
+
+## Defaults that were looked at, and left
+| Default | Why it stays |
 |---|---|
-| An outage of the registry stops the service | A node that is cut off can't tell an outage from its own revocation. To stop in 10 s in the one case, it must stop in the other |
-| A snapshot that is resumed twice | Both copies have the same keys and state, and give the same messages. No peer can tell them from one process whose messages are repeated |
-| An old disk opens with the keys of its time | The disk, the executable and those keys are all that the old cluster was. Replaying them is a run that was once right, and no later order is in it |
-| A present replica's host can help former ones | Not shown to be inherent. That replica's own memory of who has left is a file too. It would need its log under a guard, and a way to begin from an empty disk that the former ones can't use |
-| The first root opens copies of the audit trail | Not inherent. They hold names and no values, and a guard protects nothing outside an enclave. Keys from later roots would, but a lost root would then lose the trail |
-| What was sent before a revocation arrives after it | The receiver has no clock, and the sender has already sent |
-| Hosts hold cluster time back, or push it ahead | See [cluster time](../../docs/time.md#limits). Every server's clock is its host's |
-| 4,096 derives at a frozen node | See its file. The test `known_issue_a_node_that_hears_no_news_derives_for_a_client_that_claims_a_lease` shows it |
-| A plain client can't tell a revoked node | Unmodified TLS has no proof of freshness, so some window is inherent. Its length is a choice. With a day in place of 30, replicas' clocks that are a day slow would lock every client out. `root replace` ends it for the clients that move |
-| A root's former holders can vouch for a node to that root's clients | They have all that the registry had. A client can only learn of a later root from someone whom it trusts, which is `repoint`. Certificates from before format 3 have no near end, so for those only the move helps |
-| Your own CA's certificates name no master secret | After every folder has gone back, the cluster is one that is starting for the first time. Only something outside it can remember |
-| Everything is rolled back at once | That is a restart at that moment |
+| `init` without `--admin` makes every key, and `platform issue` without `--key` puts one in the folder | That is the documented way for one admin, whose folders must run as they are. A cluster with `--admin` and a threshold refuses to make a machine's key |
+| One `--registry` is taken | It is no default: three must be left out. Drills use it, and `init` says what it costs |
+| `keys destroy --wait 0s` is taken from any writer | It takes that option, and the same certificate can erase every secret of its app at once. A role without the right to manage keys can't |
+| `app revoke APP` asks only at a terminal | It loses nothing, and the threshold undoes it. In an emergency a script must be able to. An `--instance` that is empty is refused, and never means the whole app |
+| An issuer's node does not leave on SIGTERM unless asked | With that default a restart, as in an upgrade, would remove the node, and after an `admin set` it could not come back. The install guide asks for it where nodes are spare |
+| Keys can reach swap | A server locks its memory, which a test now shows, or warns. Refusing to start would stop only honest hosts: a hostile one turns swap on later |
 
-## Smaller things that were looked at, and left
-- **A paper outlives its proposal.** Enough signatures on a machine, an issuer or a release are that paper, also if the proposal has lapsed. Papers must be good while the registry is down. `withdraw` revokes them, and `admin set` ends them.
-- **A certifier chooses a certificate's lifetime,** so dismissing it ends only renewals. The admin log names each certificate, to be revoked, and `root retire` ends them all.
-- **A new generation's seed passes through the registry** under generation 0, as every carried block does. Reading it takes a broken node and a replica, which is outside the model.
-- **Keys can reach swap.** A server warns. Refusing to start would stop only honest hosts: a hostile one turns swap on later.
-- **The default audience is `kedge`,** so two clusters with the same issuer and mappings take each other's tokens. Changing it would lock out every pod that follows the manual, at the next `ca add-issuer`.
-- **A delegate's profile never learns later admins.** By reading, after dozens of `admin set`s it may fail to vet a new replica, until it gets a copy of `replicas-….pem`.
+## Smaller things
+- [A dismissed certifier's certificates](dismissed-certifiers-certificates.md) last up to 90 days, [clusters that are set up apart](default-audience.md) share the default audience,
+  [a mistyped name](mistyped-revocation.md) can pass where a key file certifies, and [a script's restore](old-cluster-after-a-restore.md) stops no old cluster. Each file says why.
+- A CA that was revoked at format 1 left only its hash, so an intermediate of that kind still comes in by a listed root, as it did before the raise. Add it and revoke it again.

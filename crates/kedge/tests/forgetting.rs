@@ -2,9 +2,13 @@
 
 mod common;
 
-use std::{fs, path::Path, process::Command};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
-use common::{Cluster, Curl, Ran, Run, Running, kedge, wait_until};
+use common::{Cluster, Curl, Ran, Run, Running, kedge, wait_for, wait_until};
 use kedge_client::Profile;
 use kedge_server::{
     files::{ClientCaKey, Stored},
@@ -161,12 +165,10 @@ fn begin(home: &Path, copy: &Path) -> Vec<Running> {
     servers
 }
 
-#[test]
-fn a_certificate_that_names_no_secret_gets_no_keys_of_a_second() {
-    let folder = tempfile::tempdir().unwrap();
-    let path = |name: &str| folder.path().join(name);
-    let (home, addresses) = (path("prod"), [(); 3].map(|()| common::own_address()));
-    lay_out(&home);
+/// A cluster that has never run, with two clients' profiles. Returns those, and the first node's URL.
+fn with_early_clients(home: &Path) -> ([PathBuf; 2], String) {
+    let addresses = [(); 3].map(|()| common::own_address());
+    lay_out(home);
     for (number, address) in addresses.iter().enumerate() {
         let mut issue = kedge(home.join("admin.toml"));
         issue.args([
@@ -183,8 +185,8 @@ fn a_certificate_that_names_no_secret_gets_no_keys_of_a_second() {
             .run()
             .ok();
     }
-    let profiles = ["early", "foreign"].map(|it| path(it).join("client.toml"));
-    profiles.iter().for_each(|it| drop(issue(&home, it).ok()));
+    let profiles = ["early", "foreign"].map(|it| home.with_file_name(it).join("client.toml"));
+    profiles.iter().for_each(|it| drop(issue(home, it).ok()));
     // Like one from a user's own CA, or from an earlier release.
     let pem = profiles[1].with_extension("pem");
     let mut grant = Certified::from_pem(&fs::read_to_string(&pem).unwrap())
@@ -194,26 +196,35 @@ fn a_certificate_that_names_no_secret_gets_no_keys_of_a_second() {
     let ca = Ca::for_clients(&ClientCaKey::read(&home.join("client-ca.key")).unwrap().0);
     let made = ca.issue_client(&grant).unwrap();
     fs::write(&pem, made.certificate + &made.key).unwrap();
+    (profiles, format!("https://{}", addresses[0]))
+}
+
+#[test]
+fn a_certificate_that_names_no_secret_gets_no_keys_of_a_second() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = |name: &str| folder.path().join(name);
+    let (home, (profiles, url)) = (path("prod"), with_early_clients(&path("prod")));
     let derive = |profile: &Path| kedge(profile).args(["derive", "k"]).run();
-    let url = format!("https://{}", addresses[0]);
     let plain = Curl::new(
         &home.join("ca.pem"),
         &profiles[0].with_extension("pem"),
         &url,
     );
-    let derive_plainly = || plain.derive("k").status;
+    let derive_plainly = || settled(&plain).status;
 
     let first = begin(&home, &path("first"));
     for profile in &profiles {
-        wait_until("a key", || derive(profile).code == Some(0));
-        derive(profile).ok();
+        let has_pin = || fs::read_dir(profile.parent().unwrap()).unwrap().count() == 3;
+        wait_until("a key", || derive(profile).code == Some(0) && has_pin());
     }
+    assert_eq!((derive_plainly(), plain.get("absent").status), (403, 404));
     drop(first);
 
     let _second = begin(&home, &path("second"));
     for profile in &profiles {
         derive(profile).fails(7, "another master secret");
     }
+    assert_eq!(derive_plainly(), 403);
     let mut renew = kedge(path("second/admin.toml"));
     renew
         .args(["app", "issue", "pay", "--renew", "--out"])
@@ -221,4 +232,25 @@ fn a_certificate_that_names_no_secret_gets_no_keys_of_a_second() {
         .run()
         .ok();
     assert_eq!(derive_plainly(), 200);
+}
+
+fn settled(client: &Curl) -> common::Answer {
+    wait_for("an answer", || {
+        Some(client.derive("k")).filter(|it| [200, 403].contains(&it.status))
+    })
+}
+
+/// It keeps nothing, and the servers are as at their first start.
+#[test]
+#[should_panic(expected = "it gets another key")]
+fn known_issue_a_plain_client_of_your_own_ca_gets_keys_of_a_second_secret() {
+    let folder = tempfile::tempdir().unwrap();
+    let home = folder.path().join("prod");
+    let ([_, foreign], url) = with_early_clients(&home);
+    let plain = Curl::new(&home.join("ca.pem"), &foreign.with_extension("pem"), &url);
+    let [first, second] = ["first", "second"].map(|copy| {
+        let _servers = begin(&home, &folder.path().join(copy));
+        settled(&plain).json()["key"].take()
+    });
+    assert!(second.is_null() || first == second, "it gets another key");
 }

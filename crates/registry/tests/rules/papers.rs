@@ -99,3 +99,17 @@ fn the_raise_sets_an_end_for_what_earlier_certifiers_issued() {
         world.stamp().time_ms + GRACE_MS + 1
     ));
 }
+
+/// Or changing a job's key would cut off every client that it has certified.
+#[test]
+#[should_panic(expected = "its certificates still count")]
+fn known_issue_a_dismissed_certifiers_certificates_last_for_90_days() {
+    let mut world = World::serving(3);
+    world.must(create(&["pay"]));
+    grant(&mut world, &pay());
+    let soon_ms = dismiss(&mut world) - GRACE_MS + 10_000;
+    assert!(
+        has_ended(&world, &pay(), soon_ms),
+        "its certificates still count"
+    );
+}
