@@ -69,6 +69,15 @@ pub struct Added {
     pub has_labels: bool,
 }
 
+/// What an effect replaced, where a rollback needs that and the new record does not tell.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Former {
+    /// The effect's.
+    pub version: u64,
+    pub was_shown: bool,
+    pub expires_ms: Option<u64>,
+}
+
 /// What is `None` stays as it is.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SettingsChange {
