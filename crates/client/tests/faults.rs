@@ -581,3 +581,27 @@ async fn the_beacons_height_does_not_spare_a_use_of_a_named_key_its_confirm() {
         assert_eq!(node.seen.lock().use_height, Some(needed));
     }
 }
+
+#[tokio::test]
+async fn a_client_that_wrote_before_its_first_lease_asks_about_a_new_branch_too() {
+    let cluster = Cluster::start(&["a"]).await;
+    let node = &cluster.nodes[0];
+    node.set(Mood::CutOff);
+    let seeds = [node.entry.address.clone(), cluster.beacon().await];
+    let client = Client::new(Config {
+        seeds: seeds.into(),
+        ..cluster.config()
+    });
+    until("it writes", async || client.put("db", "new").await.is_ok()).await;
+    {
+        let mut state = cluster.state.lock();
+        state.epoch += 1 << 24;
+        state.forgot_after = Some(0);
+    }
+    node.set(Mood::Well);
+    let is_behind = |error: kedge_client::Error| error.message.contains("is behind");
+    until("it refuses", async || {
+        client.ready().await.is_err_and(is_behind)
+    })
+    .await;
+}

@@ -125,6 +125,7 @@ pub enum Reply<'a> {
         #[serde(serialize_with = "as_bytes")]
         value: &'a [u8],
     },
+    /// Also unasked, with id 0 and no names: the version that the next reply rests on.
     Page(Page),
     Written(Outcome),
     /// With earlier replies, every change up to version `through`, in order. Empty as a heartbeat.
@@ -146,6 +147,26 @@ pub enum Reply<'a> {
     Queue {
         ms: u16,
     },
+}
+
+impl Reply<'_> {
+    pub fn reached(version: u64) -> Self {
+        Self::Page(Page {
+            secrets: Vec::new(),
+            next: None,
+            version,
+        })
+    }
+
+    /// Whether it depends on the stored data, and does not say at which version.
+    pub fn hides_its_version(&self) -> bool {
+        match self {
+            Self::Found(Found::History(Some(_)) | Found::Names(_) | Found::Secrets(_)) => false,
+            Self::Found(_) => true,
+            Self::Written(outcome) => outcome.into_result().is_err(),
+            _ => false,
+        }
+    }
 }
 
 /// How to get from the roster that a client holds to a newer one.

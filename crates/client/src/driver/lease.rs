@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
     beacon::Vouched,
-    branches::{LEAPS, Seen},
+    branches::{LEAPS, Seen, are_near},
     error::Code,
     frames::{Reply, Request, RosterUpdate},
     lease::{LEASE_LIFETIME, LEASE_RENEWAL, Lease, LeaseTerms, Roster},
@@ -37,7 +37,7 @@ pub(super) struct Leaseholder {
     began: Instant,
     /// That renewal's nonces. Each attempt has its own, so a late success is still a long lease.
     asked: Vec<(LinkId, Challenge)>,
-    /// The highest version that this client has been given, in the era of its lease.
+    /// The highest version that this client has been given.
     seen: u64,
     /// Whether the next lease is from a new branch of the registry, which must have that version.
     is_in_doubt: bool,
@@ -101,8 +101,11 @@ impl Leaseholder {
     /// Returns whether its members now replace those vouched for before.
     pub fn accept_vouched(&mut self, challenge: Challenge, vouched: &Vouched) -> bool {
         let ends = challenge.made + LEASE_LIFETIME;
-        let is_newer =
-            |(old, old_ends): &(Vouched, _)| ends > *old_ends && vouched.epoch >= old.epoch;
+        let is_newer = |(old, old_ends): &(Vouched, _)| {
+            // Only a node can say whether another branch has what this client has seen.
+            let may_follow = self.seen == 0 || are_near(vouched.epoch, old.epoch);
+            ends > *old_ends && vouched.epoch >= old.epoch && may_follow
+        };
         let is_taken = self.held.is_none() && self.vouched.as_ref().is_none_or(is_newer);
         if is_taken {
             self.vouched = Some((vouched.clone(), ends));
@@ -150,7 +153,7 @@ impl Leaseholder {
         let roster = self.held.as_ref().map(|held| held.terms.roster);
         let seen = self.is_in_doubt.then(|| Seen {
             version: self.seen,
-            height: self.height(),
+            height: self.confirmed_height().unwrap_or(0),
         });
         let signer = self.trust.signer;
         Request::Lease {
@@ -159,6 +162,22 @@ impl Leaseholder {
             signer,
             seen,
         }
+    }
+
+    /// † What it was given before its first lease counts too.
+    fn place(&self) -> Option<Place> {
+        let leased = self.held.as_ref().map(|Held { terms, .. }| Place {
+            era: terms.era,
+            epoch: terms.epoch,
+            height: terms.height,
+        });
+        let vouched = self.vouched.as_ref().filter(|_| self.seen > 0);
+        leased.or(vouched.map(|(it, _)| Place {
+            era: (self.seen >> ERA_SHIFT) as u32,
+            epoch: it.epoch,
+            // The beacon's may be ahead of a lease's.
+            height: 0,
+        }))
     }
 
     /// Returns the roster that now holds, or `None` for a new branch that must be asked about first.
@@ -177,17 +196,16 @@ impl Leaseholder {
         let terms = lease.verify(&nonce, &self.trust.registry, &self.trust.cluster);
         let terms = terms.map_err(|_| forged())?.clone();
         let held = self.held.as_ref();
-        if held.is_some_and(|held| is_behind(&terms, &held.terms)) {
+        let before = self.place();
+        if before.is_some_and(|it| it.is_ahead_of(&terms)) {
             return Err(refuse(
-                "the registry is behind what this client has seen; an admin must run `kedge recover`",
+                "the registry is behind what this client has seen. Run `kedge recover` if `kedge status` says so; \
+                 otherwise bring back newer disks, or restart this client to accept the loss",
             ));
         }
         // † Its epoch and height may have passed those that this client saw on another.
-        if !self.is_in_doubt && held.is_some_and(|held| has_leapt(&terms, &held.terms)) {
+        if !self.is_in_doubt && before.is_some_and(|it| it.has_leapt_to(&terms)) {
             return Ok(None);
-        }
-        if held.is_some_and(|held| held.terms.era != terms.era) {
-            self.seen = 0;
         }
         let roster = match held {
             Some(held) if held.terms.roster == terms.roster => Some(held.roster.clone()),
@@ -214,16 +232,26 @@ impl Leaseholder {
     }
 }
 
-/// Only a recovery, which raises the era, may lower the height.
-fn is_behind(new: &LeaseTerms, seen: &LeaseTerms) -> bool {
-    new.epoch < seen.epoch || (new.era, new.height) < (seen.era, seen.height)
+/// Where the registry stood when this client last heard from it.
+#[derive(Clone, Copy)]
+struct Place {
+    era: u32,
+    epoch: u64,
+    height: u64,
 }
 
-/// Only a registry at format 4 leaps so far.
-fn has_leapt(new: &LeaseTerms, seen: &LeaseTerms) -> bool {
-    match new.era == seen.era {
-        true => new.epoch - seen.epoch >= LEAPS.start,
-        false => new.epoch >> ERA_SHIFT > 0,
+impl Place {
+    /// Only a recovery, which raises the era, may lower the height.
+    fn is_ahead_of(&self, new: &LeaseTerms) -> bool {
+        new.epoch < self.epoch || (new.era, new.height) < (self.era, self.height)
+    }
+
+    /// Only a registry at format 4 leaps so far.
+    fn has_leapt_to(&self, new: &LeaseTerms) -> bool {
+        match new.era == self.era {
+            true => new.epoch - self.epoch >= LEAPS.start,
+            false => new.epoch >> ERA_SHIFT > 0,
+        }
     }
 }
 

@@ -217,6 +217,7 @@ impl<'a> Answers<'a> {
     }
 
     pub fn finish(&mut self, Done { asked, result }: Done) {
+        let result = self.date(asked, result);
         let (id, start) = (asked.id, self.out.len());
         self.was_used = true;
         let refusal = match &result {
@@ -251,6 +252,27 @@ impl<'a> Answers<'a> {
     pub fn fail(&mut self, Asked { id, op, call }: Asked, error: Error) {
         self.client.answered(op, call, Some(&error));
         self.reply(id, Reply::Error(error));
+    }
+
+    /// † An answer without a version, such as "not found", may rest on a write too. So the version goes
+    /// ahead of it, in an empty page that nobody asked for, and the client can later tell a rollback.
+    fn date(&mut self, asked: Asked, result: Result<Later, Error>) -> Result<Later, Error> {
+        let has_no_version = match &result {
+            Ok(Later::Reply(reply)) => reply.hides_its_version(),
+            Ok(_) => false,
+            Err(error) => error.code == Code::NotFound,
+        };
+        let version = has_no_version.then(|| self.client.version_reached());
+        let Some(version) = version.flatten() else {
+            return result;
+        };
+        match self.client.check_branch(asked.call) {
+            Ok(()) => self.reply(0, Reply::reached(version)),
+            // † The secret may be missing only from a history that the lease knows nothing of.
+            Err(stale) if result.is_err() => return Err(stale),
+            Err(_) => {}
+        }
+        result
     }
 
     /// The registry may have started cold while the request waited.

@@ -101,3 +101,43 @@ fn known_issue_a_node_that_hears_no_news_derives_for_a_client_that_claims_a_leas
     let has_key = is_answered(&mut port, request, Some(Refusal::NoRegistry));
     assert!(!has_key, "a revoked client would get it too");
 }
+
+/// The frames that come for a read of a missing secret under this lease, without the notices of a queue.
+fn replies_to_a_miss(port: &mut Port, epoch: u64) -> Vec<Result<u64, String>> {
+    let (mut stream, mut bytes) = (port.connect(vec![frames::ALPN.into()]), Vec::new());
+    let (id, name, which) = (1, "missing", frames::Which::Current);
+    let request = frames::Request::Get { name, which };
+    frames::encode(&frames::RequestFrame { id, epoch, request }, &mut bytes);
+    stream.write_all(&bytes).unwrap();
+    port.while_confirming(|| {
+        let mut replies = Vec::new();
+        while replies.last().is_none_or(Result::is_ok) {
+            let mut length = [0; 4];
+            stream.read_exact(&mut length).unwrap();
+            let mut body = vec![0; u32::from_le_bytes(length) as usize];
+            stream.read_exact(&mut body).unwrap();
+            match wire::decode::<frames::ReplyFrame>(&body).unwrap().reply {
+                frames::Reply::Page(page) => replies.push(Ok(page.version)),
+                frames::Reply::Error(error) => replies.push(Err(error.message)),
+                _ => {}
+            }
+        }
+        replies
+    })
+}
+
+#[test]
+fn not_found_comes_with_its_version_and_only_under_a_lease_of_this_branch() {
+    let mut port = Port::start();
+    port.store("a", "value");
+    let (epoch, version) = (port.script.view.epoch, port.script.header.version);
+    let replies = replies_to_a_miss(&mut port, epoch);
+    assert!(version > 0 && replies[0] == Ok(version), "{replies:?}");
+
+    port.script.start_cold(1 << 24);
+    port.script.confirm();
+    port.script.commit_in_term();
+    port.script.confirm();
+    let stale = Err(frames::LEASE_IS_STALE.to_owned());
+    assert_eq!(replies_to_a_miss(&mut port, epoch), [stale]);
+}

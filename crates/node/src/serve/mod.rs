@@ -3,5 +3,6 @@
 pub mod backup;
 pub mod gate;
 pub mod permits;
+mod reached;
 pub mod rounds;
 pub(crate) mod time;

@@ -7,6 +7,7 @@ use kedge_audit::Event;
 use kedge_core::{
     branches::{Branches, Seen},
     error::{Code, Error},
+    format::Format,
     frames::{LEASE_IS_STALE, Listed, Page, Which},
     limits,
     policy::{Caller, Right},
@@ -192,6 +193,13 @@ impl Client {
             true => Err(Error::new(Code::Unavailable, LEASE_IS_STALE)),
             false => Ok(()),
         }
+    }
+
+    /// From format 4: the highest that an answer so far can have rested on.
+    pub fn version_reached(&self) -> Option<u64> {
+        let standing = self.gate().standing();
+        let has_branches = standing.view.as_ref()?.format >= Format::V4;
+        standing.version().filter(|_| has_branches)
     }
 
     /// Before a new lease, for a client that has seen this much under the call's.

@@ -1,0 +1,19 @@
+# "Not found" had no version
+
+**Found by** a model tester of recoveries; the second half by reading.
+
+**How it showed.** A running client saw that a secret was deleted. Every server went back by less than the 2 s since its last lease, and it read that secret again. And a node of a history that had lost a secret said "not found" under a lease
+from before the cold start, though it refused every other answer.
+
+**Cause.** A client remembers the highest version that it was given, and these answers have none. The check of the lease's branch passed over errors. The client also forgot its version at each new era.
+
+**Fix.** Ahead of an answer without a version, a node sends an empty page with its applied version, under id 0. Clients of every release pass over that, and the present one notes it as it does any page's. "Not found" gets the check of the branch.
+The client keeps its version, and the node excuses it only for an accepted loss. Its refusal no longer says that `recover` will help, which a safe cluster refuses.
+
+**What I rejected.** A new field, which older clients can't read, and a new lease for each miss, which a fleet's misses would turn into load on the registry.
+
+**What stays.** Over datagrams, the page can be lost while its answer arrives, if the two fall into different datagrams.
+
+**Cost.** About 15 bytes for each such answer, among them each batch of uses of named keys. Not timed.
+
+**Tests.** `not_found_comes_with_its_version_…` in `front/tests/rules/leases.rs`; `a_client_keeps_its_version_through_a_recovery_…` in `core/tests/branches.rs`.
