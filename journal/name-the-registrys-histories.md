@@ -43,7 +43,8 @@ is merely down. Each running server has the same disk and gets the same messages
 With n members, a write on w, r heard and f rolled back, noticing needs r + w − n > f. To cover any minority, r must be all but all of them. I checked the argument for a way round: clocks are the hosts', the authority keeps no state, and a
 client that has seen the write is outside the premise. Such a client does notice.
 
-**A node returns to a higher era that never knew its branch.** Either the admins accepted the loss of silent nodes like this one, and it must follow. Or the cluster went back and forth, and it should object. Only time tells the two apart, and no server's clock may decide. It follows, and keeps its data aside.
+**A node returns to a higher era that never knew its branch.** I first listed this here: either the admins accepted the loss of silent nodes like this one, or the cluster went back and forth, and only time
+tells the two apart. That holds only for a node that was silent while they did. [Every other now objects](bugs/a-late-node-gave-up-unasked.md).
 
 **Everything goes back.** That is a restart at that moment.
 

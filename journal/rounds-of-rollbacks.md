@@ -28,13 +28,13 @@ behind themselves, 14 terms had two chains, 13 recoveries dropped an order, 12 n
 | After the registry went back to the middle of a recovery, that waited for ever for one node's data | Mended |
 | A node that was turned away went on saying `run kedge recover` | Mended |
 | The only whole state began a copy from a damaged one, and the recovery waited for ever | The status now points to the state that was set aside |
-| A registry of a higher era is brought back, and running nodes give up writes that they took since in a lower one | A limit: to them it is a recovery that went on while they were away. The oracle excuses it |
+| A registry of a higher era is brought back, and running nodes give up writes that they took since in a lower one | First held to be a limit. [Mended](bugs/a-late-node-gave-up-unasked.md) |
 | `--accept-loss` showed no loss, though a member with damaged records had applied later blocks | Mended |
 | A nonce held 48 bits of the epoch, which a few accepted losses pass. No key node could then restart | Seven seeds showed it within minutes of that change. Mended |
-| A node seals its secret under a new key before it has saved the view that leads to it, and the registry then goes back. No recovery ends | Open: `known_issue_a_disk_gets_keys_that_no_saved_view_leads_to` |
-| A replica with a disk from an abandoned recovery never votes again | Open: `known_issue_a_replica_with_a_disk_from_an_abandoned_recovery_never_votes` |
-| Only a joiner that saved no view has the last writes, the registry is empty, and a plain `recover` goes on without them | Open; one seed, in `tests/open_seeds.rs`, and no script |
-| `--accept-loss` waits for ever for one running node's data | Open; one seed, in the same file, not traced |
+| A node seals its secret under a new key before it has saved the view that leads to it, and the registry then goes back. No recovery ends | [Mended](bugs/keys-that-no-view-led-to.md) |
+| A replica with a disk from an abandoned recovery never votes again | [Mended](bugs/a-disk-from-an-abandoned-recovery.md) |
+| Only a joiner that saved no view has the last writes, the registry is empty, and a plain `recover` goes on without them | [Mended](bugs/a-joiners-writes-were-dropped.md) |
+| `--accept-loss` waits for ever for one running node's data | [Mended](bugs/keys-that-no-view-led-to.md) |
 
 Seeds 0 to 699 passed at daec24b. Of about 220 more at 3579b2c, 13 failed: seven for the nonce, and six for the open finds, of which two only look alike.
 So a long run still fails, and 20,000 seeds were not tried. A seed takes about 0.5 CPU-seconds in the dev profile.

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use kedge_core::log::ERA_SHIFT;
+use kedge_core::log::{ERA_SHIFT, SECOND_SHIFT};
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
@@ -39,7 +39,9 @@ impl Writes {
         let pairs = self.0.iter().zip(self.0.iter().skip(1));
         pairs
             .map(|(before, after)| {
-                let era_start = after.start() >> ERA_SHIFT << ERA_SHIFT;
+                let is_new_era = after.start() >> ERA_SHIFT > before.end() >> ERA_SHIFT;
+                let era_start =
+                    (after.start() >> SECOND_SHIFT << SECOND_SHIFT) * u64::from(is_new_era);
                 era_start.max(*before.end()) + 1..=after.start() - 1
             })
             .filter(|gap| !gap.is_empty())

@@ -261,7 +261,14 @@ fn a_blocks_own_records_are_copies_even_under_an_older_view() {
 #[test]
 fn versions_without_a_record_show_but_those_that_a_recovery_skips_do_not() {
     let (mut writes, era) = (Writes::default(), 1 << ERA_SHIFT);
-    for (after, through) in [(0, 3), (5, 6), (era, era + 1), (2 * era + 2, 2 * era + 3)] {
+    let late = 3 * era + (77 << 21);
+    for (after, through) in [
+        (0, 3),
+        (5, 6),
+        (era, era + 1),
+        (2 * era + 2, 2 * era + 3),
+        (late, late + 1),
+    ] {
         let write = None;
         writes.note(&Record {
             time_ms: 1,

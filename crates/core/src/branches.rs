@@ -9,12 +9,15 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::{ERA_SHIFT, Head, Header};
+use crate::{
+    ids::NodeId,
+    log::{ERA_SHIFT, Head, Header},
+};
 
 /// How far epoch and term rise at a new branch.
 pub const LEAPS: Range<u64> = 1 << 20..1 << 32;
 
-/// A place in the registry's history. Within an era, none of epoch, term and height ever falls.
+/// A place in the registry's history. The epoch never falls, and within an era neither do term and height.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     pub era: u32,
@@ -33,7 +36,7 @@ pub enum Cause {
     Raise,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Branch {
     pub cause: Cause,
     /// Its first of each.
@@ -44,6 +47,39 @@ pub struct Branch {
     pub after: Mark,
     /// The highest version up to there.
     pub version: Version,
+    /// Its era's versions begin above this one, if a recovery began it.
+    pub first_version: u64,
+    /// Empty unless a recovery began it.
+    pub weighed: Weighed,
+}
+
+/// What a recovery knew. A node that remembers more was not heard, and must not give that up unasked.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Weighed {
+    /// One for each branch that it heard of, of any history.
+    pub extents: Vec<Extent>,
+    /// Where the chain that it kept ends, and leaves each of the last few terms before.
+    pub chain: Vec<TermEnd>,
+    /// The nodes that answered, if it accepted a loss.
+    pub heard: Vec<NodeId>,
+    /// The kept blocks above this version may never have been anchored, and so may have rivals.
+    pub sure_version: u64,
+    /// The revocations and restorations that it has repeated or dropped, each by the start of its hash.
+    pub orders: Vec<u64>,
+}
+
+/// The last block of a term that a chain has.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TermEnd {
+    pub term: u64,
+    pub height: u64,
+}
+
+/// The newest view and the highest anchored block of one branch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub epoch: u64,
+    pub height: u64,
 }
 
 /// The registry does not know it for a head from an earlier format, or for some that a recovery chose.
@@ -90,18 +126,48 @@ impl Mark {
         }
     }
 
+    /// Whether it tells of an epoch alone, and of no block.
+    pub fn is_of_view(&self) -> bool {
+        self.head.height == 0
+    }
+
     /// Whether a registry that stands here must have forgotten `seen`.
     pub fn is_behind(&self, seen: &Self) -> bool {
         let forked = self.head.height == seen.head.height && self.head != seen.head;
-        let fell =
-            self.epoch < seen.epoch || self.term < seen.term || self.head.height < seen.head.height;
-        self.era < seen.era || (self.era == seen.era && (fell || forked))
+        let fell = self.term < seen.term || self.head.height < seen.head.height;
+        self.era < seen.era || self.epoch < seen.epoch || (self.era == seen.era && (fell || forked))
     }
 }
 
 impl Branch {
     fn is_recovery(&self) -> bool {
         matches!(self.cause, Cause::Recovery | Cause::Loss)
+    }
+
+    /// Whether it goes on from `seen` or later, which is of the branch before it or of another history.
+    fn keeps(&self, seen: &Mark) -> bool {
+        // A recovery may resume from a term of a branch that it leaves out, so its blocks go by their terms.
+        let is_comparable = !self.is_recovery() || seen.is_of_view() || self.after.era > seen.era;
+        !self.after.is_behind(seen) && is_comparable
+    }
+
+    /// Whether this is a later recovery that knew of `seen`, or that had leave to lose it. `end` is the
+    /// last epoch of its branch, if that is in this history.
+    fn has_weighed(&self, seen: &Mark, end: Option<u64>) -> bool {
+        let epoch = end.unwrap_or(seen.epoch);
+        let mut extents = (self.weighed.extents.iter()).filter(|it| are_near(it.epoch, epoch));
+        // A term's chain has every block that its branch anchored before.
+        let leads_through = |end: &TermEnd| {
+            are_near(end.term, seen.term) && seen.term <= end.term && seen.head.height <= end.height
+        };
+        self.era > seen.era
+            && match self.cause {
+                _ if !seen.is_of_view() && self.weighed.chain.iter().any(leads_through) => true,
+                // † A branch that it never heard of may have begun after it, from older disks.
+                Cause::Loss => end.is_some() || extents.next().is_some(),
+                _ if seen.is_of_view() => extents.any(|it| seen.epoch <= it.epoch),
+                _ => extents.any(|it| seen.head.height <= it.height),
+            }
     }
 }
 
@@ -143,8 +209,20 @@ impl Branches {
     }
 
     /// † What was seen is measured by where its own branch ends, and not by the present counters.
+    /// Only a recovery that has weighed it excuses its loss.
     pub fn has_dropped(&self, seen: &Mark) -> bool {
-        (self.after(seen.epoch).first()).is_some_and(|next| next.after.is_behind(seen))
+        let later = self.after(seen.epoch);
+        let end = self.end_of(seen.epoch);
+        later.first().is_some_and(|next| !next.keeps(seen))
+            && !later.iter().any(|it| it.has_weighed(seen, end))
+    }
+
+    /// Whether the admins have since given up whatever this node had, while it was silent.
+    pub fn has_given_up(&self, node: &NodeId, seen: &Mark) -> bool {
+        let mut losses = self.0.iter().filter(|it| it.cause == Cause::Loss);
+        losses.any(|it| {
+            it.era > seen.era && it.epoch > seen.epoch && !it.weighed.heard.contains(node)
+        })
     }
 
     /// Whether this history has parted from that epoch's, within the present era.
@@ -165,7 +243,8 @@ impl Branches {
         // A recovery leaves out the branches that no key node bore out.
         let recovery = later.iter().find(|it| it.is_recovery());
         let mut ends = later.first().into_iter().chain(recovery);
-        let is_excused = later.iter().any(|it| it.cause == Cause::Loss);
+        let is_later = |it: &Branch| it.epoch > epoch || u64::from(it.era) > version >> ERA_SHIFT;
+        let is_excused = (self.0.iter()).any(|it| it.cause == Cause::Loss && is_later(it));
         self.disowns(epoch) || (ends.any(lacks) && !is_excused)
     }
 
@@ -183,10 +262,19 @@ impl Branches {
         last.map_or(0, |it| it.epoch)
     }
 
-    /// Whether this history has been on the branch of that epoch, if not as far.
-    pub fn has_been_on(&self, epoch: u64) -> bool {
+    /// Where this history left the branch of that epoch, if it has been on it.
+    pub fn end_of(&self, epoch: u64) -> Option<u64> {
         let end = self.after(epoch).first().map(|it| it.after.epoch);
-        self.0.is_empty() || end.is_some_and(|end| epoch <= end || are_near(epoch, end))
+        end.filter(|&end| epoch <= end || are_near(epoch, end))
+    }
+
+    /// The last version that a write may have, if a block has this one. An era's first is no write's.
+    pub fn last_write(&self, version: u64) -> u64 {
+        let recoveries = self.0.iter().rev().filter(|it| it.is_recovery());
+        recoveries.fold(version, |version, it| {
+            let is_first = [u64::from(it.era) << ERA_SHIFT, it.first_version].contains(&version);
+            it.version.exact().filter(|_| is_first).unwrap_or(version)
+        })
     }
 
     /// Whether this history has a block that was anchored by the end of `term`.
@@ -213,7 +301,7 @@ impl Branches {
         let pairs = self.0.iter().zip(&other.0);
         let shared = pairs.take_while(|(own, other)| own == other).count();
         let version = |it: &Branch| match it.cause {
-            Cause::Recovery | Cause::Loss => it.version.least(),
+            Cause::Recovery | Cause::Loss => it.weighed.sure_version,
             _ => it.version.least().max(u64::from(it.era) << ERA_SHIFT),
         };
         let next = self.0.get(shared).into_iter().chain(other.0.get(shared));

@@ -30,6 +30,7 @@ pub mod genesis;
 pub mod guard;
 pub mod hello;
 pub mod ids;
+pub mod keying;
 pub mod lease;
 pub mod limits;
 pub mod log;

@@ -22,10 +22,14 @@ pub use steps::{Steps, push_number};
 
 use crate::{crypto::SecretKey, format::Format, ids::Hash, wire};
 
-/// Versions resume at `era << ERA_SHIFT` after a recovery, above all that were given out.
+/// Versions resume at `era << ERA_SHIFT` or later after a recovery, above all that were given out.
 pub const ERA_SHIFT: u32 = 40;
 /// A recovery that accepts a loss skips from this many eras to twice as many.
 pub const ERA_LEAP: u32 = 64;
+/// From format 4 the clock decides where in its era a recovery resumes, in steps of `1 << SECOND_SHIFT` a second.
+pub const SECOND_SHIFT: u32 = 21;
+/// Three days take the lower half of an era's versions.
+pub const SECONDS_AN_ERA: u64 = 1 << (ERA_SHIFT - SECOND_SHIFT - 1);
 
 /// A block, known by its hash.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

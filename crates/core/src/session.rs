@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::branches::TermEnd;
 use crate::{
     attest::Attestation,
     branches::Mark,
@@ -15,6 +16,7 @@ use crate::{
     crypto::SecretKey,
     format::{since_2, since_3, since_4},
     ids::{Hash, IncarnationId, Nonce},
+    keying::Keying,
     lease::Lease,
     log::{Head, Header},
     login::{Petition, Ruling},
@@ -74,6 +76,7 @@ pub enum ToRegistry {
     /// From a client, at format 3. Answered by [`ToNode::Ruling`], and never repeated.
     Petition(u64, Box<Petition>),
     /// At format 4: the node remembers this, and the registry does not. Repeated for each confirm.
+    /// A node that waits for a slot sends all that it remembers, and the registry decides.
     Object(Mark),
 }
 
@@ -135,6 +138,9 @@ pub struct Fenced {
     /// A newer view, of a branch on which no majority is known to have stored a block.
     #[serde(with = "since_4")]
     pub unproven: Option<SignedView>,
+    /// Unless its saved view leads to all of its disk's keys.
+    #[serde(with = "since_4")]
+    pub keying: Option<Keying>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,13 +164,6 @@ pub struct DiskReport {
     /// The newest generation of keys that it was read with.
     #[serde(with = "since_4")]
     pub key_generation: Option<u32>,
-}
-
-/// The last block of a term that a chain has.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TermEnd {
-    pub term: u64,
-    pub height: u64,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -233,6 +232,9 @@ pub struct Admission {
     /// The view's. A node opens its disk before it has a view.
     #[serde(with = "crate::format::since_4")]
     pub guards: Vec<crate::guard::Guard>,
+    /// What leads to all of these keys. Always there, from format 4.
+    #[serde(with = "since_4")]
+    pub keying: Option<Keying>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

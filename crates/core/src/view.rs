@@ -8,11 +8,12 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    branches::{Branches, Mark},
+    branches::{Branches, Mark, are_near},
     crypto::{Signed, Statement},
     format::{Format, since_2, since_4},
     guard::Guard,
     ids::{Hash, IncarnationId, NodeId, PublicKey, SealKey},
+    log::ERA_SHIFT,
     policy::{self, Policy, PolicyChange},
     seats::{Seat, Seats},
     trust::TrustRoot,
@@ -164,20 +165,39 @@ impl View {
         }
     }
 
-    /// Whether `seen` is of this era, and of a history that this view has parted from.
+    /// Whether this view's history has parted from `seen`, and no recovery in it has weighed that.
     pub fn has_dropped(&self, seen: &Mark) -> bool {
-        seen.era == self.era && self.branches.has_dropped(seen)
+        // A recovery below format 4 notes nothing, but passes every epoch that it hears of.
+        let is_unheard = seen.era < self.era && seen.epoch > self.epoch;
+        seen.era <= self.era && (is_unheard || self.branches.has_dropped(seen))
     }
 
-    /// The reverse, for a view that is known to be no older than `seen`. Another branch's epochs may be the higher.
+    /// Whether a node that remembers `seen` must not follow this view.
+    pub fn is_refuted_by(&self, node: &NodeId, seen: &Mark) -> bool {
+        self.has_dropped(seen) && !self.branches.has_given_up(node, seen)
+    }
+
+    /// The reverse of [`Self::has_dropped`], for a view that is known to be no older than `seen`. Another branch's epochs may be the higher.
     pub fn descends_from(&self, seen: &Mark) -> bool {
         seen.epoch <= self.epoch && !self.has_dropped(seen)
     }
 
-    /// † Whether a recovery in this view's history has ended the branch of that epoch. A higher era
-    /// alone does not show that: the cluster may have gone back since, and served on another.
-    pub fn has_left(&self, era: u32, epoch: u64) -> bool {
-        era < self.era && self.branches.has_been_on(epoch)
+    /// † Whether a recovery in this view's history has kept `seen`, or given it up. A higher era alone
+    /// shows neither: the recovery may not have heard of it, or the cluster may have gone back since.
+    pub fn has_left(&self, seen: &Mark) -> bool {
+        seen.era < self.era && !self.has_dropped(seen)
+    }
+
+    /// Whether that epoch is of a branch in this view's history, though it may be further on.
+    pub fn has_been_on(&self, epoch: u64) -> bool {
+        let is_present = (self.branches.since_epoch()..=self.epoch).contains(&epoch);
+        is_present || are_near(epoch, self.epoch) || self.branches.end_of(epoch).is_some()
+    }
+
+    /// This era's writes have higher ones.
+    pub fn first_version(&self) -> u64 {
+        let starts = self.branches.0.iter().map(|it| it.first_version);
+        starts.fold(u64::from(self.era) << ERA_SHIFT, u64::max)
     }
 
     /// Makes one batch of changes, as one epoch.

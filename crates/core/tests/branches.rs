@@ -1,6 +1,6 @@
 //! What a client remembers, against the histories that a registry can have.
 
-use kedge_core::branches::{Branch, Branches, Cause, Mark, Version};
+use kedge_core::branches::{Branch, Branches, Cause, Mark, TermEnd, Version, Weighed};
 
 const LEAP: u64 = 1 << 24;
 
@@ -13,6 +13,11 @@ fn history(ends: &[(Cause, u64)]) -> Branches {
         term: 0,
         after: Mark::of_epoch(0, index * LEAP + 5),
         version: Version::Exactly(version),
+        first_version: 0,
+        weighed: Weighed {
+            sure_version: version,
+            ..Weighed::default()
+        },
     };
     Branches((0..).zip(ends).map(branch).collect())
 }
@@ -67,4 +72,26 @@ fn a_client_is_told_of_a_lost_block_until_a_recovery_has_weighed_it() {
     assert!(!cold.has_lost_block(5, end) && !cold.has_lost_block(LEAP, end + 1));
     let recovered = history(&[(Cause::ColdStart, 10), (Cause::Recovery, 10)]);
     assert!(!recovered.has_lost_block(5, end + 1));
+}
+
+#[test]
+fn a_client_keeps_its_version_through_a_recovery_unless_that_gave_it_up() {
+    for (cause, is_forgotten) in [(Cause::Recovery, true), (Cause::Loss, false)] {
+        let mut later = history(&[(cause, 10), (Cause::ColdStart, 10)]);
+        later.0[0].era = 1;
+        assert_eq!(later.has_forgotten(LEAP, 11), is_forgotten);
+    }
+}
+
+#[test]
+fn a_block_that_a_recovery_kept_is_not_dropped_though_its_branch_was_left_out() {
+    let mut recovered = history(&[(Cause::Recovery, 10)]);
+    let (term, height) = (LEAP / 2, 7);
+    recovered.0[0].era = 1;
+    recovered.0[0].weighed.chain = vec![TermEnd { term, height }];
+    for (term, height, is_dropped) in [(term, 7, false), (term, 8, true), (term + 1, 6, true)] {
+        let mut seen = Mark::of_epoch(0, LEAP - LEAP / 4);
+        (seen.term, seen.head.height) = (term, height);
+        assert_eq!(recovered.has_dropped(&seen), is_dropped);
+    }
 }

@@ -10,10 +10,10 @@ use std::sync::Arc;
 use kedge_core::log::{Digest, ERA_SHIFT, Header};
 use kedge_store::{Disk, Store};
 
-use crate::sealed_files::{SECRET_FILE, VIEW_FILE};
+use crate::sealed_files::{KEYS_FILE, SECRET_FILE, VIEW_FILE};
 
 /// With these, what is set aside boots as a data folder.
-const OTHER_FILES: &[&str] = &[SECRET_FILE, VIEW_FILE];
+const OTHER_FILES: &[&str] = &[SECRET_FILE, VIEW_FILE, KEYS_FILE];
 
 pub(crate) struct Asides {
     disk: Arc<dyn Disk>,

@@ -47,6 +47,8 @@ pub(crate) struct Context {
     pub wake: Duration,
     /// How many have been started, and have not finished.
     pub jobs: usize,
+    /// While it is set, the jobs that write under the disk's keys wait here.
+    held: Option<Vec<Job>>,
 }
 
 impl Context {
@@ -70,6 +72,7 @@ impl Context {
             outputs: VecDeque::new(),
             wake: Duration::ZERO,
             jobs: 0,
+            held: None,
         }
     }
 
@@ -161,7 +164,18 @@ impl Context {
 
     pub fn start(&mut self, work: Work) {
         self.jobs += 1;
-        self.outputs.push_back(Output::Job(Job(work)));
+        match self.held.as_mut().filter(|_| work.uses_disk_keys()) {
+            Some(held) => held.push(Job(work)),
+            None => self.outputs.push_back(Output::Job(Job(work))),
+        }
+    }
+
+    pub fn hold_writes(&mut self, holds: bool) {
+        let held = self.held.take().unwrap_or_default();
+        match holds {
+            true => self.held = Some(held),
+            false => self.outputs.extend(held.into_iter().map(Output::Job)),
+        }
     }
 
     pub fn fresh_seed(&mut self) -> SecretKey {

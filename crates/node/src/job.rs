@@ -76,6 +76,16 @@ pub(crate) struct Opened {
     pub blocks: Vec<Block>,
 }
 
+impl Work {
+    /// Whether it may write under them.
+    pub fn uses_disk_keys(&self) -> bool {
+        match self {
+            Self::Keep { name, .. } => *name == sealed_files::SECRET_FILE,
+            work => matches!(work, Self::Open { .. } | Self::Sync(_) | Self::Maintain(_)),
+        }
+    }
+}
+
 impl Job {
     /// Whether writes wait for it, so that it must not queue behind the other kind.
     pub fn is_urgent(&self) -> bool {
@@ -85,6 +95,11 @@ impl Job {
     /// Whether it reads the whole store, so that a simulation can make it take as long as a large one does.
     pub fn opens_store(&self) -> bool {
         matches!(self.0, Work::Open { .. })
+    }
+
+    /// Whether it writes the sealed file of this name, so that a test can hold that up.
+    pub fn keeps(&self, file: &str) -> bool {
+        matches!(self.0, Work::Keep { name, .. } if name == file)
     }
 
     pub fn run(self) -> Done {

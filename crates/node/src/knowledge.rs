@@ -7,9 +7,10 @@ use kedge_core::{
     crypto::SecretKey,
     format::Format,
     genesis::Genesis,
-    ids::{Hash, PublicKey},
+    ids::{Hash, NodeId, PublicKey},
+    keying::Keying,
     log::{ERA_SHIFT, Head, Header},
-    session::Stamp,
+    session::{Admission, Stamp},
     timing::{MAX_REGISTRY_SILENCE, OUT_OF_TOUCH},
     view::{SignedView, View, ViewUpdate},
 };
@@ -37,13 +38,14 @@ pub(crate) struct Knowledge {
     pub saved_epoch: u64,
     show_at: Duration,
     file_key: SecretKey,
+    node: NodeId,
     registry: PublicKey,
     genesis: Genesis,
     /// The era in which the registry was caught behind. Nothing it says in that era counts again.
     rolled_back: Option<u32>,
     /// What this node remembers that the registry lacked then.
     objection: Option<Mark>,
-    /// The newest that the registry has offered a view of, whether or not this node took it.
+    /// The newest that the registry has offered a view or keys of, whether or not this node took it.
     offered_format: Format,
     /// Whether the registry's last word was that another node has objected.
     pub is_disputed: bool,
@@ -65,6 +67,10 @@ pub(crate) struct Knowledge {
 /// What a node knew when a round started. The answer cannot be behind any of it.
 pub(crate) struct Known {
     pub memory: Stamp,
+    /// Its newest view's.
+    pub view: Option<Mark>,
+    /// What leads to the disk's keys.
+    pub keying: Option<Keying>,
     /// What the disk's log ended with at the boot.
     pub log_end: Option<Stamp>,
     /// Once the store is open.
@@ -96,6 +102,7 @@ impl Knowledge {
             saved_epoch: 0,
             show_at: Duration::ZERO,
             file_key,
+            node: setup.node,
             registry: setup.root.registry,
             rolled_back: None,
             objection: None,
@@ -173,16 +180,8 @@ impl Knowledge {
         (views.map(|it| it.view.format)).fold(self.offered_format, Ord::max)
     }
 
-    /// The least that the registry can say in a round that starts now.
-    pub fn least_stamp(&self) -> Stamp {
-        match self.newest_view().map(|signed| &signed.view) {
-            Some(view) if view.era > self.stamp.era => blank(view.era, view.epoch),
-            Some(view) => Stamp {
-                epoch: self.stamp.epoch.max(view.epoch),
-                ..self.stamp
-            },
-            None => self.stamp,
-        }
+    pub fn view_mark(&self) -> Option<Mark> {
+        self.newest_view().map(mark_of)
     }
 
     pub fn is_rolled_back(&self) -> bool {
@@ -197,6 +196,12 @@ impl Knowledge {
     pub fn on_offered(&mut self, update: Option<&ViewUpdate>) {
         if let Some(ViewUpdate::Whole(signed)) = update {
             self.offered_format = self.offered_format.max(signed.view.format);
+        }
+    }
+
+    pub fn on_admitted(&mut self, admission: &Admission) {
+        if admission.keying.is_some() {
+            self.offered_format = self.offered_format.max(Format::V4);
         }
     }
 
@@ -216,18 +221,35 @@ impl Knowledge {
 
     /// † Whether the view descends from all that was known. Higher numbers don't show that.
     pub fn check_descent(&mut self, view: &View, known: &Known) -> bool {
-        if let Some(seen) = self.marks(known).find(|seen| view.has_dropped(seen)) {
+        if let Some(seen) = self
+            .marks(known)
+            .find(|seen| view.is_refuted_by(&self.node, seen))
+        {
             self.object(view.era, seen);
         }
         !self.is_rolled_back()
     }
 
-    fn marks(&self, known: &Known) -> impl Iterator<Item = Mark> + use<> {
+    /// † Whether a view that is no older than its round leads to the disk's keys, or has given them up.
+    /// Their note may be all that is left of the order that made them.
+    pub fn check_keys(&mut self, view: &View, known: &Known) -> bool {
+        let lacked = (known.keying.as_ref()).filter(|it| !it.is_in(view));
+        let is_forgotten = |it: &Mark| {
+            it.era > view.era || it.epoch > view.epoch || view.is_refuted_by(&self.node, it)
+        };
+        if let Some(seen) = lacked.map(|it| it.given_at).filter(is_forgotten) {
+            self.offered_format = self.offered_format.max(Format::V4);
+            self.object(view.era, seen);
+        }
+        !self.is_rolled_back()
+    }
+
+    pub fn marks(&self, known: &Known) -> impl Iterator<Item = Mark> + use<> {
         // The saved view may have been read since.
         let saved = self.file.get().filter(|_| self.first_height.is_none());
-        let saved = saved.map(|it| blank(it.view.era, it.view.epoch));
-        let all = [Some(known.memory), saved, known.log_end, known.store];
-        all.into_iter().flatten().map(|it| it.mark())
+        let stamps = [Some(known.memory), known.log_end, known.store];
+        let stamps = stamps.into_iter().flatten().map(|it| it.mark());
+        stamps.chain(known.view).chain(saved.map(mark_of))
     }
 
     fn object(&mut self, era: u32, seen: Mark) {
@@ -437,6 +459,10 @@ pub(crate) fn least_stamp_after(header: &Header) -> Stamp {
         head: header.head(),
         ..blank((header.version >> ERA_SHIFT) as u32, header.floor)
     }
+}
+
+fn mark_of(signed: &SignedView) -> Mark {
+    Mark::of_epoch(signed.view.era, signed.view.epoch)
 }
 
 fn pause_after(view: &View) -> Duration {

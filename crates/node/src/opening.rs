@@ -19,6 +19,8 @@ const TRIES_ALONE: u32 = 120;
 pub(crate) struct Opening {
     is_started: bool,
     failure: Option<Failure>,
+    /// Of a file that must be read or written first.
+    pub obstacle: Option<DiskError>,
 }
 
 struct Failure {
@@ -31,7 +33,7 @@ struct Failure {
 
 impl Opening {
     pub fn error(&self) -> Option<&DiskError> {
-        self.failure.as_ref().map(|it| &it.error)
+        (self.failure.as_ref().map(|it| &it.error)).or(self.obstacle.as_ref())
     }
 
     /// `Some` if an open is to start now. `stored` is the height that a majority has stored.
@@ -50,6 +52,9 @@ impl Opening {
     }
 
     pub fn on_failed(&mut self, error: DiskError, stored: u64, now: Duration) {
+        if self.failure.is_none() {
+            tracing::warn!("cannot open its data, and tries again: {error}");
+        }
         self.is_started = false;
         self.failure = Some(Failure {
             error,

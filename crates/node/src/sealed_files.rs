@@ -8,6 +8,8 @@ use zeroize::Zeroizing;
 
 pub(crate) const VIEW_FILE: &str = "view";
 
+pub(crate) const KEYS_FILE: &str = "keys";
+
 pub(crate) const SECRET_FILE: &str = "secret";
 
 /// A host can plant any number.

@@ -9,6 +9,7 @@ use kedge_core::{
     clock::Span,
     crypto::SecretKey,
     ids::{Hash, IncarnationId, NodeId},
+    keying::Keying,
     login::Petition,
     session::{Admission, ToNode},
     trust::{RegistryRoot, TrustRoot},
@@ -62,6 +63,7 @@ pub struct Admit {
     pub node: NodeId,
     pub node_keys: Vec<SecretKey>,
     pub guards: Vec<kedge_core::guard::Guard>,
+    pub keying: Option<Keying>,
     /// The SubjectPublicKeyInfo to certify.
     pub tls_key: Vec<u8>,
     /// The certificate is for this address's host, and for `names`.
@@ -77,6 +79,7 @@ impl Admit {
         Admission {
             node_keys: self.node_keys.clone(),
             guards: self.guards.clone(),
+            keying: self.keying.clone(),
             certificate,
             later,
         }

@@ -126,6 +126,15 @@ impl Registry {
             }
             ToRegistry::Register(registration) => self.register(from, is_seated, registration),
             ToRegistry::Fenced(fenced) => self.fenced(from, is_seated, fenced),
+            ToRegistry::Object(seen) if is_seated || self.could_join(&from) => {
+                if let Some(node) = self
+                    .platform_of(&from)
+                    .filter(|it| self.state().heeds(it, &seen))
+                {
+                    self.tell_leader(Errand::Object(node, seen));
+                }
+            }
+            ToRegistry::Object(_) => {}
             _ if !is_seated => self.ask(from, false, Ask::Standing),
             ToRegistry::Petition(id, petition) => self.petition(from, id, petition),
             ToRegistry::Claim { hash } => self.tell_leader(Errand::Claim(from, hash)),
@@ -156,14 +165,6 @@ impl Registry {
                     version,
                 };
                 self.anchor(from, Errand::Carry(carry, lifetimes_from_ms))
-            }
-            ToRegistry::Object(seen) => {
-                if let Some(node) = self
-                    .platform_of(&from)
-                    .filter(|it| self.state().heeds(it, &seen))
-                {
-                    self.tell_leader(Errand::Object(node, seen));
-                }
             }
         }
     }
@@ -403,6 +404,10 @@ impl Registry {
         }
         let is_disputed = attempt.is_none() && self.state().is_disputed();
         match question.ask {
+            // † It may have joined since the view that was adopted, and have the only copy of later writes.
+            Ask::Keys if attempt.is_some() && gives_keys && self.could_join(&from) => {
+                self.admit(from, time_ms)
+            }
             _ if !is_seated => self.deny(from),
             Ask::Confirm { .. } if is_disputed => self.tell(from, ToNode::Disputed),
             Ask::Confirm { .. } => return attempt.is_some(),
@@ -423,6 +428,13 @@ impl Registry {
         true
     }
 
+    /// Whether it has no slot, and only waits for one.
+    fn could_join(&self, id: &IncarnationId) -> bool {
+        let applicant = self.nodes.applicants.get(id).filter(|it| it.is_fresh);
+        let state = self.state();
+        applicant.is_some_and(|it| state.could_join(&it.candidate(state.view.format)))
+    }
+
     fn admit(&mut self, id: IncarnationId, time_ms: u64) {
         let Some(applicant) = self.nodes.applicants.get(&id) else {
             return;
@@ -432,6 +444,7 @@ impl Registry {
             node,
             node_keys: self.root.node_keys(&node, self.state().view.key_generation),
             guards: self.state().view.policy.custody.guards.clone(),
+            keying: self.state().keying(),
             tls_key: registration.tls_key.clone(),
             client_address: registration.client_address.clone(),
             names: registration.names.clone(),

@@ -9,6 +9,7 @@ use kedge_core::{
     derive::MasterSecret,
     format::Format,
     ids::{Hash, IncarnationId, NodeId, Nonce},
+    keying::Keying,
     log::{Block, Head, Header},
     policy::{Caller, PolicyChange, Quota},
     seats::Seat,
@@ -43,6 +44,8 @@ pub struct Script {
     pub held_syncs: Option<Vec<Job>>,
     /// While it is set, the node's store never opens.
     pub is_slow_to_open: bool,
+    /// While it is set, a write of the sealed file with this name never ends.
+    pub stuck_file: Option<&'static str>,
     pub outputs: Vec<Output>,
     pub now: Duration,
     pub unix_ms: u64,
@@ -146,6 +149,7 @@ impl Script {
             header,
             held_syncs: None,
             is_slow_to_open: false,
+            stuck_file: None,
             unix_ms: 0,
             outputs: Vec::new(),
             now: Duration::ZERO,
@@ -231,6 +235,10 @@ impl Script {
     pub fn admit(&mut self, keys: u8) {
         self.tell(ToNode::Admitted(Admission {
             guards: self.view.policy.custody.guards.clone(),
+            keying: (self.view.format >= Format::V4).then(|| Keying {
+                generation: u32::from(keys) - 1,
+                ..Keying::of(&self.view)
+            }),
             later: Vec::new(),
             node_keys: (6..6 + keys).map(key).collect(),
             certificate: Vec::new(),
@@ -249,6 +257,8 @@ impl Script {
             term: self.stamp.term,
             after,
             version: Version::Exactly(self.header.version),
+            first_version: 0,
+            weighed: Default::default(),
         });
     }
 
@@ -504,6 +514,7 @@ impl Script {
             match (output, &mut self.held_syncs) {
                 (Output::Job(job), Some(held)) if job.is_urgent() => held.push(job),
                 (Output::Job(job), _) if self.is_slow_to_open && job.opens_store() => {}
+                (Output::Job(job), _) if self.stuck_file.is_some_and(|it| job.keeps(it)) => {}
                 (Output::Job(job), _) => self.node.handle(self.clock(), Event::Done(job.run())),
                 (output, _) => self.outputs.push(output),
             }

@@ -1,6 +1,6 @@
 //! The keys to this node's disk: one for each of the registry's per-node keys, alone and under each [guard](kedge_core::guard).
 
-use kedge_core::{crypto::SecretKey, guard::Guard, view::View};
+use kedge_core::{crypto::SecretKey, guard::Guard, keying::Keying, view::View};
 
 /// Takes both the platform and the registry's word.
 pub fn disk_key(sealing_key: &SecretKey, node_key: &SecretKey) -> SecretKey {
@@ -29,6 +29,10 @@ impl DiskKeys {
     pub fn has_those_of(&self, view: &View) -> bool {
         self.bare.len() > view.key_generation as usize
             && (view.policy.custody.guards.iter()).all(|it| self.guards.contains(it))
+    }
+
+    pub fn has(&self, keying: &Keying) -> bool {
+        (self.newest_generation()).is_some_and(|it| keying.is_within(it, &self.guards))
     }
 
     /// Whoever calls this must hold every replica to `guards`, from now on and for the view in hand.

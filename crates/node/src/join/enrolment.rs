@@ -7,19 +7,20 @@ use kedge_core::{
     audit::AuditKey,
     crypto::SecretKey,
     format::Format,
+    keying::Keying,
     session::{Admission, Registration, ToRegistry},
     status::Refusal,
     view::View,
 };
 
-use super::disk_keys::DiskKeys;
+use super::{disk_keys::DiskKeys, key_note::KeyNote};
 use crate::{Output, Setup, context::Context, replicas::Replicas};
 
 /// Short, since a joiner learns that the window has opened only by asking.
 const RETRY: Duration = Duration::from_millis(400);
 /// After this long without an answer, another replica is tried.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// The certificate lasts 30 days, so clocks and outages have room.
+/// The certificate lasts two days, so clocks have room.
 const RENEWAL: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Enrolment {
@@ -37,12 +38,13 @@ pub(crate) struct Enrolment {
     /// Of the last view whose guards it took.
     epoch: u64,
     disk_keys: DiskKeys,
+    pub key_note: KeyNote,
     /// Whether to ask for them, although the view calls for no more.
     is_wanted: bool,
 }
 
 impl Enrolment {
-    pub fn new() -> Self {
+    pub fn new(setup: &Setup) -> Self {
         Self {
             refusal: Some(Refusal::Registering),
             attestation: None,
@@ -53,6 +55,7 @@ impl Enrolment {
             certified_by: 0,
             epoch: 0,
             disk_keys: DiskKeys::default(),
+            key_note: KeyNote::new(setup),
             is_wanted: false,
         }
     }
@@ -74,6 +77,16 @@ impl Enrolment {
         self.disk_keys.has_those_of(view)
     }
 
+    /// Whether the disk may have files under keys that this process has not been given.
+    pub fn lacks_noted_keys(&self) -> bool {
+        self.key_note.is_ahead_of(&self.disk_keys)
+    }
+
+    /// A confirm has found that the view has dropped nothing of this note's.
+    pub fn on_checked(&mut self, noted: &Keying, view: &View) {
+        self.key_note.settle(noted, view, &self.disk_keys);
+    }
+
     pub fn key_generation(&self) -> Option<u32> {
         self.disk_keys.newest_generation()
     }
@@ -88,10 +101,10 @@ impl Enrolment {
     }
 
     pub fn on_admitted(&mut self, admission: Admission, setup: &Setup, cx: &mut Context) {
-        self.answered();
         (self.refusal, self.admitted_at, self.is_wanted) = (None, cx.now, false);
         self.admitted_ms = cx.gate.time_ms();
         (self.disk_keys).add(&setup.sealing_key, &admission.node_keys, &admission.guards);
+        admission.keying.iter().for_each(|it| self.key_note.add(it));
         let audit_keys = AuditKey::all(&admission.node_keys).collect();
         cx.gate.audit_keys.store(Arc::new(audit_keys));
         self.certified_by = admission.later.last().map_or(0, |it| it.0);
@@ -102,15 +115,15 @@ impl Enrolment {
     }
 
     pub fn on_denied(&mut self, refusal: Refusal) {
-        self.answered();
         self.refusal = Some(refusal);
         if self.is_over() {
             self.disk_keys = DiskKeys::default();
         }
     }
 
-    pub fn answered(&mut self) {
-        if let Some((_, owed)) = &mut self.replica {
+    /// † Only the word of the replica in use shows that it lives. A fenced node hears from others too.
+    pub fn answered(&mut self, slot: u8) {
+        if let Some((_, owed)) = self.replica.as_mut().filter(|it| it.0 == slot) {
             *owed = None;
         }
     }
@@ -120,6 +133,9 @@ impl Enrolment {
         let guards = &cx.view.policy.custody.guards;
         if cx.view.epoch != std::mem::replace(&mut self.epoch, cx.view.epoch) {
             self.disk_keys.add(&setup.sealing_key, &[], guards);
+            if cx.view.format >= Format::V4 {
+                self.key_note.add(&Keying::of(&cx.view));
+            }
         }
         let has_keys = self.has_keys(&cx.view) && !self.is_wanted;
         if self.admitted_ms == 0 {

@@ -2,6 +2,7 @@
 
 pub(crate) mod disk_keys;
 pub(crate) mod enrolment;
+pub mod key_note;
 pub mod restored;
 pub mod secret;
 pub mod seeds;

@@ -18,7 +18,6 @@ const RETRY: Duration = Duration::from_millis(300);
 
 impl Node {
     pub(super) fn on_fence(&mut self, attempt: Nonce, slot: u8) {
-        self.enrolment.answered();
         match &mut self.role {
             Role::Fenced(fence) if fence.attempt == attempt => fence.slot = slot,
             _ => {
@@ -58,7 +57,13 @@ impl Node {
         }
         // Each view that the recovery adopts may call for more.
         self.enrolment.ask_again();
-        let format = self.knowledge.format();
+        let saved = self.knowledge.signed_view();
+        let noted = self.enrolment.key_note.get();
+        let keying =
+            (noted.filter(|it| !saved.is_some_and(|saved| it.is_in(&saved.view)))).cloned();
+        let format = noted
+            .map_or(Format::V1, |_| Format::V4)
+            .max(self.knowledge.format());
         let key_generation = (self.enrolment.key_generation()).filter(|_| format >= Format::V4);
         let disk = match &self.ledger {
             // † Without all its keys, a full disk seems older than it is, or empty.
@@ -79,8 +84,8 @@ impl Node {
                 })
             }
             None if self.secret.as_ref().is_some_and(|it| it.is_absent())
-                && (self.knowledge.signed_view())
-                    .is_none_or(|it| self.enrolment.has_keys(&it.view)) =>
+                && !self.enrolment.lacks_noted_keys()
+                && saved.is_none_or(|it| self.enrolment.has_keys(&it.view)) =>
             {
                 Some(DiskReport {
                     anchored: self.knowledge.stamp.head,
@@ -96,15 +101,14 @@ impl Node {
         };
         let [view, unproven] = self.knowledge.views_to_show(self.cx.now);
         // A store that can't be opened still shows how far its log went.
-        let log_end = self
-            .log_end
-            .filter(|it| self.ledger.is_none() && it.head.height > 0);
+        let log_end = self.log_end.filter(|it| it.head.height > 0);
         let stamps = log_end.into_iter().chain(self.knowledge.testimony());
         let stamp = stamps.max_by_key(|it| (it.era, it.head.height));
         let report = ToRegistry::Fenced(Box::new(Fenced {
             attempt: fence.attempt,
             view,
             unproven,
+            keying,
             stamp,
             disk,
         }));

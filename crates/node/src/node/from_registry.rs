@@ -42,21 +42,34 @@ impl Node {
             .rounds
             .is_report_due(self.cx.now)
             .then(|| self.report());
-        let known = Known {
-            memory: self.knowledge.least_stamp(),
-            log_end: self.log_end,
-            store: (self.ledger.as_ref()).map(|it| least_stamp_after(it.store.applied())),
-        };
+        let known = self.known();
         self.rounds
             .start(epoch, nonces, report, known, &self.replicas, &mut self.cx);
     }
 
+    fn known(&self) -> Known {
+        Known {
+            memory: self.knowledge.stamp,
+            view: self.knowledge.view_mark(),
+            keying: self.enrolment.key_note.get().cloned(),
+            log_end: self.log_end,
+            store: (self.ledger.as_ref()).map(|it| least_stamp_after(it.store.applied())),
+        }
+    }
+
     pub(super) fn on_registry(&mut self, slot: u8, message: ToNode) {
+        if matches!(
+            message,
+            ToNode::Admitted(_) | ToNode::Denied(_) | ToNode::Fence { .. }
+        ) {
+            self.enrolment.answered(slot);
+        }
         match message {
             ToNode::Pong { id, nonce, ready } => {
                 self.replicas.on_pong(slot, id, nonce, ready, self.cx.now)
             }
             ToNode::Admitted(admission) => {
+                self.knowledge.on_admitted(&admission);
                 self.enrolment
                     .on_admitted(admission, &self.setup, &mut self.cx);
                 if let Role::Fenced(fence) = &mut self.role {
@@ -68,6 +81,16 @@ impl Node {
             ToNode::Disputed => self.knowledge.is_disputed = true,
             ToNode::Denied(refusal) => {
                 self.knowledge.is_disputed = false;
+                // † Without a slot it gets no confirm, so it leaves the check to the registry.
+                if refusal == Refusal::Waiting && self.knowledge.format() >= Format::V4 {
+                    for seen in self
+                        .knowledge
+                        .marks(&self.known())
+                        .filter(|it| it.epoch > 0)
+                    {
+                        self.cx.tell_registry(slot, ToRegistry::Object(seen));
+                    }
+                }
                 self.enrolment.on_denied(refusal)
             }
             ToNode::Confirmed(confirmed) => self.on_confirmed(slot, *confirmed),
@@ -135,7 +158,11 @@ impl Node {
                 ledger.keep_to(&self.cx.view);
             }
         }
-        self.is_disk_heeded |= round.known.log_end.or(round.known.store).is_some();
+        let has_heeded_log = self.log_end.take_if(|it| Some(*it) == round.known.log_end);
+        self.is_disk_heeded |= has_heeded_log.or(round.known.store).is_some();
+        if let Some(noted) = &round.known.keying {
+            self.enrolment.on_checked(noted, &self.cx.view);
+        }
         self.knowledge.correct_time(&stamp, &round.known.memory);
         (self.knowledge.time).on_confirmed((stamp.time_ms, now), round.started_at, self.cx.now);
         self.on_stamp(&stamp);
@@ -161,7 +188,9 @@ impl Node {
         if let Some(view) = update.and_then(|it| self.knowledge.next_view(it, known, &self.cx)) {
             self.on_view(view);
         }
-        self.knowledge.check_descent(&self.cx.view, known)
+        let view = &self.cx.view;
+        self.knowledge.check_descent(view, known)
+            && (view.epoch < stamp.epoch || self.knowledge.check_keys(view, known))
     }
 
     /// The registry may be the only one that has the head's block.

@@ -40,7 +40,7 @@ use crate::{
     opening::Opening,
     parked::Parked,
     replicas::{Lookout, Replicas},
-    sealed_files::VIEW_FILE,
+    sealed_files::{KEYS_FILE, VIEW_FILE},
     serve::{permits::Permits, rounds::Rounds},
     write::{
         admission::{Admission, Room},
@@ -73,8 +73,11 @@ pub struct Node {
 
     /// Once the registry has given the keys to the disk.
     secret: Option<Secret>,
-    /// What the disk says of the registry. It is read before the first round, since the store may take seconds to open.
+    /// What the disk says of the registry. It is read before the first round, since the store may take seconds to open,
+    /// and kept until a confirm has passed it.
     log_end: Option<Stamp>,
+    /// With how many keys.
+    glanced_with: usize,
     /// Whether a confirm has found the registry not behind that, or the open store.
     is_disk_heeded: bool,
     opening: Opening,
@@ -111,12 +114,13 @@ impl Node {
             stirred: true,
             replicas: Replicas::new(setup.root.replicas.len(), &mut cx),
             lookout: Lookout::default(),
-            enrolment: Enrolment::new(),
+            enrolment: Enrolment::new(&setup),
             probation: Probation::default(),
             rounds: Rounds::new(),
             knowledge: Knowledge::new(&setup),
             secret: None,
             log_end: None,
+            glanced_with: 0,
             is_disk_heeded: false,
             opening: Opening::default(),
             ledger: None,
@@ -208,6 +212,7 @@ impl Node {
             self.enrolment
                 .advance(&self.setup, &mut self.replicas, &mut self.cx);
         }
+        self.enrolment.key_note.advance(&mut self.cx);
         self.knowledge.advance(&mut self.cx);
         self.reopen_for_fence();
         self.open_disk();
@@ -357,6 +362,13 @@ impl Node {
                     self.rounds.want_report();
                 }
             }
+            (
+                Finished::Kept {
+                    name: KEYS_FILE,
+                    result,
+                },
+                _,
+            ) => self.enrolment.key_note.on_kept(result, now),
             (Finished::Kept { result, .. }, _) => self
                 .secret
                 .iter_mut()
@@ -404,18 +416,21 @@ impl Node {
     fn open_disk(&mut self) {
         let keys = self.enrolment.disk_keys();
         let Some(newest) = keys.last() else { return };
-        let secret = self.secret.get_or_insert_with(|| {
+        if self.ledger.is_none() && self.glanced_with < keys.len() {
             // † The saved view may be from before a revocation that the log is not.
             let last = kedge_store::last_applied(&*self.setup.disk, keys);
             self.log_end = last.ok().as_ref().map(knowledge::least_stamp_after);
-            Secret::open(&self.setup.disk, keys)
-        });
+            (self.glanced_with, self.is_disk_heeded) = (keys.len(), false);
+        }
+        let secret = (self.secret).get_or_insert_with(|| Secret::open(&self.setup.disk, keys));
         secret.try_keys(keys);
         secret.advance(newest, &self.replicas, &mut self.cx);
+        self.opening.obstacle = self.enrolment.key_note.obstacle().cloned();
         // The store would pass over its newest files, and begin others in their place.
-        let lacks_keys = (self.knowledge.signed_view()).is_some_and(|it| {
-            it.view.era >= self.cx.view.era && !self.enrolment.has_keys(&it.view)
-        });
+        let lacks_keys = self.enrolment.lacks_noted_keys()
+            || (self.knowledge.signed_view()).is_some_and(|it| {
+                it.view.era >= self.cx.view.era && !self.enrolment.has_keys(&it.view)
+            });
         if !self.opening.is_started()
             && !lacks_keys
             && let Some(secret) = secret.anchored()

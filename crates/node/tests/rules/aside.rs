@@ -113,6 +113,7 @@ fn a_disk_that_needs_newer_keys_than_a_restored_registry_gave_is_read_once_they_
         script.tell(ToNode::Admitted(Admission {
             guards: Vec::new(),
             later: Vec::new(),
+            keying: None,
             node_keys,
             certificate,
         }));
@@ -136,6 +137,7 @@ fn a_node_that_knows_of_keys_it_was_not_given_does_not_call_its_disk_empty() {
         script.tell(ToNode::Admitted(Admission {
             guards: Vec::new(),
             later: Vec::new(),
+            keying: None,
             node_keys: vec![key(6), key(7)],
             certificate: Vec::new(),
         }));

@@ -3,9 +3,13 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use kedge_core::{
+    branches::Cause,
+    format::Format,
     log::Header,
+    policy::PolicyChange,
     session::{ToNode, ToRegistry},
     status::Refusal,
+    view::Change,
 };
 use kedge_node::Output;
 use kedge_testkit::script::*;
@@ -134,19 +138,120 @@ fn stored_blocks_of_a_lost_branch_do_not_take_the_acks() {
     assert!(script.has_acked(&present));
 }
 
-/// A known issue: see docs/recovery.md. A silent node whose loss the admins accepted is told the same.
-#[test]
-#[should_panic(expected = "it gives up its branch")]
-fn known_issue_a_node_follows_a_higher_era_that_never_knew_its_branch() {
-    let mut script = Script::serving();
-    let (view, stamp, header) = (script.view.clone(), script.stamp, script.header.clone());
-    script.start_cold(LEAP);
-    script.confirm();
-    script.commit_in_term();
-    script.confirm();
-    (script.view, script.stamp, script.header) = (view, stamp, header);
-    script.start_cold(2 * LEAP);
+/// A recovery from `Script::start_cold`'s place, which has heard of nothing beyond.
+fn recover(script: &mut Script, cause: Cause) {
+    script.start_cold(1 << 40);
     (script.view.era, script.stamp.era) = (90, 90);
+    let branch = script.view.branches.0.last_mut().unwrap();
+    (branch.cause, branch.era) = (cause, 90);
+    branch.weighed.heard = vec![script.view.slots[&ME].node];
+}
+
+#[test]
+fn a_node_leaves_a_branch_that_no_recovery_heard_of_only_if_it_was_given_up_as_silent() {
+    for (cause, was_silent) in [
+        (Cause::Recovery, true),
+        (Cause::Loss, false),
+        (Cause::Loss, true),
+    ] {
+        let mut script = Script::serving();
+        let (view, stamp, header) = (script.view.clone(), script.stamp, script.header.clone());
+        script.start_cold(LEAP);
+        script.confirm();
+        script.commit_in_term();
+        script.confirm();
+        (script.view, script.stamp, script.header) = (view, stamp, header);
+        recover(&mut script, cause);
+        if was_silent {
+            script.view.branches.0[0].weighed.heard.clear();
+        }
+        script.confirm();
+        assert_eq!(
+            has_objected(&script),
+            (cause, was_silent) != (Cause::Loss, true)
+        );
+    }
+}
+
+#[test]
+fn a_node_that_missed_a_recovery_gives_up_a_block_or_an_order_only_for_an_accepted_loss() {
+    for (cause, has_order, reboots) in [
+        (Cause::Recovery, false, false),
+        (Cause::Recovery, false, true),
+        (Cause::Recovery, true, false),
+        (Cause::Recovery, true, true),
+        (Cause::Loss, false, true),
+        (Cause::Loss, true, false),
+    ] {
+        let mut script = Script::serving();
+        let (view, stamp, header) = (script.view.clone(), script.stamp, script.header.clone());
+        for _ in 0..2 {
+            match has_order {
+                true => script.change_policy(PolicyChange::MinNodes(2)),
+                false => script.commit(),
+            }
+            script.confirm();
+            script.pass(SECOND);
+        }
+        (script.view, script.stamp, script.header) = (view, stamp, header);
+        recover(&mut script, cause);
+        if reboots {
+            script.reboot();
+        }
+        script.confirm();
+        assert_eq!(has_objected(&script), cause == Cause::Recovery);
+    }
+}
+
+#[test]
+fn a_node_objects_to_a_later_era_from_before_the_raise() {
+    let mut script = Script::serving();
+    let (mut view, stamp) = (script.view.clone(), script.stamp);
+    script.start_cold(1 << 30);
     script.confirm();
-    assert!(has_objected(&script), "it gives up its branch");
+    view.epoch += 1 << 20;
+    (view.format, view.era) = (Format::V3, 1);
+    (script.stamp, script.view) = (stamp, view);
+    (script.stamp.era, script.stamp.epoch) = (1, script.view.epoch);
+    script.confirm();
+    assert!(has_objected(&script));
+}
+
+#[test]
+fn a_node_objects_to_a_registry_that_has_forgotten_its_disks_keys() {
+    let mut script = Script::serving();
+    let (view, stamp) = (script.view.clone(), script.stamp);
+    script.start_cold(LEAP);
+    script.change(Change::RotateKeys);
+    script.admit(2);
+    script.pass(6 * SECOND);
+    (script.view, script.stamp) = (view, stamp);
+    script.start_cold(2 * LEAP);
+    script.reboot();
+    script.confirm();
+    assert!(has_objected(&script));
+    let fenced = script.fence();
+    assert_eq!(fenced.keying.map(|it| it.generation), Some(1));
+    assert_eq!(fenced.disk, None);
+}
+
+#[test]
+fn nothing_is_written_under_a_key_before_its_note() {
+    let mut script = Script::serving();
+    let secret = script.disk.contents()["secret"].clone();
+    script.stuck_file = Some("keys");
+    script.change(Change::RotateKeys);
+    script.admit(2);
+    let block = child_of(&script.header);
+    script.confirm();
+    script.spread(&block);
+    script.pass(6 * SECOND);
+    assert!(!script.has_acked(&block) && script.disk.contents()["secret"] == secret);
+}
+
+#[test]
+fn a_node_that_waits_for_a_slot_tells_what_it_remembers() {
+    let mut script = Script::serving();
+    script.tell(ToNode::Denied(Refusal::Waiting));
+    assert!(has_objected(&script));
 }

@@ -1,6 +1,7 @@
 //! What a fenced node needs before it vouches for its disk, and how it gets out.
 
 use kedge_core::{
+    attest::{Attestation, Role},
     ids::Nonce,
     session::{Fenced, ToNode, ToRegistry},
     status::Refusal,
@@ -8,7 +9,9 @@ use kedge_core::{
     write::{Action, Condition, Write},
 };
 use kedge_node::{Event, Output, Request};
-use kedge_testkit::script::*;
+use kedge_testkit::{keys::Keys, script::*};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
 
 fn reports(script: &Script) -> impl Iterator<Item = (u8, &Fenced)> {
     script.outputs.iter().filter_map(|output| match output {
@@ -18,6 +21,14 @@ fn reports(script: &Script) -> impl Iterator<Item = (u8, &Fenced)> {
         } => Some((*slot, &**fenced)),
         _ => None,
     })
+}
+
+/// Only the registry checks one.
+fn attestation() -> Attestation {
+    let keys = Keys::new(3, &mut ChaCha20Rng::seed_from_u64(0));
+    let credential = keys.credential(key(9), "a", Role::Node);
+    let enclave = keys.enclave(&credential, &keys.release(Default::default()));
+    keys.attest(&enclave, Default::default(), Nonce::default())
 }
 
 fn pong(script: &mut Script, slot: u8) {
@@ -104,4 +115,33 @@ fn a_damaged_value_hides_no_block_from_a_recovery() {
     assert_eq!(script.refusal(), Some(Refusal::Copying));
     let tip = script.fence().disk.unwrap().tip;
     assert!(tip.is_some_and(|it| it.version == block.header().version));
+}
+
+#[test]
+fn a_fenced_node_asks_another_replica_for_keys_when_one_is_silent() {
+    let mut script = Script::serving();
+    let attempt = Nonce::default();
+    script.tell(ToNode::Fence { attempt });
+    (0..3).for_each(|slot| pong(&mut script, slot));
+    let mut asked = std::collections::BTreeSet::new();
+    for _ in 0..20 {
+        script.outputs.clear();
+        script.handle(Event::Attested(Box::new(attestation())));
+        script.pass(SECOND / 2);
+        for output in &script.outputs {
+            if let Output::Registry {
+                slot,
+                message: ToRegistry::Register(_),
+            } = output
+            {
+                asked.insert(*slot);
+            }
+        }
+        let Some(&silent) = asked.first() else {
+            continue;
+        };
+        let (slot, message) = ((silent + 1) % 3, ToNode::Fence { attempt });
+        script.handle(Event::Registry { slot, message });
+    }
+    assert!(asked.len() > 1, "{asked:?}");
 }

@@ -1,6 +1,7 @@
 //! What an action would do to a view: whether anything, what it would take away, and what it rests on.
 
 use kedge_core::{
+    branches::LEAPS,
     custody::CustodyChange,
     format::Format,
     ids::{AppName, Hash},
@@ -31,6 +32,14 @@ impl Outlook {
 
     fn of_setting<T: Serialize + PartialEq>(now: Option<T>, new: T) -> Self {
         Self::on(&now, now.as_ref() != Some(&new))
+    }
+
+    /// † A registry that went back takes restorations, and has forgotten which were withdrawn or used.
+    fn until_a_leap(mut self, view: &View) -> Self {
+        if view.format >= Format::V4 {
+            self.basis = Self::on((self.basis, view.epoch / LEAPS.start), true).basis;
+        }
+        self
     }
 
     fn taking(mut self, lost: impl IntoIterator<Item = String>) -> Self {
@@ -76,6 +85,7 @@ impl Action {
         match self {
             Self::Revoke(what) => Target::of(what.clone(), view).outlook(view, true),
             Self::Restore(what) => (Target::of(what.clone(), view).outlook(view, false))
+                .until_a_leap(view)
                 .taking([format!("the revocation of {:.200}", what.to_string())]),
             Self::AddClientCa(ca) => of_ca(policy, ca),
             Self::SetRole(name, role, new) => {

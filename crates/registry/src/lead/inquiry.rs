@@ -2,6 +2,7 @@
 //! enough to adopt a view, and then to resume from a block.
 
 mod evidence;
+mod extents;
 mod histories;
 mod resuming;
 mod witnesses;
@@ -13,8 +14,9 @@ use kedge_core::{
     format::Format,
     genesis::Genesis,
     ids::{Hash, IncarnationId, NodeId, Nonce},
+    keying::Keying,
     session::{DiskReport, Fenced},
-    view::{Slot, SlotState, View, ViewSeal},
+    view::{Change, Slot, SlotState, View, ViewSeal},
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -23,7 +25,7 @@ use witnesses::{Panel, Witness, Witnesses};
 use super::context::Context;
 use crate::{
     admin::{Action, Loss, Recover},
-    state::{Adoption, Command, Recovery, keep_foreign_revocations},
+    state::{Adoption, Command, Recovery, SignedOrder, State, keep_foreign_revocations},
 };
 
 /// Unless every member has answered, each step waits until nothing new has come for this long.
@@ -39,12 +41,14 @@ pub(super) struct Inquiry {
     pub note: Option<String>,
     /// What it would lose, if it waits only for the admins to agree to that.
     pub loss: Option<Loss>,
+    /// Whether the admins accept a loss, by an order that a running replica has taken from them.
+    may_lose: bool,
     witnesses: Witnesses,
     own: ViewSeal,
     chance: Nonce,
     began_at: Duration,
-    /// An epoch whose view has all the revocations of so many others. Merging large views is slow.
-    merged: Cell<(u64, usize)>,
+    /// An epoch whose view has all the revocations of so many others, and the keys of so many notes. Merging large views is slow.
+    merged: Cell<(u64, usize, u64)>,
 }
 
 /// One look at all that is known.
@@ -73,6 +77,7 @@ impl Inquiry {
             attempt: recovery.attempt(),
             note: None,
             loss: None,
+            may_lose: false,
             witnesses: Witnesses::new(now),
             own: recovery.own_view.seal(),
             chance,
@@ -81,13 +86,40 @@ impl Inquiry {
         }
     }
 
+    /// † The admins gave up the nodes that were silent then, and old disks can bring their order back much later.
+    /// So its leave lasts only while the replica that took it repeats it.
+    pub fn hear_repeated(&mut self, SignedOrder { order, .. }: &SignedOrder) {
+        let accepts_loss = matches!(&order.action, Action::Recover(it) if it.accept_loss);
+        self.may_lose |= accepts_loss && order.nonce == self.attempt;
+    }
+
     pub fn record(&mut self, cx: &Context, node: NodeId, id: IncarnationId, fenced: Fenced) {
         if fenced.attempt == self.attempt {
             self.witnesses.record(cx, node, id, fenced);
         }
     }
 
+    /// Once it has ended: the nodes that have no slot, and may have the head.
+    pub fn holders(&self, state: &State) -> Vec<NodeId> {
+        let is_holder = |it: &&Witness| {
+            let disk = it.disk.as_ref();
+            let tip = disk.and_then(|it| it.tip.as_ref().or(it.damaged_tip.as_ref()));
+            tip.is_some_and(|tip| tip.height >= state.stored().max(1))
+                && state.view.seat_of_node(&it.node).is_none()
+        };
+        let witnesses = self.witnesses.panel(&state.view).witnesses;
+        witnesses
+            .into_values()
+            .filter(is_holder)
+            .map(|it| it.node)
+            .collect()
+    }
+
     pub fn review(&mut self, cx: &Context) -> Option<Command> {
+        // Older releases repeat no order.
+        if (cx.fellows.iter()).any(|(_, it)| it.reads < Format::V4) {
+            self.hear_repeated(&cx.state().recovery.as_ref()?.order);
+        }
         let review = Review {
             inquiry: self,
             cx,
@@ -107,8 +139,11 @@ impl Review<'_> {
             .ok_or_else(|| String::from("no key node has shown a view: start the key nodes"))?;
         let (source, view) = (choice.seal, choice.view);
         self.require_one_secret(view)?;
-        (self.recovery.order.check_signers(&view.policy))
-            .map_err(|why| format!("the key nodes know of newer admins: {why}"))?;
+        (self
+            .recovery
+            .order
+            .check_signers(&self.with_keys(view.clone()).policy))
+        .map_err(|why| format!("the key nodes know of newer admins: {why}"))?;
         if self.recovery.adopted.as_ref() != Some(source) || self.has_new_revocations(&choice) {
             self.adoption(&choice).map(Command::Adopt)
         } else {
@@ -153,11 +188,11 @@ impl Review<'_> {
         let state = self.cx.state();
         // The registry's own record of those orders also says who signed them.
         let shown = self.panel.views.iter();
-        let shown = shown.filter(|it| it.is_proven || !state.has_words_at(it.view.epoch));
+        let shown = shown.filter(|it| it.is_proven || !state.has_words_through(it.view.epoch));
         let others = [&self.recovery.own_view].into_iter();
         let others = others.chain(shown.map(|it| &it.view));
+        let mut view = self.with_keys(view.clone());
         let format = (others.clone().map(|it| it.format)).fold(view.format, Ord::max);
-        let mut view = view.clone();
         for other in others {
             match format >= Format::V4 {
                 true => keep_foreign_revocations(&mut view, other),
@@ -172,9 +207,22 @@ impl Review<'_> {
         view
     }
 
+    /// † A disk may have keys from an order that no saved view has.
+    fn with_keys(&self, mut view: View) -> View {
+        for keying in self.panel.keyings() {
+            view.apply(Change::Format(Format::V4));
+            keying.add_to(&mut view, self.cx.trust);
+        }
+        view
+    }
+
     fn has_new_revocations(&self, choice: &Choice) -> bool {
         let view = &*self.cx.state().view;
-        let seen = (view.epoch, self.panel.views.len());
+        let seen = (
+            view.epoch,
+            self.panel.views.len(),
+            self.inquiry.witnesses.keyings,
+        );
         if self.inquiry.merged.get() != seen && self.with_revocations(view, choice) != *view {
             return true;
         }
@@ -227,32 +275,41 @@ impl Review<'_> {
     }
 
     fn has_disk(&self, witness: &Witness) -> bool {
+        let view = &self.cx.state().view;
         // A later adoption may have called for more keys than it was read with.
-        let newest = self.cx.state().view.key_generation;
-        let is_all_read = |disk: &DiskReport| disk.key_generation.is_none_or(|it| it >= newest);
+        let is_all_read =
+            |disk: &DiskReport| (disk.key_generation).is_none_or(|it| it >= view.key_generation);
         witness.disk.as_ref().is_some_and(is_all_read)
-            && self.cx.census.seated.contains_key(&witness.id)
+            && (self.cx.census.seated.contains_key(&witness.id)
+                || view.seat_of_node(&witness.node).is_none())
     }
 
     /// † A node gets the keys to its disk only after the adoption, and may take long to read it.
     fn require_disks(&self) -> Result<(), String> {
-        let state = self.cx.state();
-        let is_expected = |&(node, it): &(_, &&Witness)| {
-            let has_shown = self.has_disk(it);
-            // A guard of a dropped history's admins is left out, and what it guards stays shut.
-            let kept = &state.view.policy.custody.guards;
-            let has_guards =
-                |view: &View| (view.policy.custody.guards.iter()).all(|it| kept.contains(it));
-            let view = it.view.and_then(|it| self.panel.view(&it));
-            let gets_keys = state.view.seat_of_node(node).is_some() && view.is_none_or(has_guards);
-            !has_shown && self.cx.since(it.heard_at) < SETTLE && gets_keys
+        let is_expected = |it: &&&Witness| {
+            !self.has_disk(it) && self.cx.since(it.heard_at) < SETTLE && self.gets_keys(it)
         };
-        match self.panel.witnesses.iter().find(is_expected) {
-            Some((node, _)) => Err(format!(
+        match self.panel.witnesses.values().find(is_expected) {
+            Some(Witness { node, .. }) => Err(format!(
                 "node {node} has not yet shown its data: wait, or stop it to go on without it"
             )),
             None => Ok(()),
         }
+    }
+
+    /// All that its disk needs. A guard of a dropped history's admins is left out, and what it guards stays shut.
+    fn gets_keys(&self, witness: &Witness) -> bool {
+        let state = self.cx.state();
+        let is_admitted = match self.cx.census.waiting.get(&witness.node) {
+            Some((candidate, _)) => state.may_seat(candidate).is_ok(),
+            None => state.view.seat_of_node(&witness.node).is_some(),
+        };
+        let view = witness.view.and_then(|it| self.panel.view(&it));
+        let mut needs = view
+            .map(Keying::of)
+            .into_iter()
+            .chain(witness.keying.clone());
+        is_admitted && needs.all(|it| it.is_in(&state.view))
     }
 
     /// Passes once a majority can `vouch`, and every member has `answered` or no more are coming.
@@ -300,8 +357,14 @@ impl Review<'_> {
         // An order that names its loss follows one that has had the long wait.
         let is_told = self.terms().is_some_and(|it| it.told.is_some());
         let patience = if is_told { SETTLE } else { SETTLE_FOR_LOSS };
-        if !self.recovery.accept_loss {
-            Err(format!("{risk}, or run `kedge recover --accept-loss`"))
+        if !self.inquiry.may_lose {
+            let again = match self.recovery.accept_loss {
+                true => " again, since the replica that took that order has restarted",
+                false => "",
+            };
+            Err(format!(
+                "{risk}, or run `kedge recover --accept-loss`{again}"
+            ))
         } else if self.cx.since(self.inquiry.witnesses.met_at) < patience
             || self.since_news() < SETTLE
         {

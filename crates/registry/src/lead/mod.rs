@@ -24,7 +24,7 @@ use kedge_core::{
     branches::Cause,
     format::Format,
     genesis::Genesis as Known,
-    ids::{Hash, IncarnationId, Nonce},
+    ids::{Hash, IncarnationId, NodeId, Nonce},
     view::{SecretState, SlotState},
 };
 use rand_chacha::ChaCha20Rng;
@@ -57,6 +57,8 @@ pub(crate) struct Leader {
     genesis: Genesis,
     rotation: Rotation,
     inquiry: Option<Inquiry>,
+    /// Nodes without a slot that have the block from which the last recovery resumed.
+    holders: BTreeSet<NodeId>,
     /// From processes with a slot, for the next batch.
     holding: BTreeMap<IncarnationId, Hash>,
     leaving: BTreeSet<IncarnationId>,
@@ -119,6 +121,7 @@ impl Leader {
             genesis: Genesis::default(),
             rotation: Rotation::default(),
             inquiry: None,
+            holders: BTreeSet::new(),
             holding: BTreeMap::new(),
             leaving: BTreeSet::new(),
             in_flight: BTreeMap::new(),
@@ -199,6 +202,9 @@ impl Leader {
             Errand::Order(order) if state.record_of(&order.order.hash()).is_none() => {
                 cx.propose(&Command::Order(order));
             }
+            Errand::Order(order) => {
+                (self.inquiry.iter_mut()).for_each(|it| it.hear_repeated(&order))
+            }
             Errand::Insist(epoch) => {
                 self.decide(cx, Lane::Term, |_, cx| judging::insist(cx.state(), epoch));
             }
@@ -221,6 +227,11 @@ impl Leader {
 
     pub fn tick(&mut self, cx: &mut Context) {
         if self.inquiry.as_ref().map(|it| it.attempt) != cx.state().attempt() {
+            self.holders = self
+                .inquiry
+                .iter()
+                .flat_map(|it| it.holders(cx.state()))
+                .collect();
             let recovery = cx.state().recovery.as_ref();
             self.inquiry =
                 recovery.map(|it| Inquiry::new(it, Nonce::random(&mut self.rng), cx.now));
@@ -299,7 +310,11 @@ impl Leader {
                 .map(|(&id, _)| id)
                 .collect();
             changes.back_to_waiting = self.window.evict(cx, !newcomers.is_empty());
+            // The others may be waiting for their data, and no window opens meanwhile.
+            let (holders, newcomers): (Vec<_>, _) =
+                (newcomers.into_iter()).partition(|it| self.holders.remove(&it.node));
             changes.joins = self.window.admit(cx, newcomers);
+            changes.joins.extend(holders.into_iter().cloned());
         }
         (!changes.is_empty()).then_some(Command::Slots(changes))
     }

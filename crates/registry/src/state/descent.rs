@@ -10,11 +10,12 @@ use std::{
 };
 
 use kedge_core::{
-    branches::{Branch, Cause, LEAPS, Mark, Version},
+    branches::{Branch, Cause, LEAPS, Mark, Version, Weighed},
     format::Format,
     ids::NodeId,
     log::Head,
     session::Stamp,
+    trust::AdminSet,
     view::View,
 };
 use rand::{Rng, RngExt};
@@ -36,6 +37,10 @@ pub(crate) struct Descent {
     pub term_ends: VecDeque<(u64, Head)>,
     /// While the branch is on probation: the state that the key nodes last bore out.
     pub(super) proven: Option<(Arc<View>, Stamp)>,
+    /// The admins to whom the present ones hand over once the probation ends.
+    pub(super) heirs: Option<AdminSet>,
+    /// During a recovery: the ends of the branches that were on probation when it began.
+    pub unproven_ends: Vec<Mark>,
     /// Given on probation, or since a recovery fell due.
     pub(super) words: Vec<Word>,
     /// Whether the view is one that the recovery under way has adopted.
@@ -72,6 +77,12 @@ impl State {
         self.descent.group.is_none()
     }
 
+    /// The highest version in the head's block, if it is known.
+    pub fn head_version(&self) -> Option<u64> {
+        let stored = self.stored_version.filter(|_| self.carried.is_empty());
+        self.descent.version.exact().or(stored)
+    }
+
     pub fn is_on_probation(&self) -> bool {
         self.descent.proven.is_some()
     }
@@ -93,7 +104,7 @@ impl State {
                 | CancelRemoval
                 | AllowRelease(_)
         );
-        self.is_on_probation() && self.is_open() && !is_allowed
+        self.is_on_probation() && self.is_open() && !is_allowed && !self.names_heirs(action)
     }
 
     pub(super) fn start_group(&mut self, leap: Leap, cause: Cause) {
@@ -131,6 +142,8 @@ impl State {
             term: self.term,
             after,
             version: self.descent.version,
+            first_version: 0,
+            weighed: Weighed::default(),
         });
         self.history.clear();
         self.begin_term(None);
@@ -141,6 +154,7 @@ impl State {
         let is_borne_out = |(_, stamp): &mut (_, Stamp)| stored > stamp.head.height;
         if self.descent.proven.take_if(is_borne_out).is_some() {
             self.descent.words.clear();
+            self.descent.heirs = None;
         }
     }
 
@@ -169,12 +183,14 @@ impl State {
         }
     }
 
-    /// Whether a node that remembers this has more to say against the registry.
+    /// Whether a node that remembers this has more to say against the registry. Only one that has seen
+    /// format 4 objects, so at an older format the registry has gone back to before the raise.
     pub fn heeds(&self, node: &NodeId, seen: &Mark) -> bool {
         // † A node's host can make it refuse for other reasons, and that must not stop the rest.
-        let has_forgotten = self.stamp(0).mark().is_behind(seen) || self.view.has_dropped(seen);
+        let has_forgotten =
+            self.stamp(0).mark().is_behind(seen) || self.view.is_refuted_by(node, seen);
         let is_news = self.recovery.is_none() && !self.descent.objections.contains_key(node);
-        self.view.format >= Format::V4 && is_news && has_forgotten
+        is_news && has_forgotten
     }
 
     /// † One node's memory stops the cluster: the others may all have gone back, or have missed the writes.

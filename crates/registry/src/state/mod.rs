@@ -10,6 +10,7 @@ mod audit;
 mod custody;
 mod descent;
 mod destruction;
+mod heirs;
 mod history;
 mod judging;
 mod log;
@@ -52,7 +53,7 @@ use kedge_core::{
 };
 pub(crate) use orders::{SignedOrder, check_nodes};
 use records::{RecordIndex, Volumes};
-pub(crate) use recovery::{Adoption, Onset, Recovery, Resumption};
+pub(crate) use recovery::{Adoption, NewBranch, Onset, Recovery, Resumption};
 use serde::{Deserialize, Serialize};
 pub(crate) use words::keep_foreign_revocations;
 
@@ -254,7 +255,12 @@ impl State {
                     storers: None,
                 });
             }
-            Command::Order(order) => self.obey(*order),
+            Command::Order(order) if self.waits_for_heirs(&order) => {}
+            Command::Order(order) => {
+                self.obey(*order);
+                self.name_last_word();
+                self.forget_departures();
+            }
             Command::Slots(changes) => self.change_slots(changes),
             Command::Adopt(adoption) => self.adopt(adoption),
             Command::Resume(resumption) => {

@@ -3,13 +3,16 @@
 use std::sync::Arc;
 
 use kedge_core::{
-    branches::{Cause, Mark, Version},
+    branches::{Cause, LEAPS, Mark, Version, Weighed},
     format::Format,
     ids::{Hash, Nonce},
-    log::{Head, Header},
+    keying::Keying,
+    log::{ERA_SHIFT, Head, Header},
     policy::PolicyChange,
+    seats::Seat,
     session::Stamp,
-    view::{Change, View, ViewSeal},
+    status::Refusal,
+    view::{Change, Slot, View, ViewSeal},
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +20,7 @@ use super::{
     Leap, SignedOrder, State,
     words::{keep_foreign_revocations, revokes_release},
 };
+use crate::candidate::Candidate;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Recovery {
@@ -52,10 +56,22 @@ pub(crate) struct Resumption {
     pub time_ms: u64,
     /// It takes the place of `tip`.
     #[serde(with = "kedge_core::format::since_4")]
-    pub branch: Option<(Leap, Onset)>,
+    pub branch: Option<NewBranch>,
     /// The later of the admin's clock and most replicas', if cluster time is far past both.
     #[serde(with = "kedge_core::format::since_4")]
     pub corrected_ms: Option<u64>,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct NewBranch {
+    pub leap: Leap,
+    pub cause: Cause,
+    /// The era and the epoch of the view that it goes on from.
+    pub source: (u32, u64),
+    pub onset: Onset,
+    /// Of its era.
+    pub skipped_versions: u64,
+    pub weighed: Weighed,
 }
 
 /// The head that a new era begins with.
@@ -110,6 +126,27 @@ impl State {
         self.view.format >= Format::V4 && self.carried.iter().any(|it| it.parent == hash)
     }
 
+    /// What leads to the keys that it gives now.
+    pub fn keying(&self) -> Option<Keying> {
+        let mut keying = (self.view.format >= Format::V4).then(|| Keying::of(&self.view))?;
+        // A recovery's epochs are on no branch, and another history may have the same.
+        keying.given_at.era += u32::from(self.recovery.is_some());
+        Some(keying)
+    }
+
+    /// Whether it has no slot, and could get one.
+    pub fn could_join(&self, candidate: &Candidate) -> bool {
+        self.view.seat_of_node(&candidate.node).is_none() && self.may_seat(candidate).is_ok()
+    }
+
+    /// No process is told during a recovery that it has lost its slot for good. So one that is revoked and restored
+    /// meanwhile still runs, and must get its slot again.
+    pub(super) fn forget_departures(&mut self) {
+        if self.recovery.is_some() && self.view.format >= Format::V4 {
+            self.departed.retain(|it| it.1 != Refusal::Revoked);
+        }
+    }
+
     pub(super) fn begin_recovery(&mut self, order: SignedOrder, accept_loss: bool) {
         let (own_view, own_stamp, revoked_cas) = match self.recovery.take() {
             Some(earlier) => (earlier.own_view, earlier.own_stamp, earlier.revoked_cas),
@@ -117,6 +154,11 @@ impl State {
                 // † No key node has borne out what came after, and its admins may be former ones.
                 let proven = self.descent.proven.take();
                 let (view, stamp) = proven.unwrap_or_else(|| (self.view.clone(), self.stamp(0)));
+                let left_out = self.view.branches.0.iter().skip(view.branches.0.len());
+                if left_out.len() > 0 {
+                    let ends = left_out.skip(1).map(|it| it.after);
+                    self.descent.unproven_ends = ends.chain([self.stamp(0).mark()]).collect();
+                }
                 (view, stamp, Vec::new())
             }
         };
@@ -154,15 +196,27 @@ impl State {
         if self.blank && self.view.format == Format::V1 && view.format > Format::V1 {
             newest.extend(self.view.policy.revocations_of_format_1());
         }
+        let is_banned_leaver = |it: &(&Seat, &Arc<Slot>)| it.1.leaving && view.is_banned(it.1);
+        let leavers = Vec::from_iter(view.slots.iter().filter(is_banned_leaver).map(|it| *it.0));
         // † Cluster time stands still meanwhile, so by their times alone these could seem older.
         newest
             .into_iter()
             .for_each(|change| view.apply(Change::Policy(change)));
         view.era = view.era.max(self.view.era);
         view.epoch = view.epoch.max(self.view.epoch);
+        // † That ends each proposal to restore, which the registry may have forgotten to be withdrawn.
+        if view.format >= Format::V4 {
+            view.epoch += LEAPS.start;
+        }
         self.view = Arc::new(view);
         // A process that a lost history replaced may be the one that runs.
         self.departed.clear();
+        // As at the restoration itself, which knew another view.
+        for seat in leavers {
+            if self.view.format >= Format::V4 && !self.view.is_banned(&self.view.slots[&seat]) {
+                self.edit(seat, |slot| slot.leaving = false);
+            }
+        }
         self.evict_revoked();
         self.next_epoch();
         self.history.clear();
@@ -183,24 +237,14 @@ impl State {
     pub(super) fn resume(&mut self, resumption: Resumption) {
         let is_ready =
             |it: &mut Recovery| it.attempt() == resumption.attempt && it.adopted.is_some();
-        let Some(Recovery {
-            accept_loss,
-            adopted,
-            ..
-        }) = self.recovery.take_if(is_ready)
-        else {
+        if self.recovery.take_if(is_ready).is_none() {
             return;
-        };
-        // The registry's own epoch may be of a branch that this recovery leaves out.
-        let before = Mark {
-            epoch: adopted.map_or(self.view.epoch, |it| it.epoch),
-            ..self.stamp(0).mark()
-        };
+        }
         let view = Arc::make_mut(&mut self.view);
         view.era = view.era.max(resumption.era) + 1;
         view.epoch = view.epoch.max(resumption.epoch) + Resumption::LEAP;
         self.history.clear();
-        let onset = (resumption.branch).map_or(Onset::at(&resumption.tip), |it| it.1);
+        let onset = (resumption.branch.as_ref()).map_or(Onset::at(&resumption.tip), |it| it.onset);
         let mut version = self.descent.version;
         if let Onset::Block {
             head,
@@ -223,23 +267,21 @@ impl State {
         self.term = self.term.max(resumption.term) + Resumption::LEAP;
         self.blank = false;
         self.said_meanwhile.clear();
-        let Some((leap, _)) = resumption.branch else {
+        let Some(branch) = resumption.branch else {
+            self.descent.objections.clear();
             return self.begin_term(None);
         };
         self.settle_descent(version);
-        let (term, head) = (self.head_term, self.head);
-        self.branch(
-            Mark {
-                term,
-                head,
-                ..before
-            },
-            leap,
-            if accept_loss {
-                Cause::Loss
-            } else {
-                Cause::Recovery
-            },
-        );
+        let after = Mark {
+            era: branch.source.0,
+            epoch: branch.source.1,
+            term: self.head_term,
+            head: self.head,
+        };
+        self.branch(after, branch.leap, branch.cause);
+        if let Some(new) = Arc::make_mut(&mut self.view).branches.0.last_mut() {
+            new.first_version = (u64::from(new.era) << ERA_SHIFT) + branch.skipped_versions;
+            new.weighed = branch.weighed;
+        }
     }
 }

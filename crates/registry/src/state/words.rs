@@ -16,7 +16,11 @@ use super::{State, orders::enough};
 /// What one order revoked or restored, while the registry could not know that its admins were the present ones.
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(super) struct Word {
+    /// The start of its hash, once it has its record.
+    order: Option<u64>,
     epoch: u64,
+    /// Whether the registry was open, so that any history through that epoch has it.
+    is_in_history: bool,
     signers: Vec<PublicKey>,
     needs_one_admin: bool,
     changes: Vec<PolicyChange>,
@@ -47,7 +51,9 @@ impl State {
     ) {
         if self.view.format >= Format::V4 && self.said_meanwhile.len() > known {
             self.descent.words.push(Word {
+                order: None,
                 epoch: self.view.epoch,
+                is_in_history: self.is_open(),
                 signers: signers.into(),
                 needs_one_admin,
                 changes: self.said_meanwhile.split_off(known),
@@ -55,10 +61,25 @@ impl State {
         }
     }
 
-    /// Whether it knows who signed each order on the branch of this epoch.
-    pub fn has_words_at(&self, epoch: u64) -> bool {
-        let mut words = self.descent.words.iter();
-        words.any(|it| are_near(it.epoch, epoch))
+    /// Whether it knows who signed each order up to this epoch, on a branch that was on probation.
+    pub fn has_words_through(&self, epoch: u64) -> bool {
+        let mut ends = self.descent.unproven_ends.iter();
+        ends.any(|it| epoch <= it.epoch && are_near(it.epoch, epoch))
+    }
+
+    pub(super) fn name_last_word(&mut self) {
+        if let Some((word, record)) = self.descent.words.last_mut().zip(self.actions.back()) {
+            let start = record.order.0.first_chunk().copied();
+            word.order = word.order.or(start.map(u64::from_be_bytes));
+        }
+    }
+
+    pub fn word_ids(&self) -> Vec<u64> {
+        self.descent
+            .words
+            .iter()
+            .filter_map(|it| it.order)
+            .collect()
     }
 
     /// Those that the admins of `view` stand behind, oldest first. `judges` took the ones from before format 4.
@@ -75,8 +96,19 @@ impl State {
             };
             enough(&word.signers, needed, policy, "").is_ok()
         });
+        // † Old disks bring back old words, and the admins may have said otherwise since.
+        let signed = signed.filter(|word| !word.is_past_in(view));
         let signed = signed.flat_map(|word| &word.changes);
         unsigned.chain(signed).cloned().collect()
+    }
+}
+
+impl Word {
+    fn is_past_in(&self, view: &View) -> bool {
+        let mut weighed = view.branches.0.iter().flat_map(|it| &it.weighed.orders);
+        let last = view.branches.end_of(self.epoch).unwrap_or(view.epoch);
+        let has_passed = view.has_been_on(self.epoch) && self.epoch < last;
+        (self.is_in_history && has_passed) || weighed.any(|&it| Some(it) == self.order)
     }
 }
 

@@ -9,6 +9,7 @@ use kedge_core::{
     policy::Subject,
     roots::RootChange,
     session::{ToNode, ToRegistry},
+    status::Refusal,
     trust::Succession,
     view::SignedView,
 };
@@ -287,6 +288,29 @@ fn of_a_view_that_no_anchor_has_borne_out_only_the_revocations_count() {
     assert!(policy.is_revoked(&Subject::App(pay())));
 }
 
+#[test]
+fn a_revocation_counts_although_the_registry_has_an_earlier_one_of_that_probation() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 0);
+    let (kept, same) = (world.nodes[0].view.clone(), disks(&world));
+    world.stop_nodes(1..3);
+    restart_from(&mut world, same);
+    world.must(Action::Revoke(instance("first")));
+    world.run(500);
+    let old = disks(&world);
+    world.must(Action::Revoke(instance("second")));
+    world.run(1000);
+    world.stop_nodes([0]);
+    world.nodes[0].unproven = std::mem::replace(&mut world.nodes[0].view, kept);
+
+    restart_from(&mut world, old);
+    let order = world.recovery(|_| {});
+    world.submit(&order, 2);
+    (0..3).for_each(|node| drop(world.reboot(node)));
+    await_done(&mut world, &order);
+    assert!(!admits(&world, "first") && !admits(&world, "second"));
+}
+
 /// Node 2 has seen `order`, and no write. The rest went back to before it, and then wrote up to `version`.
 fn parted_by(order: impl FnOnce(&mut World), version: u64) -> World {
     let mut world = with_app(3);
@@ -423,23 +447,36 @@ fn known_issue_former_admins_rule_again_if_every_server_goes_back_to_their_time(
     assert!(!is_done, "former admins have recovered the cluster");
 }
 
-/// A known issue: see docs/recovery.md. Only chance parts them.
+/// Returns the version above which the cluster then writes.
+fn accept_loss(world: &mut World) -> u64 {
+    let order = world.recovery(|it| it.accept_loss = true);
+    await_done(world, &order);
+    world.view().first_version()
+}
+
 #[test]
-#[should_panic(expected = "versions repeat or fall")]
-fn known_issue_a_recovery_that_hears_nothing_of_the_last_may_pick_no_higher_era() {
+fn of_recoveries_that_hear_nothing_of_each_other_the_later_has_the_higher_versions() {
     let mut world = with_app(3);
     write_up_to(&mut world, 10);
     let (old, mut last) = (snapshot(&world), 0);
     for _ in 0..12 {
         go_back(&mut world, &old, 0..3);
-        let order = world.recovery(|it| it.accept_loss = true);
-        await_done(&mut world, &order);
-        let era = world.view().era;
-        assert!(
-            era > std::mem::replace(&mut last, era),
-            "versions repeat or fall"
-        );
+        let first = accept_loss(&mut world);
+        assert!(first > last + 1_000_000, "versions repeat or fall");
+        last = first;
     }
+}
+
+/// A known issue: see docs/recovery.md. Nobody who answers knows how many eras are in use.
+#[test]
+#[should_panic(expected = "versions fall")]
+fn known_issue_a_recovery_that_hears_nothing_of_the_last_two_has_lower_versions() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    let [_, last] = [(); 2].map(|()| accept_loss(&mut world));
+    go_back(&mut world, &old, 0..3);
+    assert!(accept_loss(&mut world) > last, "versions fall");
 }
 
 #[test]
@@ -464,21 +501,106 @@ fn a_node_that_a_dropped_historys_guard_keeps_shut_is_not_waited_for() {
     assert_eq!(accept_named_loss(&mut world).version, 10);
 }
 
-/// A known issue: see docs/recovery.md. The registry's log at format 3 has no place for an objection.
 #[test]
-#[should_panic(expected = "one node's word stops nothing")]
-fn known_issue_a_rollback_to_before_the_raise_is_deaf_to_one_node() {
+fn one_node_stops_a_registry_that_went_back_to_before_the_raise() {
     let mut world = World::at_format(5, Format::V3).with_members(3);
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     world.must(Action::RaiseFormat(Format::V4));
     write_up_to(&mut world, 20);
     go_back(&mut world, &old, 0..2);
+    write_up_to(&mut world, 10);
     world.nodes[2].is_up = true;
     world.run(5000);
     assert!(world.nodes[2].boot.is_rolled_back);
     let objectors = world.status().objectors;
     assert!(!objectors.is_empty(), "one node's word stops nothing");
+    let heard = &world.nodes[0].boot.heard;
+    assert!(heard.iter().any(|it| matches!(it, ToNode::Disputed)));
+
+    let order = world.recovery(|it| it.accept_loss = true);
+    await_done(&mut world, &order);
+    assert_eq!(world.view().format, Format::V4);
+    assert_eq!(world.stamp().head, highest_tip(&world).head());
+}
+
+#[test]
+fn old_disks_do_not_bring_back_the_leave_to_lose() {
+    for format in [Format::V3, Format::V4] {
+        let mut world = World::at_format(5, format).with_members(3);
+        write_up_to(&mut world, 10);
+        world.stop_nodes(0..3);
+        let order = world.recovery(|it| it.accept_loss = true);
+        world.submit(&order, 3);
+        let waiting = disks(&world);
+        restart_from(&mut world, waiting);
+        world.reboot(2);
+        world.run(40_000);
+        let note = world.status().recovery.expect("it has gone on");
+        assert!(note.contains("--accept-loss` again"), "{note}");
+        let order = world.recovery(|it| it.accept_loss = true);
+        await_done(&mut world, &order);
+    }
+}
+
+#[test]
+fn old_disks_do_not_bring_back_a_restoration() {
+    for is_recovering in [false, true] {
+        let mut world = with_app(3);
+        world.must(Action::Revoke(instance("thief")));
+        write_up_to(&mut world, 10);
+        world.stop_nodes(0..3);
+        let same = disks(&world);
+        restart_from(&mut world, same);
+        let order = world.recovery(|_| {});
+        if is_recovering {
+            world.submit(&order, 3);
+        }
+        world.must(Action::Restore(instance("thief")));
+        world.run(500);
+        let old = disks(&world);
+        (0..3).for_each(|node| drop(world.reboot(node)));
+        if is_recovering {
+            await_done(&mut world, &order);
+        }
+        write_up_to(&mut world, 20);
+        assert!(admits(&world, "thief"));
+        world.must(Action::Revoke(instance("thief")));
+        world.run(1000);
+
+        restart_from(&mut world, old);
+        let order = world.recovery(|_| {});
+        await_done(&mut world, &order);
+        assert!(!admits(&world, "thief"));
+    }
+}
+
+#[test]
+fn a_registry_that_went_back_takes_no_earlier_proposal_to_restore() {
+    let mut world = with_app(3);
+    world.must(Action::Revoke(instance("thief")));
+    write_up_to(&mut world, 10);
+    let mut proposal = world.draft(Action::Restore(instance("thief")));
+    proposal.basis = Some(proposal.action.outlook(&world.view()).basis);
+    let old = disks(&world);
+    let same = disks(&world);
+    restart_from(&mut world, same);
+    write_up_to(&mut world, 20);
+    let mut later = world.draft(Action::Restore(instance("thief")));
+    later.basis = Some(later.action.outlook(&world.view()).basis);
+    world.must(Action::Withdraw(later.hash()));
+    world.run(1000);
+
+    restart_from(&mut world, old);
+    let is_refused = |world: &mut World, order: &Order| {
+        let order = world.keys.endorse(order.clone());
+        matches!(world.submit(&order, 2), Answer::Refused(_))
+    };
+    assert!(is_refused(&mut world, &proposal));
+    world.script(0..3, |it| it.opens = false);
+    let recovery = world.recovery(|_| {});
+    stays_pending(&mut world, &recovery, "data");
+    assert!(is_refused(&mut world, &later) && !admits(&world, "thief"));
 }
 
 #[test]
@@ -533,4 +655,110 @@ fn a_minority_of_slow_clocks_does_not_help_a_recovery_to_set_the_time_back() {
         let time_ms = world.stamp().time_ms;
         assert!(time_ms.abs_diff(world.unix_ms()) < 60_000, "{slow:?}");
     }
+}
+
+#[test]
+fn a_block_of_a_later_epoch_does_not_stand_in_for_its_orders() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    world.must(Action::Revoke(instance("thief")));
+    write_up_to(&mut world, 20);
+    world.stop_nodes(0..3);
+    restart_from(&mut world, vec![Vec::new(); 5]);
+    for node in 0..2 {
+        world.nodes[node].view.clone_from(&old.nodes[node].0);
+        world.reboot(node);
+    }
+    let order = world.recovery(|it| it.accept_empty = true);
+    await_done(&mut world, &order);
+    assert!(admits(&world, "thief"));
+
+    world.reboot(2);
+    world.until(5000, |it| !it.status().objectors.is_empty());
+    let order = world.recovery(|it| it.accept_loss = true);
+    await_done(&mut world, &order);
+    write_up_to(&mut world, 0);
+    assert!(!admits(&world, "thief") && world.status().objectors.is_empty());
+}
+
+#[test]
+fn a_plain_recovery_waits_a_while_for_a_disk_that_is_being_read() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    world.script(2..3, |it| it.opens = false);
+    let order = world.recovery(|_| {});
+    assert!(matches!(world.submit(&order, 10), Answer::Pending(_)));
+    assert!(matches!(world.submit(&order, 10), Answer::Done { .. }));
+}
+
+#[test]
+fn a_node_that_waits_for_a_slot_is_heard() {
+    let mut world = with_app(3);
+    world.stop_nodes(0..3);
+    world.add_nodes(8);
+    world.script(3..11, |it| it.exchange_ms = 60_000);
+    world.run(1000);
+    let waits = |it: &usize| world.denial(*it) == Some(Refusal::Waiting);
+    let node = (3..11).find(waits).unwrap();
+    let seen = Mark::of_epoch(9, 0);
+    world.send(node, ToRegistry::Object(seen));
+    world.until(1000, |it| !it.status().objectors.is_empty());
+}
+
+#[test]
+fn a_node_that_is_revoked_and_restored_during_a_recovery_gets_its_slot_again() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    world.script(0..3, |it| it.opens = false);
+    let order = world.recovery(|it| it.accept_loss = true);
+    stays_pending(&mut world, &order, "data");
+    let node = Revocation::Node(world.nodes[0].id());
+    world.must(Action::Revoke(node.clone()));
+    world.run(1000);
+    world.must(Action::Restore(node));
+    world.script(0..3, |it| it.opens = true);
+    await_done(&mut world, &order);
+    assert!(world.view().seat_of(&world.nodes[0].boot.id).is_some());
+}
+
+#[test]
+fn a_node_that_is_restored_during_a_recovery_is_not_removed_afterwards() {
+    let mut world = with_app(5);
+    write_up_to(&mut world, 10);
+    let node = Revocation::Node(world.nodes[4].id());
+    world.must(Action::Revoke(node.clone()));
+    world.run(1000);
+    assert!(world.view().slots.values().any(|it| it.leaving));
+    world.stop_nodes(0..5);
+    let order = world.recovery(|_| {});
+    world.submit(&order, 3);
+    world.must(Action::Restore(node));
+    (0..5).for_each(|node| drop(world.reboot(node)));
+    await_done(&mut world, &order);
+    assert!(!world.view().slots.values().any(|it| it.leaving));
+}
+
+#[test]
+fn an_admin_who_is_being_left_out_cannot_prolong_a_probation() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let same = disks(&world);
+    restart_from(&mut world, same);
+    let mut admins = world.view().policy.admins.clone();
+    admins.generation = admins.next_generation(Format::V4);
+    let thief = world.keys.admins.last().unwrap().clone();
+    admins.keys.retain(|it| *it != thief.public());
+    admins.threshold = 1;
+    let signatures = (world.keys.sign(admins.clone(), &world.keys.admins)).signatures;
+    let handover = world.draft(Action::ReplaceAdmins(Succession { signatures, admins }));
+    let handover = world.keys.endorse(handover);
+    stays_pending(&mut world, &handover, "the registry has restarted");
+
+    let revocation = world.draft(Action::Revoke(Revocation::Node(world.nodes[0].id())));
+    let revocation = world.keys.sign(revocation, &[thief]);
+    assert!(matches!(world.submit(&revocation, 2), Answer::Pending(_)));
+    world.script(0..3, |it| it.anchors = true);
+    await_done(&mut world, &handover);
+    assert!(world.view().policy.banned_platforms.is_empty());
 }

@@ -501,7 +501,7 @@ fn a_revoked_member_counts_as_one_that_has_not_answered() {
 fn a_longer_chain_from_an_earlier_era_does_not_hide_the_loss_of_this_ones() {
     for one_is_current in [false, true] {
         let (mut world, base) = at_rest();
-        let order = world.recovery(|_| {});
+        let order = world.recovery(|it| it.accept_loss = true);
         await_done(&mut world, &order);
         world.script(0..5, |it| it.anchors = true);
         world.await_anchors(5000);
@@ -516,7 +516,7 @@ fn a_longer_chain_from_an_earlier_era_does_not_hide_the_loss_of_this_ones() {
             // Another history's terms may be the higher.
             world.nodes[1].tip = Some(block(head.term + 1, given_up.height + 1));
             let (mut tip, node) = (block(head.term, head.height + 1), &mut world.nodes[0]);
-            tip.version = 1 << kedge_core::log::ERA_SHIFT;
+            tip.version = head.version;
             (node.applied, node.tip) = (Some(head.head()), Some(tip));
         }
         let order = world.recovery(|_| {});

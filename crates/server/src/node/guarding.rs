@@ -182,6 +182,7 @@ mod tests {
             certificate: Vec::new(),
             later: Vec::new(),
             guards: view.policy.custody.guards.clone(),
+            keying: None,
         });
         guarding.passes(&replica(from), &mut message) && !guards_in(&message).is_empty()
     }

@@ -145,7 +145,8 @@ impl Stage {
         let is_done = self.order(&self.office.true_admins(), action)?;
         if is_done {
             let now = self.world.now;
-            self.world.forks().order_is_done(effect, now);
+            let by = generation(&self.office.true_admins());
+            self.world.forks().order_is_done(effect, by, now);
             self.world.forks().count("orders done");
         }
         Ok(is_done)
@@ -235,7 +236,11 @@ impl Stage {
         let succession = new.successions[from].clone();
         if self.order(&old, Action::ReplaceAdmins(succession))? {
             let now = self.world.now;
-            (self.world.forks()).order_is_done(Effect::Admins(generation(&new)), now);
+            (self.world.forks()).order_is_done(
+                Effect::Admins(generation(&new)),
+                generation(&old),
+                now,
+            );
             self.world.forks().count("admins replaced");
         }
         Ok(())

@@ -67,6 +67,9 @@ impl Stage {
         {
             (self.world.forks()).registry_is_as_in(&self.snapshots[moment].past);
         }
+        if self.world.running_replicas().is_empty() {
+            self.world.forks().recoveries_lapse();
+        }
         for (machine, lot) in lots.iter().enumerate() {
             if !lot.stays_off {
                 self.start(machine);

@@ -18,6 +18,8 @@ use crate::{
 
 /// With every machine running. It allows for a plain recovery, then one that names a loss, then the last.
 const RECOVERS_WITHIN: Duration = Duration::from_secs(90);
+/// A disk whose files read as nothing that was written may be away for a while, so its node tries for this long.
+const GARBLED_DISK_OPENS_AFTER: Duration = Duration::from_secs(120);
 /// Advice counts once it has stood this long, since nodes that are starting change it.
 const ADVICE_STANDS: Duration = Duration::from_secs(3);
 /// As long as it takes to be sure that bringing nodes back has not helped.
@@ -31,7 +33,8 @@ impl Stage {
         tracing::info!("every machine is started");
         (0..self.world.machines.len()).for_each(|machine| self.start(machine));
         self.office.incident.advice = None;
-        let mut deadline = self.world.now + RECOVERS_WITHIN;
+        let began = self.world.now;
+        let mut deadline = began + RECOVERS_WITHIN;
         loop {
             if let Some(status) = self.follow_status(deadline.saturating_sub(self.world.now))?
                 && self.serves_everywhere(&status)?
@@ -43,6 +46,9 @@ impl Stage {
             if self.world.now >= deadline && self.go_back_to_a_state_set_aside()? {
                 deadline = self.world.now + RECOVERS_WITHIN;
             }
+            if self.world.now >= deadline && self.waits_for_a_damaged_disk() {
+                deadline = deadline.max(began + GARBLED_DISK_OPENS_AFTER + RECOVERS_WITHIN);
+            }
             require!(
                 Progress,
                 self.world.now < deadline,
@@ -50,6 +56,14 @@ impl Stage {
                 self.office.incident.last_status
             );
         }
+    }
+
+    fn waits_for_a_damaged_disk(&mut self) -> bool {
+        self.world.nodes().any(|machine| {
+            let node = self.world.machines[machine].node;
+            let text = format!("node {node} has not yet shown its data");
+            self.office.incident.last_status.contains(&text) && self.world.is_garbled(machine)
+        })
     }
 
     /// By the steps in `docs/recovery.md`, if the status points to them and a node has such a folder.

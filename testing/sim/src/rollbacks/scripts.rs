@@ -1,6 +1,6 @@
 //! Set disasters, under the same oracle and admin. Unlike a seed, each stays what it is when the protocol changes.
 
-use kedge_store::Tuning;
+use kedge_store::{Disk, Tuning};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -59,6 +59,14 @@ impl Stage {
             stays_off: letter == 'o',
         };
         self.strike(&Vec::from_iter(letters.replace(' ', "").chars().map(lot)));
+    }
+
+    /// Of a node that is off.
+    fn lose_view(&mut self, node: usize) {
+        let machine = self.world.nodes().start + node;
+        let disk = &self.world.machines[machine].disk;
+        disk.remove("view").and_then(|()| disk.sync()).unwrap();
+        self.world.forks().node_has_no_view(machine);
     }
 
     fn mark(&mut self) -> usize {
@@ -160,15 +168,106 @@ fn the_one_disk_that_is_left_is_enough() -> Checked {
 }
 
 #[test]
-#[should_panic(expected = "it does not yet hold the secret")]
-fn known_issue_a_disk_gets_keys_that_no_saved_view_leads_to() {
-    leave_one_disk(&mut cluster(3, 0).unwrap(), true).unwrap();
+fn a_disk_opens_although_no_saved_view_leads_to_its_keys() -> Checked {
+    leave_one_disk(&mut cluster(3, 0)?, true)
 }
 
 #[test]
-#[should_panic(expected = "a recovery does not end")]
-fn known_issue_a_replica_with_a_disk_from_an_abandoned_recovery_never_votes() {
-    let played = ends_in(PLAIN, 1, 3, |stage| {
+fn a_disk_opens_although_only_its_note_is_left_of_a_change_of_admins() -> Checked {
+    let mut stage = cluster(3, 0)?;
+    stage.replace_admins()?;
+    stage.pass(7 * SECOND)?;
+    stage.strike_as(0, "bbo ooo");
+    stage.lose_view(0);
+    stage.strike_as(0, "bbb ree");
+    stage.demand_recovery()?;
+    assert_eq!(stage.world.forks().counts["admins replaced"], 1);
+    Ok(())
+}
+
+#[test]
+fn a_joiner_without_a_view_has_its_writes_kept() -> Checked {
+    ends_in(PLAIN, 1, 3, |stage| {
+        stage.grow(1)?;
+        stage.pass(3 * SECOND)?;
+        stage.strike_as(0, "ooo oooo");
+        stage.lose_view(3);
+        stage.strike_as(0, "eee bbbr");
+        Ok(())
+    })
+}
+
+/// The third node alone has the last writes, and is off during a plain recovery.
+fn recover_without_the_only_witness(stage: &mut Stage) -> Checked {
+    stage.strike_as(0, "eee bbo");
+    stage.office.incident = Default::default();
+    stage.are_writing = false;
+    assert!(stage.follow_status(PATIENCE)?.is_some());
+    Ok(())
+}
+
+#[test]
+fn a_node_that_missed_a_plain_recovery_has_its_writes_kept() -> Checked {
+    ends_in(SHOWN, 0, 3, recover_without_the_only_witness)
+}
+
+#[test]
+fn a_node_that_missed_a_plain_recovery_and_later_writes_has_the_loss_shown() -> Checked {
+    ends_in(SHOWN, 1, 3, |stage| {
+        recover_without_the_only_witness(stage)?;
+        stage.are_writing = true;
+        stage.pass(3 * SECOND)
+    })
+}
+
+#[test]
+fn a_node_that_only_lags_follows_a_recovery_that_it_missed() -> Checked {
+    ends_in(ANY, 1, 3, |stage| {
+        stage.strike_as(0, "... ..o");
+        stage.pass(2 * SECOND)?;
+        stage.strike_as(0, "eee rro");
+        stage.goes_on()
+    })
+}
+
+#[test]
+fn a_loss_accepted_long_ago_does_not_cover_a_history_that_began_since() -> Checked {
+    ends_in(SHOWN, 2, 3, |stage| {
+        stage.strike_as(0, "bbb bbo");
+        stage.goes_on()?;
+        stage.demand_recovery()?;
+        let recovered = stage.mark();
+        stage.strike_as(0, "bbb bbb");
+        stage.goes_on()?;
+        stage.strike_as(recovered, "bbb bb.");
+        Ok(())
+    })
+}
+
+/// A known issue: see docs/recovery.md. To those nodes, the loss was accepted after their writes.
+#[test]
+#[should_panic(expected = "no loss is shown")]
+fn known_issue_a_loss_also_covers_what_its_silent_nodes_write_later_elsewhere() {
+    let play = || {
+        let mut stage = cluster(3, 0)?;
+        stage.strike_as(0, "eee roo");
+        stage.office.incident.is_hasty = true;
+        stage.follow_status(PATIENCE)?;
+        let recovered = stage.mark();
+        stage.strike_as(0, "bbb obb");
+        stage.goes_on()?;
+        stage.strike_as(recovered, "bbb b..");
+        stage.demand_recovery()?;
+        Checked::Ok(stage.world.forks().counts.clone())
+    };
+    let counts = play().unwrap();
+    assert_eq!(counts["recoveries without silent members"], 1);
+    assert!(counts.contains_key(SHOWN), "no loss is shown");
+}
+
+#[test]
+fn a_replica_with_a_disk_from_an_abandoned_recovery_votes_again() -> Checked {
+    ends_in(PLAIN, 1, 3, |stage| {
         stage.strike_as(0, "bbb ...");
         stage.demand_recovery()?;
         let recovered = stage.mark();
@@ -176,8 +275,7 @@ fn known_issue_a_replica_with_a_disk_from_an_abandoned_recovery_never_votes() {
         stage.goes_on()?;
         stage.strike_as(recovered, "b.. ...");
         Ok(())
-    });
-    played.unwrap();
+    })
 }
 
 #[test]

@@ -29,7 +29,7 @@ pub(super) struct Stage {
     pub unharmed_since: Option<u64>,
     snapshot_at: Duration,
     /// In some stretches nobody writes, so that two histories differ only in blocks or orders.
-    are_writing: bool,
+    pub are_writing: bool,
     written: Vec<usize>,
 }
 

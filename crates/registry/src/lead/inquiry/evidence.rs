@@ -30,6 +30,8 @@ pub(super) struct Fact {
 }
 
 pub(super) struct Evidence<'a> {
+    /// Where each was heard of.
+    pub marks: Vec<Mark>,
     facts: BTreeMap<Head, Fact>,
     /// Anchored too, but a chain need not have them: an earlier recovery may have given them up.
     earlier: Vec<Fact>,
@@ -68,23 +70,25 @@ impl<'a> Evidence<'a> {
         view: &View,
         objections: &[Mark],
     ) -> Self {
-        let stored = state.stored_version.filter(|_| state.carried.is_empty());
         let own = Fact {
             head: recovery.own_stamp.head,
             term: Some(state.head_term),
-            version: state.descent.version.exact().or(stored),
+            version: state.head_version(),
         };
         let heard = (panel.stamps().map(|it| it.mark())).chain(objections.iter().copied());
-        let heard = heard.map(|it| ((it.era, it.epoch), Fact::heard(&it)));
-        let applied = panel.disks().map(|it| {
-            let epoch = it.applied.as_ref().map_or(0, |it| it.floor);
-            ((era_on(it).unwrap_or(view.era), epoch), applied_on(it))
-        });
-        let all = [((recovery.own_stamp.era, recovery.own_stamp.epoch), own)].into_iter();
+        let heard = heard.map(|it| (it, Fact::heard(&it)));
+        let applied = panel.disks().map(|it| (mark_on(it, view), applied_on(it)));
+        let own_mark = Mark {
+            term: state.head_term,
+            ..recovery.own_stamp.mark()
+        };
+        let all = [(own_mark, own)].into_iter().chain(heard).chain(applied);
+        let all = Vec::from_iter(all);
+        let marks = all.iter().map(|it| it.0);
+        let marks = (marks.filter(|it| it.epoch > 0 || view.branches.is_empty())).collect();
         let mut facts = BTreeMap::new();
-        let all = all.chain(heard).chain(applied);
         let (past, present): (Vec<_>, Vec<_>) =
-            all.partition(|&((era, epoch), _)| view.has_left(era, epoch));
+            all.into_iter().partition(|it| view.has_left(&it.0));
         // † The view says where its branch began, even if no disk has a block from then or since.
         let onset = view.branches.last().map(|it| Fact {
             version: it.version.exact(),
@@ -109,6 +113,7 @@ impl<'a> Evidence<'a> {
             version: None,
         });
         Self {
+            marks,
             facts,
             earlier: past.into_iter().map(|it| it.1).chain(ends).collect(),
             histories: (state.view.format >= Format::V4).then_some(histories),
@@ -196,7 +201,9 @@ impl<'a> Evidence<'a> {
         };
         let is_skipped = chain.end_of(term).is_some_and(|end| end < height);
         let mut terms = chain.terms_from(height).filter(|&later| later >= term);
-        height < chain.tip.height && !is_skipped && terms.any(descends)
+        let is_of_later_era =
+            (fact.version).is_some_and(|it| it >> ERA_SHIFT > era_of(chain.tip).into());
+        height < chain.tip.height && !is_skipped && !is_of_later_era && terms.any(descends)
     }
 
     /// `fact` is not known to be on the chain that leads through `kept`.
@@ -229,14 +236,20 @@ impl<'a> Evidence<'a> {
         shared.max().map_or(Parting::Unknown, Parting::After)
     }
 
-    /// No version in that block is higher.
+    /// No write in that block has a higher version.
     fn most_in(&self, fact: &Fact) -> Option<u64> {
         let is_later = |it: &&Fact| {
             fact.term
                 .is_some_and(|term| it.is_above(term, fact.head.height))
         };
         let later = self.facts.values().filter(is_later).chain([fact]);
-        later.filter_map(|it| it.version).min()
+        let version = later.filter_map(|it| it.version).min()?;
+        let has_it = |it: &&&Branches| fact.term.is_some_and(|term| it.holds(term, fact.head));
+        let histories = self.histories.iter().flatten().filter(has_it);
+        histories
+            .map(|it| it.last_write(version))
+            .max()
+            .or(Some(version))
     }
 }
 
@@ -283,6 +296,17 @@ pub(super) fn applied_on(disk: &DiskReport) -> Fact {
             version: disk.applied_version,
         },
     }
+}
+
+/// Of its applied block. Below format 4 that tells no epoch, and perhaps no era but the view's.
+pub(super) fn mark_on(disk: &DiskReport, view: &View) -> Mark {
+    let era = era_on(disk).unwrap_or(view.era);
+    let older = Mark {
+        head: disk.anchored,
+        term: applied_on(disk).term.unwrap_or(0),
+        ..Mark::of_epoch(era, 0)
+    };
+    disk.applied.as_ref().map_or(older, Mark::of_block)
 }
 
 /// That of its applied block, or a later one.

@@ -61,9 +61,12 @@ impl<'a> Histories<'a> {
         let nodes = views.flat_map(|it| &it.by);
         let witnesses = nodes.filter_map(|node| self.panel.witnesses.get(node));
         let versions = witnesses.map(|it| it.disk.as_ref()?.applied_version);
-        let own = is_on_side(&self.recovery.own_view).then(|| self.state.descent.version.exact());
+        let own = is_on_side(&self.recovery.own_view).then(|| self.state.head_version());
         let shared = side.branches.shared_version(&other.branches);
-        (versions.chain(own)).any(|version| version.zip(shared).is_none_or(|it| it.0 > it.1))
+        let is_later = |(version, shared)| {
+            side.branches.last_write(version) > side.branches.last_write(shared)
+        };
+        (versions.chain(own)).any(|version| version.zip(shared).is_none_or(is_later))
     }
 
     /// Below format 4, a registry that was rolled back may have counted its epoch up again on a false
@@ -78,8 +81,8 @@ impl<'a> Histories<'a> {
 
 /// Whether the history of `view` has been through that epoch, or has left its era by a recovery.
 pub(super) fn has_passed(view: &View, era: u32, epoch: u64) -> bool {
-    let is_within = view.descends_from(&Mark::of_epoch(era, epoch));
-    view.has_left(era, epoch) || (era == view.era && is_within)
+    let seen = Mark::of_epoch(era, epoch);
+    view.has_left(&seen) || (era == view.era && view.descends_from(&seen))
 }
 
 fn follows(view: &View, other: &View) -> bool {

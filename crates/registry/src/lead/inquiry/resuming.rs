@@ -3,25 +3,26 @@
 use std::collections::BTreeMap;
 
 use kedge_core::{
-    branches::{Cause, Mark, Version},
+    branches::{Cause, Extent, Mark, TermEnd, Version, Weighed},
     format::Format,
     ids::NodeId,
-    log::{ERA_LEAP, ERA_SHIFT, Head, Header},
+    log::{ERA_LEAP, ERA_SHIFT, Head, Header, SECOND_SHIFT, SECONDS_AN_ERA},
     session::DiskReport,
     view::{Slot, SlotState, View},
 };
 use rand::RngExt;
 
 use super::{
-    Review, Wait,
-    evidence::{Evidence, Fact, Verdict, applied_on},
+    Review, SETTLE_FOR_LOSS, Wait,
+    evidence::{Evidence, Fact, Verdict, applied_on, mark_on},
+    extents::extents,
     histories::{Choice, has_passed},
     witnesses::{Witness, is_revoked},
 };
 use crate::{
     admin::Loss,
     lead::chains::{Chain, Chains, Member, era_of},
-    state::{Leap, Onset, Resumption},
+    state::{Leap, NewBranch, Onset, Resumption},
 };
 
 /// Versions of later eras are no longer exact as JSON's numbers.
@@ -57,11 +58,33 @@ impl Review<'_> {
         self.require_survivor(&chains)?;
         let is_vouched =
             self.require_members(view, "shown their data", |it| self.has_disk(it), has_data)?;
-        if !is_vouched {
+        // † Any node that answers may have the only copy of a write. One that takes too long objects afterwards.
+        if !is_vouched || self.since_news() < SETTLE_FOR_LOSS {
             self.require_disks()?;
         }
+        let resume = |tip: &Header, earlier: &[TermEnd], onset, sure_version| {
+            let (term, height) = match onset {
+                Onset::Carried => (state.head_term, state.head.height),
+                Onset::Block { term, head, .. } => (term, head.height),
+            };
+            let earlier = earlier.iter().filter(|it| it.height <= height).copied();
+            let heard = self.panel.witnesses.keys().copied();
+            let weighed = Weighed {
+                chain: earlier.chain([TermEnd { term, height }]).collect(),
+                extents: self.extents(choice.view, &evidence),
+                heard: heard.filter(|_| self.inquiry.may_lose).collect(),
+                sure_version,
+                orders: state.word_ids(),
+            };
+            self.resume(choice.view, tip, onset, weighed)
+        };
         let Some((way, doubt)) = self.best_way(&chains, &evidence, choice.view) else {
-            return Ok(self.resume(&Header::genesis(), Onset::at(&Header::genesis())));
+            return Ok(resume(
+                &Header::genesis(),
+                &[],
+                Onset::at(&Header::genesis()),
+                0,
+            ));
         };
         let tip = way.chain.tip;
         let mut verdict = evidence.judge(&chains, way.chain);
@@ -80,7 +103,7 @@ impl Review<'_> {
         }
 
         // † Those who are missing may have given the versions of later blocks to other writes, and other seeds.
-        let is_cut = view.format >= Format::V4 && (verdict.lacks.is_some() || !is_vouched);
+        let is_cut = view.format >= Format::V4 && (verdict.loses.is_some() || !is_vouched);
         let onset = match way.is_carried_on {
             true => Onset::Carried,
             false if is_cut => onset_at(&verdict),
@@ -101,7 +124,26 @@ impl Review<'_> {
             let shared = choice.rivals.iter().map(|it| shared(it).unwrap_or(0));
             self.require_agreement(keeps, shared.fold(verdict.version, u64::min), verdict.loses)?;
         }
-        Ok(self.resume(tip, onset))
+        Ok(resume(
+            tip,
+            &way.chain.disk.term_ends,
+            onset,
+            verdict.version,
+        ))
+    }
+
+    fn extents(&self, view: &View, evidence: &Evidence) -> Vec<Extent> {
+        let state = self.cx.state();
+        let shown = self.panel.views.iter().map(|it| &*it.view);
+        let views = shown.chain([&*self.recovery.own_view]);
+        let view_marks = views.clone().map(|it| Mark::of_epoch(it.era, it.epoch));
+        let lacked = self.panel.keyings().filter(|it| !it.is_in(&state.view));
+        let objections = Vec::from_iter(self.objections().map(|it| it.1));
+        let is_hearsay = |it: &Mark| it.is_of_view() && objections.contains(it);
+        let (told, heard): (Vec<_>, Vec<_>) = evidence.marks.iter().copied().partition(is_hearsay);
+        let heard = (heard.into_iter().chain(view_marks)).chain(lacked.map(|it| it.given_at));
+        let told = told.into_iter().chain(state.descent.unproven_ends.clone());
+        extents(view, heard, told, views)
     }
 
     /// What the nodes remembered that stopped the cluster. They may since have lost it, or gone.
@@ -153,10 +195,13 @@ impl Review<'_> {
             let has_it = |view: &&View| term.is_some_and(|term| view.branches.holds(term, head));
             choice.rivals.iter().any(has_it) && !has_it(&choice.view)
         };
+        if !shown.iter().all(is_rivals) {
+            shown.retain(|it| !is_rivals(it));
+        }
         // † A chain from an earlier era may be the longer, and a recovery has given it up.
-        let rank = |it: &Chain| (!is_rivals(it), era_of(it.tip));
-        let best = shown.iter().map(rank).max();
-        shown.retain(|it| Some(rank(it)) == best);
+        let newest = shown.iter().map(|it| era_of(it.tip)).max();
+        let is_unweighed = |it: &Chain| choice.view.has_dropped(&mark_on(it.disk, choice.view));
+        shown.retain(|it| Some(era_of(it.tip)) == newest || is_unweighed(it));
         Chains {
             shown,
             members: members.map(|slot| member(&slot.node)).collect(),
@@ -298,10 +343,13 @@ impl Review<'_> {
         })
     }
 
-    fn resume(&self, tip: &Header, onset: Onset) -> Resumption {
+    fn resume(&self, source: &View, tip: &Header, onset: Onset, weighed: Weighed) -> Resumption {
         let view = &self.cx.state().view;
         let heard =
             (self.panel.stamps().map(|it| it.mark())).chain(self.objections().map(|it| it.1));
+        // Those that this recovery gave have its own era.
+        let lacked = self.panel.keyings().filter(|it| !it.is_in(view));
+        let heard = heard.chain(lacked.map(|it| it.given_at));
         let tips = self.panel.disks().filter_map(|it| it.tip.as_ref());
         let tips = tips.map(|it| (era_of(it), it.floor, it.term));
         let seen = heard.map(|it| (it.era, it.epoch, it.term)).chain(tips);
@@ -324,7 +372,18 @@ impl Review<'_> {
             term: past(term),
             time_ms: self.least_time(),
             corrected_ms: self.corrected_time(),
-            branch: group.map(|it| (Leap::new(it, &mut self.chance("leap")), onset)),
+            branch: group.map(|it| NewBranch {
+                leap: Leap::new(it, &mut self.chance("leap")),
+                cause: match self.inquiry.may_lose {
+                    true => Cause::Loss,
+                    false => Cause::Recovery,
+                },
+                source: (source.era, source.epoch),
+                onset,
+                // † Recoveries that know nothing of each other may begin one era.
+                skipped_versions: (self.clock_s() % SECONDS_AN_ERA) << SECOND_SHIFT,
+                weighed,
+            }),
         }
     }
 
@@ -361,10 +420,20 @@ impl Review<'_> {
     /// † The nodes that it does without may have been through other recoveries, whose versions are in use.
     fn eras_to_skip(&self, era: u32) -> u32 {
         let least = ERA_LEAP.min(LAST_ERA.saturating_sub(era) / 16);
-        match self.recovery.accept_loss && least > 0 {
-            true => self.chance("era").random_range(least..2 * least),
-            false => 0,
+        if !self.inquiry.may_lose || least == 0 {
+            0
+        } else if self.cx.state().view.format >= Format::V4 {
+            // The new era goes round with the clock, so that a later such recovery has higher versions.
+            let ahead = (self.clock_s() / SECONDS_AN_ERA) as i64 - i64::from(era + 1);
+            least + ahead.rem_euclid(least.into()) as u32
+        } else {
+            self.chance("era").random_range(least..2 * least)
         }
+    }
+
+    /// The admin's.
+    fn clock_s(&self) -> u64 {
+        self.terms().map_or(0, |it| it.clock_ms / 1000)
     }
 }
 

@@ -8,6 +8,7 @@ use std::{
 
 use kedge_core::{
     ids::{Hash, IncarnationId, NodeId},
+    keying::Keying,
     log::Header,
     session::{DiskReport, Fenced, Stamp},
     view::{SignedView, View, ViewSeal},
@@ -27,15 +28,19 @@ pub(super) struct Witnesses {
     /// When a node first answered, and when one did that or first showed its disk.
     pub met_at: Duration,
     pub news_at: Duration,
+    /// How often one has shown other keys than before.
+    pub keyings: u64,
 }
 
 pub(super) struct Witness {
+    pub node: NodeId,
     pub id: IncarnationId,
     pub heard_at: Duration,
     /// The hash in its seal.
     pub view: Option<Hash>,
     pub stamp: Option<Stamp>,
     pub disk: Option<DiskReport>,
+    pub keying: Option<Keying>,
 }
 
 /// A view that the registry signed.
@@ -60,6 +65,7 @@ impl Witnesses {
             views: BTreeMap::new(),
             met_at: now,
             news_at: now,
+            keyings: 0,
         }
     }
 
@@ -78,13 +84,17 @@ impl Witnesses {
         // A large view comes only with some of a node's reports.
         let earlier = (self.all.get(&node)).and_then(|it| it.view.filter(|_| it.id == id));
         let witness = Witness {
+            node,
             id,
             heard_at: cx.now,
             view: (fenced.view).map_or(earlier, |view| self.record_view(cx, node, view, true)),
             stamp: fenced.stamp,
             disk: fenced.disk,
+            keying: fenced.keying,
         };
         let known = self.all.get(&node);
+        self.keyings +=
+            u64::from(known.and_then(|it| it.keying.as_ref()) != witness.keying.as_ref());
         if known.is_none() {
             self.met_at = cx.now;
         }
@@ -157,6 +167,10 @@ impl Panel<'_> {
 
     pub fn stamps(&self) -> impl Iterator<Item = Stamp> {
         self.witnesses.values().filter_map(|it| it.stamp)
+    }
+
+    pub fn keyings(&self) -> impl Iterator<Item = &Keying> {
+        self.witnesses.values().filter_map(|it| it.keying.as_ref())
     }
 
     pub fn disks(&self) -> impl Iterator<Item = &DiskReport> {

@@ -239,6 +239,7 @@ impl World {
             applied: None,
             blocks: Vec::new(),
             unproven: None,
+            keying: None,
             damaged_tip: None,
             script: Script::default(),
         });

@@ -35,6 +35,7 @@ pub struct Node {
     pub blocks: Vec<Header>,
     /// Shown to a recovery beside `view`.
     pub unproven: Option<SignedView>,
+    pub keying: Option<kedge_core::keying::Keying>,
     pub script: Script,
 }
 
@@ -193,13 +194,14 @@ impl Node {
     }
 
     fn confirmed(&mut self, now: u64, confirmed: &Confirmed) {
+        let node = self.id();
         let (boot, stamp) = (&mut self.boot, confirmed.stamp);
         let kept = self
             .view
             .as_ref()
             .map(|it| Mark::of_epoch(it.view.era, it.view.epoch));
         let is_dropped = |seen: &Mark| match &confirmed.view {
-            Some(ViewUpdate::Whole(signed)) => signed.view.has_dropped(seen),
+            Some(ViewUpdate::Whole(signed)) => signed.view.is_refuted_by(&node, seen),
             _ => false,
         };
         let mut known = boot.stamp.map(|it| it.mark()).into_iter().chain(kept);
@@ -350,6 +352,7 @@ impl Node {
             attempt,
             view: self.view.clone(),
             unproven: self.unproven.clone(),
+            keying: self.keying.clone(),
             stamp: self.boot.stamp,
             disk: (!self.boot.keys.is_empty() && self.script.opens).then_some(disk),
         }))

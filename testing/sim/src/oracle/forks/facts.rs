@@ -36,6 +36,8 @@ pub(super) struct Standing {
     pub era: u32,
     /// Of a write.
     pub version: u64,
+    /// The generation of the admins who gave an order.
+    pub by: u32,
     /// A majority of the replicas' disks are sure to know of it, or a recovery has just had to keep it.
     pub is_in_registry: bool,
     /// When a recovery last had the right to give it up. A later write on top of it ends that.
@@ -88,6 +90,7 @@ impl Standing {
             done_at,
             era,
             version,
+            by: 0,
             is_in_registry: true,
             waived_at: None,
             undone_by: None,
@@ -102,11 +105,9 @@ impl Standing {
 
 impl Forks {
     /// The registry has said "Done".
-    pub fn order_is_done(&mut self, effect: Effect, now: Duration) {
-        (self.facts).insert(
-            Fact::Order(effect),
-            Standing::new(now, self.recoveries.era, 0),
-        );
+    pub fn order_is_done(&mut self, effect: Effect, by: u32, now: Duration) {
+        let standing = Standing::new(now, self.recoveries.era, 0);
+        (self.facts).insert(Fact::Order(effect), Standing { by, ..standing });
     }
 
     /// Former admins order a new effect, or undo a known one. Only a registry of their time may obey.

@@ -99,10 +99,14 @@ impl Forks {
 
     /// Its saved view may be gone. [`World::has_stopped`] finds out about its blocks.
     pub fn node_is_damaged(&mut self, machine: MachineId, is_emptied: bool) {
+        self.node_has_no_view(machine);
         let memory = self.nodes.entry(machine).or_default();
-        memory.orders.clear();
         memory.is_blank |= is_emptied;
         memory.is_damaged = true;
+    }
+
+    pub fn node_has_no_view(&mut self, machine: MachineId) {
+        self.nodes.entry(machine).or_default().orders.clear();
     }
 
     /// Every replica has been given its undamaged disk of that time.
@@ -141,6 +145,12 @@ impl World {
     pub(crate) fn has_sound_disk(&mut self, machine: MachineId) -> bool {
         !self.forks().nodes[&machine].is_damaged
             && self.has_whole_state(machine, &self.machines[machine].disk)
+    }
+
+    /// Whether it has the secret, and a store that does not open.
+    pub(crate) fn is_garbled(&self, machine: MachineId) -> bool {
+        let disk = &self.machines[machine].disk;
+        self.secret_on(machine, disk).is_some() && self.open(machine, disk).is_none()
     }
 
     pub(crate) fn has_whole_state(&self, machine: MachineId, disk: &MemDisk) -> bool {

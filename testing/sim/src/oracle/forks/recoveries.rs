@@ -20,8 +20,8 @@ pub(super) struct Recoveries {
     pub loss_accepted_at: Option<Duration>,
     /// As the registry last told a node.
     pub era: u32,
-    /// When each was first given out.
-    began: BTreeMap<u32, Duration>,
+    /// The era and the end of each that accepted a loss while a node was silent.
+    given_up: Vec<(u32, Duration)>,
     orders: HashMap<Nonce, Recover>,
     fence: Option<Fence>,
     /// By era: whether a recovery with `--accept-loss` had ended by the time that it was given out.
@@ -46,18 +46,26 @@ impl Forks {
         self.recoveries.orders.insert(nonce, recover);
     }
 
-    /// The hosts may bring back a registry whose recovery knew nothing of a history that has grown since,
-    /// in an earlier era. Its nodes can't tell that from having been away while the admins gave it up.
+    /// The hosts may bring back a recovery that gave up its silent nodes, after those have written in an earlier
+    /// era. They can't tell that from having written before it.
     pub(in crate::oracle) fn see_era(&mut self, era: u32, now: Duration) {
         let recoveries = &mut self.recoveries;
         if recoveries.fence.is_some() || std::mem::replace(&mut recoveries.era, era) == era {
             return;
         }
-        let began = recoveries.began.get(&era).copied().unwrap_or(now);
-        for standing in self.facts.values_mut() {
-            if standing.era < era && began < standing.done_at && !standing.is_in_registry {
-                standing.waived_at.get_or_insert(now);
+        for &(era, ended) in recoveries.given_up.iter().filter(|it| it.0 <= era) {
+            for standing in self.facts.values_mut() {
+                if standing.era < era && ended < standing.done_at && !standing.is_in_registry {
+                    standing.waived_at.get_or_insert(now);
+                }
             }
+        }
+    }
+
+    /// Every replica has stopped. An order that their disks bring back accepts no loss.
+    pub fn recoveries_lapse(&mut self) {
+        for order in self.recoveries.orders.values_mut() {
+            (order.accept_loss, order.told) = (false, None);
         }
     }
 }
@@ -111,7 +119,6 @@ impl World {
         let now = self.now;
         let forks = self.forks();
         let recoveries = &mut forks.recoveries;
-        recoveries.began.entry(era).or_insert(now);
         if order.accept_loss {
             recoveries.loss_accepted_at = Some(now);
         }
@@ -142,16 +149,17 @@ impl World {
     ) -> Checked {
         let (now, members) = (self.now, self.members_of(view));
         let heard = Vec::from_iter(self.nodes().filter(|it| self.has_a_say(*it, view)));
+        let machines = self.nodes().len();
         let forks = self.forks();
         let witnesses = forks.nodes.iter().filter(|(machine, it)| {
             let has_answered = |at| at <= fenced_at || at + ANSWERS_AFTER <= now;
-            // No view that is left leads to its disk's keys. The flag covers it, as it does a silent node.
-            let is_locked_out =
-                it.is_locked_out_by(view) || (it.is_damaged && !members.contains(machine));
-            heard.contains(machine)
-                && it.running_since.is_some_and(has_answered)
-                && !(order.accept_loss && is_locked_out)
+            // Damage has taken all that led to its disk's keys. It can show no more than a silent node.
+            let is_locked_out = it.is_damaged && it.is_locked_out_by(view);
+            heard.contains(machine) && it.running_since.is_some_and(has_answered) && !is_locked_out
         });
+        if order.accept_loss && witnesses.clone().count() < machines {
+            forks.recoveries.given_up.push((view.era, now));
+        }
         // A majority that lacks a write shows that it was never acknowledged. A blank disk shows nothing.
         let able = members.iter().filter(|machine| {
             let memory = &forks.nodes[machine];
@@ -176,11 +184,21 @@ impl World {
             let is_given_up = match fact {
                 Fact::Write(_) => order.told.is_some_and(|it| standing.version > it.version),
                 Fact::Order(Effect::App(_) | Effect::Generation(..)) => order.accept_loss,
+                // To the adopted history, its signers may be former admins on old disks.
+                Fact::Order(effect) if effect.is_revocation() && witness.is_none() => {
+                    order.accept_loss && standing.by != view.policy.admins.generation
+                }
                 Fact::Order(_) => false,
             };
             let is_known = standing.is_in_registry || witness.is_some();
-            if standing.waived_at.is_some() || is_given_up || !is_known {
+            let is_kept = matches!(fact, Fact::Order(it) if it.is_revocation() && it.is_in(view));
+            let is_given_up = is_given_up && !is_kept;
+            if standing.waived_at.is_some() || is_given_up || (!is_known && order.accept_loss) {
                 waived += u64::from(standing.waived_at.replace(now).is_none());
+                continue;
+            }
+            // A node that was away must still object.
+            if !is_known {
                 continue;
             }
             if let Fact::Order(effect) = fact {

@@ -18,6 +18,8 @@ use crate::{
 /// A node that has run beside the registry for this long has been heard.
 const HEARD_AFTER: Duration = Duration::from_secs(4);
 
+const ORDERS_ARRIVE_WITHIN: Duration = Duration::from_secs(1);
+
 /// What an answer to a read says of the writes.
 struct Shown {
     versions: Vec<(usize, u64)>,
@@ -91,6 +93,11 @@ impl World {
         };
         let facts = self.forks().facts.iter();
         let due = facts.filter(|(_, it)| it.done_at < began && it.waived_at.is_none());
+        // The sequencer judges a write. The node that answers it has made no confirm for it.
+        let is_news = |(fact, it): &(&Fact, &Standing)| {
+            is_write && matches!(fact, Fact::Order(_)) && began < it.done_at + ORDERS_ARRIVE_WITHIN
+        };
+        let due = due.filter(|it| !is_news(it));
         let lacking = due.filter(|it| lacks(it.0, it.1)).map(|it| it.0.clone());
         let lacking: Vec<_> = lacking.collect();
         for fact in &lacking {
