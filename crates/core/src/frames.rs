@@ -139,7 +139,8 @@ pub enum Reply<'a> {
     /// Unasked, with id 0: the node will stop soon. It still answers, but the client should move.
     GoingAway,
     /// Unasked, with id 0: where else to ask for a first lease, one address for each region. Like
-    /// seeds, they are only places to dial, and earn no trust.
+    /// seeds, they are only places to dial, and earn no trust. With a request's id, ahead of its `TooOld`:
+    /// the members that have run the longest.
     Directions(Vec<String>),
     Found(Found),
     /// Unasked, with id 0, to a client whose [hello](crate::hello) states a need: how long its requests

@@ -14,6 +14,7 @@ use kedge_core::{
     error::{Code, Error},
     frames::{self, Change, FrameError, Reply, ReplyFrame, Request, RequestFrame},
     query::Query,
+    view::SlotState,
 };
 use kedge_service::{Call, Client, Grant, Held, Leasing, Op, Watch, Writer, turns};
 
@@ -251,7 +252,25 @@ impl<'a> Answers<'a> {
 
     pub fn fail(&mut self, Asked { id, op, call }: Asked, error: Error) {
         self.client.answered(op, call, Some(&error));
+        if error.code == Code::TooOld {
+            self.reply(id, Reply::Directions(self.elders()));
+        }
         self.reply(id, Reply::Error(error));
+    }
+
+    /// The members that have run the longest, and longer than this node, and so may remember more changes.
+    fn elders(&self) -> Vec<String> {
+        let gate = &self.client.lane.service.gate;
+        let standing = gate.standing();
+        let all = standing.view.iter().flat_map(|it| it.incarnations());
+        let mut members =
+            Vec::from_iter(all.filter(|(_, slot, _)| slot.state == SlotState::Member));
+        members.sort_by_key(|(.., process)| process.since_epoch);
+        let older = members
+            .iter()
+            .take_while(|(_, slot, _)| slot.node != gate.node);
+        let addresses = older.map(|(.., process)| process.client_address.clone());
+        addresses.take(frames::MAX_DIRECTIONS).collect()
     }
 
     /// † An answer without a version, such as "not found", may rest on a write too. So the version goes
