@@ -27,6 +27,8 @@ pub enum Frame {
         audit: Bytes,
         #[serde(with = "since_3")]
         shifts: Bytes,
+        #[serde(with = "kedge_core::format::since_4")]
+        formers: Vec<kedge_core::revise::Former>,
     },
     /// The state moves to this anchored header, through whichever of its ancestors are stored.
     Applied(Header),

@@ -470,6 +470,10 @@ fn what_ends_while_the_time_is_in_doubt_is_neither_served_nor_called_ended() {
         Code::Unavailable
     );
 
+    scene.clock_ms = None;
+    assert_eq!(scene.date_of(put("brief", None)), None);
+    let refusal = scene.script.node.gate().check_date(None).unwrap_err();
+    assert_eq!(refusal.code, Code::Unavailable);
     scene.clock_ms = Some(START + 5_000_000);
     assert_eq!(scene.write(put("brief", None)), Outcome::TimeInDoubt);
     assert_eq!(scene.date_of(put("name", None)), scene.clock_ms);
