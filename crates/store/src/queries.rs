@@ -114,8 +114,11 @@ impl Reader {
         let mut next = picks.stop.map(|it| it.last);
 
         picked.sort_by(|a, b| a.name.cmp(&b.name));
-        let mut bytes = 0;
-        let fitting = picked.iter().take(most).take_while(|it| {
+        // A lost value fails only the page that begins with it, so that a reader can go on after it.
+        let mut later = picked.iter().skip(1);
+        let lost = later.position(|it| it.located.placed.is_missing());
+        let (mut bytes, count) = (0, lost.map_or(most, |at| most.min(at + 1)));
+        let fitting = picked.iter().take(count).take_while(|it| {
             bytes += it.located.placed.value.secret_len();
             bytes <= MAX_ANSWER_BYTES
         });
@@ -149,6 +152,12 @@ impl Reader {
             next,
             version,
         })
+    }
+
+    /// The name with which that page begins, if it is near.
+    pub fn first_name(&self, wanted: &[Wanted<'_>], after: Option<&str>) -> Option<String> {
+        let picks = self.pick_all(&*self.verified().ok()?, wanted, after, 1);
+        picks.picked.into_iter().map(|it| it.name).min()
     }
 
     /// Every app's part is picked under one lock, so the page is of one moment.

@@ -91,7 +91,16 @@ impl Permit {
                 Query::Settings if judge.format < Format::V2 => Found::Settings(None),
                 Query::Settings => Found::Settings(Some(reader.settings(judge.app.id)?)),
                 Query::Secrets(asked) => {
-                    Found::Secrets(reader.secrets(&judge.split(asked)?, asked.after.as_deref())?)
+                    let (wanted, after) = (judge.split(asked)?, asked.after.as_deref());
+                    let page = reader.secrets(&wanted, after);
+                    if matches!(page, Err(ReadError::Lost))
+                        && let Some(name) = reader.first_name(&wanted, after)
+                    {
+                        let mut error = Error::from(Failure::Store(ReadError::Lost));
+                        error.message = format!("{name:?}: {}", error.message);
+                        return Err(error.into());
+                    }
+                    Found::Secrets(page?)
                 }
             })
         })
