@@ -23,7 +23,7 @@ use kedge_core::{
     format::Format,
     ids::{AppId, AppName, Hash, Nonce},
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
-    log::{Block, DigestKey, ERA_SHIFT, Effect, Header, Key, Record, Settings, Space, ValueRef},
+    log::{Block, DigestKey, Effect, Header, Key, Record, Settings, Space, ValueRef},
     policy::{App, Apps, Policy},
     wire,
     write::{Outcome, Receipt},
@@ -83,7 +83,7 @@ pub(super) struct Draft {
 impl Draft {
     pub fn new(
         base: &Header,
-        era: u32,
+        first_version: u64,
         digest_key: DigestKey,
         fresh: SecretKey,
         receipts: &Receipts,
@@ -94,7 +94,7 @@ impl Draft {
             digest_key,
             fresh,
             header: Header {
-                version: base.version.max(u64::from(era) << ERA_SHIFT),
+                version: base.version.max(first_version),
                 height: base.height,
                 ..Header::default()
             },

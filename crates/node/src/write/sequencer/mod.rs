@@ -99,7 +99,7 @@ impl Sequencer {
             term: stamp.term,
             draft: Draft::new(
                 base,
-                cx.view.era,
+                cx.view.first_version(),
                 secret.digest_key(),
                 cx.fresh.clone(),
                 receipts,
