@@ -10,6 +10,9 @@ use super::Node;
 /// A stored block that it leaves unacknowledged for this long shows that it does not keep up.
 const ACK_WITHIN: Duration = Duration::from_secs(2);
 const HUNG_AFTER: Duration = Duration::from_secs(1);
+/// With a store that does not open. It doubles at each try, since before format 4 each may hold up anchors.
+const STAY_OUT_FOR: Duration = Duration::from_secs(5);
+const MAX_DOUBLINGS: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct Probation {
@@ -20,6 +23,9 @@ pub(super) struct Probation {
     owed: Option<(u64, Duration)>,
     keeps_up: bool,
     is_unheard: bool,
+    /// When it lost its slot, and how often it has had one back since this process began.
+    out_since: Option<Duration>,
+    returns: u32,
 }
 
 impl Probation {
@@ -38,8 +44,12 @@ impl Node {
         let (it, stored) = (&mut self.probation, self.knowledge.stamp.stored);
         if self.enrolment.refusal().is_some() || self.cx.seat.is_none() {
             (it.owed, it.keeps_up) = (None, false);
+            if it.is_on {
+                it.out_since.get_or_insert(self.cx.now);
+            }
             return;
         }
+        it.returns += u32::from(it.out_since.take().is_some());
         let was_idle = it.is_idle();
         it.is_on = !self.cx.is_member();
         let (height, since) = *it.owed.get_or_insert((stored, self.cx.now));
@@ -65,6 +75,12 @@ impl Node {
             let state = &self.cx.view.secret;
             let is_opening = state.is_anchored() && secret.deriver(state).is_ok();
             let error = self.opening.error().or(secret.disk_error());
+            // It may go on without what it can't read, but only with a slot can it learn that others have that.
+            let pause = STAY_OUT_FOR * (1 << self.probation.returns.min(MAX_DOUBLINGS));
+            let is_time = (self.probation.out_since).is_some_and(|at| self.cx.now >= at + pause);
+            if is_time && self.opening.error().is_some() {
+                return None;
+            }
             return error.map(failed).or(is_opening.then_some(Refusal::Opening));
         };
         let is_hung = self.disks.syncing_for(self.cx.now) >= HUNG_AFTER;

@@ -9,6 +9,7 @@ use kedge_core::{
     view::{Change, Slot, SlotState},
 };
 use kedge_node::{Message, Output};
+use kedge_store::Disk;
 use kedge_testkit::script::*;
 
 fn joiner() -> Script {
@@ -17,13 +18,17 @@ fn joiner() -> Script {
 
 fn in_state(state: SlotState) -> Script {
     let mut script = Script::serving();
+    make(&mut script, state);
+    script
+}
+
+fn make(script: &mut Script, state: SlotState) {
     let slot = Slot {
         state,
         ..Slot::clone(&script.view.slots[&ME])
     };
     script.change(Change::Slot(ME, Arc::new(slot)));
     script.confirm();
-    script
 }
 
 /// Its last report after three seconds, in each half of which `step` is taken.
@@ -118,4 +123,27 @@ fn a_member_registers_whatever_its_disk_does_and_reports_a_sync_that_hangs() {
     assert!(report_after(&mut script, Script::commit).waits.sync_ms >= 2000);
     script.tell(ToNode::Denied(Refusal::Registering));
     assert!(tries_to_register(&mut script));
+}
+
+/// It goes on without a file only once it has seen a majority store blocks, and outside it sees none.
+#[test]
+fn a_joiner_whose_store_does_not_open_asks_again_now_and_then() {
+    let mut script = joiner();
+    let names = script.disk.list().unwrap();
+    let segments = names.iter().filter(|it| it.contains("-v1-"));
+    segments.for_each(|name| script.disk.wear_out(name, 0));
+    script.reboot();
+    make(&mut script, SlotState::Joining);
+    assert!(matches!(script.refusal(), Some(Refusal::Disk(_))));
+
+    let tries = [(); 3].map(|()| {
+        script.tell(ToNode::Denied(Refusal::Waiting));
+        let tries = (1..100).find(|_| tries_to_register(&mut script));
+        script.admit(1);
+        tries.expect("it never asks again")
+    });
+    assert!(
+        1 < tries[0] && tries[0] < tries[1] && tries[1] < tries[2],
+        "{tries:?}"
+    );
 }
