@@ -24,7 +24,7 @@ pub(super) enum Claim {
     /// The answer is later than usual, but so are many on a busy machine.
     Hunch,
     Overdue,
-    /// The request has tried two nodes. Without this, a burst would spend all on a spare that has failed too.
+    /// The request has tried two nodes, or was surely lost. Without this, a burst would spend all on a spare that has failed too.
     Further,
 }
 

@@ -22,6 +22,8 @@ const MAX_OUTBOX_BYTES: usize = 2 * frames::MAX_FRAME_BYTES;
 const STALL: Duration = Duration::from_secs(10);
 /// A datagram that has had no reply for this long will probably have none.
 pub(super) const LOST: Duration = Duration::from_secs(1);
+/// Well within the time after which a node drops a session that it has not heard.
+const RAREST_PINGS: Duration = Duration::from_secs(10);
 /// A node whose queue takes this long is short of CPU, and a copy or a handshake would add to that.
 const BUSY: Duration = Duration::from_millis(10);
 /// Against distance. All then leave for a region 80 ms away before their node would begin to ignore some.
@@ -122,12 +124,16 @@ pub(super) struct Link {
     pub asked: u32,
     /// It rests and has been quiet, so the next renewal of the lease goes there, in place of a ping.
     pub is_owed_renewal: bool,
+    /// Its silence has an excuse, and pings would only add to the cause.
+    pub may_be_swamped: bool,
     /// The shortest wait for a pong.
     pub quickest: Duration,
     /// Set once it can't be used any more.
     pub broken: Option<Error>,
     /// Closed by the client's choice, through no fault of the node.
     pub retired: bool,
+    /// When its ping last went, if that was in a datagram.
+    ping_left: Option<Instant>,
     stalled_until: Instant,
     /// When it last broke a long silence.
     woke: Instant,
@@ -158,7 +164,9 @@ impl Link {
             awaits_pong: false,
             asked: 0,
             is_owed_renewal: false,
+            may_be_swamped: false,
             broken: None,
+            ping_left: None,
             stalled_until: now,
             woke: now,
             stated: None,
@@ -247,13 +255,23 @@ impl Link {
     }
 
     pub fn ping(&mut self, epoch: u64, now: Instant) {
+        let pause = match self.may_be_swamped {
+            true => (self.silence(now) / 2).clamp(LOST, RAREST_PINGS),
+            false => LOST,
+        };
         if !self.awaits_pong {
             (self.awaits_pong, self.pinged) = (true, now);
             self.meters[0].time(PING_ID, now);
             self.send(PING_ID, epoch, Request::Ping);
-        } else if (self.connection.may_have_lost(PING_ID)).is_some_and(|sent| now - sent > LOST) {
+        } else if self.ping_left.is_none_or(|left| now - left <= pause) {
+            return;
+        } else if self.connection.may_have_lost(PING_ID).is_some() {
             self.repeat(PING_ID, now);
+        } else {
+            // The path has forgotten it, as it does any request after its deadline.
+            self.send(PING_ID, epoch, Request::Ping);
         }
+        self.ping_left = self.connection.may_have_lost(PING_ID);
     }
 
     pub fn send(&mut self, id: u64, epoch: u64, request: Request<'_>) {

@@ -80,6 +80,7 @@ pub(crate) fn start(config: Config, commands: mpsc::Receiver<Command>) {
         calls: FxHashMap::default(),
         watches: FxHashMap::default(),
         last_id: 0,
+        renewal: 0,
         next_call: None,
     };
     tokio::spawn(async move {
@@ -102,6 +103,8 @@ struct Driver {
     calls: FxHashMap<u64, Call>,
     watches: FxHashMap<(LinkId, u64), mpsc::Sender<Result<Changes, Error>>>,
     last_id: u64,
+    /// The id of the last call for a lease.
+    renewal: u64,
     /// No call is due before this.
     next_call: Option<Instant>,
 }
@@ -134,12 +137,21 @@ impl Driver {
                     let deadline = at + self.timeout;
                     let call = Call::new(operation, Some(caller), now, deadline);
                     self.start(call, now);
+                    if !self.lease.is_good() {
+                        self.pool.held_back_at = now;
+                    }
                 }
                 Command::Credential(credential) => {
                     self.pool.set_credential(&credential, now);
                     self.lease.retry_now(now);
                 }
             }
+        }
+        if self.pool.held_back_at == now
+            && let Some(renewal) = self.calls.get_mut(&self.renewal)
+        {
+            renewal.due = now;
+            self.wake_by(now);
         }
         if self.pool.budget.take_relief() {
             self.wake_starved(now);
@@ -204,6 +216,7 @@ impl Driver {
         if self.lease.begin_renewal(now) {
             let deadline = now + LEASE_LIFETIME;
             self.start(Call::new(Operation::Lease, None, now, deadline), now);
+            self.renewal = self.last_id;
         }
         if self.pool.upkeep_at() <= now {
             let calls = &self.calls;

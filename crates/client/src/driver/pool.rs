@@ -59,6 +59,8 @@ pub(super) struct Pool {
     /// Why the last connection failed.
     pub trouble: Option<Error>,
     pub budget: Budget,
+    /// When a new request last had to wait for a lease.
+    pub held_back_at: Instant,
     dial_budget: DialBudget,
     dials: Vec<Dial>,
     activity: rest::Activity,
@@ -95,6 +97,7 @@ impl Pool {
             trust: config.trust,
             source: config.source,
             budget: Budget::new(now),
+            held_back_at: now,
             beacon: None,
             vouched: Vec::new(),
             deaf_at: now,

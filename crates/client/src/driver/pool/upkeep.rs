@@ -83,6 +83,7 @@ impl Pool {
                 (false, unexcused) if unexcused <= PROBATION => STALL,
                 _ => SILENCE,
             };
+            link.may_be_swamped = self.deaf_at == now;
             if link.silence(now) > allowed {
                 let why = format!("{:?}: it has stopped answering", link.address);
                 link.broken = Some(Error::new(Code::Unavailable, why));

@@ -119,7 +119,7 @@ impl Sieve {
         };
         let trend = queue.div_duration_f32(QUEUE) - before.div_duration_f32(QUEUE);
         let room = 1.0 - queue.div_duration_f32(aim) - LOOK_AHEAD * trend;
-        let step = GAIN * room * (f32::from(self.idle_windows).powi(2) / 8.0).max(1.0);
+        let step = GAIN * room * (f32::from(self.idle_windows).powi(2) / 5.0).max(1.0);
         self.share = (self.share * (1.0 + step.clamp(-0.4, 0.4))).clamp(LEAST_SHARE, 1.0);
     }
 }

@@ -1,0 +1,29 @@
+# Library clients that were not answered sent more
+
+**Found by** the project's own runs on 60 machines, where 1.3 times the nodes' capacity left 12% of requests on time. See [too many clients](../too-many-clients.md).
+
+**How it showed.** A client whose lease had lapsed sent twice the datagrams of one that was served. Where the network's own work comes before any sieve, that took the time in which the nodes could have served the others.
+
+**Why no test saw it.** The simulated nodes dropped a datagram for nothing. They can now pay for each one before the sieve, half of all their work as on the real machines, and queue only as many callers as a kernel would.
+
+**Cause.** Counting what the clients sent showed three things.
+- A client without a lease asked for one every 250 ms, whether or not it had a request waiting.
+- It repeated a ping every second to each of its four nodes. That was as much again, and nobody had counted it.
+- A derive that was lost at a node with no queue was repeated outside the budget. But a full network looks just so.
+
+**Fix.** A client without a lease asks for one when a new request comes, in that request's place, and otherwise once a second. While all its nodes are silent or one is busy, a ping is repeated after half of the silence so far, up to 10 s.
+The repeat of a lost derive is paid from the budget, and given back if it is answered. The sieve also widens a little sooner once its queue is gone.
+
+FIGURES
+
+**What failed.**
+- Backing the lease off to one try in 3 s left more goodput at three times the capacity, 11% for 7%. But clients then took 3 s to notice that there was room, where the manual promises one.
+- Rarer pings first cost hundreds of handshakes after each overload. A path forgets a request after 4.5 s, so the ping was never repeated, and the link was closed as silent.
+- A sieve that widens nearly three times as eagerly swings at small overloads.
+
+**What is left.** Far past capacity, receiving what the callers ask takes the whole machine, and nearly nothing is on time until the load falls. Only refusing requests inside the library could change that.
+After 75 s unheard, sessions are forgotten, and the return is a cold start.
+
+**Cost.** A client that makes one request and waits notices the end of a long stall within 1 s, not 250 ms. No new format. It was not measured on real machines.
+
+**Test.** `testing/sim/src/fleet/overload.rs`.
