@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hyper::{Response, StatusCode, header::CONTENT_TYPE};
 use kedge_api::{Body, render};
 use kedge_core::frames;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, sink};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy, sink};
 
 use crate::{http2, socket::Stream};
 
@@ -45,7 +45,10 @@ async fn over_http1(mut stream: Box<Stream>, head: Response<()>) -> io::Result<(
     copy(&mut stream, &mut sink()).await.map(drop)
 }
 
-async fn over_http2(stream: Box<Stream>, head: Response<()>) -> Result<(), h2::Error> {
+async fn over_http2(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    head: Response<()>,
+) -> Result<(), h2::Error> {
     let mut connection = h2::server::Builder::new()
         .max_concurrent_streams(MAX_STREAMS)
         .max_header_list_size(MAX_HEADER_BYTES)
@@ -57,9 +60,35 @@ async fn over_http2(stream: Box<Stream>, head: Response<()>) -> Result<(), h2::E
         let mut body = respond.send_response(head.clone(), false)?;
         body.send_data(Bytes::from_static(ANSWER.as_bytes()), true)?;
         requests.push(request);
-        if requests.len() == MAX_STREAMS as usize {
-            break;
+        // The answers leave only as the connection is polled to its end. More may come before the goodbye arrives.
+        match requests.len() as u32 {
+            MAX_STREAMS => connection.graceful_shutdown(),
+            count if count > 4 * MAX_STREAMS => break,
+            _ => {}
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn every_request_that_the_settings_allow_gets_its_answer() {
+        let (ours, theirs) = tokio::io::duplex(1 << 16);
+        let server = tokio::spawn(over_http2(ours, Response::new(())));
+        let (mut client, connection) = h2::client::handshake(theirs).await.unwrap();
+        let ask = |_| {
+            let request = hyper::Request::get("https://node/").body(()).unwrap();
+            client.send_request(request, true).unwrap().0
+        };
+        let asked = Vec::from_iter((0..MAX_STREAMS).map(ask));
+        tokio::spawn(connection);
+        for answer in asked {
+            let body = answer.await.unwrap().into_body().data().await;
+            assert_eq!(body.unwrap().unwrap(), ANSWER);
+        }
+        _ = server.await.unwrap();
+    }
 }
