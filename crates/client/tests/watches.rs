@@ -6,6 +6,7 @@ mod fake;
 use std::time::Duration;
 
 use fake::{Cluster, Mood, until};
+use kedge_client::{Client, Code, Config};
 use kedge_core::lease::LEASE_LIFETIME;
 use tokio::time::sleep;
 
@@ -34,4 +35,25 @@ async fn a_first_reply_that_came_without_a_lease_is_not_skipped() {
     *node.watch_replies.lock() = usize::MAX;
     let changes = watch.await.unwrap().unwrap().changes;
     assert_eq!(Vec::from_iter(changes.iter().map(|it| &it.name)), ["first"]);
+}
+
+#[tokio::test]
+async fn a_watch_that_is_too_old_for_its_own_nodes_asks_the_oldest() {
+    let cluster = Cluster::start(&["c", "a", "a", "a", "b"]).await;
+    let (oldest, young) = cluster.nodes.split_first().unwrap();
+    young.iter().for_each(|node| node.set(Mood::Young));
+    let client = || {
+        Client::new(Config {
+            seeds: [young[0].entry.address.clone()].into(),
+            ..cluster.config()
+        })
+    };
+    client().put("first", "value").await.unwrap();
+    let first = async || client().watch("", Some(0)).await?.next().await;
+    assert_eq!(first().await.unwrap().node, oldest.entry.node);
+
+    for mood in [Mood::Young, Mood::Dead] {
+        oldest.set(mood);
+        assert_eq!(first().await.unwrap_err().code, Code::TooOld);
+    }
 }

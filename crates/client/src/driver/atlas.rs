@@ -87,7 +87,12 @@ impl Atlas {
     }
 
     pub fn has_address(&self, address: &str) -> bool {
-        self.roster.0.iter().any(|entry| entry.address == address)
+        self.at(address).is_some()
+    }
+
+    pub fn at(&self, address: &str) -> Option<IncarnationId> {
+        let entry = self.roster.0.iter().find(|entry| entry.address == address);
+        entry.map(|entry| entry.incarnation)
     }
 
     /// True until the first lease.

@@ -1,12 +1,13 @@
 //! A connection, with what the client has learned of the node at its end.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
     error::Code,
     frames::{self, Request, RequestFrame},
     ids::{IncarnationId, NodeId},
 };
+use rustls::ClientConfig;
 use tokio::time::Instant;
 
 use super::{challenge::Challenge, connection::Connection};
@@ -111,7 +112,9 @@ pub(super) struct Link {
     pub health: Health,
     /// Since when it has had this health.
     pub since: Instant,
-    /// Made with a credential that has been replaced.
+    /// With the credential that made it.
+    pub tls: Arc<ClientConfig>,
+    /// That has been replaced.
     pub outdated: bool,
     pub opened: Instant,
     pub used: Instant,
@@ -143,7 +146,13 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn new(id: LinkId, address: String, connection: Box<Connection>, now: Instant) -> Self {
+    pub fn new(
+        id: LinkId,
+        address: String,
+        connection: Box<Connection>,
+        tls: Arc<ClientConfig>,
+        now: Instant,
+    ) -> Self {
         Self {
             id,
             address,
@@ -153,6 +162,7 @@ impl Link {
             offered: None,
             health: Health::Untried,
             since: now,
+            tls,
             outdated: false,
             opened: now,
             used: now,
@@ -176,6 +186,11 @@ impl Link {
 
     pub fn is_current_to(&self, node: IncarnationId) -> bool {
         self.connection.incarnation == node && !self.outdated
+    }
+
+    /// Whether a stream to this node, with this credential, could be its own.
+    pub fn is_made_with(&self, node: IncarnationId, tls: &Arc<ClientConfig>) -> bool {
+        self.connection.incarnation == node && Arc::ptr_eq(&self.tls, tls)
     }
 
     /// `None` if it may not serve.

@@ -19,6 +19,7 @@ use std::{
 use kedge_core::{
     error::Code,
     frames::MAX_DIRECTIONS,
+    hello::Need,
     ids::{IncarnationId, NodeId},
     lease::Roster,
 };
@@ -118,11 +119,11 @@ impl Pool {
         &self,
         pace: Pace,
         now: Instant,
-        untried: impl Fn(LinkId) -> bool,
+        untried: impl Fn(&Link) -> bool,
         waiting: &[LinkId],
     ) -> Option<(usize, Duration)> {
         let usable = || (self.links.iter().enumerate()).filter(|(_, link)| link.can_take(pace));
-        let usable = || usable().filter(|(_, link)| untried(link.id));
+        let usable = || usable().filter(|(_, link)| untried(link));
         // A region fails as one, so its third link is a poor bet. For what waits on the registry
         // anyway, the trip abroad is short beside a second wait at home.
         let enough = if pace == Pace::Instant { 2 } else { 1 };
@@ -176,6 +177,14 @@ impl Pool {
         if self.atlas.is_blank() && !addresses.is_empty() {
             self.directions.get_or_insert(addresses);
         }
+    }
+
+    /// Dials the members at these addresses, unless it has links to them, and returns who they are.
+    pub fn reach(&mut self, addresses: &[String], now: Instant) -> Vec<IncarnationId> {
+        let addresses = addresses.iter().take(MAX_DIRECTIONS);
+        let nodes = Vec::from_iter(addresses.filter_map(|it| self.atlas.at(it)));
+        (nodes.iter()).for_each(|&node| self.dial_node(node, Need::Extra, now));
+        nodes
     }
 
     pub fn index_of(&self, id: LinkId) -> Option<usize> {
@@ -314,7 +323,8 @@ impl Pool {
         links.chain(dials).filter(|&its| its == region).count()
     }
 
-    fn has(&self, node: IncarnationId) -> bool {
+    /// Whether it has a link to this node, or is making one.
+    pub fn has(&self, node: IncarnationId) -> bool {
         let mut targets = self.dials.iter().filter_map(|dial| dial.target);
         targets.any(|target| target.0 == node)
             || self.links.iter().any(|link| link.is_current_to(node))

@@ -114,7 +114,12 @@ impl Driver {
         }
         match reply {
             Reply::GoingAway => return self.pool.going_away(index, now),
-            Reply::Directions(addresses) => return self.pool.directed(addresses),
+            Reply::Directions(addresses) => {
+                return match self.calls.get_mut(&id).filter(|call| call.awaits(link)) {
+                    Some(call) => call.follow(&addresses, &mut self.pool, now),
+                    None => self.pool.directed(addresses),
+                };
+            }
             _ if id == PING_ID => return self.pool.ponged(index, reply == Reply::Pong, now),
             _ => {}
         }

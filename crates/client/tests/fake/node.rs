@@ -54,6 +54,8 @@ pub enum Mood {
     /// Pairs a real lease with a roster of itself alone.
     ForgesRoster,
     ShortKeys,
+    /// Remembers no changes, and names the first node as the oldest.
+    Young,
 }
 
 pub struct Node {
@@ -280,6 +282,11 @@ impl Node {
                 }
                 (mood != Mood::LosesOutcomes)
                     .then_some(Reply::Written(Outcome::Done { version }))?
+            }
+            (Request::Watch { .. }, Mood::Young) => {
+                let reply = Reply::Directions(vec![state.roster.0[0].address.clone()]);
+                frames::encode(&ReplyFrame { id, reply }, output);
+                Reply::Error(Error::new(Code::TooOld, "as told"))
             }
             (Request::Watch { .. }, _) if watches.iter().any(|it| it.0 == id) => {
                 Reply::Error(Error::new(Code::Invalid, "a watch has this id already"))

@@ -1,5 +1,5 @@
 use anyhow::{Result, ensure};
-use kedge_client::{Client, Code, Condition};
+use kedge_client::{Client, Code, Condition, Credential};
 use kedge_lab::caller::Caller;
 use kedge_lab::cluster::{App, Blocking, Cluster, Harmed, Spec};
 use kedge_lab::host::network::{Harm, Rule};
@@ -267,4 +267,18 @@ fn a_node_that_stops_sends_its_resting_clients_away() -> Result<()> {
         cluster.wait_ready(&[node])?;
     }
     Ok(())
+}
+
+#[test]
+fn a_replacement_that_the_cluster_refuses_leaves_the_old_certificate_all_its_uses() -> Result<()> {
+    let (cluster, client) = start(1)?;
+    let writer = cluster.library(&cluster.app(APP)?)?;
+    writer.put("large", vec![7; 60_000])?;
+    drop(writer);
+    wait_for_links(&cluster, 1, 0)?;
+    let stranger = rcgen::generate_simple_self_signed([])?;
+    let pem = stranger.cert.pem() + &stranger.signing_key.serialize_pem();
+    cluster.block_on(library(&client).set_credential(Credential::from_pem(&pem)?))?;
+    assert_eq!(client.get("large")?.value, vec![7; 60_000]);
+    expect_service(&cluster, &client, 0)
 }

@@ -6,6 +6,7 @@
 
 use std::{
     pin::Pin,
+    sync::Arc,
     task::{Context, Poll},
     time::Duration,
 };
@@ -14,6 +15,7 @@ use kedge_core::{
     hello::{Hello, Need},
     ids::IncarnationId,
 };
+use rustls::ClientConfig;
 use tokio::time::Instant;
 
 use super::{Pool, SILENCE};
@@ -40,6 +42,7 @@ pub(super) struct Dial {
     /// The node that should be there, and its region. Unknown for a seed.
     pub target: Option<(IncarnationId, usize)>,
     pub need: Need,
+    pub tls: Arc<ClientConfig>,
     /// Made while every link was silent.
     pub is_for_silence: bool,
     offered: Option<Challenge>,
@@ -137,7 +140,7 @@ impl Pool {
             let (dial, now) = (self.dials.swap_remove(index), Instant::now());
             let found = result.as_ref().ok().map(|found| found.incarnation);
             if let Some((expected, _)) = dial.target.filter(|target| Some(target.0) != found)
-                && !self.rests_on(expected)
+                && !self.rests_on(expected, &dial.tls)
             {
                 // With one dial in 3 s, a client that hears nobody would meet the same silent nodes for ever.
                 let is_silent = matches!(&result, Err(it) if matches!(it.miss, Miss::Failed));
@@ -190,6 +193,17 @@ impl Pool {
         need: Need,
         now: Instant,
     ) {
+        self.dial_as(self.tls.clone(), address, target, need, now);
+    }
+
+    pub(super) fn dial_as(
+        &mut self,
+        tls: Arc<ClientConfig>,
+        address: String,
+        target: Option<(IncarnationId, usize)>,
+        need: Need,
+        now: Instant,
+    ) {
         let budget = &mut self.dial_budget;
         if !budget.allows(need, now) {
             return;
@@ -201,11 +215,12 @@ impl Pool {
             nonce: offered.map(|offered| offered.nonce),
             need: Some(need),
         };
-        let future = Connection::dial(address.clone(), self.source, self.tls.clone(), hello);
+        let future = Connection::dial(address.clone(), self.source, tls.clone(), hello);
         self.dials.push(Dial {
             address,
             target,
             need,
+            tls,
             is_for_silence: !self.links.is_empty() && self.are_all_silent(now),
             offered,
             future: Box::pin(future),
@@ -215,14 +230,19 @@ impl Pool {
 
     fn add_link(&mut self, dial: Dial, connection: Box<Connection>, epoch: u64, now: Instant) {
         let node = connection.incarnation;
-        match self.links.iter_mut().find(|link| link.is_current_to(node)) {
+        match self
+            .links
+            .iter_mut()
+            .find(|link| link.is_made_with(node, &dial.tls))
+        {
             Some(old) if old.connection.is_resting() => return old.connection.attach(*connection),
             Some(old) if old.silence(now) > SILENCE => old.retire(),
             Some(_) => return,
             None => {}
         }
         self.last_id = self.last_id.wrapping_add(1);
-        let mut link = Link::new(self.last_id, dial.address, connection, now);
+        let mut link = Link::new(self.last_id, dial.address, connection, dial.tls, now);
+        link.outdated = !Arc::ptr_eq(&link.tls, &self.tls);
         link.offered = dial.offered.filter(|_| self.atlas.is_blank());
         link.ping(epoch, now);
         self.links.push(link);
