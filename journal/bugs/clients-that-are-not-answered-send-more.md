@@ -14,7 +14,15 @@
 **Fix.** A client without a lease asks for one when a new request comes, in that request's place, and otherwise once a second. While all its nodes are silent or one is busy, a ping is repeated after half of the silence so far, up to 10 s.
 The repeat of a lost derive is paid from the budget, and given back if it is answered. The sieve also widens a little sooner once its queue is gone.
 
-FIGURES
+| In the simulator, over the last 8 s of 24 | Before | After |
+|---|---|---|
+| At 1.4 times the capacity: on time | 30% | 48% |
+| Datagrams then, against a calm time | 1.70 | 1.11 |
+| The same at 5.6 times the capacity | 1.76 | 0.95 |
+| On time from 1 s after 20 s at five times the capacity, with a free network | 99.93% | 100% |
+
+A fleet that takes half of the nodes' time is on time again 2 to 3 s after any of these, also after a minute's overload. The old library met the bound of 10 s there too.
+With a fleet that takes three quarters, and a cheaper network, 99% took up to 8 s. So the excess cost goodput during an overload, and did not keep one going.
 
 **What failed.**
 - Backing the lease off to one try in 3 s left more goodput at three times the capacity, 11% for 7%. But clients then took 3 s to notice that there was room, where the manual promises one.
