@@ -245,7 +245,13 @@ impl Branches {
         let mut ends = later.first().into_iter().chain(recovery);
         let is_later = |it: &Branch| it.epoch > epoch || u64::from(it.era) > version >> ERA_SHIFT;
         let is_excused = (self.0.iter()).any(|it| it.cause == Cause::Loss && is_later(it));
-        self.disowns(epoch) || (ends.any(lacks) && !is_excused)
+        // † Another history's versions say nothing of this one's.
+        let mut extents = later.iter().flat_map(|it| &it.weighed.extents);
+        let is_known = later.is_empty()
+            || self.end_of(epoch).is_some()
+            || extents.any(|it| are_near(it.epoch, epoch));
+        let is_lost = ends.any(lacks) || (version > 0 && !is_known);
+        self.disowns(epoch) || (is_lost && !is_excused)
     }
 
     /// Whether this history lacks the block that a lease of this epoch named, and no recovery has weighed that.

@@ -1,6 +1,6 @@
 //! What a client remembers, against the histories that a registry can have.
 
-use kedge_core::branches::{Branch, Branches, Cause, Mark, TermEnd, Version, Weighed};
+use kedge_core::branches::{Branch, Branches, Cause, Extent, Mark, TermEnd, Version, Weighed};
 
 const LEAP: u64 = 1 << 24;
 
@@ -94,4 +94,12 @@ fn a_block_that_a_recovery_kept_is_not_dropped_though_its_branch_was_left_out() 
         (seen.term, seen.head.height) = (term, height);
         assert_eq!(recovered.has_dropped(&seen), is_dropped);
     }
+}
+
+#[test]
+fn a_client_of_a_branch_that_a_plain_recovery_never_heard_of_is_told() {
+    let (mut recovered, epoch) = (history(&[(Cause::Recovery, 10)]), LEAP / 2);
+    assert!(recovered.has_forgotten(epoch, 7));
+    recovered.0[0].weighed.extents = vec![Extent { epoch, height: 0 }];
+    assert!(!recovered.has_forgotten(epoch, 7));
 }

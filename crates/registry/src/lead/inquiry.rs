@@ -209,7 +209,10 @@ impl Review<'_> {
 
     /// † A disk may have keys from an order that no saved view has.
     fn with_keys(&self, mut view: View) -> View {
-        for keying in self.panel.keyings() {
+        // Nor may a later adoption go back on the admins: the node that showed them may have been revoked since.
+        let state = self.cx.state();
+        let adopted = state.keying().filter(|_| state.descent.has_adopted);
+        for keying in adopted.iter().chain(self.panel.keyings()) {
             view.apply(Change::Format(Format::V4));
             keying.add_to(&mut view, self.cx.trust);
         }

@@ -44,7 +44,7 @@ pub(crate) struct Descent {
     /// Given on probation, or since a recovery fell due.
     pub(super) words: Vec<Word>,
     /// Whether the view is one that the recovery under way has adopted.
-    pub(super) has_adopted: bool,
+    pub has_adopted: bool,
     /// What each remembers, and this history lacks. Only a recovery ends them.
     pub objections: BTreeMap<NodeId, Mark>,
 }

@@ -762,3 +762,26 @@ fn an_admin_who_is_being_left_out_cannot_prolong_a_probation() {
     await_done(&mut world, &handover);
     assert!(world.view().policy.banned_platforms.is_empty());
 }
+
+#[test]
+fn a_recovery_keeps_its_admins_when_the_one_node_that_showed_them_is_revoked() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    replace_admins(&mut world);
+    world.run(1000);
+    let admins = world.view().policy.admins.clone();
+    go_back(&mut world, &old, 0..2);
+    world.script(0..3, |it| it.opens = false);
+    world.reboot(2);
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "data");
+    world.must(Action::Revoke(Revocation::Node(world.nodes[2].id())));
+    world.run(5000);
+    let view = world.view();
+    world.run(5000);
+    assert_eq!(
+        (&view.policy.admins, view.epoch),
+        (&admins, world.view().epoch)
+    );
+}

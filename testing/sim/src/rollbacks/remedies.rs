@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kedge_core::{ids::Nonce, write::Outcome};
+use kedge_core::{ids::Nonce, status::Refusal, write::Outcome};
 use kedge_registry::admin::{Action, Answer, Call, Order, Recover, Revocation, Status};
 use kedge_server::overview::{Health, Overview};
 use kedge_store::Disk;
@@ -236,7 +236,9 @@ impl Stage {
             let listed = status
                 .outsiders
                 .iter()
-                .find(|it| it.node == node && it.age_ms < 500);
+                .find(|it| it.node == node && it.age_ms < 500)
+                // That is its last boot, whose link the registry has yet to miss.
+                .filter(|it| it.refusal != Refusal::Replaced);
             let refusal = listed.map_or(refusal, |it| it.refusal.clone());
             if is_banned(world, machine, status) {
                 if !world.forks().outcasts.contains(&machine) {

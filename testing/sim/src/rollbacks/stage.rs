@@ -67,6 +67,7 @@ impl Stage {
             let step = self.world.up_to(STEP).min(end - self.world.now);
             self.world.run_for(step)?;
             self.world.look_at_views();
+            self.world.look_at_the_registry()?;
             if self.world.now >= self.snapshot_at {
                 self.take_snapshot();
             }

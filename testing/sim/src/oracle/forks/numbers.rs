@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::{generations::NEWEST, log::ERA_SHIFT};
+use kedge_core::{generations::NEWEST, ids::Hash, log::ERA_SHIFT, view::View};
 
 use super::Forks;
 use crate::{
@@ -20,7 +20,8 @@ pub(super) struct Numbers {
     /// By chance, or by recoveries that could know nothing of each other.
     pub repeated_eras: BTreeSet<u32>,
     writes: HashMap<u64, (Vec<usize>, Duration)>,
-    keys: HashMap<u32, (Vec<Vec<u8>>, Duration)>,
+    seeds: HashMap<u32, (Vec<Hash>, Duration)>,
+    keys: HashMap<(u32, Option<Hash>), Vec<u8>>,
 }
 
 /// Returns when the number last got another meaning, if this one is new.
@@ -37,12 +38,17 @@ fn give<T: PartialEq>(
 }
 
 impl Forks {
-    /// Whether the registry has gone back since then, and no admin has accepted a loss for that. If
+    /// Whether the registry went back between the two, and no admin had accepted a loss for that. If
     /// anyone knew of the first meaning, answers that lack it are judged for that.
-    fn may_be_unaware_of(&mut self, given_at: Duration) -> bool {
-        let setback = self.registry.setbacks.last().copied();
+    fn may_be_unaware_of(&mut self, given_at: Duration, again_at: Duration) -> bool {
+        // A block may be applied long after it was made, so either may be the earlier.
+        let (given_at, again_at) = (given_at.min(again_at), given_at.max(again_at));
+        let mut setbacks = self.registry.setbacks.iter().copied();
+        let setback = setbacks.rfind(|it| *it <= again_at);
+        let mut losses = self.recoveries.losses_accepted_at.iter().copied();
+        let loss = losses.rfind(|it| *it <= again_at);
         self.count("numbers given again, where none could know");
-        setback >= Some(given_at) && setback > self.recoveries.loss_accepted_at
+        setback >= Some(given_at) && setback > loss
     }
 
     /// A node applies the write.
@@ -50,34 +56,57 @@ impl Forks {
         &mut self,
         version: u64,
         write: usize,
-        now: Duration,
+        asked_at: Duration,
     ) -> Checked {
-        let Some(at) = give(self.numbers.writes.entry(version).or_default(), write, now) else {
+        let Some(at) = give(
+            self.numbers.writes.entry(version).or_default(),
+            write,
+            asked_at,
+        ) else {
             return Ok(());
         };
         let era = (version >> ERA_SHIFT) as u32;
         require!(
             P2Saved,
-            self.may_be_unaware_of(at) || self.numbers.repeated_eras.contains(&era),
+            self.may_be_unaware_of(at, asked_at) || self.numbers.repeated_eras.contains(&era),
             "a number has two meanings: version {version} is write {write}, and was another at {at:?}"
         );
         Ok(())
     }
 }
 
+impl Forks {
+    /// A registry or a node has this view.
+    pub(in crate::oracle) fn generations_have_one_meaning(
+        &mut self,
+        view: &View,
+        now: Duration,
+    ) -> Checked {
+        for (&number, it) in &view.policy.generations.anchored {
+            let Some(at) = give(self.numbers.seeds.entry(number).or_default(), it.hash, now) else {
+                continue;
+            };
+            require!(
+                P1SameKey,
+                self.may_be_unaware_of(at, now),
+                "a number has two meanings: generation {number} has another seed than at {at:?}"
+            );
+        }
+        Ok(())
+    }
+}
+
 impl World {
-    pub(super) fn generation_has_one_meaning(&mut self, pid: Pid) -> Checked {
-        let (now, Some((number, key))) = (self.now, self.derive_at(pid, NEWEST)) else {
+    pub(super) fn seed_gives_one_key(&mut self, pid: Pid, view: &View) -> Checked {
+        let Some((number, key)) = self.derive_at(pid, NEWEST) else {
             return Ok(());
         };
-        let forks = self.forks();
-        let Some(at) = give(forks.numbers.keys.entry(number).or_default(), key, now) else {
-            return Ok(());
-        };
+        let seed = (view.policy.generations.anchored.get(&number)).map(|it| it.hash);
+        let known = self.forks().numbers.keys.entry((number, seed));
         require!(
             P1SameKey,
-            number > 0 && forks.may_be_unaware_of(at),
-            "a number has two meanings: generation {number} gives another key than at {at:?}"
+            *known.or_insert(key.clone()) == key,
+            "a number has two meanings: one seed of generation {number} gives two keys"
         );
         Ok(())
     }

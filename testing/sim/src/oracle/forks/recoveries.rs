@@ -16,8 +16,8 @@ const ANSWERS_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Recoveries {
-    /// When one with `--accept-loss` last ended.
-    pub loss_accepted_at: Option<Duration>,
+    /// When each with `--accept-loss` ended.
+    pub losses_accepted_at: Vec<Duration>,
     /// As the registry last told a node.
     pub era: u32,
     /// The era and the end of each that accepted a loss while a node was silent.
@@ -92,6 +92,16 @@ impl World {
         }
     }
 
+    /// No key node may be running to show what it does.
+    pub(crate) fn look_at_the_registry(&mut self) -> Checked {
+        let (now, view) = (self.now, self.ready_leader().map(|it| it.view().clone()));
+        if let Some(view) = view {
+            self.forks().note_guards(&view);
+            self.forks().generations_have_one_meaning(&view, now)?;
+        }
+        self.watch_the_recovery()
+    }
+
     /// At each step of a key node, so before any can act on the recovery's end.
     pub(crate) fn watch_the_recovery(&mut self) -> Checked {
         let Some(epoch) = self.forks().recoveries.fence.as_ref().map(|it| it.epoch) else {
@@ -120,9 +130,9 @@ impl World {
         let forks = self.forks();
         let recoveries = &mut forks.recoveries;
         if order.accept_loss {
-            recoveries.loss_accepted_at = Some(now);
+            recoveries.losses_accepted_at.push(now);
         }
-        let earlier = (recoveries.eras).insert(era, recoveries.loss_accepted_at.is_some());
+        let earlier = (recoveries.eras).insert(era, !recoveries.losses_accepted_at.is_empty());
         require!(
             P2Saved,
             !order.accept_loss || earlier != Some(false),

@@ -69,7 +69,7 @@ impl World {
         let (Some(shown), Some(view)) = (Shown::of(&operation.kind, served), view) else {
             return Ok(());
         };
-        self.generation_has_one_meaning(pid)?;
+        self.seed_gives_one_key(pid, &view)?;
         self.no_former_admins_order_counts(&view)?;
 
         let applied = self
@@ -184,7 +184,7 @@ impl World {
             return Ok(());
         };
         let forks = self.forks();
-        let accepted_at = forks.recoveries.loss_accepted_at;
+        let accepted_at = forks.recoveries.losses_accepted_at.last().copied();
         for (write, at) in &forks.library_saw {
             require!(
                 P2Saved,

@@ -93,12 +93,11 @@ impl Tree {
 
 impl World {
     pub(crate) fn grow_the_tree(&mut self, pid: Pid, block: &Block) -> Checked {
-        let now = self.now;
-        let forks = self.forks();
-        forks.tree.add(block)?;
+        self.forks().tree.add(block)?;
         for effect in block.effects() {
             if let Some(write) = write_of(&effect.key().name) {
-                forks.version_has_one_meaning(effect.version(), write, now)?;
+                let asked_at = self.clients.operations[write].started_at;
+                (self.forks()).version_has_one_meaning(effect.version(), write, asked_at)?;
             }
         }
         self.see_position(pid, block.header())
