@@ -8,7 +8,7 @@ use std::{
     process::Command,
 };
 
-use common::{Cluster, Curl, Ran, Run, Running, kedge, wait_for, wait_until};
+use common::{Cluster, Curl, Ran, Run, Running, archive, kedge, wait_for, wait_until};
 use kedge_client::Profile;
 use kedge_server::{
     files::{ClientCaKey, Stored},
@@ -253,4 +253,20 @@ fn known_issue_a_plain_client_of_your_own_ca_gets_keys_of_a_second_secret() {
         settled(&plain).json()["key"].take()
     });
     assert!(second.is_null() || first == second, "it gets another key");
+}
+
+#[test]
+fn before_the_raise_a_replaced_replica_joins_a_recovery_from_empty_disks() {
+    let mut cluster = archive::open(&archive::archives().join("0.2.0.tar.gz"));
+    cluster.curl("demo", 0).put("kept", "value").ok();
+    let (old, new) = (cluster.manifest.registry.remove(1), cluster.path("new"));
+    cluster.stop(&old, Signal::TERM);
+    admin(&cluster, "registry replace 1 --region b --out new").ok();
+    let running = Running::serve("registry", &new);
+    cluster.await_safe();
+    drop(running);
+    fs::remove_dir_all(new.join("data")).unwrap();
+    lose_the_registrys_disks(&mut cluster);
+    let _running = Running::serve("registry", &new);
+    recover(&cluster);
 }

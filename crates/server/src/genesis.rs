@@ -46,6 +46,7 @@ impl Stored for RegistryMemo {
     const KIND: &'static str = "registry memo";
 }
 
+#[derive(Clone)]
 pub struct Memory {
     folder: PathBuf,
     name: String,
@@ -61,14 +62,9 @@ impl Memory {
     pub fn of(folder: &Path, root: &TrustRoot) -> Result<Self> {
         // Profiles of several clusters may share a folder.
         let name = format!("genesis-{:.8}.pem", root.cluster());
-        let path = folder.join(&name);
-        let memo = path.exists().then(|| Memo::read(&path)).transpose()?;
+        let memo = read_if_there(&folder.join(&name))?;
         let registry_name = format!("replicas-{:.8}.pem", root.cluster());
-        let path = folder.join(&registry_name);
-        let registry = path
-            .exists()
-            .then(|| RegistryMemo::read(&path))
-            .transpose()?;
+        let registry = read_if_there(&folder.join(&registry_name))?;
         Ok(Self {
             folder: folder.into(),
             registry_name,
@@ -109,6 +105,25 @@ impl Memory {
             has_lineup && self.note_registry(view.epoch, Lineup::of(policy), &policy.custody.roots);
         if self.note_secret(view) | is_news {
             self.save();
+        }
+    }
+
+    /// For a replica. Until format 3 it keeps who the registry is under a name that does not stand for that format.
+    pub(crate) fn before_format_3(&self) -> Result<Self> {
+        let registry_name = format!("early-{}", self.registry_name);
+        Ok(Self {
+            registry: read_if_there(&self.folder.join(&registry_name))?.map(Arc::new),
+            registry_name,
+            // It must not write an old copy of that.
+            memo: None,
+            ..self.clone()
+        })
+    }
+
+    /// For the result of [`Self::before_format_3`].
+    pub(crate) fn note_early(&mut self, view: &View) {
+        if view.format < Format::V3 {
+            self.note_lineup(view.epoch, Lineup::of(&view.policy), &Roots::default());
         }
     }
 
@@ -179,6 +194,10 @@ impl Memory {
         (self.memo).map_or(Ok(()), |it| it.write(&folder.join(&self.name)))?;
         (self.registry.as_ref()).map_or(Ok(()), |it| it.write(&folder.join(&self.registry_name)))
     }
+}
+
+fn read_if_there<T: Stored>(path: &Path) -> Result<Option<T>> {
+    path.exists().then(|| T::read(path)).transpose()
 }
 
 #[cfg(test)]

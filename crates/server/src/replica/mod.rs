@@ -102,7 +102,8 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
     };
     let memory = Memory::of(crate::files::folder_of(&config.trust_root), &boot.root)?;
     let mut registry = Registry::new(setup, &stored)?.knowing(memory.genesis());
-    if let Some(memo) = memory.registry() {
+    let early = memory.before_format_3()?;
+    if let Some(memo) = memory.registry().or(early.registry()) {
         registry = registry.remembering(&memo.successions, &memo.replicas, &memo.roots);
     }
 
@@ -142,7 +143,7 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
         notary,
         health.clone(),
     );
-    let driver = tokio::spawn(driver.run(queue, memory, vetting));
+    let driver = tokio::spawn(driver.run(queue, [memory, early], vetting));
 
     let stop = async {
         signals.next().await;
