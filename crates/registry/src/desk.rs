@@ -227,6 +227,7 @@ impl Registry {
             Some(known) => known.leave.clone(),
             None if recover.challenge == self.desk.challenge => {
                 self.state().check_order(&order.signed)?;
+                self.state().scrutinize(&order.signed)?;
                 // An absent slot's disk may know of a higher group than all those present.
                 let by_clock = (recover.clock_ms / 1000)
                     .checked_sub(FIRST_GROUP_SECOND)

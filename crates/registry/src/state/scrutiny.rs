@@ -34,6 +34,8 @@ impl State {
                     Err(format!("{key} is not a public key: copy it again"))
                 })
             }
+            // † It never lapses, and may give up acknowledged writes.
+            Action::Recover(_) => self.check_not_withdrawn(|| order.hash(), &signed.signers),
             Action::Certify(_) => require(
                 self.view.secret.is_anchored(),
                 "a certificate must name the master secret, and there is none yet: start the key nodes",

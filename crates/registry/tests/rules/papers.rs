@@ -10,7 +10,7 @@ use kedge_registry::admin::*;
 
 use crate::{
     orders::create,
-    trust::{pay, refusal},
+    trust::{alone, pay, refusal},
     world::World,
 };
 
@@ -112,4 +112,20 @@ fn known_issue_a_dismissed_certifiers_certificates_last_for_90_days() {
         has_ended(&world, &pay(), soon_ms),
         "its certificates still count"
     );
+}
+
+#[test]
+fn a_withdrawn_recovery_does_not_begin() {
+    for format in [Format::V3, Format::NEWEST] {
+        let mut world = World::at_format(3, format).with_members(3);
+        let order = world.recovery(|it| it.accept_loss = true);
+        assert_eq!(
+            alone(&mut world, 0, Action::Withdraw(order.statement.hash())),
+            None
+        );
+        let why = refusal(&mut world, &order);
+        assert!(why.is_some_and(|it| it.contains("has withdrawn")));
+        world.await_anchors(3000);
+        assert_eq!(world.view().era, 0);
+    }
 }

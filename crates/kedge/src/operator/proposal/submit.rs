@@ -27,6 +27,9 @@ use crate::{
     report::Report,
 };
 
+const CARRIED_OUT: &str =
+    "nothing changed: this proposal was carried out earlier, and is not carried out twice";
+
 pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report> {
     let action = &order.statement.action;
     if let Action::Recover(recover) = action {
@@ -42,7 +45,10 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
         _ => status.view.format,
     };
     let once_saved = |report| await_saved(&registry, &status.view, format, report);
+    let was_earlier = epoch < status.view.epoch && before.changes;
     if let Action::Rotate = action {
+        // † A node that has been revoked since knows that generation.
+        ensure!(!was_earlier, CARRIED_OUT);
         let report = await_rotation(&registry, operator, order.statement.hash(), &status);
         return report.map(once_saved);
     }
@@ -53,10 +59,7 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
     if let Action::Remove(nodes) | Action::RemoveWithLoss(nodes) = action {
         await_removal(&registry, operator, nodes)?;
     }
-    ensure!(
-        epoch >= status.view.epoch || !before.changes,
-        "nothing changed: this proposal was carried out earlier, and is not carried out twice"
-    );
+    ensure!(!was_earlier, CARRIED_OUT);
     let is_repeat = || {
         let after = registry.any_status().map(|it| action.outlook(&it.view));
         after.is_ok_and(|after| after.basis == before.basis)
