@@ -166,7 +166,14 @@ impl World {
 
     fn disk_keys(&self, machine: MachineId) -> Option<Vec<SecretKey>> {
         let process = self.processes.iter().find(|it| it.machine == machine)?;
-        let generation = self.release + 1;
+        // A change of admins makes one too, and so does a revocation that a recovery repeats.
+        let guards = self
+            .oracle
+            .forks
+            .iter()
+            .flat_map(|it| it.guards.iter().flatten());
+        let by_admins = guards.map(|it| it.key_generation).max().unwrap_or(0);
+        let generation = by_admins + 2 * self.release + 1;
         let node_keys = (self.keys.root).node_keys(&self.machines[machine].node, generation);
         let views = self
             .processes
