@@ -121,8 +121,16 @@ fn an_export_skips_nothing_after_a_pause_a_torn_line_or_a_planted_file() {
     // No file may pass 64 KiB here, so the first node's trail can't be kept.
     let nodes = &cluster.manifest.nodes;
     let first = (0..3).min_by_key(|it| &nodes[*it].id).unwrap();
-    let name = format!("audit/{}-{:032}-{:012}.audit", nodes[first].id, 0, 0);
-    fs::write(nodes[first].data.join(name), vec![0; 1 << 20]).unwrap();
+    // A node gives only a file that begins as its own trail does.
+    let own = fs::read_dir(nodes[first].data.join("audit")).unwrap();
+    let mut own = own.map(|it| it.unwrap().path().display().to_string());
+    let own = own.find(|it| it.ends_with(".audit")).unwrap();
+    let name = format!(
+        "{}-{}.audit",
+        own.rsplit_once('-').unwrap().0,
+        "9".repeat(12)
+    );
+    fs::write(name, [fs::read(&own).unwrap(), vec![0; 1 << 20]].concat()).unwrap();
     cluster.curl("demo", (first + 1) % 3).get("elsewhere");
     wait_until("another node's line", || {
         shell(&cluster, &format!("trap '' XFSZ; ulimit -f 128; {export}")).fails(5, "no trail");

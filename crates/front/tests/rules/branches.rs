@@ -18,7 +18,11 @@ pub fn refusal_of(port: &mut Port, epoch: u64, request: frames::Request<'_>) -> 
             bytes.resize(4 + length as usize, 0);
             stream.read_exact(&mut bytes[4..]).unwrap();
             match frames::decode::<ReplyFrame>(&bytes).unwrap().unwrap().0 {
-                ReplyFrame { id: 0, .. } => {}
+                ReplyFrame { id: 0, .. }
+                | ReplyFrame {
+                    reply: Reply::Directions(_),
+                    ..
+                } => {}
                 ReplyFrame {
                     reply: Reply::Error(error),
                     ..

@@ -75,6 +75,7 @@ fn a_node_vouches_for_no_timeline_from_a_time_that_was_set_back_over() {
         let request = frames::Request::Query(Query::Timeline(period));
         branches::refusal_of(&mut port, 0, request)
     };
-    assert!(refusal(START_S + 70).contains("was set across"));
+    let why = refusal(START_S + 70);
+    assert!(why.contains("was set across"), "{why}");
     assert_eq!(refusal(START_S + 110), "");
 }

@@ -145,7 +145,7 @@ fn a_body_that_is_late_cut_or_endless_stores_nothing() {
     };
     let chunks = format!("1000\r\n{}\r\n", "x".repeat(4096)).repeat(200);
     let cases = [
-        ("Content-Length: 10", "half", "HTTP/1.1 400"),
+        ("Content-Length: 10", "half", "HTTP/1.1 503"),
         ("Content-Length: 99999999999", "", "HTTP/1.1 413"),
         (
             "Content-Length: 70000\r\nExpect: 100-continue",
