@@ -4,7 +4,7 @@ mod timeline;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-pub use timeline::{CLOCK_SLACK_S, Change, Shown, Timeline, Turn};
+pub use timeline::{CLOCK_SLACK_S, Change, End, Shown, Timeline, Turn};
 
 use crate::{
     error::{Code, Error},

@@ -22,6 +22,8 @@ struct Moment {
     reads: Reads,
     /// Each name's newest number.
     numbers: BTreeMap<String, u64>,
+    /// Names that had a lifetime.
+    ending: BTreeSet<String>,
     /// Names that were erased, or had a version destroyed, since.
     harmed: BTreeSet<String>,
 }
@@ -65,14 +67,17 @@ async fn moment(client: &Client) -> Moment {
     while now().await <= time_s + 1 {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
-    let mut numbers = BTreeMap::new();
+    let (mut numbers, mut ending) = (BTreeMap::new(), BTreeSet::new());
     for name in names() {
-        numbers.insert(name.clone(), history(client, &name).await.0);
+        let (number, end_ms) = history(client, &name).await;
+        numbers.insert(name.clone(), number);
+        ending.extend(end_ms.map(|_| name));
     }
     Moment {
         time_s,
         reads: reads(client).await,
         numbers,
+        ending,
         harmed: BTreeSet::new(),
     }
 }
@@ -166,7 +171,8 @@ async fn each_secret_is_as_it_was_or_is_named_as_lost_for_a_reason() {
                 then.reads.contains_key(&name) && number >= then.numbers[&name] + KEPT;
             match lost.contains_key(&name) {
                 true => assert!(
-                    is_pushed_out || then.harmed.contains(&name),
+                    is_pushed_out
+                        || (then.reads.contains_key(&name) && then.harmed.contains(&name)),
                     "{name} is not lost"
                 ),
                 false => assert_eq!(
@@ -177,7 +183,10 @@ async fn each_secret_is_as_it_was_or_is_named_as_lost_for_a_reason() {
             }
             assert_eq!(
                 history(&client, &name).await.1.is_some(),
-                end_ms.is_some(),
+                match now.contains_key(&name) && !lost.contains_key(&name) {
+                    true => then.ending.contains(&name),
+                    false => end_ms.is_some(),
+                },
                 "{name}"
             );
         }
@@ -206,4 +215,24 @@ fn a_rollback_that_cannot_see_erasures_does_not_succeed() {
         ran.code == Some(3) && ran.text().contains("may be missing"),
         "{ran:?}"
     );
+}
+
+#[test]
+fn a_lifetime_that_was_cut_short_is_put_back() {
+    let cluster = Cluster::start();
+    let demo = |line: &str| cluster.kedge("demo").args(line.split(' ')).feed(b"same");
+    let put = |ttl: u32| {
+        demo(&format!("put db/a --ttl {ttl}")).ok();
+        let history = demo("history db/a --json").json();
+        let written = history["versions"][0]["written"].as_u64().unwrap();
+        (written, history["expires"].as_u64().unwrap())
+    };
+    let (time, end) = put(90_000);
+    common::wait_until("a later second", || {
+        demo("put clock").ok();
+        demo("history clock --json").json()["versions"][0]["written"].as_u64() > Some(time)
+    });
+    put(900);
+    assert_eq!(roll_back(&cluster, time as u32).0, Some(0));
+    assert!(demo("history db/a --json").json()["expires"].as_u64() >= Some(end));
 }

@@ -111,7 +111,7 @@ impl History {
                     name,
                     entry.version(),
                     !exists,
-                    Turn::of(&entry, *block_s),
+                    Turn::of(&entry, block.former(entry.version()), *block_s),
                 );
             }
         }

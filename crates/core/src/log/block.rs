@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Digest, Effect, Entries, Entry, Head, Header, ValueRef};
 use crate::{
-    format::{Format, since_2, since_3},
+    format::{Format, since_2, since_3, since_4},
     ids::Hash,
+    revise::Former,
     wire::{self, DecodeError},
     write::Receipt,
 };
@@ -47,6 +48,9 @@ pub struct Notes {
     /// 16 bytes for each effect. See [`Block::shifts`].
     #[serde(with = "since_3")]
     pub shifts: Bytes,
+    /// In the order of their versions.
+    #[serde(with = "since_4")]
+    pub formers: Vec<Former>,
 }
 
 /// A block that is encoded and hashed, but does not know its parent yet. So several can be made at once.
@@ -228,6 +232,12 @@ impl Block {
     pub fn shifts(&self) -> impl Iterator<Item = Digest> {
         let (shifts, _) = self.0.body.notes.shifts.as_chunks();
         shifts.iter().copied().map(Digest)
+    }
+
+    pub fn former(&self, version: u64) -> Option<Former> {
+        let formers = &self.0.body.notes.formers;
+        let at = formers.binary_search_by_key(&version, |it| it.version);
+        at.ok().map(|at| formers[at])
     }
 
     /// Whether it only shows that a majority is there.

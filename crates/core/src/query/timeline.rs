@@ -6,6 +6,7 @@ use super::Period;
 use crate::{
     error::{Code, Error},
     log::{Effect, Entry, Revision, ValueRef},
+    revise::Former,
 };
 
 /// How far a client's clock may be from cluster time.
@@ -32,9 +33,20 @@ pub struct Timeline {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Turn {
     pub time_s: u32,
-    /// `None` if the change does not tell, as an erasure does not.
+    /// `None` if the change does not tell, as the erasure of a shown secret does not.
     pub before: Option<Shown>,
     pub after: Shown,
+    /// Of the lifetime that it had before.
+    pub end: End,
+    pub erases: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum End {
+    Never,
+    At(u32),
+    /// Below format 4, before a put with a lifetime.
+    Unknown,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,20 +79,24 @@ impl Period {
 
 impl Turn {
     /// For an entry that a watch reports. `block_s` dates those that bear no time of their own.
-    pub fn of(entry: &Entry<'_>, block_s: u32) -> Self {
-        let (newest, before) = match entry {
+    pub fn of(entry: &Entry<'_>, former: Option<Former>, block_s: u32) -> Self {
+        let seconds = |time_ms: u64| u32::try_from(time_ms / 1000).unwrap_or(u32::MAX);
+        let known = |end_ms: Option<u64>| end_ms.map(seconds).map_or(End::Never, End::At);
+        let (newest, before, end) = match entry {
             Entry::Puts(record) => {
                 let newest = record.puts.newest().expect("it has a revision");
-                (newest, record.puts.previous_hash().map(Shown::hashed))
+                (
+                    newest,
+                    record.puts.previous_hash().map(Shown::hashed),
+                    End::Never,
+                )
             }
             Entry::Whole(Effect::Put { record, .. }) if !record.revisions.is_empty() => {
                 let mut older = record.revisions.iter().rev();
                 let newest = *older.next().expect("it has a revision");
+                let end_s = record.expires_ms.map(seconds);
                 let (time_s, before, after) = match (record.expired, newest.is_live()) {
-                    (true, _) => {
-                        let end_s = record.expires_ms.map_or(0, |it| (it / 1000) as u32);
-                        (end_s, Shown::of(&newest), Shown::Nothing)
-                    }
+                    (true, _) => (end_s.unwrap_or(0), Shown::of(&newest), Shown::Nothing),
                     (_, false) => {
                         let value = newest.value.map_or(Shown::Value(0), Shown::value);
                         (newest.deleted_s.unwrap_or(block_s), value, Shown::Nothing)
@@ -88,36 +104,43 @@ impl Turn {
                     _ if record.brought().is_none() => {
                         (block_s, Shown::Nothing, Shown::of(&newest))
                     }
-                    _ => return Self::of_put(&newest, older.next().map(Shown::of)),
+                    _ => {
+                        let untold = end_s.map_or(End::Never, |_| End::Unknown);
+                        let end = former.map_or(untold, |it| known(it.expires_ms));
+                        return Self::of_put(&newest, older.next().map(Shown::of), end);
+                    }
                 };
                 let before = Some(before);
                 return Self {
                     time_s,
                     before,
                     after,
+                    end: known(record.expires_ms),
+                    erases: false,
                 };
             }
             Entry::Whole(_) => {
                 return Self {
                     time_s: block_s,
-                    before: None,
+                    before: former.filter(|it| !it.was_shown).map(|_| Shown::Nothing),
                     after: Shown::Nothing,
+                    end: End::Unknown,
+                    erases: true,
                 };
             }
         };
-        Self::of_put(&newest, before)
+        let end = former.map_or(end, |it| known(it.expires_ms));
+        Self::of_put(&newest, before, end)
     }
 
-    fn of_put(new: &Revision, before: Option<Shown>) -> Self {
+    fn of_put(new: &Revision, before: Option<Shown>, end: End) -> Self {
         Self {
             time_s: new.created_s,
             before: before.or((new.number == 1).then_some(Shown::Nothing)),
             after: Shown::of(new),
+            end,
+            erases: false,
         }
-    }
-
-    pub fn erases(&self) -> bool {
-        (self.before, self.after) == (None, Shown::Nothing)
     }
 
     /// With the hashes, a caller could test guesses at a value that is deleted.

@@ -48,6 +48,15 @@ const RISKS_BEFORE: &[(Format, &str)] = &[
         "`node remove` can drop the last copy of a value that the others have lost",
     ),
     (Format::V4, "cut links are not shown here"),
+    (Format::V4, "a lapsed proposal still allows its release"),
+    (
+        Format::V4,
+        "a dismissed certifier's certificates last as long as it chose",
+    ),
+    (
+        Format::V4,
+        "two replicas that are replaced at once can cost the quorum",
+    ),
     (
         Format::V4,
         "while a member is down, a new node that reaches no peer can stop writes",
@@ -55,7 +64,7 @@ const RISKS_BEFORE: &[(Format, &str)] = &[
     (Format::V4, "a watch that resumes can miss a new share"),
     (
         Format::V4,
-        "after `time set`, `rollback` can miss a change and exit with 0",
+        "`rollback` can exit with 0 and miss a lifetime that was taken off, or a change near a `time set`",
     ),
     (
         Format::V4,

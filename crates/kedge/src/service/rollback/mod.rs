@@ -22,11 +22,11 @@ use kedge_core::{
 };
 use serde_json::{Value, json};
 
-use self::plan::{Judge, Since, Step, current, has_changed_since};
+use self::plan::{Judge, Lifetime, Since, Step, current, has_changed_since};
 use super::patience::Patience;
 use crate::{
     exit,
-    report::{Report, count, table, timestamp},
+    report::{Report, count, examples, table, timestamp},
 };
 
 const AT_ONCE: usize = 64;
@@ -55,9 +55,11 @@ struct Asker<'a> {
 
 #[derive(Default)]
 struct Plan {
-    /// Each history is empty if the secret has been erased.
+    /// Each history is empty if the secret has been erased, and has the lifetime that the secret is to get.
     entries: BTreeMap<String, (Step, History)>,
     unchanged: usize,
+    /// Of those that are restored, or as they were, the lifetimes that don't simply stay.
+    lifetimes: BTreeMap<String, Lifetime>,
     /// Why it can't say which secrets have been erased or undeleted.
     blind: Option<Error>,
 }
@@ -130,15 +132,33 @@ impl Asker<'_> {
             latest_s: now_s().saturating_add(CLOCK_SLACK_S),
             sees_all: plan.blind.is_none(),
         };
-        let needed = async |(name, history): (String, History)| {
-            let step = judge.step(&history, changes.get(&name));
-            let step = self.unless_done(&name, &history, step).await?;
-            Ok::<_, Error>((name, step, history))
+        let needed = async |(name, mut history): (String, History)| {
+            let since = changes.get(&name);
+            let step = judge.step(&history, since);
+            let kept = match step {
+                Some(Step::Restore(number)) => Some(number),
+                Some(_) => None,
+                None => current(&history).map(|it| it.number),
+            };
+            let lifetime = kept.map_or(Lifetime::Stays, |_| {
+                judge.lifetime(&history, since, now().as_millis() as u64)
+            });
+            let step = match lifetime {
+                Lifetime::Becomes(end_ms) => {
+                    history.expires_ms = end_ms;
+                    kept.map(Step::Restore)
+                }
+                _ => self.unless_done(&name, &history, step).await?,
+            };
+            Ok::<_, Error>((name, step, history, lifetime))
         };
         let mut judged = stream::iter(histories)
             .map(needed)
             .buffer_unordered(AT_ONCE);
-        while let Some((name, step, history)) = judged.try_next().await? {
+        while let Some((name, step, history, lifetime)) = judged.try_next().await? {
+            if lifetime != Lifetime::Stays {
+                plan.lifetimes.insert(name.clone(), lifetime);
+            }
             match step {
                 Some(step) => drop(plan.entries.insert(name, (step, history))),
                 None => plan.unchanged += usize::from(!history.revisions.is_empty()),
@@ -290,7 +310,14 @@ impl Plan {
             let (mut action, mut detail) = match *step {
                 Step::Restore(number) => {
                     let then = numbered(number).map(origin).unwrap_or_default();
-                    ("restore", format!("to {then}"))
+                    let lifetime = match self.lifetimes.get(name) {
+                        Some(Lifetime::Becomes(None)) => ", with no lifetime".into(),
+                        Some(Lifetime::Becomes(Some(end))) => {
+                            format!(", until {}", timestamp(*end))
+                        }
+                        _ => String::new(),
+                    };
+                    ("restore", format!("to {then}{lifetime}"))
                 }
                 Step::Hide => ("hide", "it did not exist then".into()),
                 Step::Lost(loss) if loss.is_certain() => ("lost", loss.why().into()),
@@ -340,6 +367,17 @@ impl Plan {
                 "Changed meanwhile: {left_alone}; failed: {failed}. To include them, run it again.\n"
             );
         }
+        let unknown = self
+            .lifetimes
+            .iter()
+            .filter(|it| *it.1 == Lifetime::Unknown);
+        let ending = Vec::from_iter(unknown.map(|it| it.0.clone()));
+        if !ending.is_empty() {
+            text += &format!(
+                "These keep a lifetime that they may not have had then, so put again any that must stay:{}\n",
+                examples(&ending)
+            );
+        }
         if let Some(error) = &self.blind {
             text += &format!(
                 "Secrets that were erased or undeleted since then may be missing here, and others misjudged: {error}."
@@ -353,7 +391,7 @@ impl Plan {
             _ if errors.any(|it| it.code == Code::OutcomeUnknown) => exit::OUTCOME_UNKNOWN,
             (1.., _) => exit::FAILED,
             (_, 1..) => exit::CONFLICT,
-            _ if lost > 0 || self.blind.is_some() => exit::NOT_FOUND,
+            _ if lost > 0 || self.blind.is_some() || !ending.is_empty() => exit::NOT_FOUND,
             _ => 0,
         };
         let json = json!({
@@ -361,6 +399,7 @@ impl Plan {
             "done": outcomes.is_some(),
             "secrets": secrets,
             "unchanged": self.unchanged,
+            "unsure_lifetimes": ending,
             "shows_all_erased": self.blind.is_none(),
         });
         Report { text, json, exit }

@@ -4,7 +4,10 @@
 //! undeleted since, so they say what a read gave then.
 
 use kedge_client::{History, Kept};
-use kedge_core::query::{Shown, Turn};
+use kedge_core::query::{End, Shown, Turn};
+
+/// A lifetime that is put back ends a few seconds later than it did.
+const SAME_END_MS: u64 = 10_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Step {
@@ -24,6 +27,16 @@ pub enum Loss {
     PerhapsErased,
     PerhapsHidden,
     Misdated,
+}
+
+/// What becomes of the lifetime of a secret that a read gave at the time, and is to give again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Lifetime {
+    Stays,
+    /// It is to end then, in Unix time, or never.
+    Becomes(Option<u64>),
+    /// It has one, and nothing tells whether it had.
+    Unknown,
 }
 
 /// One secret's changes after the time.
@@ -51,7 +64,7 @@ impl Since {
         (last.1.time_s > time_s).then(|| Self {
             first: earlier.map_or(last.1, |it| it.first),
             last,
-            was_erased: last.1.erases() || earlier.is_some_and(|it| it.was_erased),
+            was_erased: last.1.erases || earlier.is_some_and(|it| it.was_erased),
         })
     }
 
@@ -84,6 +97,28 @@ impl Judge {
         match self.sees_all {
             true => by_changes(history, then, since?),
             false => self.by_history(history, then, since),
+        }
+    }
+
+    /// An end that has moved later stays, as each rotation moves it.
+    pub fn lifetime(&self, history: &History, since: Option<&Since>, now_ms: u64) -> Lifetime {
+        let Some(since) = since.filter(|_| self.sees_all) else {
+            return Lifetime::Stays;
+        };
+        match (since.first.end, history.expires_ms) {
+            (End::Never | End::Unknown, None) => Lifetime::Stays,
+            (End::Never, Some(_)) => Lifetime::Becomes(None),
+            (End::Unknown, Some(_)) => Lifetime::Unknown,
+            (End::At(end_s), present_ms) => match 1000 * u64::from(end_s) {
+                end_ms if present_ms.is_some_and(|it| it + SAME_END_MS >= end_ms) => {
+                    Lifetime::Stays
+                }
+                end_ms if end_ms > now_ms => Lifetime::Becomes(Some(end_ms)),
+                end_ms => {
+                    let left_ms = end_ms.saturating_sub(1000 * u64::from(self.time_s));
+                    Lifetime::Becomes(Some(now_ms + left_ms))
+                }
+            },
         }
     }
 

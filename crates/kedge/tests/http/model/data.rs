@@ -27,7 +27,7 @@ pub struct Data {
 }
 
 pub struct Turn {
-    /// What a read gave before it. `None` where the nodes can't tell: at an erasure, or if one version is kept.
+    /// What a read gave before it. `None` where the nodes can't tell: at a shown secret's erasure, or if one version is kept.
     pub before: Option<Option<String>>,
     pub how: How,
     /// Only a put's or a hiding's can be learnt.
@@ -150,10 +150,12 @@ impl Data {
 
     /// Says whether there was anything to erase.
     pub fn erase(&mut self, who: &Standing, name: &str) -> bool {
-        let was_there = self.secrets.remove(&(who.app, name.into())).is_some();
+        let old = self.secrets.remove(&(who.app, name.into()));
+        let was_there = old.is_some();
         self.written.push(name.into());
         if was_there {
-            self.note(who, name, true, None, How::Erased);
+            let was_hidden = old.is_some_and(|it| it.current().is_none());
+            self.note(who, name, true, was_hidden.then_some(None), How::Erased);
         }
         was_there
     }

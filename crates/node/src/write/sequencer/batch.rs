@@ -5,7 +5,11 @@ use std::sync::Arc;
 use kedge_core::{
     audit::{Verb, WriteRecord},
     format::Format,
-    log::{Digest, DigestKey, Entries, Entry, Header, Notes, Packed, PutsAt, PutsRecord, Record},
+    log::{
+        Digest, DigestKey, Effect, Entries, Entry, Header, Notes, Packed, PutsAt, PutsRecord,
+        Record,
+    },
+    revise::Former,
     write::Receipt,
 };
 
@@ -87,6 +91,7 @@ impl Batch {
         let (mut replaced, mut appended) = (replaced.into_iter(), appended.iter());
         let (mut total, mut shifts) = (Digest::default(), Vec::new());
         let (mut values, mut room) = (Vec::with_capacity(2 * entries.len()), Vec::new());
+        let mut formers = Vec::new();
         for entry in entries.clone() {
             let mut shift = Digest::default();
             match entry {
@@ -95,6 +100,8 @@ impl Batch {
                     for record in old.iter().chain(effect.record()) {
                         shift ^= self.key.record(record);
                     }
+                    let old = old.filter(|_| self.format >= Format::V4);
+                    formers.extend(old.and_then(|old| former(&old, effect)));
                     values.extend(effect.value().map(|it| &it[..]));
                 }
                 Entry::Puts(new) => {
@@ -131,6 +138,7 @@ impl Batch {
             receipts,
             audit: audit.into(),
             shifts: shifts.into(),
+            formers,
         };
         PackedBatch {
             term: self.header.term,
@@ -139,4 +147,18 @@ impl Batch {
             shift: total,
         }
     }
+}
+
+/// For a new value with a lifetime on either side, and for the erasure of a hidden secret.
+fn former(old: &Record, effect: &Effect) -> Option<Former> {
+    let was_shown = old.current().is_some();
+    let is_needed = match effect.record() {
+        Some(new) => new.brought().is_some() && old.expires_ms.or(new.expires_ms).is_some(),
+        None => !was_shown,
+    };
+    (is_needed && effect.leaves_secret().is_some()).then(|| Former {
+        version: effect.version(),
+        was_shown,
+        expires_ms: old.expires_ms,
+    })
 }
