@@ -3,16 +3,19 @@
 import base64
 import json
 import os
+import re
 import shutil
+import signal
 import subprocess
 import threading
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import hvac
 import kedge
 import pytest
-from conftest import KEDGE, PATIENCE, agent_for
+from conftest import KEDGE, PATIENCE, agent_for, running, wait_until
 from kedge._login import Login
 
 PLAN = """
@@ -94,6 +97,54 @@ def test_a_client_renews_its_certificate(cluster, tmp_path):
         while time.monotonic() < end:
             assert client.derive("k") == key
             time.sleep(0.05)
+
+
+def test_a_watch_outlasts_a_pause_in_which_its_certificate_ends(
+    profile, direct, folder
+):
+    command = KEDGE, "--profile", profile, "watch", folder
+    with running(*command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as watch:
+        assert b"Watching" in watch.stderr.readline()
+        watch.send_signal(signal.SIGSTOP)
+        time.sleep(14)
+        direct.put(folder, "value")
+        watch.send_signal(signal.SIGCONT)
+        assert folder.encode() in watch.stdout.readline()
+
+
+def test_a_client_logs_in_after_its_seeds_have_gone(cluster, profile):
+    login = Login(profile, KEDGE)
+    first = login.current()
+    login.dial(cluster["nodes"][1]["url"])
+    seeds = 'seeds = ["127.0.0.1:1"]'
+    profile.write_text(re.sub(r"(?s)seeds = \[.*?\]", seeds, profile.read_text()))
+    with login._local.get().logging_in:
+        login._log_in()
+    assert login.current() is not first
+
+
+def test_a_watch_does_not_go_on_in_another_app(cluster, profile, folder, tmp_path):
+    def admin(line):
+        command = [os.path.abspath(KEDGE), "--profile", cluster["admin"], *line.split()]
+        subprocess.run(command, cwd=tmp_path, check=True)
+
+    with kedge.Client.login(profile, executable=KEDGE, timeout=PATIENCE) as client:
+        changes = client.watch(folder)
+        client.put(folder, "staging")
+        next(changes)
+        admin(f"app create app-{folder}")
+        admin(
+            f"ca add-issuer {folder} --issuer ci --keys keys.json --lifetime 8s "
+            f"--map oidc://{folder}/job,app=app-{folder},write"
+        )
+
+        def has_moved():
+            with suppress(kedge.Forbidden, kedge.OutcomeUnknown):
+                return client.put(folder, "prod", create=True)
+
+        wait_until(has_moved)
+        with pytest.raises(kedge.TooOld):
+            next(changes)
 
 
 def test_connections_outlast_a_login_that_gives_the_same_certificate(cluster, tmp_path):

@@ -3,6 +3,7 @@
 use std::{
     collections::VecDeque,
     io,
+    iter::repeat,
     net::IpAddr,
     path::PathBuf,
     sync::{
@@ -144,6 +145,20 @@ impl Notary {
         let nodes = self.seeds.iter().filter(|it| !it.starts_with(SEED_PREFIX));
         let mut nodes = Vec::from_iter(nodes.cloned());
         nodes.shuffle(&mut rand::rng());
+        // A running client outlives its seeds, and its last lease lists the present members.
+        if let Some((_, roster)) = self.trust.rosters.lock().front() {
+            let mut members = Vec::from_iter(roster.0.iter().map(|it| it.address.clone()));
+            members.retain(|it| !nodes.contains(it));
+            members.shuffle(&mut rand::rng());
+            let (seeds, members) = (nodes.into_iter().map(Some), members.into_iter().map(Some));
+            let count = seeds.len().max(members.len());
+            let pairs = (seeds.chain(repeat(None))).zip(members.chain(repeat(None)));
+            nodes = pairs
+                .take(count)
+                .flat_map(|it| [it.0, it.1])
+                .flatten()
+                .collect();
+        }
         let (mut nodes, mut attempts) = (VecDeque::from(nodes), JoinSet::new());
         let replicas = Vec::from_iter(driver::replicas_among(&self.seeds));
         let mut directions = Box::pin(driver::find_nodes(&replicas, &self.trust));

@@ -41,18 +41,25 @@ pub(crate) struct Session {
     /// A request was forbidden, perhaps for its certificate's sake.
     doubted: Notify,
     expires_ms: AtomicU64,
+    /// For a client that logs in, when its certificate ends, in milliseconds of [`uptime`]. Otherwise 0.
+    lapses_ms: AtomicU64,
+    /// Whether the client follows a profile, or has another CA's certificate, whose mapping can change.
+    may_change_app: AtomicBool,
 }
 
 impl Session {
     pub fn of(credential: &Credential) -> Arc<Self> {
         let session = Arc::<Self>::default();
         session.note(credential);
+        let has = |text: &[u8]| (credential.certificate().windows(text.len())).any(|it| it == text);
+        (session.may_change_app).store(has(b"://") && !has(b"kedge://"), Relaxed);
         session
     }
 
     pub fn before_login() -> Arc<Self> {
         let session = Arc::<Self>::default();
         session.awaits_login.store(true, Relaxed);
+        session.may_change_app.store(true, Relaxed);
         session
     }
 
@@ -60,6 +67,7 @@ impl Session {
     pub fn first_renewal(&self, credential: &Credential) -> Option<u64> {
         let renew_at = renewal_of(credential);
         self.awaits_login.store(is_due(renew_at), Relaxed);
+        self.may_change_app.store(true, Relaxed);
         renew_at
     }
 
@@ -68,8 +76,18 @@ impl Session {
         self.tried.notify_waiters();
     }
 
+    /// Also once a login's certificate has ended, which would only be refused.
     pub fn awaits_login(&self) -> bool {
-        self.awaits_login.load(Relaxed)
+        let has_lapsed = || self.lapses_ms.load(Relaxed) <= uptime().as_millis() as u64;
+        self.awaits_login.load(Relaxed) || (self.logs_in() && has_lapsed())
+    }
+
+    pub fn logs_in(&self) -> bool {
+        self.lapses_ms.load(Relaxed) > 0
+    }
+
+    pub fn may_change_app(&self) -> bool {
+        self.may_change_app.load(Relaxed)
     }
 
     /// Fails at once while the registry refuses the token.
@@ -108,14 +126,18 @@ impl Session {
 }
 
 impl Credential {
+    /// Whether this certificate is its own, but for its dates: renewals keep the key and the serial number.
+    pub fn is_same_issue(&self, der: &[u8]) -> bool {
+        let parse = |der| Some(x509_parser::parse_x509_certificate(der).ok()?.1);
+        (parse(self.certificate()).zip(parse(der))).is_some_and(|(own, other)| {
+            own.raw_serial() == other.raw_serial() && own.public_key() == other.public_key()
+        })
+    }
+
     /// The same key with this certificate, if that is a later renewal of its own.
     pub fn renewed_as(&self, der: &[u8]) -> Option<Self> {
-        let parse = |der| Some(x509_parser::parse_x509_certificate(der).ok()?.1);
-        let (old, new) = (parse(self.certificate())?, parse(der)?);
-        let is_renewal = new.raw_serial() == old.raw_serial()
-            && new.public_key() == old.public_key()
-            && new.validity().not_after > old.validity().not_after;
-        is_renewal.then(|| Self::of(der.to_vec().into(), self.0.key.clone()))
+        let new = Self::of(der.to_vec().into(), self.0.key.clone());
+        (self.is_same_issue(der) && new.term()?.ends_ms > self.term()?.ends_ms).then_some(new)
     }
 }
 
@@ -123,7 +145,10 @@ impl Credential {
 struct Backoff(Duration);
 
 impl Backoff {
-    fn next(&mut self, error: &Error, longest: Duration) -> Duration {
+    /// Several more tries fit into what is left of the certificate.
+    fn next(&mut self, error: &Error, session: &Session) -> Duration {
+        let left_ms = (session.expires_ms().unwrap_or(0)).saturating_sub(unix_ms().unwrap_or(0));
+        let longest = Duration::from_millis(left_ms / 4).clamp(LONGEST_URGENT_PAUSE, LONGEST_PAUSE);
         if self.0 == FIRST_PAUSE {
             tracing::warn!("{error}; trying again");
         }
@@ -152,13 +177,7 @@ pub(crate) async fn keep_logged_in(
             Ok(issued) => issued.credential,
             Err(mut error) => {
                 error.message.insert_str(0, "cannot log in: ");
-                let left_ms = session
-                    .expires_ms()
-                    .unwrap_or(0)
-                    .saturating_sub(unix_ms().unwrap_or(0));
-                let longest =
-                    Duration::from_millis(left_ms / 4).clamp(LONGEST_URGENT_PAUSE, LONGEST_PAUSE);
-                let pause = backoff.next(&error, longest);
+                let pause = backoff.next(&error, &session);
                 *session.failure.lock() = Some(error);
                 session.tried.notify_waiters();
                 sleep(pause).await;
@@ -170,15 +189,21 @@ pub(crate) async fn keep_logged_in(
                 .term()
                 .map_or(LONGEST_PAUSE, |it| it.renewal_after());
         session.note(&credential);
+        let lifetime_ms = credential
+            .term()
+            .map(|it| it.ends_ms.saturating_sub(it.issued_ms));
+        let lapses_ms = lifetime_ms.map_or(u64::MAX, |it| uptime().as_millis() as u64 + it);
         backoff = Backoff(FIRST_PAUSE);
         if let Some((receiver, region)) = first.take() {
             let mut config = Config::new(notary.seeds.clone(), notary.trust.clone(), credential);
             (config.region, config.source) = (region, notary.source);
             driver::start(config, receiver);
-            session.let_requests_go();
         } else if let Some(commands) = commands.upgrade() {
             let _ = commands.send(Command::Credential(credential)).await;
         }
+        *session.failure.lock() = None;
+        session.lapses_ms.store(lapses_ms, Relaxed);
+        session.let_requests_go();
         await_need(&session, &commands, renew_at).await;
     }
 }
@@ -257,7 +282,7 @@ pub(crate) async fn follow_files(
             _ if is_due(renew_at) => match renew(&notary, &profile, &current).await {
                 Ok(renewed) => renewed,
                 Err(error) => {
-                    let pause = backoff.next(&error, LONGEST_PAUSE);
+                    let pause = backoff.next(&error, &session);
                     renew_at = unix_ms().map(|now| now + pause.as_millis() as u64);
                     continue;
                 }
@@ -309,4 +334,12 @@ fn renewal_of(credential: &Credential) -> Option<u64> {
 
 fn is_refusal(error: &Error) -> bool {
     !matches!(error.code, Code::Unavailable | Code::Overloaded)
+}
+
+#[test]
+fn no_pause_outlasts_the_certificate() {
+    let (session, mut backoff) = (Session::default(), Backoff(LONGEST_PAUSE));
+    (session.expires_ms).store(unix_ms().unwrap() + 20_000, Relaxed);
+    let pause = backoff.next(&Error::new(Code::Unavailable, "it is down"), &session);
+    assert!(pause <= Duration::from_secs(5));
 }

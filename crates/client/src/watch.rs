@@ -1,5 +1,7 @@
 //! A watch, which goes on from its last version whenever it has to change node.
 
+use std::time::Duration;
+
 use kedge_core::{frames::WATCH_HEARTBEAT, limits};
 use tokio::{sync::mpsc, time::Instant};
 
@@ -11,6 +13,8 @@ use crate::{
 
 /// How many heartbeats a node may miss before the watch asks again.
 const MISSED_HEARTBEATS: u32 = 3;
+/// How long a client that logs in may be refused before it has a new certificate.
+const LOGIN_GRACE: Duration = Duration::from_secs(15);
 
 /// Every change under a prefix, once and in version order.
 pub struct Watch {
@@ -20,6 +24,9 @@ pub struct Watch {
     feed: mpsc::Receiver<Result<Changes, Error>>,
     /// A node has ended it, in a way that the next node might not notice.
     ended: Option<Error>,
+    /// Whose secrets it follows, if that can change.
+    app: Option<String>,
+    refused_at: Option<Instant>,
     starts: u64,
     first: Option<Changes>,
     heard: Instant,
@@ -30,6 +37,16 @@ impl Client {
     pub async fn watch(&self, prefix: &str, after: Option<u64>) -> Result<Watch, Error> {
         limits::check_name_part(prefix)?;
         Watch::start(self.clone(), prefix, after).await
+    }
+
+    /// As the nodes take its certificate, if that can change.
+    async fn app(&self) -> Result<Option<String>, Error> {
+        if !self.session.may_change_app() {
+            return Ok(None);
+        }
+        let status = self.status().await?.json;
+        let rest = status.split_once(r#""app":""#).map(|it| it.1);
+        Ok(rest.and_then(|it| it.split('"').next()).map(String::from))
     }
 }
 
@@ -47,6 +64,8 @@ impl Watch {
             None => first.through,
         });
         Ok(Self {
+            app: client.app().await?,
+            refused_at: None,
             client,
             prefix: prefix.into(),
             through: start,
@@ -101,9 +120,31 @@ impl Watch {
                 self.heard = Instant::now();
                 return Ok(next);
             }
-            let starts = self.starts + 1;
-            *self = Self::start(self.client.clone(), &self.prefix, Some(self.through)).await?;
-            self.starts = starts;
+            self.resume().await?;
         }
+    }
+
+    async fn resume(&mut self) -> Result<(), Error> {
+        match Self::start(self.client.clone(), &self.prefix, Some(self.through)).await {
+            Ok(new) if new.app != self.app => {
+                let why = "this client's certificate is now another app's; list the secrets, and watch again";
+                self.ended = Some(Error::new(Code::TooOld, why));
+            }
+            Ok(new) => {
+                let starts = self.starts + 1;
+                *self = Self { starts, ..new };
+            }
+            Err(error) if error.code == Code::Forbidden && self.client.session.logs_in() => {
+                if self.refused_at.get_or_insert_with(Instant::now).elapsed() > LOGIN_GRACE {
+                    return Err(error);
+                }
+                tokio::time::sleep(WATCH_HEARTBEAT).await;
+            }
+            Err(error) => {
+                self.refused_at = None;
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 }

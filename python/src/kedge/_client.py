@@ -3,6 +3,7 @@
 import base64
 import json
 import os
+import time
 import uuid
 from collections.abc import Generator, Iterable, Sequence
 from contextlib import closing
@@ -14,7 +15,7 @@ from pathlib import Path
 from typing import Any, Literal, Self
 from urllib.parse import quote, urlencode, urlsplit
 
-from ._errors import Invalid, TooOld
+from ._errors import Invalid, TooOld, Unavailable
 from ._keys import Keys
 from ._login import Login
 from ._pages import ahead
@@ -299,16 +300,34 @@ class Client:
         return int(first["version"]) - ("name" in first)
 
     def _changes(self, prefix: str, after: int) -> Generator[Change, None, None]:
+        app, is_new_stream = None, True
+
         def resume() -> str:
+            nonlocal is_new_stream
+            is_new_stream = True
             return "/v1/watch" + _query(prefix=prefix, after=after)
 
         for event in map(_event, self._transport.lines(resume)):
+            if is_new_stream and "version" in event:
+                is_new_stream, before, app = False, app, self._app()
+                if before not in (None, app):
+                    raise TooOld(
+                        "this client's certificate is now another app's; list the secrets, and watch again"
+                    )
             # Opening the next stream would raise any other error again. This one it may not.
             if event.get("code") == "too_old":
                 raise TooOld(event["message"])
             after = event.get("version", after)
             if "name" in event:
                 yield Change(event["name"], event["version"], event["deleted"])
+
+    def _app(self) -> str:
+        """As the nodes take its certificate. It waits out outages."""
+        while True:
+            try:
+                return str(self._json("GET", "/v1/status")["app"])
+            except Unavailable:
+                time.sleep(1)
 
     def _change(self, target: str, request: object) -> Any:
         body, headers = json.dumps(request).encode(), _write_headers(None)

@@ -30,6 +30,7 @@ _ERRORS = {
     "overloaded": Unavailable,
 }
 _END = "-----END CERTIFICATE-----"
+_MOST_KNOWN = 16
 _LONGEST_RUN = 30.0
 _LONGEST_PAUSE = 60.0
 # For requests on connections with the old certificate.
@@ -64,12 +65,16 @@ class Login:
         self._digest, self._files = b"", [path]
         # A renewal that the profile could not keep, from which the next goes on.
         self._unsaved: dict[str, str] = {}
+        # The nodes last dialled, which may outlast the profile's seeds.
+        self._known: tuple[str, ...] = ()
         self._failure: KedgeError | None = None
         self._log_in()
         _logins.add(self)
         self._keep_here()
 
     def dial(self, url: str) -> HTTPSConnection:
+        node = urlsplit(url).netloc
+        self._known = (node, *(it for it in self._known if it != node))[:_MOST_KNOWN]
         connection, local = _Connection(url, self), self._local.get()
         with local.lock:
             local.connections.add(connection)
@@ -105,7 +110,9 @@ class Login:
         try:
             ran = subprocess.run(
                 self._command,
-                env=os.environ | self._unsaved,
+                env=os.environ
+                | self._unsaved
+                | {"KEDGE_KNOWN_NODES": " ".join(self._known)},
                 stdin=subprocess.DEVNULL,
                 capture_output=True,
                 timeout=_LONGEST_RUN,

@@ -27,6 +27,8 @@ const RETRY_PAUSE: Duration = Duration::from_secs(10);
 const SEED_PATIENCE: Duration = Duration::from_millis(400);
 /// The certificate that the last login gave, in PEM, from a program that keeps it in memory.
 const LAST_CERTIFICATE: &str = "KEDGE_LAST_CERTIFICATE";
+/// Other nodes that such a program has learnt of, which may outlast the seeds. Spaces part them.
+const KNOWN_NODES: &str = "KEDGE_KNOWN_NODES";
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -55,7 +57,11 @@ pub struct Publish {
 
 impl Command {
     pub async fn run(self, profile: &Profile, json: bool) -> Result<()> {
-        let notary = profile.notary()?;
+        let mut notary = profile.notary()?;
+        let known = env::var(KNOWN_NODES).unwrap_or_default();
+        let known = known.split_whitespace().map(String::from);
+        let others = known.filter(|it| !profile.seeds.contains(it));
+        notary.seeds = notary.seeds.iter().cloned().chain(others).collect();
         let report = match self {
             Self::Login { out } => log_in(profile, &notary, out, json).await?,
             Self::Renew => {
