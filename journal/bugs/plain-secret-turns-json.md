@@ -21,7 +21,8 @@ older agent deleted has no mark.
 **Test.** `test_a_secret_keeps_its_kind_while_no_value_can_be_read` in `python/tests/test_limits.py`.
 
 **The first fix passed over a mark that the quota refused,** as a model tester showed. The sequencer now takes labels of up to
-five bytes whatever the room, which is the mark alone. Where a secret has labels too and the app has not one byte, the delete is refused.
+five bytes whatever the room, which is the mark alone. Another tester showed that a full app could then not delete a secret that has labels
+too. So it also takes the present labels, known by their hash, with the one byte of the mark. `a_full_app_can_mark_its_labels_once` shows it.
 
 **A value that `rollback`, the library or an older agent hid had no mark.** The agent now also asks the node whether a hidden newest
 value is a JSON object. The question is a version's number that no version has, since an older node hangs up on a new kind of

@@ -1,10 +1,12 @@
 """Vault's interface does what it is asked, or refuses. It drops nothing that limits or binds."""
 
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import hvac
 import kedge
 import pytest
+import requests
 from conftest import KEDGE, PATIENCE, agent_for, wait_until
 from hvac.exceptions import Forbidden, InvalidRequest, RateLimitExceeded
 
@@ -157,3 +159,21 @@ def test_it_keeps_its_kind_if_it_is_then_destroyed(
     agent.secrets.kv.v2.destroy_secret_versions(name, [1])
     agent.secrets.kv.v2.create_or_update_secret(name, {"value": "new"})
     assert direct.get(name).text == new
+
+
+def test_many_patches_of_one_secret_at_once_all_apply(agent, folder):
+    agent.secrets.kv.v2.create_or_update_secret(folder, {})
+
+    def patch(number):
+        return requests.patch(
+            f"{agent.url}/v1/secret/data/{folder}",
+            json={"data": {str(number): "x"}},
+            headers={
+                "X-Vault-Token": agent.token,
+                "Content-Type": "application/merge-patch+json",
+            },
+            timeout=PATIENCE,
+        ).status_code
+
+    with ThreadPoolExecutor(200) as pool:
+        assert set(pool.map(patch, range(200))) == {200}

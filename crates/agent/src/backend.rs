@@ -1,25 +1,36 @@
 //! The client, behind whichever caches were asked for.
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    collections::HashMap,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use kedge_client::{
-    Action, Client, Condition, DeriveRequest, Error, Key, Secret, Which, Write, Written,
+    Action, Client, Code, Condition, DeriveRequest, Error, Key, Secret, Which, Write, Written,
 };
 use kedge_core::{
     ids::Hash,
+    limits::IDEMPOTENCY_WINDOW,
     query::{History, Values},
     revise::Revise,
 };
+use tokio::{
+    sync::{Mutex, OwnedMutexGuard},
+    time::timeout,
+};
 
-use crate::cache::Cache;
+use crate::{cache::Cache, token};
 
 /// At most 64 MiB of the longest keys.
 const CACHED_KEYS: usize = 65_536;
 /// At most 256 MiB of the longest values.
 const CACHED_SECRETS: usize = 4096;
+/// In an outage each turn is long, so a patch then goes ahead without one.
+const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_secs(30);
 
 /// How long answers may be reused. By default, none is.
 #[derive(Debug, Clone, Copy, Default)]
@@ -36,6 +47,7 @@ pub(crate) struct Backend {
     histories: Option<Cache<String, Option<History>>>,
     /// A cluster's format never falls, so only a "no" is asked again.
     keeps_histories: AtomicBool,
+    turns: parking_lot::Mutex<HashMap<String, Weak<Mutex<()>>>>,
 }
 
 impl Backend {
@@ -47,6 +59,7 @@ impl Backend {
             histories: (caching.secrets).map(|lifetime| Cache::new(lifetime, CACHED_SECRETS)),
             copies: Copies::default(),
             keeps_histories: AtomicBool::new(false),
+            turns: Default::default(),
         }
     }
 
@@ -86,6 +99,18 @@ impl Backend {
         Ok(history)
     }
 
+    /// Patches of one secret that run together would make each other start over.
+    pub async fn turn_to_patch(&self, name: &str) -> Option<OwnedMutexGuard<()>> {
+        let line = {
+            let mut turns = self.turns.lock();
+            turns.retain(|_, it| it.strong_count() > 0);
+            let line: Arc<_> = turns.get(name).and_then(Weak::upgrade).unwrap_or_default();
+            turns.insert(name.into(), Arc::downgrade(&line));
+            line
+        };
+        timeout(LONGEST_WAIT_FOR_TURN, line.lock_owned()).await.ok()
+    }
+
     pub async fn keeps_histories(&self) -> Result<bool, Error> {
         if !self.keeps_histories.load(Relaxed) && self.client.settings().await?.is_some() {
             self.keeps_histories.store(true, Relaxed);
@@ -98,11 +123,27 @@ impl Backend {
         self.write(write).await
     }
 
-    /// Even a refused write clears the caches, so that its author next reads the current version.
     pub async fn write(&self, write: Write) -> Result<Written, Error> {
+        self.write_dated(write, None).await
+    }
+
+    /// Even a refused write clears the caches, so that its author next reads the current version.
+    pub async fn write_dated(&self, write: Write, date_ms: Option<u64>) -> Result<Written, Error> {
+        // The caller's own date tells whether its key may have been forgotten.
+        let date_ms = date_ms.filter(|_| write.idempotency_key.is_some());
+        let age_s = date_ms.map_or(0, |it| token::now_s().saturating_sub(it / 1000));
         let caches = self.secrets.as_ref().zip(self.histories.as_ref());
         let cached = caches.map(|caches| (caches, write.name.clone()));
-        let written = self.client.write(write).await;
+        let written = match self.client.write_dated(write, date_ms).await {
+            Err(error)
+                if error.code == Code::Unavailable && age_s >= IDEMPOTENCY_WINDOW.as_secs() =>
+            {
+                Err(error.in_doubt(
+                    "its `Date` is so old that an earlier attempt may have left no trace",
+                ))
+            }
+            written => written,
+        };
         if let Some(((secrets, histories), name)) = cached {
             secrets.invalidate(&name);
             histories.invalidate(&name);

@@ -94,7 +94,7 @@ impl Duties {
                 let mut last = None;
                 let mut hear = |news: News<'_>| match news {
                     News::Current => health.note(part, None),
-                    News::Late => health.note(part, stale("its render waits".into())),
+                    News::Late => health.note(part, stale("it waits for the cluster".into())),
                     News::Installed(it) => {
                         health.renders.inc_by(it.is_new.into());
                         // Another renderer may have made these files, or an earlier agent.

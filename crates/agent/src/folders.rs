@@ -3,7 +3,7 @@
 use std::{convert::Infallible, path::PathBuf, pin::pin, str::FromStr, time::Duration};
 
 use anyhow::{Context, Result};
-use kedge_client::{Client, Selection, patiently};
+use kedge_client::{Client, Code, Selection, patiently};
 use tokio::{
     task::spawn_blocking,
     time::{sleep, timeout},
@@ -76,27 +76,28 @@ impl Rendering {
         has_service: bool,
         mut tell: impl FnMut(News<'_>),
     ) -> Result<Infallible> {
+        // Before the read, so that it ends if the certificate comes to be another app's after that.
+        let watch = patiently(|| client.watch(&self.prefix, None)).await;
+        let watch = match watch {
+            // A role that may only list still gets its files.
+            Err(error) if error.code == Code::Forbidden => Err(error),
+            started => Ok(started?),
+        };
         let (mut installed, mut version) = self.render(client, has_service).await?;
         tell(News::Installed(&installed));
-        let mut watch = patiently(|| client.watch(&self.prefix, Some(version))).await?;
-        let (mut is_due, mut starts) = (false, 0);
+        let (mut watch, mut is_due, mut starts) = (watch?, false, 1);
         loop {
-            // A share that begins while no node holds the watch is in no node's changes.
+            // Below format 4, a share that begins while no node holds the watch is in no node's changes.
             is_due |= self.prefix.starts_with('@') && starts != watch.starts();
             starts = watch.starts();
             if is_due {
-                let mut render = pin!(self.render(client, has_service));
-                (installed, version) = match timeout(LATE, &mut render).await {
-                    Ok(rendered) => rendered?,
-                    Err(_) => {
-                        tell(News::Late);
-                        render.await?
-                    }
-                };
+                let render = self.render(client, has_service);
+                (installed, version) = unless_late(render, &mut tell).await?;
                 tell(News::Installed(&installed));
             }
             tell(News::Current);
-            let changes = watch.next().await?.changes;
+            // Without its heartbeats, a change may be waiting.
+            let changes = unless_late(watch.next(), &mut tell).await?.changes;
             is_due = changes.iter().any(|it| it.version > version);
             if is_due {
                 sleep(SETTLE).await;
@@ -104,6 +105,17 @@ impl Rendering {
                 let check = move || (!installed.is_intact(), installed);
                 (is_due, installed) = spawn_blocking(check).await?;
             }
+        }
+    }
+}
+
+async fn unless_late<T>(work: impl Future<Output = T>, tell: &mut impl FnMut(News<'_>)) -> T {
+    let mut work = pin!(work);
+    match timeout(LATE, &mut work).await {
+        Ok(done) => done,
+        Err(_) => {
+            tell(News::Late);
+            work.await
         }
     }
 }

@@ -23,7 +23,7 @@ pub(crate) async fn answer(
 ) -> Response {
     match Route::parse(head) {
         Ok(Route::Derive) => (derive(backend, body).await).unwrap_or_else(|it| render::error(&it)),
-        Ok(route) => (Box::pin(follow(route, backend, body, until)).await)
+        Ok(route) => (Box::pin(follow(route, backend, (head, body), until)).await)
             .unwrap_or_else(|error| render::error(&error)),
         Err(rejection) => render::rejection(&rejection),
     }
@@ -46,7 +46,7 @@ pub(crate) async fn derive(backend: &Backend, body: &mut Caller) -> Result<Respo
 async fn follow(
     route: Route,
     backend: &Backend,
-    body: &mut Caller,
+    (head, body): (&Parts, &mut Caller),
     (stopped, end_s): Until<'_>,
 ) -> Result<Response, Error> {
     let body = match route.body_limit() {
@@ -54,6 +54,7 @@ async fn follow(
         None => Bytes::new(),
     };
     let client = &backend.client;
+    let write = |write| backend.write_dated(write, api::stamp::date_ms(&head.headers));
     Ok(match route {
         Route::Derive => unreachable!("a derive has a path of its own"),
         Route::Batch => {
@@ -62,8 +63,8 @@ async fn follow(
             render::keys(&batch, client.derive_batch(&requests).await?.end_to_end())
         }
         Route::Read => api::render_read(&client.read_page(api::parse_read(&body)?).await?),
-        Route::Put(put) => render::stored(backend.write(put.with_value(body)).await?.version),
-        Route::Delete(delete) => render::deleted(backend.write(delete).await?.version),
+        Route::Put(put) => render::stored(write(put.with_value(body)).await?.version),
+        Route::Delete(delete) => render::deleted(write(delete).await?.version),
         Route::Get {
             name,
             which,
@@ -73,7 +74,7 @@ async fn follow(
             render::secret(secret.version, secret.value, &preconditions)?
         }
         Route::Keys(route) => render::json(&match route.call(&body)? {
-            KeyCall::Write(write) => KeyRoute::changed(client.write(write).await?.added),
+            KeyCall::Write(change) => KeyRoute::changed(write(change).await?.added),
             KeyCall::Query(query) => route.answer(&query, client.query(query.clone()).await?)?,
         }),
         Route::History(name) => {

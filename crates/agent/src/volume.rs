@@ -50,11 +50,12 @@ pub(crate) struct Installed {
     version: String,
     folder: PathBuf,
     names: Vec<String>,
+    stamped: BTreeSet<PathBuf>,
     stamps: Stamps,
 }
 
-/// Of the folder and of its version, which change when a name in them does.
-type Stamps = [Option<(u64, SystemTime)>; 2];
+/// Of the folder, its version and the folders in that, which change when a name in them does.
+type Stamps = Vec<Option<(u64, SystemTime)>>;
 
 /// The mark of a version that the service has yet to hear of. It outlives the agent.
 pub(crate) struct Untold(PathBuf);
@@ -97,9 +98,7 @@ impl Volume {
         if is_new {
             self.replace(&files, has_service || !was_empty)?;
         }
-        for top in tops.iter().filter(|it| !is_own_link(folder, it)) {
-            symlink(Path::new(CURRENT).join(top), folder.join(top))?;
-        }
+        link(folder, &files)?;
         let version = fs::read_link(folder.join(CURRENT))?;
         let version = version.to_string_lossy().into_owned();
         for entry in fs::read_dir(folder)? {
@@ -114,12 +113,20 @@ impl Volume {
                 fs::remove_file(folder.join(name))?;
             }
         }
+        let inner = files
+            .keys()
+            .flat_map(|it| Path::new(it).ancestors().skip(1));
+        let inner = inner.map(|it| folder.join(CURRENT).join(it));
+        let stamped = inner
+            .chain([folder.clone(), folder.join(CURRENT)])
+            .collect();
         Ok(Installed {
             is_new,
             was_empty,
             digest: Hash::of("kedge rendered files", &files),
             version,
-            stamps: stamps(folder),
+            stamps: stamps(&stamped),
+            stamped,
             folder: folder.clone(),
             names: files.into_keys().collect(),
         })
@@ -141,6 +148,8 @@ impl Volume {
         if is_news {
             make(&folder.join(format!("{version}{UNTOLD}")))?;
         }
+        // New names lead nowhere until the rename, which so shows them with the rest.
+        link(folder, files)?;
         let _ = fs::remove_file(folder.join(NEXT));
         symlink(&version, folder.join(NEXT))?;
         fs::rename(folder.join(NEXT), folder.join(CURRENT))
@@ -154,12 +163,12 @@ impl Installed {
 
     /// Cheap enough for every second.
     pub fn may_be_altered(&self) -> bool {
-        stamps(&self.folder) != self.stamps
+        stamps(&self.stamped) != self.stamps
     }
 
     /// Whether no file is gone. What else a service or its command does to them is their business.
     pub fn is_intact(&mut self) -> bool {
-        self.stamps = stamps(&self.folder);
+        self.stamps = stamps(&self.stamped);
         let mut names = self.names.iter().map(String::as_str).chain([CURRENT]);
         names.all(|it| !matches!(self.folder.join(it).try_exists(), Ok(false)))
     }
@@ -195,6 +204,13 @@ fn tops(files: &Files) -> BTreeSet<&str> {
     BTreeSet::from_iter(files.keys().filter_map(|it| it.split('/').next()))
 }
 
+fn link(folder: &Path, files: &Files) -> io::Result<()> {
+    let mut missing = tops(files)
+        .into_iter()
+        .filter(|it| !is_own_link(folder, it));
+    missing.try_for_each(|top| symlink(Path::new(CURRENT).join(top), folder.join(top)))
+}
+
 fn is_own_link(folder: &Path, name: &str) -> bool {
     fs::read_link(folder.join(name)).is_ok_and(|it| it.starts_with(CURRENT))
 }
@@ -204,11 +220,12 @@ fn holds(folder: &Path, files: &Files) -> bool {
     read_all(&folder.join(CURRENT), "", &mut found).is_ok() && found == *files
 }
 
-fn stamps(folder: &Path) -> Stamps {
-    [folder, &folder.join(CURRENT)].map(|path| {
+fn stamps(folders: &BTreeSet<PathBuf>) -> Stamps {
+    let stamp = |path: &PathBuf| {
         let found = path.metadata().ok()?;
         Some((found.ino(), found.modified().ok()?))
-    })
+    };
+    folders.iter().map(stamp).collect()
 }
 
 /// Whoever may write secrets chooses these names. An error names none, since it is logged.
@@ -288,6 +305,26 @@ mod tests {
             [None, Some("3".into()), Some("mine".into())]
         );
         assert_eq!(fs::read_dir(path).unwrap().count(), 4);
+    }
+
+    #[test]
+    fn a_new_name_is_there_as_soon_as_a_file_points_to_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, mut all) = (folder.path(), Files::new());
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| {
+                for number in 0..30 {
+                    all.insert(format!("key-{number}"), "key".into());
+                    all.insert("current".into(), format!("key-{number}").into());
+                    install(path, &all).unwrap();
+                }
+            });
+            while !writer.is_finished() {
+                if let Ok(name) = fs::read_to_string(path.join("current")) {
+                    assert!(path.join(name).is_symlink());
+                }
+            }
+        });
     }
 
     #[test]

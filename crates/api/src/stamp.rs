@@ -1,11 +1,17 @@
-//! The `Kedge-Time` header, by which a plain client's derives need no confirm of their own.
+//! The `Kedge-Time` header, by which a plain client's derives need no confirm of their own, and a write's `Date`.
 
-use hyper::HeaderMap;
+use hyper::{HeaderMap, header::DATE};
 use kedge_core::error::Error;
 
 use crate::invalid;
 
 pub const HEADER: &str = "kedge-time";
+
+/// A date that can't be read tells no time, which is the safe side.
+pub fn date_ms(headers: &HeaderMap) -> Option<u64> {
+    let time = httpdate::parse_http_date(headers.get(DATE)?.to_str().ok()?).ok()?;
+    Some(time.duration_since(std::time::UNIX_EPOCH).ok()?.as_millis() as u64)
+}
 
 pub fn of(headers: &HeaderMap) -> Result<Option<u32>, Error> {
     let mut stamps = headers.get_all(HEADER).iter();

@@ -95,10 +95,16 @@ impl Revise {
         }
     }
 
-    /// Whether it only sets labels of at most [`FREE_LABEL_BYTES`].
-    pub fn is_mark(&self) -> bool {
+    /// Whether it only sets labels of at most [`FREE_LABEL_BYTES`], or adds a byte of white space to those that
+    /// `are_present`, and end with none.
+    pub fn is_mark(&self, are_present: impl Fn(&[u8]) -> bool) -> bool {
+        let is_free = |labels: &[u8]| {
+            let text = labels.trim_ascii_end();
+            labels.len() <= FREE_LABEL_BYTES
+                || (labels.len() == text.len() + 1 && are_present(text))
+        };
         matches!(self, Self::Configure { change, labels: Some(labels), unchanged_since: Some(_) }
-            if *change == SettingsChange::default() && labels.len() <= FREE_LABEL_BYTES)
+            if *change == SettingsChange::default() && is_free(labels))
     }
 
     pub fn numbers(&self) -> &[u64] {

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use hyper::{Method, header::DATE, http::request::Parts};
+use hyper::{Method, http::request::Parts};
 use kedge_api::{
     Body, BodyReader, DeriveJson, KeyCall, KeyRoute, MAX_DERIVE_BODY_BYTES, Rejection, Response,
     Route, render, stamp,
@@ -53,7 +53,7 @@ impl<'a> Exchange<'a> {
         };
         let mut exchange = Self::of_derive(client, stamp);
         if !matches!(route, Ok(Route::Derive)) {
-            let clock_ms = clock_ms(head);
+            let clock_ms = stamp::date_ms(&head.headers);
             exchange.is_head = head.method == Method::HEAD;
             exchange.other = Some(Box::new(Other { route, clock_ms }));
         }
@@ -362,12 +362,6 @@ fn until_sent(client: &Client, bytes: Bytes) -> Result<Bytes, Error> {
     }
     let _held = client.hold(bytes.len())?;
     Ok(Bytes::from_owner(Unsent { bytes, _held }))
-}
-
-/// A date that can't be read tells no time, which is the safe side.
-fn clock_ms(head: &Parts) -> Option<u64> {
-    let time = httpdate::parse_http_date(head.headers.get(DATE)?.to_str().ok()?).ok()?;
-    Some(time.duration_since(std::time::UNIX_EPOCH).ok()?.as_millis() as u64)
 }
 
 fn op_of(route: &Route) -> Op {

@@ -12,8 +12,11 @@ use std::{
     thread,
 };
 
-use common::{Cluster, Curl, KEDGE, Ran, Run, Running, kedge, own_ip, wait_until};
-use kedge_client::Credential;
+use common::{
+    Cluster, Curl, KEDGE, Ran, Run, Running, kedge, own_ip, signal, wait_for, wait_until,
+};
+use kedge_client::{Client, Credential, Profile};
+use rustix::process::Signal;
 use serde_json::json;
 
 fn admin(cluster: &Cluster, line: &str) {
@@ -399,4 +402,113 @@ fn a_long_page_is_of_one_moment() {
         is_done.store(true, Relaxed);
         assert!(are_right);
     });
+}
+
+#[test]
+fn a_folder_follows_a_certificate_into_another_app_and_a_subfolders_file_comes_back() {
+    let cluster = Cluster::start();
+    for line in [
+        "app create prod",
+        "app issue prod --write --out prod.toml",
+        "app issue demo --out job.toml",
+    ] {
+        admin(&cluster, line);
+    }
+    put(&cluster, "demo", "db/tls/key", "staging");
+    let store = "printf prod | k --profile prod.toml put db/tls/key";
+    shell(&cluster, store).run().ok();
+    let _agent = agent(&cluster, "--profile job.toml --render db/=db");
+    await_file(&cluster, "db/tls/key", "staging");
+    fs::rename(cluster.path("prod.pem"), cluster.path("job.pem")).unwrap();
+    await_file(&cluster, "db/tls/key", "prod");
+    // Until a look at the folder has passed, which its own changes set off.
+    thread::sleep(std::time::Duration::from_secs(3));
+    fs::remove_file(cluster.path("db/tls/key")).unwrap();
+    await_file(&cluster, "db/tls/key", "prod");
+}
+
+#[test]
+fn the_agent_makes_no_key_for_a_refused_encryption() {
+    let cluster = Cluster::start();
+    let (_agent, curl) = (agent(&cluster, ""), Curl::through(&cluster.path("socket")));
+    wait_until("the agent", || {
+        curl.request("GET", "/v1/status", &[], b"").status == 200
+    });
+    let body = br#"{"plaintext": "aGk=", "key_version": 2}"#;
+    let encrypted = curl.request("POST", "/v1/transit/encrypt/typo", &[], body);
+    let key = curl.request("GET", "/v1/keys/typo", &[], b"");
+    assert_eq!((encrypted.status, key.status), (400, 404));
+}
+
+#[test]
+fn the_agent_passes_on_a_keyed_writes_date() {
+    let cluster = Cluster::start();
+    let (_agent, curl) = (agent(&cluster, ""), Curl::through(&cluster.path("socket")));
+    let put = |target, headers: &[&str]| curl.request("PUT", target, headers, b"x").status == 200;
+    wait_until("the agent", || put("/v1/secrets/a?ttl=1", &[]));
+    wait_until("its end", || curl.get("a").status == 404);
+    // By this writer's clock nothing has ended, so the history stays.
+    let date = shell(
+        &cluster,
+        "LC_ALL=C date -ud '20 minutes ago' '+Date: %a, %d %b %Y %T GMT'",
+    );
+    let date = { date }.run().ok();
+    assert!(put("/v1/secrets/a", &[date.trim(), "Idempotency-Key: k"]));
+    let history = shell(&cluster, "k history a --json").run().json();
+    assert_eq!(history["versions"][0]["number"], 2);
+}
+
+#[test]
+fn a_running_client_renews_after_its_seeds_have_gone() {
+    let mut cluster = Cluster::start();
+    admin(&cluster, "ca renewals on");
+    admin(
+        &cluster,
+        "app issue demo --renewable --lifetime 40s --out job.toml",
+    );
+    let seed = cluster.manifest.nodes[0].clone();
+    let mut profile = Profile::load(cluster.path("job.toml")).unwrap();
+    profile.seeds = vec![seed.url.replace("https://", "")];
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::from_profile(&profile).unwrap() });
+    runtime.block_on(client.ready()).unwrap();
+    cluster.kill(&seed);
+    let end_ms = client.expires_ms();
+    wait_until("a renewal", || client.expires_ms() > end_ms);
+}
+
+#[test]
+fn a_prune_at_a_terminal_asks_before_it_erases() {
+    let cluster = Cluster::start();
+    admin(&cluster, "backup --out file");
+    put(&cluster, "demo", "newer", "x");
+    let prune = "--profile dev/cluster/admin.toml restore file --app demo --prune";
+    for (answer, left) in [("no", "newer\n"), ("yes", "")] {
+        // `script` gives it a terminal.
+        let line = format!(r#"echo {answer} | script -qec "'$0' {prune}" /dev/null"#);
+        shell(&cluster, &line).run();
+        assert_eq!(shell(&cluster, "k list").run().ok(), left);
+    }
+}
+
+#[test]
+fn an_agent_is_not_ready_while_its_watch_is_silent() {
+    let (cluster, metrics) = (Cluster::start(), format!("{}:9100", own_ip()));
+    let _agent = agent(&cluster, &format!("--render db/=db --metrics {metrics}"));
+    let log = || fs::read_to_string(cluster.path("agent.log")).unwrap();
+    let ready = format!("curl -sf --noproxy '*' http://{metrics}/readyz");
+    wait_until("the agent", || {
+        shell(&cluster, &ready).run().code == Some(0)
+    });
+    let (before, nodes) = (log().len(), &cluster.manifest.nodes);
+    nodes.iter().for_each(|it| signal(it.pid, Signal::STOP));
+    let news = wait_for("it to say so", || {
+        let first = log()[before..]
+            .lines()
+            .find(|it| it.contains("is not current"))?
+            .to_owned();
+        Some(first)
+    });
+    nodes.iter().for_each(|it| signal(it.pid, Signal::CONT));
+    assert!(news.contains("it waits for the cluster"), "{news}");
 }

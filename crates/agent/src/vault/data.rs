@@ -81,6 +81,7 @@ pub(super) async fn write(backend: &Backend, name: &str, fields: Fields) -> Answ
 
 pub(super) async fn patch(backend: &Backend, name: &str, fields: Fields) -> Answer {
     let patch = Put::parse(fields)?;
+    let _turn = backend.turn_to_patch(name).await;
     for attempt in 1..=PATCH_ATTEMPTS {
         let history = backend.client.history(name, Values::Newest).await?;
         let history = history.ok_or_else(missing)?;

@@ -76,6 +76,7 @@ pub(super) async fn write(backend: &Backend, name: &str, mut fields: Fields) -> 
 pub(super) async fn patch(backend: &Backend, name: &str, mut fields: Fields) -> Answer {
     let given = given_labels(&mut fields)?;
     let change = settings(fields)?;
+    let _turn = backend.turn_to_patch(name).await;
     for attempt in 1..=PATCH_ATTEMPTS {
         let history = backend.client.history(name, Values::None).await?;
         let history = history.ok_or_else(missing)?;

@@ -98,10 +98,6 @@ pub(super) async fn remember(
         };
         match backend.revise(name, configure).await {
             Err(error) if error.code == Code::VersionMismatch => give_way(attempt).await,
-            Err(error) if error.code == Code::QuotaExceeded => {
-                let why = format!("this delete adds a byte to custom_metadata, and {error}");
-                return Err(Error::new(error.code, why).into());
-            }
             // No client sees the mark, and the delete itself was not sent.
             Err(error) if error.code == Code::OutcomeUnknown => {
                 return Err(Error::new(Code::Unavailable, "no node answered in time").into());

@@ -68,7 +68,8 @@ pub(super) async fn run(
     let mut results = client.use_keys(uses.clone()).await?;
     let is_missing =
         |it: &Result<Used, Error>| it.as_ref().is_err_and(|it| it.code == Code::NotFound);
-    if op == KeyOp::Encrypt && results.iter().any(is_missing) {
+    let fits_a_new_key = uses.iter().any(|it| it.version <= 1);
+    if op == KeyOp::Encrypt && fits_a_new_key && results.iter().any(is_missing) {
         // As in Vault, the first encryption makes the key. Another client may be making it too.
         match client
             .change_key(key, KeyChange::Create(Kind::Aes256))

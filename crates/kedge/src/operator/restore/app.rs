@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    io::{IsTerminal, stderr, stdin},
     time::{Duration, SystemTime},
 };
 
@@ -23,7 +24,7 @@ use crate::{
         backup::open::{Opened, describe, is_secret},
         issue::Issue,
     },
-    report::Report,
+    report::{Report, count, examples},
     service::{
         patience::{MAX_RACES, Patience},
         present::present,
@@ -134,11 +135,16 @@ impl Selection {
         client: &Client,
         wanted: &BTreeMap<String, Wanted>,
     ) -> Result<BTreeMap<Fate, usize>> {
-        let patience = Patience::new();
-        let present = patience
+        let present = Patience::new()
             .persist(|| client.list(&self.prefix))
             .await?
             .secrets;
+        let others = (present.iter().map(|it| &it.name)).filter(|it| !wanted.contains_key(*it));
+        let others = Vec::from_iter(others);
+        if self.prune && !self.dry_run && !others.is_empty() {
+            confirm_erasure(&others)?;
+        }
+        let patience = Patience::new();
         let settle = async |name: &String| {
             let mut races = 0;
             let settled = loop {
@@ -152,10 +158,9 @@ impl Selection {
             };
             settled.map_err(|it| Error::new(it.code, format!("at {name:?}: {it}")))
         };
-        let others = (present.iter().map(|it| &it.name)).filter(|it| !wanted.contains_key(*it));
         let mut fates = BTreeMap::new();
         // The others go first, since they may have taken the room.
-        for names in [Vec::from_iter(others), Vec::from_iter(wanted.keys())] {
+        for names in [others, Vec::from_iter(wanted.keys())] {
             let settled = stream::iter(names).map(&settle).buffer_unordered(AT_ONCE);
             let finished = patience.finish(settled, |fate| *fates.entry(fate).or_default() += 1);
             (finished.await).context("stopped; the same command goes on from there")?;
@@ -206,6 +211,22 @@ impl Selection {
         }
         Ok(fate)
     }
+}
+
+/// A forgotten `--prefix` would erase what no backup has. A script has said `--prune`, and is not asked.
+fn confirm_erasure(names: &[&String]) -> Result<()> {
+    if !stdin().is_terminal() || !stderr().is_terminal() {
+        return Ok(());
+    }
+    eprint!(
+        "The backup lacks these:{}\nErase {} for good, with every version? Type yes: ",
+        examples(&Vec::from_iter(names.iter().map(|it| format!("{it:?}")))),
+        count(names.len(), "secret")
+    );
+    let mut typed = String::new();
+    stdin().read_line(&mut typed)?;
+    ensure!(typed.trim() == "yes", "nothing was changed");
+    Ok(())
 }
 
 fn seconds_until(unix_ms: u64) -> u32 {

@@ -113,9 +113,13 @@ impl Draft {
             Action::Revise(_) if facts.format == Format::V1 => return None,
             Action::Revise(revise) => self.revise(revise, &mut edit, seen, [value, stored], facts),
         };
+        let are_labels = |text: &[u8]| {
+            let labels = seen.and_then(|it| it.details.as_ref()?.labels);
+            labels.is_some_and(|it| it.has_hash(self.digest_key.value_hash(text)))
+        };
         let (record, is_free) = (
             edit.record,
-            matches!(&write.action, Action::Revise(it) if matches!(it, Revise::Adopt { .. }) || it.is_mark()),
+            matches!(&write.action, Action::Revise(it) if matches!(it, Revise::Adopt { .. }) || it.is_mark(are_labels)),
         );
         let fits = |draft: &mut Self, new: &Record| match write.action {
             Action::Put { .. } => draft.fits_beside_unasked(quota, old.as_ref(), new, facts),
