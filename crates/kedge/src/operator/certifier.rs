@@ -13,7 +13,7 @@ use super::{Operator, Registry};
 
 /// Returns PEM.
 pub fn certify(operator: &Operator, grant: &ClientGrant, key: &ClientKey) -> Result<String> {
-    if let Some(path) = operator.client_ca_key()? {
+    if let Some(path) = operator.present_client_ca_key()? {
         kedge_client::files::check_private(&path)?;
         return Ca::for_clients(&ClientCaKey::read(&path)?.0).issue_client_for_key(grant, key);
     }

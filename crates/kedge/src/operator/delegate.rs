@@ -76,7 +76,7 @@ impl Command {
             }
             Self::Add { key, duties } => {
                 ensure!(
-                    duties.certify.is_empty() || operator.client_ca_key()?.is_none(),
+                    duties.certify.is_empty() || operator.present_client_ca_key()?.is_none(),
                     "this cluster's clients are certified with its client-ca.key, and not by the registry; run `kedge root replace`, and delete that file"
                 );
                 let flags = [

@@ -221,11 +221,15 @@ impl Proposal {
             if has_key {
                 operator.check_may_make_keys(part.successions())?;
             }
+            let is_among =
+                |chain: &[Succession]| operator.admins(chain).keys.contains(&key.public());
+            let (is_admin, known) = (is_among(part.successions()), operator.successions()?);
             ensure!(
-                operator
-                    .admins(part.successions())
-                    .keys
-                    .contains(&key.public()),
+                is_admin || known.len() <= part.successions().len() || !is_among(&known),
+                "this is for admins from before this profile's key. Make it again; if the registry has gone back, run `kedge recover` first"
+            );
+            ensure!(
+                is_admin,
                 "this profile's key, {}, is not an admin's; `kedge admin list` shows who is",
                 key.public()
             );

@@ -60,6 +60,15 @@ impl Operator {
         }
         self.successions()
     }
+
+    /// As [`Self::client_ca_key`], but asks the registry if that file is gone, since the folder may not know of a new root.
+    pub fn present_client_ca_key(&self) -> Result<Option<PathBuf>> {
+        if self.client_ca_key()?.is_some_and(|it| !it.exists()) {
+            // Without an answer, the missing file is what there is to report.
+            _ = Registry::roots(self);
+        }
+        self.client_ca_key()
+    }
 }
 
 impl Registry {
