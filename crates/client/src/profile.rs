@@ -158,7 +158,7 @@ impl Profile {
         let blocks = Vec::from_iter([certificate.clone()].into_iter().chain(keys));
         let text = Zeroizing::new(pem_text(&blocks));
         // An admin may have put another credential there meanwhile.
-        if self.read_credential()?.0.key.public_key() != renewed.0.key.public_key() {
+        if !self.read_credential()?.is_same_issue(renewed.certificate()) {
             return Ok(());
         }
         files::rewrite(&path, text.as_bytes(), 0o777)
