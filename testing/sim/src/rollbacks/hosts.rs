@@ -86,7 +86,7 @@ impl Stage {
         count - 1 - rng.random_range(0..reach.min(count))
     }
 
-    fn befall(&mut self, machine: MachineId, lot: Lot) {
+    pub fn befall(&mut self, machine: MachineId, lot: Lot) {
         if lot == Lot::default() {
             return;
         }

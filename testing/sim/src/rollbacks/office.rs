@@ -64,6 +64,8 @@ pub(super) struct Incident {
     pub advice: Option<(Recover, Duration)>,
     pub last_status: String,
     pub has_gone_back: bool,
+    /// Since when a node has refused an open registry.
+    pub unheard_since: Option<Duration>,
 }
 
 impl Incident {

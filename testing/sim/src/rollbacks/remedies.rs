@@ -122,6 +122,7 @@ impl Stage {
                 tracing::info!("status: {text}");
             }
             self.office.incident.last_status.clone_from(&text);
+            self.no_node_refuses_without_ground(&status)?;
             self.tend_nodes(&status)?;
             self.take_advice(&status, &text)?;
             let is_over = self.office.incident.order.is_none() && !text.contains("kedge recover");
@@ -221,6 +222,28 @@ impl Stage {
             }
             _ => {}
         }
+        Ok(())
+    }
+
+    /// A restart or one more recovery would hide these.
+    fn no_node_refuses_without_ground(&mut self, status: &Status) -> Checked {
+        let world = &self.world;
+        let refusals = (world.running_nodes()).filter_map(|it| world.processes[it].refusal());
+        let refusals = Vec::from_iter(refusals);
+        let is_open = status.confirmed && status.recovery.is_none() && status.objectors.is_empty();
+        let is_alone = is_open && refusals.contains(&Refusal::RegistryRolledBack);
+        let since = &mut self.office.incident.unheard_since;
+        *since = is_alone.then(|| since.unwrap_or(world.now));
+        require!(
+            Progress,
+            since.is_none_or(|it| world.now < it + ADVICE_STANDS - SECOND),
+            "a node says that the registry went back, and has no objection that holds"
+        );
+        require!(
+            Progress,
+            !refusals.contains(&Refusal::Replaced),
+            "a platform's only boot is told that it was replaced"
+        );
         Ok(())
     }
 

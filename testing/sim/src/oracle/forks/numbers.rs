@@ -56,7 +56,7 @@ impl Forks {
         &mut self,
         version: u64,
         write: usize,
-        asked_at: Duration,
+        (asked_at, now): (Duration, Duration),
     ) -> Checked {
         let Some(at) = give(
             self.numbers.writes.entry(version).or_default(),
@@ -68,7 +68,10 @@ impl Forks {
         let era = (version >> ERA_SHIFT) as u32;
         require!(
             P2Saved,
-            self.may_be_unaware_of(at, asked_at) || self.numbers.repeated_eras.contains(&era),
+            [asked_at, now]
+                .into_iter()
+                .any(|it| self.may_be_unaware_of(at, it))
+                || self.numbers.repeated_eras.contains(&era),
             "a number has two meanings: version {version} is write {write}, and was another at {at:?}"
         );
         Ok(())

@@ -96,8 +96,8 @@ impl World {
         self.forks().tree.add(block)?;
         for effect in block.effects() {
             if let Some(write) = write_of(&effect.key().name) {
-                let asked_at = self.clients.operations[write].started_at;
-                (self.forks()).version_has_one_meaning(effect.version(), write, asked_at)?;
+                let between = (self.clients.operations[write].started_at, self.now);
+                (self.forks()).version_has_one_meaning(effect.version(), write, between)?;
             }
         }
         self.see_position(pid, block.header())
