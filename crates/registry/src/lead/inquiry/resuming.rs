@@ -392,11 +392,13 @@ impl Review<'_> {
         let state = self.cx.state();
         // The latest of the earliest majority, so that a minority moves it neither way.
         let mut by_slot = BTreeMap::from([(self.cx.me.slot, self.cx.wall_ms)]);
-        for (_, fellow) in self.cx.fellows.iter() {
-            if let Some((wall_ms, at)) = fellow.wall {
-                let age_ms = self.cx.since(at).as_millis() as u64;
-                (by_slot.entry(fellow.slot)).or_insert(wall_ms.saturating_add(age_ms));
-            }
+        // A slot's dead process may still be linked, so its last word counts.
+        let heard = (self.cx.fellows.iter()).filter_map(|(_, it)| Some((it.slot, it.wall?)));
+        let mut heard = Vec::from_iter(heard);
+        heard.sort_by_key(|&(_, (_, at))| self.cx.since(at));
+        for (slot, (wall_ms, at)) in heard {
+            let age_ms = self.cx.since(at).as_millis() as u64;
+            (by_slot.entry(slot)).or_insert(wall_ms.saturating_add(age_ms));
         }
         let mut walls = Vec::from_iter(by_slot.into_values());
         walls.sort_unstable();
