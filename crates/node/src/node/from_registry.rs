@@ -287,8 +287,12 @@ impl Node {
         }
     }
 
-    /// Whether this node may acknowledge blocks, or make them.
+    /// Whether this node may acknowledge its tip.
     pub(super) fn may_vote(&self) -> bool {
+        self.is_in_office() && (self.leftovers.is_empty() || !self.holds_out_for_leftovers())
+    }
+
+    pub(super) fn is_in_office(&self) -> bool {
         !self.role.is_fenced()
             && !self.knowledge.is_rolled_back()
             && self.enrolment.refusal().is_none()

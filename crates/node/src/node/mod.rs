@@ -4,6 +4,7 @@ mod disks;
 mod fence;
 mod from_peers;
 mod from_registry;
+mod leftovers;
 mod probation;
 mod reaching;
 mod role;
@@ -24,6 +25,7 @@ use kedge_store::Tuning;
 
 use self::{
     disks::Disks,
+    leftovers::Leftovers,
     probation::Probation,
     reaching::Reaching,
     role::Role,
@@ -94,6 +96,7 @@ pub struct Node {
 
     role: Role,
     succession: Succession,
+    leftovers: Leftovers,
     inbox: Inbox,
     stop: Option<Stop>,
 
@@ -134,6 +137,7 @@ impl Node {
             reaching: Reaching::default(),
             role: Role::Follower,
             succession: Succession::default(),
+            leftovers: Leftovers::default(),
             inbox: Inbox::default(),
             stop: None,
             permits: Permits::default(),
@@ -249,6 +253,7 @@ impl Node {
             &mut self.cx,
         );
         self.measure_disks();
+        self.review_leftovers();
         self.sequence();
         if let Some(ack) = self
             .ledger

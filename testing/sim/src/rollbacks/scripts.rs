@@ -1,5 +1,6 @@
 //! Set disasters, under the same oracle and admin. Unlike a seed, each stays what it is when the protocol changes.
 
+use kedge_core::status::Refusal;
 use kedge_store::{Disk, Tuning};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -10,10 +11,12 @@ use super::{
     stage::{SECOND, Stage},
 };
 use crate::{
+    clients::{Kind, PROBE_CLIENT, Served},
     disasters::restart_from,
+    oracle::forks::name_of,
     progress::PATIENCE,
     violation::Checked,
-    world::{Layout, World},
+    world::{Ending, Layout, World},
 };
 
 const ANY: &str = "recoveries";
@@ -197,6 +200,34 @@ fn a_joiner_without_a_view_has_its_writes_kept() -> Checked {
     })
 }
 
+#[test]
+fn a_write_outlasts_a_power_loss_in_which_the_registry_goes_back_to_just_before_it() -> Checked {
+    for (seed, letters) in (0..).zip(["bbb rrr", "bbb rro", "bbb orr", "bbb ror"].repeat(3)) {
+        let mut stage = cluster(3, seed)?;
+        stage.are_writing = false;
+        stage.pass(SECOND)?;
+        let (before, put) = (stage.mark(), stage.put());
+        let write = stage.world.begin(PROBE_CLIENT, put, None);
+        while stage.world.clients.operations[write].answer.is_none() {
+            stage.world.run_for(SECOND / 5000)?;
+        }
+        for machine in stage.world.nodes() {
+            stage.world.end_all(machine, Ending::PowerLoss);
+        }
+        stage.strike_as(before, letters);
+        stage.follow_status(PATIENCE)?;
+        stage.demand_recovery()?;
+        let read = (stage.world).begin(PROBE_CLIENT, Kind::Get(name_of(write)), None);
+        stage.pass(SECOND)?;
+        let answer = &stage.world.clients.operations[read].answer;
+        assert!(
+            matches!(answer, Some(Served::Value(Some(_)))),
+            "seed {seed}"
+        );
+    }
+    Ok(())
+}
+
 /// The third node alone has the last writes, and is off during a plain recovery.
 fn recover_without_the_only_witness(stage: &mut Stage) -> Checked {
     stage.strike_as(0, "eee bbo");
@@ -263,6 +294,38 @@ fn known_issue_a_loss_also_covers_what_its_silent_nodes_write_later_elsewhere() 
     let counts = play().unwrap();
     assert_eq!(counts["recoveries without silent members"], 1);
     assert!(counts.contains_key(SHOWN), "no loss is shown");
+}
+
+/// A known issue: see docs/recovery.md. Nothing is lost that the other disks did not take with them.
+#[test]
+#[should_panic(expected = "an admin had to put a folder back")]
+fn known_issue_no_recovery_goes_back_by_itself_to_a_state_that_was_set_aside() {
+    let play = || {
+        let mut stage = cluster(3, 0)?;
+        let before = stage.mark();
+        stage.strike_as(0, "... o..");
+        stage.pass(30 * SECOND)?;
+        stage.strike_as(before, "... b..");
+        let pid = stage.world.machines[stage.world.nodes().start].running[0];
+        while stage.world.processes[pid].refusal() != Some(Refusal::Copying) {
+            assert!(stage.world.now < 2 * PATIENCE, "it never copies");
+            stage.world.run_for(SECOND / 10_000)?;
+        }
+        (stage.world.nodes().skip(1)).for_each(|it| stage.stop(it));
+        stage.pass(SECOND)?;
+        for machine in stage.world.nodes().skip(1) {
+            stage.befall(
+                machine,
+                Lot {
+                    is_emptied: true,
+                    ..Lot::default()
+                },
+            );
+        }
+        stage.demand_recovery()?;
+        Checked::Ok(stage.office.incident.has_gone_back)
+    };
+    assert!(!play().unwrap(), "an admin had to put a folder back");
 }
 
 #[test]
