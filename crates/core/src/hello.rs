@@ -11,6 +11,7 @@ use crate::{
 };
 
 const NEED_PREFIX: &[u8] = b"kedge/1 need ";
+const HINTS: &[u8] = b"kedge/1 hints";
 const PIN_PREFIX: &[u8] = b"kedge/1 secret ";
 
 /// Names the only master secret that the client takes, for a certificate that names none. The handshake's signatures cover it.
@@ -28,6 +29,8 @@ pub struct Hello {
     pub nonce: Option<Nonce>,
     /// A client that states it can read [`frames::Reply::Queue`].
     pub need: Option<Need>,
+    /// Whether a [`frames::Reply::Page`] or [`frames::Reply::Directions`] may come ahead of its answer.
+    pub reads_hints: bool,
 }
 
 /// How much a client needs a connection. A node that is short of something turns the last away first.
@@ -75,14 +78,17 @@ impl Hello {
     pub fn protocols(&self) -> Vec<Vec<u8>> {
         let nonce = (self.nonce).map(|nonce| [frames::NONCE_ALPN_PREFIX, &nonce.0].concat());
         let need = self.need.map(|need| [NEED_PREFIX, need.word()].concat());
-        let offers = [Some(frames::ALPN.to_vec()), nonce, need];
+        let hints = self.reads_hints.then(|| HINTS.to_vec());
+        let offers = [Some(frames::ALPN.to_vec()), nonce, need, hints];
         offers.into_iter().flatten().collect()
     }
 
     /// `None` if the caller is not the library.
     pub fn read<'a>(protocols: impl Iterator<Item = &'a [u8]>) -> Option<Self> {
         let (mut is_library, mut nonce, mut need) = (false, None, None);
+        let mut reads_hints = false;
         for offer in protocols {
+            reads_hints |= offer == HINTS;
             is_library |= offer == frames::ALPN;
             if let Some(bytes) = offer.strip_prefix(frames::NONCE_ALPN_PREFIX) {
                 nonce = nonce.or(bytes.try_into().ok().map(Nonce));
@@ -90,7 +96,11 @@ impl Hello {
                 need = need.or(Need::ALL.into_iter().find(|need| need.word() == word));
             }
         }
-        is_library.then_some(Self { nonce, need })
+        is_library.then_some(Self {
+            nonce,
+            need,
+            reads_hints,
+        })
     }
 
     /// Releases before 0.3.0 state none, and send no nonce with a spare.
@@ -115,7 +125,11 @@ mod tests {
     fn a_hello_is_read_as_it_was_written_and_other_offers_are_ignored() {
         for need in Need::ALL.map(Some).into_iter().chain([None]) {
             for nonce in [None, Some(Nonce([7; 16]))] {
-                let hello = Hello { nonce, need };
+                let hello = Hello {
+                    nonce,
+                    need,
+                    reads_hints: nonce.is_some(),
+                };
                 let mut protocols = hello.protocols();
                 protocols.insert(1, [NEED_PREFIX, b"more"].concat());
                 protocols.insert(1, [frames::NONCE_ALPN_PREFIX, b"short"].concat());

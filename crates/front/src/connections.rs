@@ -164,7 +164,8 @@ impl Connections {
         if self.lane.is_crowded() {
             self.evict_a_spare();
         }
-        let Some(client) = Client::new(self.lane.clone(), caller) else {
+        let reads_hints = hello.is_some_and(|it| it.reads_hints);
+        let Some(client) = Client::new(self.lane.clone(), caller, reads_hints) else {
             return;
         };
         stream.get_mut().0.serve(client.clone());

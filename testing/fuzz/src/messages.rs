@@ -146,6 +146,12 @@ pub fn frame_seeds() -> Vec<Vec<u8>> {
     [Request::Batch(vec![derive; 2]), write]
         .map(|request| wire::encode(&RequestFrame { id, epoch, request }))
         .into_iter()
-        .chain([Hello { nonce, need }.protocols().join(&b',')])
+        .chain([Hello {
+            nonce,
+            need,
+            reads_hints: true,
+        }
+        .protocols()
+        .join(&b',')])
         .collect()
 }

@@ -252,7 +252,7 @@ impl<'a> Answers<'a> {
 
     pub fn fail(&mut self, Asked { id, op, call }: Asked, error: Error) {
         self.client.answered(op, call, Some(&error));
-        if error.code == Code::TooOld {
+        if error.code == Code::TooOld && self.client.reads_hints {
             self.reply(id, Reply::Directions(self.elders()));
         }
         self.reply(id, Reply::Error(error));
@@ -286,10 +286,10 @@ impl<'a> Answers<'a> {
             return result;
         };
         match self.client.check_branch(asked.call) {
-            Ok(()) => self.reply(0, Reply::reached(version)),
+            Ok(()) if self.client.reads_hints => self.reply(0, Reply::reached(version)),
             // † The secret may be missing only from a history that the lease knows nothing of.
             Err(stale) if result.is_err() => return Err(stale),
-            Err(_) => {}
+            _ => {}
         }
         result
     }

@@ -103,8 +103,13 @@ fn known_issue_a_node_that_hears_no_news_derives_for_a_client_that_claims_a_leas
 }
 
 /// The frames that come for a read of a missing secret under this lease, without the notices of a queue.
-fn replies_to_a_miss(port: &mut Port, epoch: u64) -> Vec<Result<u64, String>> {
-    let (mut stream, mut bytes) = (port.connect(vec![frames::ALPN.into()]), Vec::new());
+fn replies_to_a_miss(port: &mut Port, epoch: u64, reads_hints: bool) -> Vec<Result<u64, String>> {
+    let hello = Hello {
+        nonce: None,
+        need: None,
+        reads_hints,
+    };
+    let (mut stream, mut bytes) = (port.connect(hello.protocols()), Vec::new());
     let (id, name, which) = (1, "missing", frames::Which::Current);
     let request = frames::Request::Get { name, which };
     frames::encode(&frames::RequestFrame { id, epoch, request }, &mut bytes);
@@ -131,13 +136,14 @@ fn not_found_comes_with_its_version_and_only_under_a_lease_of_this_branch() {
     let mut port = Port::start();
     port.store("a", "value");
     let (epoch, version) = (port.script.view.epoch, port.script.header.version);
-    let replies = replies_to_a_miss(&mut port, epoch);
+    let replies = replies_to_a_miss(&mut port, epoch, true);
     assert!(version > 0 && replies[0] == Ok(version), "{replies:?}");
+    assert_eq!(replies_to_a_miss(&mut port, epoch, false), replies[1..]);
 
     port.script.start_cold(1 << 24);
     port.script.confirm();
     port.script.commit_in_term();
     port.script.confirm();
     let stale = Err(frames::LEASE_IS_STALE.to_owned());
-    assert_eq!(replies_to_a_miss(&mut port, epoch), [stale]);
+    assert_eq!(replies_to_a_miss(&mut port, epoch, true), [stale]);
 }

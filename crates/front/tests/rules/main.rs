@@ -131,7 +131,16 @@ fn a_crowded_port_refuses_spares_before_the_handshake_and_closes_them_for_caller
     setrlimit(Resource::Nofile, Rlimit { current, ..files }).unwrap();
     let mut port = Port::start();
     setrlimit(Resource::Nofile, files).unwrap();
-    let dial = |port: &Port, need| port.connect(Hello { nonce: None, need }.protocols());
+    let dial = |port: &Port, need| {
+        port.connect(
+            Hello {
+                nonce: None,
+                need,
+                reads_hints: false,
+            }
+            .protocols(),
+        )
+    };
     let ask = |stream: &mut StreamOwned<_, _>, request| {
         let (frame, mut bytes) = (
             frames::RequestFrame {

@@ -64,6 +64,8 @@ pub struct Client {
     /// At its handshake.
     was_barred: bool,
     is_a_sessions: bool,
+    /// As its [hello](kedge_core::hello::Hello) says.
+    pub reads_hints: bool,
     /// Keys given since the last audit record.
     derived: AtomicU64,
     last_active: AtomicU64,
@@ -87,7 +89,7 @@ pub enum Order {
 
 impl Client {
     /// `None` if the app has its share of the node's connections.
-    pub fn new(lane: Arc<Lane>, caller: Caller) -> Option<Arc<Self>> {
+    pub fn new(lane: Arc<Lane>, caller: Caller, reads_hints: bool) -> Option<Arc<Self>> {
         let was_barred = view_for(&lane.service.gate, &caller).is_err();
         let app = lane.app((!was_barred).then_some(&caller.app));
         let Some(place) = app.account.connections.hold(1) else {
@@ -95,13 +97,9 @@ impl Client {
             app.account.refused.fetch_add(1, Relaxed);
             return None;
         };
-        Some(Arc::new(Self::seated(
-            lane,
-            caller.into(),
-            app,
-            was_barred,
-            place,
-        )))
+        let mut client = Self::seated(lane, caller.into(), app, was_barred, place);
+        client.reads_hints = reads_hints;
+        Some(Arc::new(client))
     }
 
     /// The same caller with no connection, on any lane. `None` if the app has its share of that lane's sessions.
@@ -109,7 +107,7 @@ impl Client {
         let app = lane.app((!self.was_barred).then_some(&self.caller.app));
         let place = app.sessions.hold(1)?;
         let mut client = Self::seated(lane, self.caller.clone(), app, self.was_barred, place);
-        client.is_a_sessions = true;
+        (client.is_a_sessions, client.reads_hints) = (true, self.reads_hints);
         Some(Arc::new(client))
     }
 
@@ -129,6 +127,7 @@ impl Client {
             app,
             was_barred,
             is_a_sessions: false,
+            reads_hints: false,
             derived: AtomicU64::new(0),
             last_active: AtomicU64::new(lane.seconds()),
             heard_ms: AtomicU64::new(lane.service.gate.time_ms()),

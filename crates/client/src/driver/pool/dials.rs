@@ -214,6 +214,7 @@ impl Pool {
         let hello = Hello {
             nonce: offered.map(|offered| offered.nonce),
             need: Some(need),
+            reads_hints: true,
         };
         let future = Connection::dial(address.clone(), self.source, tls.clone(), hello);
         self.dials.push(Dial {
