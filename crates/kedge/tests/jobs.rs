@@ -330,3 +330,20 @@ fn an_order_is_not_called_unavailable_for_what_follows_it() {
     );
     assert_eq!(answer.status, 400);
 }
+
+#[test]
+fn a_prune_spares_a_secret_whose_value_the_backup_lacks() {
+    let mut cluster = Cluster::start();
+    lose_a_value(&mut cluster, "db");
+    wait_until("a backup without it", || {
+        let taken = shell(&cluster, "rm -f later; admin backup --out later");
+        taken.text().contains("incomplete")
+    });
+    shell(&cluster, "printf mended | demo put db").ok();
+    let ran = shell(&cluster, "admin restore later --app demo --prune");
+    assert_eq!(shell(&cluster, "demo get db").ok(), "mended");
+    assert!(
+        ran.code == Some(3) && ran.text().contains("\"db\""),
+        "{ran:?}"
+    );
+}

@@ -1,7 +1,7 @@
 //! One app's secrets, or a prefix of them, written back as a client would write them.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{IsTerminal, stderr, stdin},
     time::{Duration, SystemTime},
 };
@@ -13,12 +13,14 @@ use futures_util::{StreamExt, stream};
 use kedge_client::{Client, Code, Condition, Error, Profile, Values, patiently};
 use kedge_core::{
     ids::{AppName, Hash},
+    log::Space,
     write::{Action, Write},
 };
 
 use serde_json::json;
 
 use crate::{
+    exit,
     operator::{
         Operator,
         backup::open::{Opened, describe, is_secret},
@@ -83,9 +85,16 @@ impl Selection {
         );
         // All is read first, so that a damaged file changes nothing.
         let (id, mut wanted) = (app.id(), BTreeMap::new());
+        let (has_losses, mut lacking) = (opened.contents.label.lost_values > 0, BTreeSet::new());
         while let Some(saved) = opened.next_record()? {
-            let key = &saved.0.key;
-            if is_secret(&saved) && key.app == id && key.name.starts_with(&self.prefix) {
+            let (key, newest) = (&saved.0.key, saved.0.revisions.last());
+            if (key.app, key.space) != (id, Space::Secret) || !key.name.starts_with(&self.prefix) {
+                continue;
+            }
+            // It holds a value that the cluster had lost as destroyed.
+            if has_losses && newest.is_some_and(|it| it.value.is_none() && it.deleted_s.is_none()) {
+                lacking.insert(key.name.to_string());
+            } else if is_secret(&saved) {
                 let (record, values) = saved;
                 let current = record.current().and_then(|it| it.value);
                 let found = record.values().zip(values).find(|it| Some(it.0) == current);
@@ -103,7 +112,7 @@ impl Selection {
         let profile = writer_of(app, profile, folder.path())?;
         let fates = with_client(&profile, async |client| {
             check_target(app, opened.contents.label.secret, &client).await?;
-            self.write(&client, &wanted).await
+            self.write(&client, &wanted, &lacking).await
         })?;
         let [created, replaced, unchanged, expired, deleted, newer] = {
             use Fate::*;
@@ -123,24 +132,38 @@ impl Selection {
         if newer > 0 {
             text += &format!(" The backup lacks {newer} more, which --prune would delete.");
         }
+        if !lacking.is_empty() {
+            let names = Vec::from_iter(lacking.iter().map(|it| format!("{it:?}")));
+            text += &format!(
+                "\nThese stay as they are, since their values were lost or destroyed before the backup; try an earlier one:{}",
+                examples(&names)
+            );
+        }
+        let exit = if lacking.is_empty() {
+            0
+        } else {
+            exit::NOT_FOUND
+        };
         let json = json!({
+            "lacking": lacking,
             "backup": backup_json, "dry_run": self.dry_run, "created": created, "replaced": replaced,
             "unchanged": unchanged, "deleted": deleted, "expired": expired, "newer": newer,
         });
-        Ok(Report::new(text, json))
+        Ok(Report { text, json, exit })
     }
 
     async fn write(
         &self,
         client: &Client,
         wanted: &BTreeMap<String, Wanted>,
+        lacking: &BTreeSet<String>,
     ) -> Result<BTreeMap<Fate, usize>> {
         let present = Patience::new()
             .persist(|| client.list(&self.prefix))
             .await?
             .secrets;
         let others = (present.iter().map(|it| &it.name)).filter(|it| !wanted.contains_key(*it));
-        let others = Vec::from_iter(others);
+        let others = Vec::from_iter(others.filter(|it| !lacking.contains(*it)));
         if self.prune && !self.dry_run && !others.is_empty() {
             confirm_erasure(&others)?;
         }
