@@ -115,6 +115,9 @@ impl Head {
             (_, target) if target.contains('#') => return None,
             (method, target) => {
                 let mut parts = Request::builder().method(method).uri(target);
+                if is_1_0 {
+                    parts = parts.version(hyper::Version::HTTP_10);
+                }
                 for header in &*request.headers {
                     parts = parts.header(header.name, header.value);
                 }

@@ -1,7 +1,11 @@
 //! What a request's method, URL and headers ask for.
 
 use bytes::Bytes;
-use hyper::{HeaderMap, Method, header::CONTENT_RANGE, http::request::Parts};
+use hyper::{
+    HeaderMap, Method, Version,
+    header::{CONTENT_LENGTH, CONTENT_RANGE},
+    http::request::Parts,
+};
 use kedge_core::{
     error::{Code, Error},
     frames::Which,
@@ -108,7 +112,8 @@ impl Route {
             Self::Batch => Some(MAX_BATCH_BODY_BYTES),
             Self::Read => Some(MAX_READ_BODY_BYTES),
             Self::Keys(route) => route.body_limit(),
-            Self::Put(_) => Some(limits::MAX_VALUE_BYTES),
+            // A delete's is read only to see that the request is whole.
+            Self::Put(_) | Self::Delete(_) => Some(limits::MAX_VALUE_BYTES),
             _ => None,
         }
     }
@@ -143,6 +148,9 @@ fn get(name: &str, head: &Parts) -> Result<Route, Error> {
 fn put(name: &str, head: &Parts) -> Result<Route, Error> {
     if head.headers.contains_key(CONTENT_RANGE) {
         return Err(invalid("a value is written whole; drop Content-Range"));
+    }
+    if head.version == Version::HTTP_10 && !head.headers.contains_key(CONTENT_LENGTH) {
+        return Err(invalid("over HTTP/1.0 a value needs Content-Length"));
     }
     check_coding(&head.headers)?;
     let [ttl] = decode_query(head.uri.query(), ["ttl"])?;

@@ -190,6 +190,7 @@ impl<'a> Exchange<'a> {
             }
             Route::Delete(write) => {
                 let writing = client.begin_write(Verb::Delete, &write.name, call).await?;
+                body.finish(call.deadline()).await?;
                 let outcome = writing
                     .finish(write, Writer::Plain { clock_ms }, held)
                     .await?;

@@ -79,3 +79,18 @@ fn a_node_vouches_for_no_timeline_from_a_time_that_was_set_back_over() {
     assert!(why.contains("was set across"), "{why}");
     assert_eq!(refusal(START_S + 110), "");
 }
+
+#[test]
+fn a_write_whose_body_has_no_clear_end_is_refused() {
+    let mut port = Port::start();
+    for request in [
+        "PUT /v1/secrets/a HTTP/1.0\r\n\r\nvalue",
+        "DELETE /v1/secrets/a HTTP/1.1\r\nHost: kedge\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n",
+    ] {
+        let mut stream = port.connect(Vec::new());
+        stream.write_all(request.as_bytes()).unwrap();
+        // It fails at a write that reaches the node.
+        let answer = port.while_confirming(|| BufReader::new(stream).lines().next());
+        assert!(answer.unwrap().unwrap().contains(" 400 "), "{request}");
+    }
+}
