@@ -13,6 +13,9 @@ renewals knew only the profile's seeds. A renewal was saved if the key was the s
 quarter of what is left. The last lease's members are asked too, and Python hands `kedge login` the nodes that it knows. A renewal
 is saved only over a certificate with its serial number.
 
+With only that, one watch in four still ended: a request that was out when service returned met the old certificate's refusal. While
+a login is due, or has just ended a lapse, a refusal is now reported as `Unavailable`, unless the registry refuses the login.
+
 **Cost.** A revoked client that logs in hears so from its watch 15 s later. It gets nothing meanwhile.
 
 **Test.** `test_a_watch_outlasts_a_pause_in_which_its_certificate_ends`, `test_a_client_logs_in_after_its_seeds_have_gone`,

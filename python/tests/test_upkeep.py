@@ -1,6 +1,7 @@
 """`Client.login` keeps its certificate and its list of nodes good, also when it is not used."""
 
 import os
+import re
 import socket
 import subprocess
 import sys
@@ -47,6 +48,14 @@ def test_renewals_that_cannot_be_saved_outlast_the_profiles_certificate(issue, c
         time.sleep(max(0, end - time.time()))
         assert len(client.derive("k")) == 32
     assert "lasts only until this process ends" in caplog.text
+
+
+def test_a_login_that_finds_no_node_is_unavailable(issue):
+    profile = issue("--renewable")
+    seeds = 'seeds = ["registry@127.0.0.1:1"]'
+    profile.write_text(re.sub(r"(?s)seeds = \[.*?\]", seeds, profile.read_text()))
+    with pytest.raises(kedge.Unavailable):
+        kedge.Client.login(profile, executable=KEDGE)
 
 
 def test_so_does_a_daemon_whose_parent_has_ended(issue):

@@ -114,6 +114,7 @@ def test_what_is_not_supported_says_so_and_changes_nothing(agent, folder):
     version = kv.create_or_update_secret(folder, {"k": "v"})["data"]["version"]
     for unsupported in (
         lambda: kv.update_metadata(folder, delete_version_after="1h"),
+        lambda: kv.update_metadata(folder, delete_version_after="never"),
         lambda: agent.write_data(f"secret/metadata/{folder}", data={"max_version": 1}),
         lambda: kv.create_or_update_secret(folder, {"k": "w"}, mount_point="other"),
         lambda: agent.read(f"secret/data/{folder}", wrap_ttl="1m"),

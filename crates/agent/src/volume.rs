@@ -96,23 +96,20 @@ impl Volume {
         }
         let (is_new, was_empty) = (!holds(folder, &files), !folder.join(CURRENT).exists());
         if is_new {
+            // What a killed renderer left may have the room.
+            self.remove_other_versions()?;
             self.replace(&files, has_service || !was_empty)?;
         }
         link(folder, &files)?;
-        let version = fs::read_link(folder.join(CURRENT))?;
-        let version = version.to_string_lossy().into_owned();
+        self.remove_other_versions()?;
         for entry in fs::read_dir(folder)? {
             let name = entry?.file_name().to_string_lossy().into_owned();
-            if name.starts_with(VERSION) && !name.starts_with(&version) {
-                match fs::remove_dir_all(folder.join(name)) {
-                    // A mark, of which the service has just been told.
-                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                    removed => removed?,
-                }
-            } else if is_own_link(folder, &name) && !tops.contains(&*name) {
+            if is_own_link(folder, &name) && !tops.contains(&*name) {
                 fs::remove_file(folder.join(name))?;
             }
         }
+        let version = fs::read_link(folder.join(CURRENT))?;
+        let version = version.to_string_lossy().into_owned();
         let inner = files
             .keys()
             .flat_map(|it| Path::new(it).ancestors().skip(1));
@@ -130,6 +127,24 @@ impl Volume {
             folder: folder.clone(),
             names: files.into_keys().collect(),
         })
+    }
+
+    fn remove_other_versions(&self) -> io::Result<()> {
+        let current = fs::read_link(self.folder.join(CURRENT)).ok();
+        let is_current = |name: &str| {
+            (current.as_ref()).is_some_and(|it| name.starts_with(&*it.to_string_lossy()))
+        };
+        for entry in fs::read_dir(&self.folder)? {
+            let name = entry?.file_name().to_string_lossy().into_owned();
+            if name.starts_with(VERSION) && !is_current(&name) {
+                match fs::remove_dir_all(self.folder.join(name)) {
+                    // A mark, of which the service has just been told.
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    removed => removed?,
+                }
+            }
+        }
+        Ok(())
     }
 
     fn replace(&self, files: &Files, is_news: bool) -> io::Result<()> {
@@ -325,6 +340,15 @@ mod tests {
                 }
             }
         });
+    }
+
+    #[test]
+    fn what_a_killed_render_left_goes_before_the_next_needs_its_room() {
+        let folder = tempfile::tempdir().unwrap();
+        let left = folder.path().join(format!("{VERSION}left"));
+        fs::create_dir(&left).unwrap();
+        assert!(install(folder.path(), &files(&[(&"n".repeat(300), "x")])).is_err());
+        assert!(!left.exists());
     }
 
     #[test]

@@ -100,7 +100,9 @@ impl Notary {
     /// A new certificate for the same key, instance, rights and lifetime.
     pub async fn renew(&self, old: &Credential) -> Result<Credential, Error> {
         let verdict = self.plead(signed(old, Wish::Renew)).await?;
-        Ok(Credential::of(certificate(verdict)?, old.0.key.clone()))
+        let renewed = Credential::of(certificate(verdict)?, old.0.key.clone());
+        // The new certificate names no more of the master secret than the old.
+        Ok(Credential(renewed.0, old.1))
     }
 
     /// As the keeper of `ca`, replaces its roots or keys with those in `file`. Returns whether they were others.

@@ -43,6 +43,8 @@ pub(crate) struct Session {
     expires_ms: AtomicU64,
     /// For a client that logs in, when its certificate ends, in milliseconds of [`uptime`]. Otherwise 0.
     lapses_ms: AtomicU64,
+    /// Until then, connections with a certificate that had ended may still answer.
+    moves_until_ms: AtomicU64,
     /// Whether the client follows a profile, or has another CA's certificate, whose mapping can change.
     may_change_app: AtomicBool,
 }
@@ -115,6 +117,20 @@ impl Session {
         }
     }
 
+    /// The refusal of a certificate that has ended says nothing of the next, unless the registry refuses that too.
+    pub fn explain(&self, error: Error) -> Error {
+        let is_moving = (uptime().as_millis() as u64) < self.moves_until_ms.load(Relaxed);
+        let is_refused = self.failure.lock().as_ref().is_some_and(is_refusal);
+        let has_lapsed = self.logs_in() && (is_moving || self.awaits_login());
+        match error.code == Code::Forbidden && has_lapsed && !is_refused {
+            true => Error::new(
+                Code::Unavailable,
+                format!("it is logging in again, after: {error}"),
+            ),
+            false => error,
+        }
+    }
+
     pub fn expires_ms(&self) -> Option<u64> {
         Some(self.expires_ms.load(Relaxed)).filter(|it| *it > 0)
     }
@@ -136,7 +152,7 @@ impl Credential {
 
     /// The same key with this certificate, if that is a later renewal of its own.
     pub fn renewed_as(&self, der: &[u8]) -> Option<Self> {
-        let new = Self::of(der.to_vec().into(), self.0.key.clone());
+        let new = Self(Self::of(der.to_vec().into(), self.0.key.clone()).0, self.1);
         (self.is_same_issue(der) && new.term()?.ends_ms > self.term()?.ends_ms).then_some(new)
     }
 }
@@ -189,10 +205,13 @@ pub(crate) async fn keep_logged_in(
                 .term()
                 .map_or(LONGEST_PAUSE, |it| it.renewal_after());
         session.note(&credential);
+        // Its end is in whole seconds, and counts from before it came.
         let lifetime_ms = credential
             .term()
             .map(|it| it.ends_ms.saturating_sub(it.issued_ms));
-        let lapses_ms = lifetime_ms.map_or(u64::MAX, |it| uptime().as_millis() as u64 + it);
+        let lapses_ms = lifetime_ms.map_or(u64::MAX, |it| {
+            uptime().as_millis() as u64 + it - (it / 4).min(2000)
+        });
         backoff = Backoff(FIRST_PAUSE);
         if let Some((receiver, region)) = first.take() {
             let mut config = Config::new(notary.seeds.clone(), notary.trust.clone(), credential);
@@ -202,6 +221,10 @@ pub(crate) async fn keep_logged_in(
             let _ = commands.send(Command::Credential(credential)).await;
         }
         *session.failure.lock() = None;
+        if session.logs_in() && session.awaits_login() {
+            let until = uptime() + LONGEST_URGENT_PAUSE;
+            (session.moves_until_ms).store(until.as_millis() as u64, Relaxed);
+        }
         session.lapses_ms.store(lapses_ms, Relaxed);
         session.let_requests_go();
         await_need(&session, &commands, renew_at).await;
@@ -270,7 +293,8 @@ pub(crate) async fn follow_files(
         current = match read {
             Ok(credential) if credential != on_disk => {
                 on_disk = credential.clone();
-                if credential == current {
+                // A tool may have put back the certificate that this one was renewed from.
+                if credential == current || credential.renewed_as(current.certificate()).is_some() {
                     continue;
                 }
                 credential
@@ -342,4 +366,15 @@ fn no_pause_outlasts_the_certificate() {
     (session.expires_ms).store(unix_ms().unwrap() + 20_000, Relaxed);
     let pause = backoff.next(&Error::new(Code::Unavailable, "it is down"), &session);
     assert!(pause <= Duration::from_secs(5));
+}
+
+#[test]
+fn only_the_registry_refuses_a_client_whose_login_has_lapsed() {
+    let session = Session::default();
+    let code = || session.explain(Error::new(Code::Forbidden, "expired")).code;
+    assert_eq!(code(), Code::Forbidden);
+    session.lapses_ms.store(1, Relaxed);
+    assert_eq!(code(), Code::Unavailable);
+    *session.failure.lock() = Some(Error::new(Code::Forbidden, "revoked"));
+    assert_eq!(code(), Code::Forbidden);
 }

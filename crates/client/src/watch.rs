@@ -1,8 +1,9 @@
 //! A watch, which goes on from its last version whenever it has to change node.
 
-use std::time::Duration;
+use std::{pin::Pin, time::Duration};
 
 use kedge_core::{frames::WATCH_HEARTBEAT, limits};
+use parking_lot::Mutex;
 use tokio::{sync::mpsc, time::Instant};
 
 use crate::{
@@ -16,6 +17,8 @@ const MISSED_HEARTBEATS: u32 = 3;
 /// How long a client that logs in may be refused before it has a new certificate.
 const LOGIN_GRACE: Duration = Duration::from_secs(15);
 
+type Resuming = Pin<Box<dyn Future<Output = Result<Watch, Error>> + Send>>;
+
 /// Every change under a prefix, once and in version order.
 pub struct Watch {
     client: Client,
@@ -27,6 +30,8 @@ pub struct Watch {
     /// Whose secrets it follows, if that can change.
     app: Option<String>,
     refused_at: Option<Instant>,
+    /// It outlasts a call of [`Watch::next`], which may be dropped sooner. The lock only keeps the watch `Sync`.
+    resuming: Mutex<Option<Resuming>>,
     starts: u64,
     first: Option<Changes>,
     heard: Instant,
@@ -36,7 +41,8 @@ impl Client {
     /// Follows the changes after version `after`, or from now.
     pub async fn watch(&self, prefix: &str, after: Option<u64>) -> Result<Watch, Error> {
         limits::check_name_part(prefix)?;
-        Watch::start(self.clone(), prefix, after).await
+        let started = Watch::start(self.clone(), prefix, after).await;
+        started.map_err(|it| self.session.explain(it))
     }
 
     /// As the nodes take its certificate, if that can change.
@@ -66,6 +72,7 @@ impl Watch {
         Ok(Self {
             app: client.app().await?,
             refused_at: None,
+            resuming: Mutex::default(),
             client,
             prefix: prefix.into(),
             through: start,
@@ -107,6 +114,10 @@ impl Watch {
     pub async fn next(&mut self) -> Result<Changes, Error> {
         loop {
             self.ended.clone().map_or(Ok(()), Err)?;
+            if self.resuming.get_mut().is_some() {
+                self.resume().await?;
+                continue;
+            }
             let silent_at = self.heard + WATCH_HEARTBEAT * MISSED_HEARTBEATS;
             let next = match self.first.take() {
                 Some(first) => Ok(Some(Ok(first))),
@@ -125,7 +136,21 @@ impl Watch {
     }
 
     async fn resume(&mut self) -> Result<(), Error> {
-        match Self::start(self.client.clone(), &self.prefix, Some(self.through)).await {
+        let (client, prefix, after) = (self.client.clone(), self.prefix.clone(), self.through);
+        let is_retry = self.refused_at.is_some();
+        let start = async move {
+            if is_retry {
+                tokio::time::sleep(WATCH_HEARTBEAT).await;
+            }
+            Self::start(client, &prefix, Some(after)).await
+        };
+        let started = (self
+            .resuming
+            .get_mut()
+            .get_or_insert_with(|| Box::pin(start)))
+        .await;
+        *self.resuming.get_mut() = None;
+        match started {
             Ok(new) if new.app != self.app => {
                 let why = "this client's certificate is now another app's; list the secrets, and watch again";
                 self.ended = Some(Error::new(Code::TooOld, why));
@@ -138,7 +163,6 @@ impl Watch {
                 if self.refused_at.get_or_insert_with(Instant::now).elapsed() > LOGIN_GRACE {
                     return Err(error);
                 }
-                tokio::time::sleep(WATCH_HEARTBEAT).await;
             }
             Err(error) => {
                 self.refused_at = None;

@@ -15,6 +15,7 @@ use std::{
 use common::{
     Cluster, Curl, KEDGE, Ran, Run, Running, kedge, own_ip, signal, wait_for, wait_until,
 };
+use futures_util::FutureExt as _;
 use kedge_client::{Client, Credential, Profile};
 use rustix::process::Signal;
 use serde_json::json;
@@ -511,4 +512,71 @@ fn an_agent_is_not_ready_while_its_watch_is_silent() {
     });
     nodes.iter().for_each(|it| signal(it.pid, Signal::CONT));
     assert!(news.contains("it waits for the cluster"), "{news}");
+}
+
+#[test]
+fn a_running_client_keeps_its_renewal_when_the_first_certificate_is_put_back() {
+    let cluster = Cluster::start();
+    admin(&cluster, "ca renewals on");
+    admin(
+        &cluster,
+        "app issue demo --renewable --lifetime 40s --out job.toml",
+    );
+    let first = fs::read(cluster.path("job.pem")).unwrap();
+    let profile = Profile::load(cluster.path("job.toml")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::from_profile(&profile).unwrap() });
+    let first_end_ms = client.expires_ms().unwrap();
+    let ends_after = |end_ms| client.expires_ms() > Some(end_ms);
+    wait_until("a renewal", || ends_after(first_end_ms));
+    // Until the client has seen the file that it saved.
+    thread::sleep(std::time::Duration::from_secs(3));
+    let end_ms = client.expires_ms().unwrap();
+    kedge_client::files::replace(&cluster.path("job.pem"), &first, 0o600).unwrap();
+    wait_until("the next renewal", || {
+        assert!(ends_after(first_end_ms));
+        ends_after(end_ms)
+    });
+}
+
+#[test]
+fn a_watch_that_is_polled_only_briefly_gets_to_another_node() {
+    let mut cluster = Cluster::start();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
+    let client = Client::from_profile(&profile).unwrap();
+    let mut watch = runtime.block_on(client.watch("", None)).unwrap();
+    let node = runtime.block_on(watch.next()).unwrap().node.to_string();
+    let nodes = cluster.manifest.nodes.clone();
+    cluster.kill(nodes.iter().find(|it| it.id == node).unwrap());
+    wait_until("a write", || runtime.block_on(client.put("a", "x")).is_ok());
+    wait_until("its change", || {
+        let next = watch.next().now_or_never();
+        next.is_some_and(|it| it.is_ok_and(|it| !it.changes.is_empty()))
+    });
+}
+
+#[test]
+fn a_renewal_does_not_overwrite_an_admins_new_certificate() {
+    let cluster = Cluster::start();
+    admin(&cluster, "ca renewals on");
+    let request = "openssl req -new -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes \
+        -keyout job.key -subj /CN=x -out job.csr";
+    shell(&cluster, request).run().ok();
+    let issue = "app issue demo --out job.toml";
+    admin(
+        &cluster,
+        &format!("{issue} --write --renewable --csr job.csr"),
+    );
+    let mut profile = Profile::load(cluster.path("job.toml")).unwrap();
+    profile.key = Some("job.key".into());
+    let credential = || profile.config().unwrap().credential;
+    let (old, notary) = (credential(), profile.notary().unwrap());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let renewed = runtime.block_on(notary.renew(&old)).unwrap();
+    admin(&cluster, &format!("{issue} --renew --read-only"));
+    let issued = credential();
+    profile.save_renewed(&renewed).unwrap();
+    assert_eq!(credential(), issued);
 }

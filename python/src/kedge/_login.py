@@ -55,7 +55,7 @@ class _Local:
 
 
 class Login:
-    urls: Sequence[str]
+    urls: Sequence[str] = ()
     _renew_at: float
 
     def __init__(self, profile: FilePath, executable: FilePath) -> None:
@@ -135,6 +135,8 @@ class Login:
             logging.getLogger("kedge").warning(
                 "the renewed certificate lasts only until this process ends: %s", why
             )
+        if not answer["nodes"] and not self.urls:
+            raise Unavailable("the profile names no key node, and no replica named one")
         # While renewals fail the certificate stays the same, and so should the connections.
         digest = hashlib.sha256((answer["ca"] + answer["credential"]).encode()).digest()
         if digest != self._digest:

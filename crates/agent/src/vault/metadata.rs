@@ -169,7 +169,11 @@ fn given_labels(fields: &mut Fields) -> Result<Option<Option<Document>>, Failure
 
 /// A misspelt setting is refused, since its author would otherwise count on it.
 fn settings(mut fields: Fields) -> Result<SettingsChange, Failure> {
-    let is_zero = |text: &str| !text.contains(|it| ('1'..='9').contains(&it));
+    let is_zero = |text: &str| {
+        let text = text.trim_matches('"');
+        matches!(text, "" | "null")
+            || (text.starts_with('0') && text.chars().all(|it| "0.hms".contains(it)))
+    };
     if (fields.take("delete_version_after")).is_some_and(|after| !is_zero(after.get())) {
         return Err(unsupported(
             "delete_version_after; give the secret a lifetime with `kedge put --ttl`",
