@@ -20,8 +20,8 @@ from .wire import BROKEN, Route
 PORT, METRICS_PORT, PEER_PORT = 7300, 7301, 7302
 # Where servers really listen, behind the proxy: for other servers, and for clients.
 HIDDEN_PORT, DIRECT_PORT = 7303, 7304
-# The settings of the lab's preloaded library: two anchors, a rate, the wall clock's offset, a full and a stalled disk.
-SETTINGS = struct.Struct("6q")
+# The settings of the lab's preloaded library: two anchors, a rate, the wall clock's offset, a full and a stalled disk, and failing reads.
+SETTINGS = struct.Struct("7q")
 
 
 class Host:
@@ -125,7 +125,7 @@ class Host:
         at = 8 + slot * SETTINGS.size
         behind = self.clock[0] - self.clock[1]
         wall = behind + wall_offset * 10**9
-        SETTINGS.pack_into(self.control, at, *self.clock, wall, full, stalled)
+        SETTINGS.pack_into(self.control, at, *self.clock, wall, full, stalled, False)
         self.control[0] = slot
 
     def mend(self) -> None:

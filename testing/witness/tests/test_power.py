@@ -23,7 +23,7 @@ def test_only_unsynced_writes_are_undone(tmp_path):
     )
     data.mkdir()
     undo.touch()
-    control.write_bytes(bytes(8) + 2 * SETTINGS.pack(0, 0, 1000, 0, 0, 0))
+    control.write_bytes(bytes(8) + 2 * SETTINGS.pack(0, 0, 1000, 0, 0, 0, 0))
     source = ROOT / "testing/lab/src/host/shim.c"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, source, "-ldl"], check=True)
     env = {"LD_PRELOAD": shim, "KEDGE_LAB_CONTROL": control, "KEDGE_LAB_UNDO": undo}
