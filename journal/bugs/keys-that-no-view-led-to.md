@@ -15,6 +15,9 @@ on disk. It objects to a registry that lacks them, shows the note to a recovery,
 - Saving unproven views. That misses the keys that a recovery gives.
 - Letting a node use its noted guards by itself. Former admins with a registry of their time would then open later data. So a recovery takes a guard only together with the `admin set` behind it, and refuses the former admins' order.
 
+**A second bug here.** A model tester then gave up a silent node whose history had other keys. It set aside only the files that it could read, so going back to that folder gave an older value without a word.
+Such a node now links its whole folder aside, with the note, before it gives those keys up (`a_disk_whose_keys_a_recovery_gave_up_is_set_aside_whole`).
+
 **What stays.** A revocation that only the note is left of is lost, as "In the registry only" warns. If `view` and `keys` are both damaged, nothing leads to the keys.
 
 **Cost.** One more small file and sync at each change of keys, during which the node acknowledges nothing. Format 4. Not timed.

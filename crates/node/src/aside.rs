@@ -3,6 +3,7 @@
 //! | Label | Made | Removed |
 //! |---|---|---|
 //! | `recovery-ERA-HEIGHT-HASH` | On hearing of a recovery | Once the recovered chain has passed through the same state. Otherwise only by hand |
+//! | `recovery-ERA-unread` | In place of that, if the recovery has given up some of the disk's keys | Only by hand |
 //! | `copy-ERA-HEIGHT` | Before a copy over a usable state, whose source may die half way | Once a later state of that era is whole and on disk, or the disk can't hold both |
 
 use std::sync::Arc;
@@ -35,6 +36,18 @@ pub(crate) struct Tidying {
     height: u64,
 }
 
+/// † A store would set aside only the files that it has keys for, and the others may have the last writes.
+pub(crate) fn set_all_aside(disk: &dyn Disk, era: u32) -> std::io::Result<()> {
+    let label = unread_label(era);
+    disk.link_aside(&label, &disk.list()?)?;
+    tracing::warn!("keeps its data in set-aside/{label}, since the recovery has given up its keys");
+    Ok(())
+}
+
+fn unread_label(era: u32) -> String {
+    format!("recovery-{era}-unread")
+}
+
 impl Asides {
     pub fn new(disk: Arc<dyn Disk>, applied: &Header) -> Self {
         Self {
@@ -48,7 +61,9 @@ impl Asides {
 
     /// † A recovery may have resumed from a chain that lacks this node's writes, so they are set aside first.
     pub fn on_era(&mut self, era: u32, tip: &Header, store: &mut Store) {
-        if era > self.era && tip.height > 0 {
+        let is_all_aside =
+            || (self.disk.list_aside()).is_ok_and(|it| it.contains(&unread_label(era)));
+        if era > self.era && tip.height > 0 && !is_all_aside() {
             let label = format!("recovery-{era}-{}-{:.8}", tip.height, tip.head().hash);
             tracing::warn!(
                 "keeps its data in set-aside/{label}, which goes only if the recovery has kept all of it"

@@ -1,16 +1,19 @@
 //! The file that says [what leads to this disk's keys](kedge_core::keying).
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use kedge_core::{crypto::SecretKey, keying::Keying, view::View};
-use kedge_store::DiskError;
+use kedge_store::{Disk, DiskError};
 
 use super::disk_keys::DiskKeys;
-use crate::{Setup, context::Context, kept_file::KeptFile, sealed_files::KEYS_FILE};
+use crate::{
+    Setup, aside::set_all_aside, context::Context, kept_file::KeptFile, sealed_files::KEYS_FILE,
+};
 
 pub(crate) struct KeyNote {
     file: KeptFile<Keying>,
     file_key: SecretKey,
+    disk: Arc<dyn Disk>,
     /// For all that this process has been given.
     given: Option<Keying>,
     /// Whether the file has changed, and is not yet on the disk.
@@ -23,6 +26,7 @@ impl KeyNote {
         Self {
             file: KeptFile::open(KEYS_FILE, &setup.disk, std::slice::from_ref(&file_key)),
             file_key,
+            disk: setup.disk.clone(),
             given: None,
             is_due: false,
         }
@@ -51,7 +55,10 @@ impl KeyNote {
     /// The view has been checked against `checked`. If it lacks those keys, the admins have given them up.
     pub fn settle(&mut self, checked: &Keying, view: &View, keys: &DiskKeys) {
         if self.get() == Some(checked) && !checked.is_in(view) && !keys.has(checked) {
-            self.set(Keying::of(view));
+            match set_all_aside(&*self.disk, view.era) {
+                Ok(()) => self.set(Keying::of(view)),
+                Err(error) => tracing::warn!("cannot set its data aside, and waits: {error}"),
+            }
         }
     }
 

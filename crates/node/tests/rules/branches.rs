@@ -13,6 +13,7 @@ use kedge_core::{
     write::{Action, Condition, Write},
 };
 use kedge_node::{Event, Output, Request};
+use kedge_store::Disk;
 use kedge_testkit::script::*;
 
 const LEAP: u64 = 1 << 24;
@@ -306,4 +307,26 @@ fn after_a_cold_start_a_sequencer_repeats_the_writes_that_it_has_stored() {
     assert_eq!(repeated.header().term, script.stamp.term);
     assert_eq!(repeated.header().body, stored.header().body);
     assert_eq!(repeated.effects().len(), 1);
+}
+
+#[test]
+fn a_disk_whose_keys_a_recovery_gave_up_is_set_aside_whole() {
+    let mut script = Script::serving();
+    let (view, stamp, header) = (script.view.clone(), script.stamp, script.header.clone());
+    script.change(Change::RotateKeys);
+    script.confirm();
+    script.admit(2);
+    script.commit();
+    script.confirm();
+    script.pass(6 * SECOND);
+    let before = script.disk.contents();
+    (script.view, script.stamp, script.header) = (view, stamp, header);
+    recover(&mut script, Cause::Loss);
+    script.reboot();
+    script.confirm();
+    script.pass(SECOND);
+    let labels = script.disk.list_aside().unwrap();
+    assert_eq!(labels.len(), 1, "{labels:?}");
+    assert_eq!(script.disk.aside(&labels[0]).unwrap().contents(), before);
+    assert!(script.disk.contents()["keys"] != before["keys"]);
 }
