@@ -12,7 +12,7 @@ end of its branch, or within what a later recovery weighed. An accepted loss cov
 The registry checks objections by the same rule, and so does the next recovery, where the late node's chain competes again. If nothing was written since, that chain wins and no write is lost.
 
 **What failed.** Nodes objected to a recovery's own chain, as they applied blocks that it had kept from a branch which it left out. It now notes that chain's terms. And the stricter oracle found that a node which waits for a slot
-got no confirm, and so never objected. It now sends what it remembers, and the registry decides.
+got no confirm, and so never objected. It now sends what it remembers, and the registry decides. One that the registry turns away stays unheard: former admins can certify such a platform, and could then stop the cluster at will.
 
 **What I rejected.**
 - Comparing versions, as clients do. A recovery may resume from blocks that were never anchored, whose versions the late node's writes have too. For the same reason a shown loss now begins at the last version that was sure.

@@ -7,7 +7,7 @@ from before the cold start, though it refused every other answer.
 
 **Cause.** A client remembers the highest version that it was given, and these answers have none. The check of the lease's branch passed over errors. The client also forgot its version at each new era.
 
-**Fix.** Ahead of an answer without a version, a node sends an empty page with its applied version, under id 0. Clients of every release pass over that, and the present one notes it as it does any page's. "Not found" gets the check of the branch.
+**Fix.** Ahead of an answer without a version, a node sends an empty page with its applied version, under id 0. The library notes it as it does any page's. At first every client got it, and a tester's bare client took it for its answer, so now only one does whose hello shows that it is a library. "Not found" gets the check of the branch.
 The client keeps its version, and the node excuses it only for an accepted loss. The simulator then showed a client that followed a plain recovery of another history, whose versions were higher. A branch that no recovery heard of now counts as lost. Its refusal no longer says that `recover` will help, which a safe cluster refuses.
 
 **What I rejected.** A new field, which older clients can't read, and a new lease for each miss, which a fleet's misses would turn into load on the registry.

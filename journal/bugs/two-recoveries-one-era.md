@@ -12,6 +12,8 @@ place comes round in 194 days. An audit export takes that skip for no gap.
 **What no design removes.** A recovery that hears nothing of earlier ones can't know how many eras they used. Any leap is passed by enough of them. Only a version taken from the clock alone would do, but the era in its top bits must rise at every recovery, also at
 ten in a minute, and 8,192 eras can't tell seconds apart for years. `known_issue_a_recovery_that_hears_nothing_of_the_last_two_has_lower_versions` shows it. Versions then fall, but don't repeat.
 
-**Cost.** Format 4. Two such recoveries in one window now share their era's number, though no epoch, term or version.
+**Cost.** Format 4. Two such recoveries in one window now share their era's number, though no epoch, term or version. A model tester showed what follows: a node of the first that was silent during the second stops the cluster when it returns, until a third
+`--accept-loss`. That used to happen half the time, whenever its era was the higher. A node can follow only a higher era, and no choice among 64 eras orders recoveries both seconds and weeks apart. I kept the fix, since a stop is
+better than versions that repeat or fall. `known_issue_a_node_of_an_unheard_loss_stops_the_cluster` shows it.
 
 **Test.** `of_recoveries_that_hear_nothing_of_each_other_the_later_has_the_higher_versions` in `registry/tests/rules/branches.rs`.

@@ -800,3 +800,47 @@ fn on_probation_the_node_with_the_most_stored_writes_is_made_the_sequencer() {
         assert_eq!(world.stamp().sequencer, Some(world.nodes[node].boot.id));
     }
 }
+
+/// A known issue: see docs/recovery.md. It can follow only a higher era than its own.
+#[test]
+#[should_panic(expected = "a node that was given up stops the cluster")]
+fn known_issue_a_node_of_an_unheard_loss_stops_the_cluster() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    accept_loss(&mut world);
+    write_up_to(&mut world, 5);
+    go_back(&mut world, &old, 0..2);
+    write_up_to(&mut world, 10);
+    accept_loss(&mut world);
+    world.reboot(2);
+    world.run(5000);
+    let objectors = world.status().objectors;
+    assert!(
+        objectors.is_empty(),
+        "a node that was given up stops the cluster"
+    );
+}
+
+#[test]
+fn an_admins_slow_clock_does_not_let_an_absent_slots_disk_win_a_cold_start() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = disks(&world);
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+    write_up_to(&mut world, 5);
+    let absent = disks(&world)[4].clone();
+    world.run(10_000);
+    restart_from(&mut world, old);
+    world.kill_replica(4);
+    world.run(3000);
+    let order = world.recovery(|it| (it.dead, it.clock_ms) = (vec![4], it.clock_ms - 3_600_000));
+    await_done(&mut world, &order);
+    write_up_to(&mut world, 7);
+
+    let (era, mut last) = (world.view().era, disks(&world));
+    last[4] = absent;
+    restart_from(&mut world, last);
+    assert_eq!(world.view().era, era);
+}

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use kedge_core::{
+    status::Refusal,
     view::{SlotState, View},
     write::Outcome,
 };
@@ -148,7 +149,13 @@ impl World {
                     && (!effect.is_revocation() || seen.admins >= view.policy.admins.generation)
             }
         });
-        let heard = knowing.clone().find(|(_, memory)| {
+        // Whoever certified it may be a former admin, and could make up any objection.
+        let is_rejected = |machine: &MachineId| {
+            let mut pids = self.machines[*machine].running.iter();
+            pids.any(|it| matches!(self.processes[*it].refusal(), Some(Refusal::Rejected(_))))
+        };
+        let mut admitted = knowing.clone().filter(|it| !is_rejected(it.0));
+        let heard = admitted.find(|(_, memory)| {
             let since = memory
                 .running_since
                 .map(|it| it.max(forks.registry.restarted_at));

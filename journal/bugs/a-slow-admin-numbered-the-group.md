@@ -1,0 +1,15 @@
+# An admin's slow clock could make a recovery needed twice
+
+**Found by** the project's own records.
+
+**How it showed.** A recovery answered for an absent slot, whose disk came from an earlier recovery. The admin's clock was behind that one's. At the next cold start the old disk won, and the key nodes stopped the cluster.
+
+**Cause.** The new group's number came from the admin's clock alone.
+
+**Fix.** It comes from the replica's clock if that is later, by at most a year, so that a host can't use the numbers up.
+
+**What stays.** Both clocks can be behind, as when the earlier admin's was fast. Nobody who answers then knows the absent number. Nothing is lost, and one more `recover` mends it.
+
+**Cost.** None.
+
+**Test.** `an_admins_slow_clock_does_not_let_an_absent_slots_disk_win_a_cold_start` in `registry/tests/rules/branches.rs`.
