@@ -6,8 +6,13 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    BadSnapshot, Event, Incarnation, Message, Peer, Position, Slot, StateMachine, clock::Clock,
-    disk::Disk, log::Log, message::Body, peers::Peers,
+    BadSnapshot, Event, Incarnation, Message, Peer, Position, Slot, StateMachine,
+    clock::Clock,
+    disk::Disk,
+    log::Log,
+    membership::{MAX_SLOTS, NodeId},
+    message::Body,
+    peers::Peers,
 };
 
 pub(crate) struct Context<M: StateMachine> {
@@ -22,6 +27,9 @@ pub(crate) struct Context<M: StateMachine> {
     pub peers: Peers,
     pub retiring: bool,
     pub is_format_2: bool,
+    pub is_format_4: bool,
+    /// The last process of each slot that has said that it is about to stop.
+    pub leavers: [Option<Incarnation>; MAX_SLOTS],
     pub has_bad_links: bool,
     pub is_borne_out: bool,
     /// Each input adds a bounded number, and the caller drains them after each batch.
@@ -40,6 +48,11 @@ impl<M: StateMachine> Context<M> {
             && !self.has_bad_links
             && !self.clock.is_frozen()
             && !self.disk.is_stalled(self.now())
+    }
+
+    pub fn is_leaving(&self, id: NodeId) -> bool {
+        (self.peers.with_id(id))
+            .is_some_and(|(peer, _)| self.leavers[usize::from(peer.slot)] == Some(peer.incarnation))
     }
 
     /// A random wait shorter than `limit`.

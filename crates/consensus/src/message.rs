@@ -49,6 +49,8 @@ pub(crate) enum Body {
         witness: Witness,
         offered: Position,
     },
+    /// From format 4, among three slots: the sender is about to stop, and needs no vote.
+    Leaving,
 }
 
 /// The leader's leave to apply its log this far, as soon as a quorum of this configuration has stored it.
@@ -201,6 +203,7 @@ impl std::fmt::Debug for Message {
             Body::Stored { .. } => "Stored",
             Body::Request(..) => "ColdStartRequest",
             Body::Reply(..) => "ColdStartReply",
+            Body::Leaving => "Leaving",
         })
     }
 }

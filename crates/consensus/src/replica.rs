@@ -75,6 +75,8 @@ impl<M: StateMachine> Replica<M> {
                 peers: Peers::default(),
                 retiring: false,
                 is_format_2: false,
+                is_format_4: false,
+                leavers: Default::default(),
                 has_bad_links: false,
                 is_borne_out: false,
                 events: VecDeque::new(),
@@ -214,6 +216,11 @@ impl<M: StateMachine> Replica<M> {
         self.cx.is_format_2 = true;
     }
 
+    /// Call it once every replica reads format 4, in which three slots can do with one voter for a planned stop.
+    pub fn use_format_4(&mut self) {
+        self.cx.is_format_4 = true;
+    }
+
     /// While this is set, another voter leads if one is fit to.
     pub fn set_bad_links(&mut self, has_bad_links: bool) {
         self.cx.has_bad_links = has_bad_links;
@@ -310,6 +317,9 @@ impl<M: StateMachine> Replica<M> {
             self.ping_at = now + PING_INTERVAL;
             self.cx.peers.forget_silent(now);
             self.cx.broadcast(&self.ping());
+            if self.cx.retiring && self.cx.is_format_4 && self.cx.slots == 3 {
+                self.cx.broadcast(&Body::Leaving);
+            }
         }
         if now >= self.probe_at {
             self.probe_at = now + PROBE_INTERVAL;
@@ -405,6 +415,7 @@ impl<M: StateMachine> Replica<M> {
                     group.on_stored(&mut self.cx, id, position);
                 }
             }
+            Body::Leaving => self.cx.leavers[usize::from(from.slot)] = Some(from.incarnation),
             Body::Request(attempt, request) => self.take_part(from, attempt, request),
             Body::Reply(attempt, reply) => {
                 self.coordinator.receive(&mut self.cx, from, attempt, reply)

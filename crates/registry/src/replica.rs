@@ -404,6 +404,9 @@ impl Registry {
         if self.state().view.format >= Format::V2 {
             self.group.use_format_2();
         }
+        if self.state().view.format >= Format::V4 {
+            self.group.use_format_4();
+        }
         // A majority of key nodes, none of which has objected, stores this history's blocks.
         let is_anchoring = (self.census.anchored_at).is_some_and(|at| now < at + READY_FOR);
         let state = self.state();

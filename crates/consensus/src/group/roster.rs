@@ -3,8 +3,10 @@
 //!
 //! That has a price, which no rule can avoid: if the demoted return just as two others are cut off, they and the fifth
 //! are no quorum. So voters that may only be cut off keep their votes for longer than most cuts last.
+//!
+//! Of three slots, the leader becomes the only voter if one other is silent and the third is about to stop.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use super::Group;
 use crate::{
@@ -25,6 +27,12 @@ impl Group {
         let (membership, me) = (&self.membership, self.raft.id);
         let is_left = |id: &&NodeId| **id == me || cx.peers.with_id(**id).is_some();
         let voters = membership.voters.len().max(membership.outgoing.len());
+        if cx.slots == 3 {
+            let both = (membership.voters.iter()).chain(&membership.outgoing);
+            let others = BTreeSet::from_iter(both.filter(is_left).filter(|&&id| id != me));
+            let has_heir = others.len() == 1 && others.iter().all(|&&id| !cx.is_leaving(id));
+            return cx.is_format_4 && membership.votes(me) && has_heir;
+        }
         cx.is_format_2
             && membership.votes(me)
             && voters > BARE_MAJORITY
@@ -54,6 +62,8 @@ pub(super) fn next_change<M: StateMachine>(
 
     // † Only a learner that has stored the log may vote: its slot's old votes and disk may be gone.
     let is_ready = |new| !is_silent(new) && group.is_caught_up(new);
+    // Beside one voter, it would only have to be demoted again.
+    let is_spared = |id| membership.voters.len() == 1 && cx.is_leaving(id);
     let give_vote = |new| {
         let mut voters = membership.voters.iter().copied();
         match voters.find(|&old| slot_of(old) == slot_of(new)) {
@@ -61,7 +71,11 @@ pub(super) fn next_change<M: StateMachine>(
             None => Some(Change::BeginPromotion(new)),
         }
     };
-    let learners = membership.learners.iter().copied();
+    let learners = membership
+        .learners
+        .iter()
+        .copied()
+        .filter(|&id| !is_spared(id));
     let swap = learners.filter(|&new| is_ready(new)).find_map(give_vote);
     let demote = || {
         let voters = membership.voters.iter().copied();
@@ -78,13 +92,20 @@ pub(super) fn next_change<M: StateMachine>(
         let change = Change::BeginDemotion(*lost.first()?, lost.get(1).copied());
         (is_due && left.len() == BARE_MAJORITY).then_some(change)
     };
+    let stand_alone = || {
+        let others =
+            Vec::from_iter((membership.voters.iter().copied()).filter(|&id| id != group.raft.id));
+        let is_due = others.iter().any(|&id| cx.is_leaving(id))
+            && others.iter().all(|&id| cx.is_leaving(id) || is_silent(id));
+        (is_due && !cx.retiring).then(|| Change::BeginDemotion(others[0], others.get(1).copied()))
+    };
     let add = || {
         peers.iter().find_map(|(peer, report)| {
             // Its disk may be from a later group, which every other slot has gone back from.
             let is_stranded = report.group.is_none() && cx.is_borne_out;
             let is_free = report.is_free_for(group.number) || is_stranded;
             let has_room = learner_of(peer.slot).is_none() && !membership.contains(report.id);
-            (is_free && has_room).then_some(Change::AddLearner(report.id))
+            (is_free && has_room && !is_spared(report.id)).then_some(Change::AddLearner(report.id))
         })
     };
     let remove = || {
@@ -95,5 +116,8 @@ pub(super) fn next_change<M: StateMachine>(
             .find(|&id| is_silent(id))
             .map(Change::RemoveLearner)
     };
-    swap.or_else(add).or_else(remove).or_else(demote)
+    swap.or_else(add)
+        .or_else(remove)
+        .or_else(demote)
+        .or_else(stand_alone)
 }

@@ -8,6 +8,10 @@ use crate::{Position, Stand, StateMachine, context::Context, message::Payload};
 
 impl Group {
     pub fn stand<M: StateMachine>(&self, cx: &Context<M>) -> Option<Stand> {
+        // † A lone voter could be a clone that a cold start has passed by.
+        if 2 * self.membership.voters.len() <= usize::from(cx.slots) {
+            return None;
+        }
         let (memory, known) = (self.raft.store(), self.routine_through.get());
         let is_known = known.index > cx.applied.index && memory.term(known.index) == Ok(known.term);
         for entry in memory.after(if is_known {

@@ -166,3 +166,58 @@ fn a_survivor_of_a_cut_can_stop_in_good_order_at_once_and_crash_ten_seconds_in()
         assert_eq!(world.replica(host).group(), group);
     }
 }
+
+/// Three slots, of which one is lost. Another then stops in good order. Returns the last.
+fn alone(lost: usize, stopping: usize, is_cut: bool) -> (World, usize) {
+    let mut world = World::running(3, 0);
+    match is_cut {
+        true => world.isolate(&[lost]),
+        false => world.kill_and_close(lost),
+    }
+    world.run(ms(3000));
+    stop(&mut world, stopping);
+    (world, 3 - lost - stopping)
+}
+
+fn stop(world: &mut World, host: usize) {
+    world.replica(host).hand_over();
+    let took = world.until(|world| !world.replica(host).is_needed());
+    assert!(took < ms(1500), "{took:?}");
+    world.kill_and_close(host);
+}
+
+#[test]
+fn with_one_of_three_lost_the_others_can_restart_in_good_order_in_turn() {
+    for (lost, step, is_cut) in (0..12).map(|it| (it % 3, 1 + it / 3 % 2, it < 6)) {
+        let first = (lost + step) % 3;
+        let (mut world, second) = alone(lost, first, is_cut);
+        let group = world.replica(second).group();
+        for (back, next) in [(first, second), (second, first)] {
+            world.restart(back);
+            assert!(world.commit() < ms(2000));
+            world.until(|world| world.replica(back).is_voting());
+            stop(&mut world, next);
+        }
+        world.weather.cuts.clear();
+        world.restart(first);
+        world.restart(lost);
+        world.settle();
+        world.run(ms(1000));
+        world.kill(second);
+        world.commit();
+        assert_eq!(world.replica(first).group(), group);
+    }
+}
+
+#[test]
+fn a_lone_voter_commits_confirms_and_stands_for_nothing_until_a_second_slot_is_there() {
+    let (mut world, last) = alone(0, 2, true);
+    let before = world.history.len();
+    assert!(world.propose(last, 1, 0));
+    world.confirm(last);
+    world.run(ms(5000));
+    assert!(world.is_waiting(last) && world.history.len() == before);
+    assert!(world.replica(last).stand().is_none());
+    world.weather.cuts.clear();
+    world.settle();
+}

@@ -181,6 +181,7 @@ impl World {
         };
         let mut replica = Replica::new(config, Chain::default(), &records).unwrap();
         replica.use_format_2();
+        replica.use_format_4();
         let peer = Peer { slot, incarnation };
         self.hosts[host].process = Some(Process {
             peer,

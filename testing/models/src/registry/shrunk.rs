@@ -3,12 +3,13 @@
 //! It begins with slots 3 and 4 demoted. Raft within one group is taken as given, a commit is one
 //! step, and a cold start forms at a moment when all hold their promise. What is checked is the end
 //! of the old group: a cold start must keep its commits, and it must then commit and confirm nothing.
+//!
+//! The same holds for three slots with one voter. With all three voting, it shows why no restart can simply vote.
 
 use stateright::{Model, Property};
 
 use crate::{Case, Rules, set::Set};
 
-const SLOTS: u8 = 5;
 const KEPT: &str = "a cold start keeps every commit";
 const ENDED: &str = "the old group can't confirm once a new one has formed";
 const ONE_SIDE: &str = "any two quorums share a process";
@@ -28,10 +29,14 @@ pub enum Rule {
     NodesDoNotVouch,
     /// Off, the two demoted slots and one voter are a quorum too, as a cut that moves would need.
     DemotedHaveNoSay,
+    /// Off, a restarted process votes for its slot at once, as its crash beside a lost slot would need.
+    RestartedHaveNoSay,
 }
 
 #[derive(Clone)]
 struct Shrunk {
+    slots: u8,
+    voters: u8,
     boots: u8,
     rules: Rules<Rule>,
 }
@@ -89,13 +94,13 @@ impl Model for Shrunk {
     fn init_states(&self) -> Vec<State> {
         let process = |slot| Process {
             slot,
-            in_group: slot < 3,
-            votes: slot < 3,
+            in_group: slot < self.voters,
+            votes: slot < self.voters,
             ..Process::default()
         };
         vec![State {
-            processes: (0..SLOTS).map(process).collect(),
-            voters: Set::below(3),
+            processes: (0..self.slots).map(process).collect(),
+            voters: Set::below(self.voters),
             ..State::default()
         }]
     }
@@ -110,14 +115,14 @@ impl Model for Shrunk {
         }
         let slots = state.answered;
         let vouched = !self.rules.on(Rule::NodesDoNotVouch) && state.found == state.committed;
-        let enough = slots.len() == SLOTS || (vouched && 2 * slots.len() > SLOTS);
+        let enough = slots.len() == self.slots || (vouched && 2 * slots.len() > self.slots);
         if enough && !state.formed {
             actions.push(Action::Form);
         }
         for (at, process) in (0..).zip(&state.processes) {
-            // Slots 3 and 4 are alike.
-            if process.slot < 4 && state.boots < self.boots {
-                let may_cheat = 2 * state.faulty.with(process.slot).len() < SLOTS;
+            // The last two slots are alike.
+            if process.slot < self.slots - 1 && state.boots < self.boots {
+                let may_cheat = 2 * state.faulty.with(process.slot).len() < self.slots;
                 let boots = [(false, false), (true, false), (false, true), (true, true)];
                 let boots = boots.into_iter().take(if may_cheat { 4 } else { 1 });
                 actions.extend(boots.map(|(rolled_back, cloned)| Action::Boot {
@@ -126,7 +131,7 @@ impl Model for Shrunk {
                     cloned,
                 }));
             }
-            let is_guest = !process.promised && state.voters.len() < SLOTS;
+            let is_guest = !process.promised && state.voters.len() < self.slots;
             let offers = [
                 (
                     may_commit && !process.in_group && !process.invited,
@@ -207,16 +212,16 @@ impl Model for Shrunk {
                 let is_quorum = |set| model.is_quorum(state, set, Rule::CommitOnMostSlots);
                 let splits =
                     |one: Set| is_quorum(one) && is_quorum(members.filter(|at| !one.has(at)));
-                // Two quorums take six processes.
-                members.len() <= SLOTS || !members.subsets().any(splits)
+                // Two quorums take more processes than there are slots.
+                members.len() <= model.slots || !members.subsets().any(splits)
             }),
             Property::<Self>::sometimes(SURVIVED, |model, state| {
-                let near = state.those(|it| it.in_group && it.slot < 3);
-                near.intersection(state.those(|it| it.votes)).len() == 2
+                let near = state.those(|it| it.in_group && it.slot <= model.slots / 2);
+                near.intersection(state.those(|it| it.votes)).len() == model.slots / 2
                     && model.is_quorum(state, near, Rule::CommitOnMostSlots)
             }),
-            Property::<Self>::sometimes(COLD_STARTED, |_, state| {
-                state.formed && state.voters.len() < SLOTS
+            Property::<Self>::sometimes(COLD_STARTED, |model, state| {
+                state.formed && state.voters.len() < model.slots
             }),
         ]
     }
@@ -234,8 +239,9 @@ impl Shrunk {
         let demoted = slots.filter(|slot| !state.voters.has(slot));
         let stand_in =
             !self.rules.on(Rule::DemotedHaveNoSay) && voting.len() == 1 && demoted.len() == 2;
-        (2 * voting.len() > state.voters.len() || stand_in)
-            && (2 * slots.len() > SLOTS || !self.rules.on(most_slots))
+        let by_slot = !self.rules.on(Rule::RestartedHaveNoSay) && 2 * slots.len() > self.slots;
+        (2 * voting.len() > state.voters.len() || stand_in || by_slot)
+            && (2 * slots.len() > self.slots || !self.rules.on(most_slots))
     }
 }
 
@@ -274,20 +280,32 @@ impl State {
 }
 
 pub fn cases() -> Vec<Case> {
-    let safe = |name, boots| {
-        let rules = Rules::all();
-        Case::safe(name, Shrunk { boots, rules }, &[SURVIVED, COLD_STARTED])
+    let model = |(slots, voters), boots, rules| Shrunk {
+        slots,
+        voters,
+        boots,
+        rules,
     };
-    let needs = |rule, invariant, boots| {
-        Case::needs("shrunk", rule, invariant, |rules| Shrunk { boots, rules })
+    let safe = |name, size, boots| {
+        Case::safe(
+            name,
+            model(size, boots, Rules::all()),
+            &[SURVIVED, COLD_STARTED],
+        )
     };
+    let needs_at = |size, rule, invariant, boots| {
+        Case::needs("shrunk", rule, invariant, |rules| model(size, boots, rules))
+    };
+    let needs = |rule, invariant, boots| needs_at((5, 3), rule, invariant, boots);
     vec![
-        safe("shrunk/one-boot", 1),
-        safe("shrunk/two-boots", 2).large(),
+        safe("shrunk/one-boot", (5, 3), 1),
+        safe("shrunk/two-boots", (5, 3), 2).large(),
+        safe("shrunk/one-of-three", (3, 1), 3),
         needs(Rule::CommitOnMostSlots, KEPT, 2).depth_first(),
         needs(Rule::ConfirmOnMostSlots, ENDED, 2).depth_first(),
         needs(Rule::OnlyUnpledgedLearners, ENDED, 2).depth_first(),
         needs(Rule::NodesDoNotVouch, ENDED, 1),
         needs(Rule::DemotedHaveNoSay, ONE_SIDE, 1),
+        needs_at((3, 3), Rule::RestartedHaveNoSay, ONE_SIDE, 1),
     ]
 }

@@ -1,0 +1,25 @@
+# A replica that restarted while another of three was down stopped the registry
+
+**Found by** a model tester, from the project's own records.
+
+**How it showed.** One replica of three was down. A second was restarted, as for an upgrade. Two of three ran, and the registry had no quorum until the first returned or the admins ran `recover --dead`.
+
+**Cause.** A process's vote dies with it, and a new process gets its slot's vote only by a commit. A cold start needs every slot.
+
+**Fix, for a stop in good order.** From format 4, a replica that is stopping says so. If the third is silent, the leader makes itself the only voter before the other goes. The rules of [a shrunk group of five](../a-region-and-then-a-replica.md) then hold: a commit needs two slots' disks and a confirm two slots' answers, and any process will do as the second if it has promised no later group.
+The restarted one is a guest at once, and soon votes again, so the two can be restarted in turn. The model `shrunk/one-of-three` finds it safe with three boots, any of which may be a clone or a rollback of one slot.
+
+That entry said that three slots can't shrink, since the one voter's restart would be fatal. For a planned stop that is no price: the other process is going anyway, so every quorum that was left included that voter.
+
+**A crash stays fatal, and must.** Call the lost slot C, and let B crash and restart as B′. A sees exactly the same if B's host has cloned it, and cut the first B and C off from A.
+- B and C must be a quorum, or the loss of A alone would stop the registry. They can't know whether A had already missed C.
+- So A and B′ can't be one, or both sides would commit. `kedge-models RestartedHaveNoSay --steps` finds that split in four steps, with one cloned slot.
+
+Only a commit made beforehand can take the say from B and C. It must then name one survivor whom every quorum includes, since the pairs A with B′, and A′ with B, have no process in common. So at best one of the two crashes could be survived.
+Doing that for a follower's crash was not built. While C is down, the one voter could not hand over or be replaced without first sharing its vote, and a cut that moves would stop the registry.
+
+Key nodes can't settle it either, unless every confirm waits for a majority of them: the same entry has that model. The same argument holds for a crash of a third of five, in the 10 s before two silent ones are demoted.
+
+**Cost.** Format 4, for one message. A planned stop beside a silent slot waits for two more commits. Not measured on real machines.
+
+**Test.** The last two in `consensus/src/tests/shrunk.rs`. The crash is `known_issue_a_replica_that_restarts_while_another_is_down…` in `registry/tests/rules/confirms.rs`.
