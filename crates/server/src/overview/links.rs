@@ -59,13 +59,15 @@ fn to_replica(slot: u8, running: &[u8], nodes: &[Serving]) -> Option<Finding> {
     ))
 }
 
-/// One end's word may be from before the other began to serve.
+/// One end's word may be from before the other began to serve, so that must miss somebody too. It need
+/// not be the same link: each node pings only six others, and in a large cluster few ping each other.
 fn between_nodes(nodes: &[Serving]) -> Option<Finding> {
     let misses = |one: &Serving, other: &Serving| one.2.peers.contains(other.0);
-    let is_cut = |one: &&Serving| {
-        !one.2.peers.is_empty() && (nodes.iter()).any(|it| misses(one, it) && misses(it, one))
-    };
-    let ends = Vec::from_iter(nodes.iter().filter(is_cut).map(|it| it.1));
+    let misses_any =
+        |one: &&Serving| !one.2.peers.is_empty() && nodes.iter().any(|it| misses(one, it));
+    let missing = Vec::from_iter(nodes.iter().filter(misses_any));
+    let is_cut = |one: &&&Serving| missing.iter().any(|it| misses(one, it) || misses(it, one));
+    let ends = Vec::from_iter(missing.iter().filter(is_cut).map(|it| it.1));
     let problem = format!("{} can't reach another of them", some_of(&ends));
     (!ends.is_empty()).then(|| finding(health(nodes.len()), problem, MEND))
 }
@@ -95,6 +97,18 @@ mod tests {
         assert_eq!(health(&[2]), None);
         assert_eq!(health(&[1]), Some(Health::Degraded));
         assert_eq!(health(&[1, 2]), Some(Health::AtRisk));
+    }
+
+    #[test]
+    fn a_node_that_is_cut_from_many_shows_although_none_of_its_contacts_pings_it() {
+        let mut all = vec![Unheard::default(); 20];
+        (10..14).for_each(|seat| all[seat] = unheard(&[], &[0]));
+        assert!(
+            between_nodes(&nodes(&all)).is_none(),
+            "it may have just begun to serve"
+        );
+        all[0] = unheard(&[], &[1, 2, 3]);
+        assert!(between_nodes(&nodes(&all)).is_some());
     }
 
     #[test]
