@@ -236,3 +236,18 @@ fn a_needed_joiner_counts_once_it_stores_blocks_and_goes_at_once_if_it_stops() {
         assert!(world.longest_gap < 1500, "{}", world.longest_gap);
     }
 }
+
+/// The silent ones could be running, and serving by what the others have stored without them.
+#[test]
+#[should_panic(expected = "the rest anchor nothing")]
+fn known_issue_when_most_nodes_are_killed_outright_the_rest_wait_for_an_admin() {
+    let mut world = World::serving(9);
+    world.stop_nodes(3..9);
+    world.run(2000);
+    let height = world.stamp().head.height;
+    world.run(120_000);
+    assert!(
+        world.stamp().head.height > height,
+        "the rest anchor nothing"
+    );
+}

@@ -1,0 +1,14 @@
+# When most key nodes are killed outright, the rest wait for an admin
+
+**Found by** a model tester, from the project's own records. **Still open, and it can't be mended within the promises.**
+
+**How it shows.** 140 nodes of a spike are ended without a planned stop. The other 60 are no majority, and refuse until `node remove`.
+
+**Why no rule can do better.** The registry can't tell 140 dead nodes from 140 whose hosts hold their traffic. It would have to take their slots away for silence alone. That step is safe for the data that exists, if a majority of the rest store the head first, as in any removal. But:
+- The promise is that a node which reaches no majority of the registered nodes refuses. With removal for silence, every minority that reaches the registry serves again after a while.
+- The network is hostile. Whoever cuts it could shrink the cluster to the nodes of its choice, and each later write would be on those few disks alone. Their hosts can then lose it. With `min_nodes` as the floor, that is two disks.
+- The time-out would be a server's clock deciding a promise.
+
+Only somebody who knows that the machines are gone can say so. That is the admins, or each node itself with `leave_on_stop`.
+
+**Test.** `known_issue_when_most_nodes_are_killed_outright…` in `registry/tests/rules/joining.rs`.
