@@ -11,11 +11,15 @@ use kedge_core::{
 /// Three reports. With the age of the links in one, this stays within what a node allows for.
 const COUNTS_FOR: Duration = Duration::from_secs(1);
 
+/// As many as a node pings, unless few answer.
+const CONTACTS: usize = 6;
+
 #[derive(Default)]
 pub(crate) struct Graph {
     /// Each stuck node's last report, and when it came.
     stuck: BTreeMap<Seat, (Links, Duration)>,
     majority: Option<Seats>,
+    well_linked: Option<Seats>,
     /// With those that have yet to check their disks, while there are any.
     majority_for_keys: Option<Seats>,
     /// The better linked half of the majority, which makes the better relays.
@@ -39,9 +43,10 @@ impl Graph {
         self.stuck_at.get(&seat).copied()
     }
 
-    /// The stuck nodes that reach each other, directly or not, if they could anchor a block.
+    /// The stuck nodes that reach each other, directly or not, if they could anchor a block. It leaves
+    /// out those that hang by a link or two, since a tree from one of them may reach nobody.
     pub fn majority(&self) -> Option<&Seats> {
-        self.majority.as_ref()
+        self.well_linked.as_ref()
     }
 
     /// How many stuck nodes it has a link with. The more, the more others it probably reaches directly.
@@ -69,6 +74,7 @@ impl Graph {
         let neighbours = self.neighbours(view, |links| !links.is_unchecked);
         let degree = |seat: &Seat| neighbours[seat].len();
         self.majority = majority_among(neighbours.clone(), view);
+        self.well_linked = self.majority.as_ref().map(|it| self.well_linked_of(it));
         let mut seats: Vec<_> = self.majority.iter().flat_map(Seats::iter).collect();
         seats.sort_by_key(degree);
         self.core = seats[seats.len() / 2..].iter().copied().collect();
@@ -86,6 +92,15 @@ impl Graph {
             seats: self.core.clone(),
             is_for_keys_only,
         })
+    }
+
+    /// Those that have had answers from over half as many peers as the best of them.
+    fn well_linked_of(&self, seats: &Seats) -> Seats {
+        let answers = |seat: Seat| self.stuck[&seat].0.answered.len().min(CONTACTS);
+        let most = seats.iter().map(answers).max().unwrap_or(0);
+        // Among so few, one answer that is merely late would decide.
+        let is_well_linked = |&seat: &Seat| 2 * answers(seat) > most || 2 * most <= CONTACTS;
+        seats.iter().filter(is_well_linked).collect()
     }
 
     fn neighbours(&self, view: &View, counts: impl Fn(&Links) -> bool) -> Neighbours {

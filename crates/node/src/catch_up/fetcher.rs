@@ -15,6 +15,9 @@ const GRACE: Duration = Duration::from_millis(40);
 /// In blocks: what a link loses while it is dialled again.
 pub const SHORT_GAP: u64 = 128;
 
+/// So many questions for a few blocks are likelier to have met cuts than a queue.
+const LIKELY_CUTS: usize = 5;
+
 #[derive(Default)]
 pub(super) struct Fetcher {
     /// The tip at which a gap was first seen, and when.
@@ -67,16 +70,24 @@ impl Fetcher {
         }
         let stuck = self.stuck.filter(|(at, _)| *at == tip);
         let (_, since) = *self.stuck.insert(stuck.unwrap_or((tip, cx.now)));
-        // Each unanswered question doubles the wait, since answers are large and the cause may be load.
+        let is_far = ledger.highest_anchored() > Some(tip.height + ledger.store.run_blocks());
+        // Each unanswered question doubles the wait, since answers may be large and the cause may be load.
         let is_the_same = |ask: &Ask| matches!(ask, Ask::Blocks { tip: then, .. } if *then == tip);
         let open = peers.asked().filter(|it| is_the_same(&it.ask)).count();
+        let doublings = open
+            .saturating_sub(if is_far { 0 } else { LIKELY_CUTS })
+            .min(3);
         if (ledger.height().is_none() || cx.due(since + GRACE + cx.reordering()))
-            && cx.every(&mut self.next_ask, peers.wait(HEDGE * (1 << open.min(3))))
+            && cx.every(&mut self.next_ask, peers.wait(HEDGE * (1 << doublings)))
         {
-            let supplier = self.supplier.take();
+            let is_silent = |peer| {
+                peers
+                    .asked()
+                    .any(|it| it.peer == peer && is_the_same(&it.ask))
+            };
+            let supplier = self.supplier.take().filter(|&peer| !is_silent(peer));
             self.has_asked_supplier = supplier.is_some();
             let supplier = supplier.and_then(|peer| Some((cx.seat_of(&peer)?, peer)));
-            let is_far = ledger.highest_anchored() > Some(tip.height + ledger.store.run_blocks());
             if let Some(peer) = supplier.or_else(|| peers.pick(is_far, cx)) {
                 peers.ask(peer, Ask::Blocks { applied, tip }, cx);
             }

@@ -40,6 +40,8 @@ pub(super) struct Reaching {
     /// Since when this node has been short of progress, or of a foster.
     troubled_since: Option<Duration>,
     pinged_at: Option<Duration>,
+    /// How many slots there were when it last chose its contacts.
+    slots_then: usize,
     /// The better linked half of the majority that the registry last found this node in, and when it was asked.
     majority: Option<(Seats, Duration)>,
     /// When this node took up the registry's present branch.
@@ -92,6 +94,11 @@ impl Node {
         if is_troubled != reaching.troubled_since.is_some() {
             reaching.troubled_since = is_troubled.then_some(now);
             reaching.pinged_at.take_if(|_| is_troubled);
+        }
+        // The contacts of a cluster's first nodes are the same few, and would show nothing of the rest.
+        let slots = self.cx.view.slots.len();
+        if !is_troubled && !is_needy && 2 * slots > 3 * reaching.slots_then {
+            (reaching.slots_then, reaching.pinged_at) = (slots, None);
         }
         let period = match reaching.troubled_since {
             Some(since) if now < since + EAGER_FOR => EAGER_PERIOD,
@@ -169,6 +176,7 @@ impl Node {
         answered.extend(
             self.role
                 .sequencer()
+                .filter(|_| self.relay.fostering.may_have_queues(self.cx.now))
                 .into_iter()
                 .flat_map(|it| it.heard_since(since)),
         );
@@ -176,7 +184,8 @@ impl Node {
             id: self.cx.now.as_micros() as u64,
             epoch: self.cx.view.epoch,
             answered,
-            is_unchecked: !self.is_checked(),
+            // No read may miss a write that the new branch has yet to repeat.
+            is_unchecked: !self.is_checked() || !self.leftovers.is_empty(),
         };
         let replica = self.replicas.best(self.cx.now);
         self.cx.tell_registry(replica, ToRegistry::Links(links));

@@ -57,3 +57,14 @@ fn silent_replicas_and_peers_are_reported_until_they_answer() {
     let mended = unheard(&mut script, true);
     assert!(!mended.replicas.contains(&0) && mended.peers.is_empty());
 }
+
+#[test]
+fn questions_for_a_few_blocks_that_meet_cuts_do_not_slow_the_next() {
+    let mut script = Script::serving();
+    script.spread(&child_of(child_of(&script.header).header()));
+    script.await_question();
+    let began = script.clock().since_boot;
+    (0..4).for_each(|_| _ = script.await_question());
+    let took = script.clock().since_boot - began;
+    assert!(took < 2 * SECOND, "{took:?}");
+}

@@ -27,6 +27,8 @@ const PATIENCE: Duration = Duration::from_millis(600);
 /// Twice what it takes to find a foster.
 const RECENT_FOR: Duration = Duration::from_millis(1500);
 const MAX_RECENT_BYTES: usize = 8 << 20;
+/// Fewer recent bytes hold up no ping, and more may for this long.
+const QUEUES: (usize, Duration) = (256 << 10, Duration::from_secs(30));
 /// How long forwards keep to the detour before the direct way is tried again.
 const DETOUR_FOR: Duration = Duration::from_secs(30);
 
@@ -44,6 +46,7 @@ pub(crate) struct Fostering {
     news: Option<Spread>,
     recent: VecDeque<(Duration, Block)>,
     recent_bytes: usize,
+    queues_until: Duration,
 }
 
 struct Foster {
@@ -82,6 +85,11 @@ impl Fostering {
         now >= self.prompt_at + TREE_QUIET_AFTER
     }
 
+    /// Whether this node has lately passed on enough blocks to fill a link.
+    pub fn may_have_queues(&self, now: Duration) -> bool {
+        now < self.queues_until
+    }
+
     pub fn foster(&self) -> Option<IncarnationId> {
         self.foster.as_ref().map(|it| it.id)
     }
@@ -115,6 +123,9 @@ impl Fostering {
         if let Some(block) = &spread.block {
             self.recent_bytes += block.bytes().len();
             self.recent.push_back((cx.now, block.clone()));
+            if self.recent_bytes >= QUEUES.0 {
+                self.queues_until = cx.now + QUEUES.1;
+            }
         }
     }
 
