@@ -20,3 +20,9 @@ two checks of the present time hold, and `status` says so.
 
 **Test.** `a_node_vouches_for_no_timeline_from_a_time_that_was_set_back_over` in `crates/front/tests/rules/truth.rs`, and
 `no_correction_is_forgotten_and_none_is_noted_before_the_raise` in `crates/registry/tests/rules/time.rs`.
+
+**The first fix doubted too little,** as a model tester showed. With clocks 100 s ahead, a good password got a date that was soon no
+longer in the future, and a rollback to a later time undid it with exit 0. The same happened for a time before the correction, since
+nothing tells when the clocks had gone wrong. Now every time before a correction is in doubt, and a span is spared only while its end
+is over a week away. Sparing none would let one error of years keep every rollback from exiting with 0. It errs only if the cluster
+had run for over a week with its time over a week ahead. `dates_are_in_doubt_where_cluster_time_was_set_or_is_behind` shows it.

@@ -13,6 +13,8 @@ use crate::{
 pub const CLOCK_SLACK_S: u32 = 60;
 /// How far a write's date can be ahead of cluster time.
 const DATES_LEAD_S: u32 = 5;
+/// How long a cluster may run with its time over a week ahead, and `status` saying so, before the admins set it.
+const LONGEST_AHEAD_S: u32 = 7 * 86_400;
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {
@@ -65,13 +67,14 @@ impl Period {
         {
             return doubt("cluster time is behind this machine's clock, so dates may be too early");
         }
-        let spans = corrections
-            .iter()
-            .map(|&(from, to)| from.min(to)..from.max(to));
-        // Dates that are still in the future show by themselves that they are wrong.
-        let mut past = spans.filter(|it| it.end <= self.clock_s.saturating_add(CLOCK_SLACK_S));
-        match past.any(|it| it.contains(&self.after_s)) {
-            true => doubt("cluster time was set across that time, so dates near it may be wrong"),
+        // Nothing tells since when a corrected time had been wrong. After it, the wrong dates show by themselves
+        // only while they are all in the future.
+        let is_near = |late_s: u32| late_s <= self.clock_s.saturating_add(LONGEST_AHEAD_S);
+        let casts_doubt = |&(early_s, late_s): &(u32, u32)| {
+            self.after_s < early_s || (self.after_s < late_s && is_near(late_s))
+        };
+        match corrections.iter().any(casts_doubt) {
+            true => doubt("cluster time was set since, or across that time, so dates may be wrong"),
             false => Ok(()),
         }
     }
@@ -188,9 +191,10 @@ fn dates_are_in_doubt_where_cluster_time_was_set_or_is_behind() {
         };
         period.check_dates(corrections, now_s).is_ok()
     };
-    let back_and_mended = [(100, 50), (80, 130)];
+    let back_and_mended = [(50, 100), (80, 130)];
     let sure = [49, 70, 110, 130].map(|it| is_sure(it, &back_and_mended, 1000));
-    assert_eq!(sure, [true, false, false, true]);
-    assert!(is_sure(900, &[(90_000, 800)], 1000));
+    assert_eq!(sure, [false, false, false, true]);
+    let (far, near) = ([(800, 9_000_000)], [(800, 1100)]);
+    assert!(is_sure(900, &far, 1000) && !is_sure(700, &far, 1000) && !is_sure(900, &near, 1000));
     assert!(is_sure(900, &[], 950) && !is_sure(990, &[], 950) && !is_sure(700, &[], 800));
 }

@@ -76,7 +76,7 @@ fn a_node_vouches_for_no_timeline_from_a_time_that_was_set_back_over() {
         branches::refusal_of(&mut port, 0, request)
     };
     let why = refusal(START_S + 70);
-    assert!(why.contains("was set across"), "{why}");
+    assert!(why.contains("was set since"), "{why}");
     assert_eq!(refusal(START_S + 110), "");
 }
 

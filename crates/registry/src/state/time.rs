@@ -64,7 +64,7 @@ impl State {
             // The two that end first become one, so none is forgotten.
             all.sort_by_key(|it| it.1);
             let first = all.remove(0);
-            all[0].0 = all[0].0.min(first.0);
+            all[0].0 = all[0].0.max(first.0);
         }
         self.set(PolicyChange::TimeCorrections(all));
     }

@@ -431,7 +431,7 @@ fn no_correction_is_forgotten_and_none_is_noted_before_the_raise() {
     let noted = &world.view().policy.time_corrections;
     assert_eq!(noted.len(), 32);
     for second in passed {
-        assert!(noted.iter().any(|it| (it.0..it.1).contains(&second)));
+        assert!(noted.iter().any(|it| second < it.1));
     }
 
     let mut world = World::at_format(3, Format::V3).with_members(3);
