@@ -16,6 +16,8 @@ pub struct Data {
     pub turns: Vec<Turn>,
     /// Versions, each with how many changes there were by then.
     pub marks: Vec<(u64, usize)>,
+    /// For each owner and the app that it shares with, the last version from before the first share.
+    pub mounts: BTreeMap<(Label, Label), u64>,
     /// By app and path.
     pub keys: BTreeMap<(Label, String), String>,
     pub named: BTreeMap<(Label, String), NamedKey>,

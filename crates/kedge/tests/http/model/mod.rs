@@ -90,6 +90,9 @@ impl Run<'_> {
             return assert!(ran.code == Some(1) && may_be, "refused: {ran:?}");
         }
         assert_eq!(ran.json()["changed"], changes, "{}", ran.text());
+        let data = &mut self.model.data;
+        let newest = data.versions.iter().max().copied().unwrap_or(0);
+        (rights.shares.keys()).for_each(|it| _ = data.mounts.entry(*it).or_insert(newest));
         self.model.rights = rights;
         self.settle();
         let after = self.standings();

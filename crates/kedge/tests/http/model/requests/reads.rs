@@ -308,12 +308,38 @@ fn by_name(changes: impl Iterator<Item = Value>) -> Value {
     changes.into()
 }
 
+impl Watch {
+    /// Whether a share has brought or hidden any of its names since.
+    fn is_remounted(&self, model: &Model, who: &Standing) -> bool {
+        let (rights, data) = (&model.rights, &model.data);
+        let (app, rest) = rights.place(who.app, &self.prefix);
+        let is_new = |mount| {
+            data.mounts
+                .get(&mount)
+                .is_some_and(|it| *it >= self.after.0)
+        };
+        let owner_over = |(of, name): (_, &str)| {
+            let owner = rights.place(app, name).0;
+            (of == app && name.starts_with(rest) && owner != app).then_some(owner)
+        };
+        let stored = data.secrets.iter().filter(|it| it.1.current().is_some());
+        let mut owners = stored.filter_map(|((of, name), _)| owner_over((*of, name)));
+        let mut changes = data.changes[self.after.1..].iter();
+        is_new((app, who.app))
+            || owners.any(|owner| is_new((owner, app)))
+            || changes.any(|(of, name, _)| owner_over((*of, name)).is_some())
+    }
+}
+
 impl Request for Watch {
     fn needs(&self) -> Vec<(Right, String)> {
         vec![(Right::Watch, self.prefix.clone())]
     }
 
     fn apply(&self, model: &mut Model, who: &Standing, _: &Answer) -> Answer {
+        if self.is_remounted(model, who) {
+            return Err(Code::TooOld);
+        }
         let shown = |(app, name, deleted): &(_, String, bool)| {
             Some(json!([
                 model.rights.shown(who, &self.prefix, (*app, name))?,
