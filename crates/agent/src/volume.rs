@@ -5,7 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{self, DirBuilder, File, Permissions},
+    fs::{self, DirBuilder, File, Permissions, TryLockError},
     io,
     os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
@@ -52,6 +52,8 @@ pub(crate) struct Installed {
     names: Vec<String>,
     stamped: BTreeSet<PathBuf>,
     stamps: Stamps,
+    /// A shared lock on the version, which tells other prefixes' renderers that it is in use.
+    _kept: Option<File>,
 }
 
 /// Of the folder, its version and the folders in that, which change when a name in them does.
@@ -71,9 +73,13 @@ impl Volume {
         );
         let version = fs::read_link(folder.join(CURRENT)).unwrap_or_default();
         let version = version.to_string_lossy();
+        let is_kept = || {
+            File::open(folder.join(CURRENT))
+                .is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)))
+        };
         ensure!(
-            !version.contains(OF_PREFIX) || version.ends_with(&ending),
-            "it has the files of another prefix; give each its own folder, or to replace them remove the link {CURRENT} in it"
+            !version.contains(OF_PREFIX) || version.ends_with(&ending) || !is_kept(),
+            "a running agent keeps it for another prefix; give each its own folder"
         );
         Ok(Self {
             folder,
@@ -124,6 +130,8 @@ impl Volume {
             version,
             stamps: stamps(&stamped),
             stamped,
+            _kept: (File::open(folder.join(CURRENT)).ok())
+                .filter(|it| it.try_lock_shared().is_ok()),
             folder: folder.clone(),
             names: files.into_keys().collect(),
         })

@@ -1,6 +1,7 @@
 //! JSON in which another tool wraps secrets. Its top-level fields are not the secrets.
 
 use base64::{Engine, prelude::BASE64_STANDARD};
+use serde_json::value::RawValue;
 
 use super::{
     Entry,
@@ -117,7 +118,6 @@ const REFUSED_EACH: &[(&[&str], &str)] = &[
 const ENVELOPES: &[&str] = &[
     "data",
     "entries",
-    "env",
     "items",
     "payload",
     "response",
@@ -169,20 +169,17 @@ pub fn parse(text: &str) -> Result<Vec<Entry>, String> {
     }
 }
 
-/// By its shape alone: no text beside one nested part, a list of records, or a nested part with an envelope's name.
+/// One nested part with no text beside it, which has an envelope's name or is a list of names and values.
 fn is_envelope(fields: &[Field]) -> bool {
-    let starts = |start: &'static [char]| {
-        fields
-            .iter()
-            .filter(move |it| it.1.get().starts_with(start))
+    let mut held = (fields.iter()).filter(|it| it.1.get().starts_with(['{', '[', '"']));
+    let (Some((name, value)), None) = (held.next(), held.next()) else {
+        return false;
     };
-    let wraps = |(name, value): &Field| {
-        let items = value.get().strip_prefix('[');
-        items.is_some_and(|it| it.trim_start().starts_with('{'))
-            || ENVELOPES.iter().any(|it| it.eq_ignore_ascii_case(name))
-    };
-    let nested = || starts(&['{', '[']);
-    (nested().count() == 1 && starts(&['"']).count() == 0) || nested().any(wraps)
+    let items = serde_json::from_str::<Vec<&RawValue>>(value.get()).unwrap_or_default();
+    let first = items.first().and_then(|it| json::fields(it.get()).ok());
+    let is_pair = |it: Vec<Field>| has(&it, &["name", "value"]) || has(&it, &["key", "value"]);
+    let is_named = ENVELOPES.iter().any(|it| it.eq_ignore_ascii_case(name));
+    first.is_some_and(is_pair) || (is_named && !value.get().starts_with('"'))
 }
 
 /// As in Kubernetes, `stringData` wins over `data`.

@@ -287,23 +287,23 @@ fn an_unknown_tools_wrapper_is_refused() {
         shell(&cluster, &line).run()
     };
     for wrapped in [
-        r#"{"exported": {"db": "password"}}"#,
-        r#"{"success": true, "count": 1, "found": ["password"]}"#,
-        r#"{"status": "ok", "Result": {"db": "password"}}"#,
-        r#"{"project": "pay", "rows": [{"name": "db", "value": "password"}]}"#,
+        r#"{"Result": {"db": "password"}}"#,
+        r#"{"success": true, "count": 1, "secrets": ["password"]}"#,
+        r#"{"rows": [{"name": "db", "value": "password"}]}"#,
     ] {
         import(wrapped, "").fails(1, "--as-is");
         import(wrapped, "--as-is --dry-run").ok();
     }
     assert_eq!(shell(&cluster, "k list").run().ok(), "");
-    import(r#"{"db": {"user": "a"}, "mail": {"user": "b"}}"#, "").fails(0, "\"db\"");
+    import(r#"{"db": {"user": "a"}}"#, "").fails(0, "\"db\"");
+    import(r#"{"token": "t", "data": {"A": "1"}}"#, "").ok();
 }
 
 #[test]
 #[should_panic(expected = "the wrapper was stored as a secret")]
-fn known_issue_a_wrapper_that_looks_like_two_secrets_is_imported_as_those() {
+fn known_issue_a_wrapper_that_looks_like_a_json_secret_is_imported_as_one() {
     let cluster = Cluster::start();
-    let import = r#"echo '{"tool": "abc", "exported": {"db": "password"}}' | k import -"#;
+    let import = r#"echo '{"exported": {"db": "password"}}' | k import -"#;
     shell(&cluster, import).run();
     let names = shell(&cluster, "k list").run().ok();
     assert!(
@@ -313,17 +313,19 @@ fn known_issue_a_wrapper_that_looks_like_two_secrets_is_imported_as_those() {
 }
 
 #[test]
-fn a_folder_of_one_prefix_is_not_given_to_another() {
+fn a_folder_is_given_to_another_prefix_only_once_its_agent_has_stopped() {
     let cluster = Cluster::start();
     let render = |prefix: &str| {
         put(&cluster, "demo", &format!("{prefix}/{prefix}-key"), "one");
         let line = format!("k agent --once --render {prefix}/=folder");
         shell(&cluster, &line).run()
     };
-    render("db").ok();
+    put(&cluster, "demo", "db/db-key", "one");
+    let mut first = agent(&cluster, "--render db/=folder");
+    await_file(&cluster, "folder/db-key", "one");
     render("mail").fails(1, "another prefix");
-    assert!(cluster.path("folder/db-key").exists());
-    fs::remove_file(cluster.path("folder/..data")).unwrap();
+    render("db").ok();
+    first.stop(Signal::TERM);
     render("mail").ok();
     assert!(cluster.path("folder/mail-key").exists() && !cluster.path("folder/db-key").exists());
 }
