@@ -5,6 +5,7 @@ mod common;
 use std::fs;
 
 use common::{Cluster, Server, wait_until};
+use kedge_core::error::LOST_VALUE;
 
 const LENGTH: usize = 60_000;
 
@@ -46,6 +47,27 @@ fn a_member_that_may_have_a_lost_value_is_removed_only_on_request() {
     let remove = ["node", "remove", &nodes[2].id, "--accept-loss"];
     cluster.admin(&remove[..3]).fails(1, "the last copy");
     cluster.admin(&remove).ok();
+}
+
+#[test]
+fn a_read_by_prefix_names_a_lost_value_and_gives_those_around_it() {
+    let (cluster, _) = with_a_bad_bit();
+    await_status(&cluster, "1 stored value");
+    let read = |after: &str| {
+        let body = format!(r#"{{"prefixes": [""], "after": "{after}"}}"#);
+        let answer = (cluster.curl("demo", 0)).request("POST", "/v1/read", &[], body.as_bytes());
+        let text = String::from_utf8_lossy(&answer.body).into_owned();
+        (answer.status, text)
+    };
+    wait_until("the loss to be known", || read("db").1.contains(LOST_VALUE));
+    for (after, status, words) in [
+        ("", 200, r#""next":"db""#),
+        ("db", 503, "junk"),
+        ("junk", 200, r#""name":"later""#),
+    ] {
+        let got = read(after);
+        assert!(got.0 == status && got.1.contains(words), "{got:?}");
+    }
 }
 
 /// It leaves by itself, so no command checks.
