@@ -12,6 +12,11 @@ use crate::{Disk, Tuning};
 /// A small disk gives it no more than this part.
 const DIVISOR: u64 = 64;
 
+pub fn is_no_room(error: &io::Error) -> bool {
+    use io::ErrorKind::{QuotaExceeded, StorageFull};
+    matches!(error.kind(), StorageFull | QuotaExceeded)
+}
+
 #[derive(Default)]
 pub struct Ballast {
     is_in_use: AtomicBool,
@@ -37,10 +42,9 @@ impl Ballast {
 
     /// Returns whether a write of this many bytes, which has failed so, is worth trying again at once.
     pub fn give(&self, disk: &dyn Disk, error: &io::Error, bytes: u64, tuning: &Tuning) -> bool {
-        use io::ErrorKind::{QuotaExceeded, StorageFull};
         // A file grows by whole sectors, and its file system takes some too.
         let needed = bytes + 2 * tuning.sector_bytes();
-        let is_given = matches!(error.kind(), StorageFull | QuotaExceeded)
+        let is_given = is_no_room(error)
             && (disk.ballast().checked_sub(needed)).is_some_and(|it| disk.set_ballast(it).is_ok());
         self.is_in_use.fetch_or(is_given, Relaxed);
         is_given

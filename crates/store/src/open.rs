@@ -123,6 +123,7 @@ impl Store {
             applied,
             chain,
             opened_damaged: !is_clean,
+            copy_ends_at: None,
         };
         if is_garbled && tolerate == Tolerate::NoFailedReads {
             return Err(io::Error::other("its files read as nothing that was written").into());
@@ -150,6 +151,8 @@ impl Store {
         let checked = maintenance::sweep(&store.shared, Vec::new(), room, |_| true);
         store.forget_values(checked.damaged);
         store.check_digest();
+        let resumes_copy = is_clean && store.stats().damage_found == 0 && !store.is_whole();
+        store.copy_ends_at = resumes_copy.then_some(u64::MAX);
         Ok(store)
     }
 }

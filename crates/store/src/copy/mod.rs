@@ -141,7 +141,7 @@ impl Store {
     /// [`Self::copy_failed`]. Cheap when there is nothing to ask.
     pub fn next_copy_request(&mut self) -> Option<CopyRequest> {
         self.take_damage_reports();
-        if self.is_disk_behind() {
+        if self.is_disk_behind() || self.may_overflow() {
             return None;
         }
         let (wanted, count) = match self.copy.comparison {
@@ -237,6 +237,12 @@ impl Store {
                 block.effects().iter().map(|it| pack(it.key())),
             );
         }
+    }
+
+    /// Whether the answers that are out could take the room that is left. Once that is gone, few bring values.
+    fn may_overflow(&self) -> bool {
+        let out = self.copy.outstanding.len() * self.shared.tuning.batch_bytes;
+        out > 0 && self.would_be_short(out as u64) && !self.is_short_of_room()
     }
 
     /// Whether values must wait for upkeep, which a disk that is quite full would stop. A repair's few need not.

@@ -48,10 +48,22 @@ impl Store {
     }
 
     /// Whether its files have begun to take what is kept back.
-    pub(super) fn is_short_of_room(&self) -> bool {
+    pub(crate) fn is_short_of_room(&self) -> bool {
+        self.would_be_short(0)
+    }
+
+    /// The same, after this many more bytes.
+    pub(crate) fn would_be_short(&self, more: u64) -> bool {
         let stats = self.stats();
         (self.usable_and_live())
-            .is_some_and(|(usable, _)| stats.disk_bytes + stats.unsynced_bytes >= usable)
+            .is_some_and(|(usable, _)| stats.disk_bytes + stats.unsynced_bytes + more >= usable)
+    }
+
+    /// A copy has filled the disk, so nothing becomes durable until files go. A peer has what a crash would then cost.
+    pub(super) fn is_jammed(&self) -> bool {
+        // † What it has vouched for as whole must stay durable, whatever else it lacks.
+        let is_unsettled = self.copy_ends_at.is_some_and(|at| !self.log.is_durable(at));
+        self.log.is_full && is_unsettled && (self.needs_room_to_copy() || self.is_whole())
     }
 
     pub(super) fn allowance(&self) -> Allowance {

@@ -154,3 +154,85 @@ fn a_disk_that_something_else_has_filled_takes_deletes_and_offers_no_room() {
     node.settle();
     assert_eq!(node.disk.ballast(), ballast);
 }
+
+/// The node has missed an overwrite of most values, and has jumped. Old and new don't both fit its disk.
+fn jumped_on_a_small_disk(count: u32, len: usize) -> (Node, Node, Truth, u64) {
+    let mut truth = Truth::default();
+    let overwrite = |truth: &mut Truth, keys: std::ops::Range<u32>| {
+        let puts = Vec::from_iter(keys.map(|n| Write::Put(n * 37 % count, len)));
+        (puts.chunks(2000 / len)).for_each(|it| drop(truth.block(it)))
+    };
+    overwrite(&mut truth, 0..2 * count);
+    let mut node = Node::with(2, &truth);
+    let size = node.disk.used_bytes() * 5 / 4;
+    node.disk.set_size(size);
+    node.settle();
+    overwrite(&mut truth, 0..count);
+    node.store.allow_spans();
+    node.store.begin_copy(&truth.header);
+    (node, Node::with(1, &truth), truth, size)
+}
+
+#[test]
+fn a_copy_asks_for_no_more_at_once_than_its_disk_has_room_for() {
+    let (mut node, source, truth, size) = jumped_on_a_small_disk(3000, 150);
+    for _ in 0..2000 {
+        for request in Vec::from_iter(std::iter::from_fn(|| node.store.next_copy_request())) {
+            let (reply, _) = source.answer(&request).unwrap();
+            node.store.merge(request, reply);
+        }
+        node.sync();
+        // The last eighth is for upkeep.
+        assert!(node.disk.used_bytes() < size / 8 * 7);
+        node.tick();
+    }
+    node.assert_holds(&truth);
+}
+
+#[test]
+fn a_copy_that_has_filled_its_disk_makes_room() {
+    let (mut node, mut source, mut truth, size) = jumped_on_a_small_disk(300, 2000);
+    // New blocks fill it before any answer comes, and more wait in memory.
+    for n in 0.. {
+        truth.block(&[Write::Put(n * 7 % 300, 2000)]);
+        node.follow(&truth);
+        match node.disk.used_bytes() < size {
+            true => drop(node.sync()),
+            false if node.store.stats().unsynced_bytes > 50_000 => break,
+            false => {}
+        }
+    }
+    source.follow(&truth);
+    for _ in 0..3000 {
+        let waiting = node.store.stats().unsynced_bytes;
+        node.disk.set_full(node.disk.used_bytes() + waiting > size);
+        if let Some(request) = node.store.next_copy_request() {
+            let (reply, _) = source.answer(&request).unwrap();
+            node.store.merge(request, reply);
+        }
+        node.tick();
+    }
+    node.assert_holds(&truth);
+    node.crash();
+    node.assert_holds(&truth);
+}
+
+#[test]
+fn a_full_disk_after_a_copy_gives_up_nothing_that_was_durable() {
+    let (mut node, source, mut truth, _) = jumped_on_a_small_disk(300, 2000);
+    node.copy_from(&source);
+    node.settle();
+    // Garbage enough for a compaction.
+    truth.block(&Vec::from_iter((0..200).map(Write::Delete)));
+    node.follow(&truth);
+    node.sync();
+    node.disk.set_full(true);
+    truth.block(&puts([1]));
+    node.follow(&truth);
+    node.sync();
+    node.settle();
+    node.disk.set_full(false);
+    node.reopen();
+    node.follow(&truth);
+    node.assert_holds(&truth);
+}
