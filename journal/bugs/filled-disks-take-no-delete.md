@@ -12,6 +12,8 @@ reports no room, so puts are refused as on any full disk. Compaction waits meanw
 **What was weighed.** Removing the whole file at the first failure is the usual way, but what fills a disk is often still writing, and would take it all. Reserving room past the end of the
 active segment can't be stolen at all, but is lost at each restart and each new segment.
 
+The first form made the file anew after a restart, to write through no planted link. On real disks with a busy filler, that moment cost all of it. A mark at its start now tells it from any other file.
+
 **What is left.** An idle cluster logs about 2 KB a second, so the ballast lasts about an hour. A file system without `fallocate` has none. Replicas have none either: give them a volume of their own.
 
 **Cost.** 8 MiB on each key node.

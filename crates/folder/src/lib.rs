@@ -64,6 +64,20 @@ impl Folder {
 
     /// For reading. Anything but a regular file is not found.
     pub fn file(&self, name: &str) -> io::Result<File> {
+        self.regular(name, OFlags::RDONLY)
+    }
+
+    /// For writing too, if it begins with `mark`. Any other might be a hard link to a file that matters.
+    pub fn marked_file(&self, name: &str, mark: &[u8]) -> io::Result<Option<File>> {
+        let Some(file) = if_found(self.regular(name, OFlags::RDWR))? else {
+            return Ok(None);
+        };
+        let mut start = Vec::new();
+        (&file).take(mark.len() as u64).read_to_end(&mut start)?;
+        Ok((start == mark).then_some(file))
+    }
+
+    fn regular(&self, name: &str, access: OFlags) -> io::Result<File> {
         let regular = |about: fs::Stat| match FileType::from_raw_mode(about.st_mode).is_file() {
             true => Ok(()),
             false => Err(io::Error::new(
@@ -74,7 +88,7 @@ impl Folder {
         // Merely opening a device can have effects. The flags and the second look are for a swap in between.
         regular(fs::statat(&self.0, name, AtFlags::SYMLINK_NOFOLLOW)?)?;
         let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
-        let file = fs::openat(&self.0, name, flags, Mode::empty())?;
+        let file = fs::openat(&self.0, name, flags | access, Mode::empty())?;
         regular(fs::fstat(&file)?)?;
         fs::fcntl_setfl(&file, OFlags::empty())?;
         Ok(file.into())

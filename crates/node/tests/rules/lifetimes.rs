@@ -8,6 +8,7 @@ use kedge_core::{
     log::{Block, Effect},
     policy::{Caller, PolicyChange, Quota},
     session::{Confirmed, ToNode, ToRegistry},
+    view::{Change, Slot, SlotState},
     write::{Action, Condition, Outcome, Write, WriteId},
 };
 use kedge_node::{
@@ -630,6 +631,38 @@ fn a_held_repeat_of_one_of_the_newest_keys_is_known_whatever_its_date() {
         scene.clock_ms = again_ms;
         assert_eq!(scene.write(keyed("once", put("name", None))), first);
     }
+}
+
+#[test]
+fn a_key_whose_answer_is_lost_is_not_kept_past_its_end() {
+    let mut scene = Scene::new();
+    // As the only member, it needs nobody's word to write a value off.
+    let joiner = Slot {
+        state: SlotState::Joining,
+        ..Slot::clone(&scene.script.view.slots[&OTHER])
+    };
+    scene.script.change(Change::Slot(OTHER, joiner.into()));
+    scene.script.change(Change::Vacate(SEQUENCER));
+    scene.confirm();
+    scene.write(keyed("once", put("name", None)));
+    for name in scene.script.disk.contents().keys() {
+        if name.starts_with("log") {
+            scene.script.disk.edit(name, |bytes| bytes[8..].fill(0));
+        }
+    }
+    (0..15).for_each(|_| drop(scene.run()));
+    let mut erased_after = |minutes: u64| {
+        scene.clock_ms = Some(START + minutes * 60_000);
+        scene.set_time(START + minutes * 60_000);
+        scene.script.begin_term(ME);
+        scene.forward([put("other", None)]);
+        scene.run();
+        scene.clock_ms = Some(START + (minutes + 16) * 60_000);
+        scene.set_time(START + (minutes + 16) * 60_000);
+        scene.forward([put("other", None)]);
+        erased(&[scene.run(), scene.run()].concat()).join(" ")
+    };
+    assert_eq!(erased_after(1), "once");
 }
 
 /// Such a write can't be told from a new one. The node that a host held it at refuses it, but an agent does not.

@@ -8,19 +8,17 @@ use std::{
 };
 
 use kedge_folder::{Folder, if_found};
-use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::{Disk, File};
 
 const ASIDE: &str = "set-aside";
 const BALLAST: &str = "ballast";
+const BALLAST_MARK: &[u8] = b"kedge ballast\n";
 
 #[derive(Debug)]
 pub struct FsDisk {
     folder: PathBuf,
-    /// The one that this process made. Any other might be a hard link to a file that matters.
-    ballast: Mutex<Option<fs::File>>,
 }
 
 impl FsDisk {
@@ -28,8 +26,7 @@ impl FsDisk {
     pub fn new(folder: impl AsRef<Path>) -> io::Result<Self> {
         let folder = std::path::absolute(folder)?;
         make_folder(&folder)?;
-        let ballast = Mutex::default();
-        Ok(Self { folder, ballast })
+        Ok(Self { folder })
     }
 
     /// Anew each time, since an operator may replace it.
@@ -81,12 +78,14 @@ impl Disk for FsDisk {
     }
 
     fn set_ballast(&self, bytes: u64) -> io::Result<()> {
-        let mut own = self.ballast.lock();
-        if let Some(file) = own.as_ref().filter(|_| bytes < self.ballast()) {
-            return file.set_len(bytes);
-        }
-        *own = None;
-        let file = own.insert(self.folder()?.create(BALLAST)?);
+        let folder = self.folder()?;
+        // Making it anew would free all of it for a moment, for whatever fills the disk.
+        let file = match folder.marked_file(BALLAST, BALLAST_MARK)? {
+            Some(file) if bytes < file.size()? => return file.set_len(bytes),
+            Some(file) => file,
+            None => folder.create(BALLAST)?,
+        };
+        file.write_all_at(BALLAST_MARK, 0)?;
         Ok(fallocate(file, FallocateFlags::empty(), 0, bytes)?)
     }
 
@@ -206,13 +205,18 @@ mod tests {
         let disk = FsDisk::new(path("data")).unwrap();
         fs::write(path("key"), "private").unwrap();
         fs::hard_link(path("key"), path("data/ballast")).unwrap();
-        for bytes in [1, 1 << 20, 1 << 16] {
+        for bytes in [100, 1 << 20, 1 << 16] {
             disk.set_ballast(bytes).unwrap();
             assert_eq!(disk.ballast(), bytes);
             let taken = 512 * fs::metadata(path("data/ballast")).unwrap().blocks();
             assert!(taken >= bytes);
         }
         assert_eq!(fs::read(path("key")).unwrap(), b"private");
+
+        let before = disk.open("ballast").unwrap();
+        let restarted = FsDisk::new(path("data")).unwrap();
+        restarted.set_ballast(100).unwrap();
+        assert_eq!(before.size().unwrap(), 100, "all of it was freed at once");
     }
 
     #[test]
