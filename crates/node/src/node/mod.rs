@@ -160,6 +160,11 @@ impl Node {
         self.cx.gate.clone()
     }
 
+    /// Asks the registry for new certificates, as it does every hour.
+    pub fn renew_certificates(&mut self) {
+        self.enrolment.ask_again();
+    }
+
     /// The machine slept, and its monotonic clock left that out. Call it before the next event.
     pub fn was_suspended(&mut self, slept: Duration) {
         self.knowledge.time.on_sleep(self.cx.now, slept);
