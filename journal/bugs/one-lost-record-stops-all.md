@@ -18,8 +18,13 @@ lost checkpoint frame, prove nothing about the other keys: a host could roll one
 **What was weighed.** Repeating a block's own frame would need a second replay and a new format. A record is repeated only once the header that applied it is durable, since a torn tail
 could otherwise turn a whole older state into a broken one. Writing all of a checkpoint twice would cost 100% instead of 12%.
 
+**The first fix had two gaps,** which another model tester found. The last frame lay on one sector with its own sum, so a sector of padding now parts them. And a node that mended its checkpoint at a start
+wrote the new one before it knew the format, without sums. It now goes by the old one, and the raise asks for a new checkpoint. `a_small_checkpoint_outlasts_a_damaged_sector_wherever_it_ends` and
+`a_checkpoint_gets_its_sums_at_the_raise_and_keeps_them_when_it_is_mended` show them.
+
 **What is left.** Damage that takes every copy, on every disk, still stops reads and writes until a backup is restored: `known_issue_damage_to_every_copy_of_a_record_on_every_disk_stops_all_writes`. Records of
-the last half second, and those of a flood of over about 25,000 keys a second, are in the log once until the next checkpoint.
+the last half second, and those of a flood of over about 25,000 keys a second, are in the log once until the next checkpoint. The very last block before a stop is lost whole
+if even one of its values is damaged on every disk, since no disk says yet that it was applied.
 
 **Cost,** not measured. Each written record takes its bytes in the log twice, or three times on a quiet cluster, and a lookup on the protocol's thread. Checkpoints are an eighth larger.
 

@@ -91,6 +91,7 @@ impl Store {
             replay,
             is_clean,
             ends_unread,
+            has_sums,
         } = replay::recover(checkpoint.as_deref(), &segments, &digest_key, &tuning);
         let applied = state.applied.clone();
         let bytes: u64 = segments.iter().map(|it| it.durable()).sum();
@@ -115,7 +116,7 @@ impl Store {
             copy: Copy::new(rng.next_u64()),
             log: Log::new(shared.clone(), keys.to_vec(), rng, next_order, replay),
             maintenance: Maintenance::new(
-                Checkpoints::new(checkpoint, !is_clean),
+                Checkpoints::new(checkpoint, !is_clean, has_sums),
                 ends_unread.then(|| applied.clone()),
             ),
             shared,

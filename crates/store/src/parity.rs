@@ -15,8 +15,8 @@ use crate::{
 const SUMS: usize = 4;
 const FRAMES_A_SUM: usize = 8;
 
-#[derive(Default)]
 pub struct Parity {
+    sector_bytes: usize,
     sums: [Sum; SUMS],
     count: usize,
 }
@@ -44,6 +44,14 @@ impl Sum {
 }
 
 impl Parity {
+    pub fn new(sector_bytes: u64) -> Self {
+        Self {
+            sector_bytes: sector_bytes as usize,
+            sums: Default::default(),
+            count: 0,
+        }
+    }
+
     /// Appends a frame, and the sums if their turn has come.
     pub fn append(&mut self, file: &DataFile, frame: &Frame, is_last: bool) {
         let (unsealed, sum) = (frame.alone(), &mut self.sums[self.count % SUMS]);
@@ -53,7 +61,11 @@ impl Parity {
         file.append(unsealed);
         self.count += 1;
         if is_last || self.count == SUMS * FRAMES_A_SUM {
-            let sums = std::mem::take(self).sums.into_iter();
+            // A sum of nothing keeps the others off the sector of their last frames.
+            let (frames, bytes) = (Vec::new(), vec![0; self.sector_bytes]);
+            file.append(Frame::Parity(Sum { frames, bytes }).alone());
+            self.count = 0;
+            let sums = std::mem::take(&mut self.sums).into_iter();
             for sum in sums.filter(|it| !it.frames.is_empty()) {
                 file.append(Frame::Parity(sum).alone());
             }

@@ -67,9 +67,11 @@ impl Store {
         }
     }
 
-    /// The store counts as whole without these values, until another goes missing.
+    /// The store counts as whole without these values, once a checkpoint has them as missing, and until another goes missing.
     pub fn write_off(&mut self, inquest: &Inquest) {
         self.shared.state.write().written_off = Some(inquest.losses);
+        // † A start checks only a sample of the values, and would vouch for these without saying that it lacks them.
+        self.rewrite();
     }
 
     /// Whether it lacks values, and has written them all off.

@@ -27,6 +27,7 @@ pub(crate) struct Checkpoints {
     sound_from: u64,
     /// A new checkpoint would leave behind the damage that the open found, or a segment whose turn has come.
     is_wanted: bool,
+    /// Whether the newest has twins and sums, or soon will.
     has_twins: bool,
 }
 
@@ -38,10 +39,11 @@ struct Pending {
 }
 
 impl Checkpoints {
-    pub fn new(committed: Option<Arc<DataFile>>, is_wanted: bool) -> Self {
+    pub fn new(committed: Option<Arc<DataFile>>, is_wanted: bool, has_twins: bool) -> Self {
         Self {
             committed,
             is_wanted,
+            has_twins,
             ..Self::default()
         }
     }
@@ -72,11 +74,13 @@ impl Checkpoints {
 impl Store {
     /// For a cluster at format 4. Earlier releases would load a checkpoint's repeated frames twice.
     pub fn allow_twin_frames(&mut self) {
-        self.maintenance.checkpoints.has_twins = true;
+        let it = &mut self.maintenance.checkpoints;
+        let has_one = it.committed.is_some() || it.pending.is_some();
+        it.is_wanted |= !std::mem::replace(&mut it.has_twins, true) && has_one;
     }
 
     /// What is on disk would no longer bring this state back, so it is saved anew.
-    pub(super) fn rewrite(&mut self) {
+    pub(crate) fn rewrite(&mut self) {
         self.maintenance.checkpoints.sound_from = self.start_checkpoint();
     }
 

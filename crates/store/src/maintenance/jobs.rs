@@ -155,7 +155,7 @@ fn write_checkpoint(
 ) -> Result<(), FlushError> {
     let name = draft_name(file);
     file.append(start.alone());
-    let (mut next, mut parity) = (Some(Vec::new()), Parity::default());
+    let (mut next, mut parity) = (Some(Vec::new()), Parity::new(shared.tuning.sector_bytes()));
     while let Some(from) = next {
         let leaves;
         (leaves, next) = shared

@@ -32,6 +32,8 @@ pub(super) struct Recovered {
     pub is_clean: bool,
     /// Whether something that follows the applied header could not be read.
     pub ends_unread: bool,
+    /// Whether the checkpoint has, and so the cluster is at format 4.
+    pub has_sums: bool,
 }
 
 /// What a frame does to the index.
@@ -60,6 +62,7 @@ struct Recovery<'a> {
     replay: Replay,
     is_clean: bool,
     ends_unread: bool,
+    has_sums: bool,
 }
 
 pub(super) fn recover(
@@ -87,6 +90,7 @@ pub(super) fn recover(
         replay: Replay::default(),
         is_clean: true,
         ends_unread: false,
+        has_sums: false,
     };
     if let Some(checkpoint) = checkpoint {
         recovery.load(checkpoint, &BTreeMap::new(), digest_key);
@@ -115,6 +119,7 @@ pub(super) fn recover(
         replay: recovery.replay,
         is_clean: recovery.is_clean,
         ends_unread: recovery.ends_unread,
+        has_sums: recovery.has_sums,
     }
 }
 
@@ -133,6 +138,7 @@ impl Recovery<'_> {
                     leaves.iter().for_each(|leaf| index.load(leaf, exists));
                 }
             };
+            let mut has_sums = false;
             let mut rebuilt = rebuilt.range(range.clone()).peekable();
             let stretch = file.read_stretch(range, |found| {
                 while let Some((_, frame)) = rebuilt.next_if(|(at, _)| **at < found.offset) {
@@ -140,16 +146,20 @@ impl Recovery<'_> {
                 }
                 match found.frame {
                     Frame::Start { applied, history } => start = Some((applied, history)),
+                    Frame::Parity(_) => has_sums = true,
                     frame => take(&frame),
                 }
             });
             rebuilt.for_each(|(_, frame)| take(frame));
-            (index, start, stretch)
+            (index, start, stretch, has_sums)
         };
         let mut reached = 0;
-        for (index, start, stretch) in self.threads.map(pieces(file, part_bytes).collect(), load) {
+        for (index, start, stretch, has_sums) in
+            self.threads.map(pieces(file, part_bytes).collect(), load)
+        {
             self.check(file, &stretch, &mut reached);
             self.parts.push(index);
+            self.has_sums |= has_sums;
             if let Some((applied, history)) = start {
                 (self.head, self.applied) = (applied.head(), applied);
                 self.chain.history = history;

@@ -1,6 +1,6 @@
 //! Hosts that alter the disk, before a start and under a running store.
 
-use kedge_store::{Disk, Pool, Tuning};
+use kedge_store::{Disk, Pool, Tuning, Which};
 
 use kedge_testkit::store::*;
 
@@ -175,9 +175,10 @@ fn outlasts_damage_to_its_checkpoint(truth: Truth, bytes: usize, step: usize) {
     node.follow(&truth);
     node.settle();
     let (name, whole) = (node.files("index").remove(0), (*node.disk).clone());
-    for offset in (0..whole.contents()[&name].len()).step_by(step) {
+    let size = whole.contents()[&name].len();
+    for offset in (0..size).step_by(step) {
         node.disk.restore(&whole);
-        for offset in (offset..).take(bytes) {
+        for offset in (offset..size).take(bytes) {
             node.disk.corrupt(&name, offset as u64);
         }
         node.reopen();
@@ -311,4 +312,50 @@ fn two_nodes_tell_a_few_deletes_from_losses_and_change_nothing_if_both_lack_a_bl
         node.copy_from(&b[0]);
         node.assert_holds(&truth);
     }
+}
+
+#[test]
+fn a_small_checkpoint_outlasts_a_damaged_sector_wherever_it_ends() {
+    for keys in [3, 20, 40, 60, 80] {
+        outlasts_damage_to_its_checkpoint(history(keys, 400 / keys), 256, 61);
+    }
+}
+
+#[test]
+fn a_checkpoint_gets_its_sums_at_the_raise_and_keeps_them_when_it_is_mended() {
+    let (truth, mut node) = (history(60, 8), Node::new(1));
+    node.follow(&truth);
+    node.settle();
+    node.store.allow_twin_frames();
+    for _ in 0..3 {
+        node.settle();
+        let name = node.files("index").remove(0);
+        let size = node.disk.contents()[&name].len() as u64;
+        node.disk.corrupt(&name, size / 3);
+        // It mends the checkpoint before it hears of the cluster's format.
+        node.reopen();
+        node.assert_holds(&truth);
+    }
+}
+
+#[test]
+fn a_value_that_is_written_off_is_still_missed_after_a_restart() {
+    // Too many for a start to check them all.
+    let (mut truth, mut node) = (history(17_000, 1), Node::new(1));
+    let last = (0..17_000).max_by_key(|n| key(*n)).unwrap();
+    truth.block(&[Write::Put(last, 5000)]);
+    node.follow(&truth);
+    node.sync();
+    let logs = node.disk.contents().into_iter();
+    let (name, log) = logs.rev().find(|(_, log)| log.len() > 5000).unwrap();
+    (0..20).for_each(|_| node.tick());
+    node.disk.corrupt(&name, log.len() as u64 - 2500);
+    assert!(node.store.reader().get(&key(last), Which::Current).is_err());
+    node.tick();
+    node.store.write_off(&node.store.inquest());
+    while !node.store.is_whole() {
+        node.tick();
+    }
+    node.crash();
+    assert!(!node.store.is_whole());
 }
