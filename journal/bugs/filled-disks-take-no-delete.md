@@ -14,7 +14,7 @@ active segment can't be stolen at all, but is lost at each restart and each new 
 
 The first form made the file anew after a restart, to write through no planted link. On real disks with a busy filler, that moment cost all of it. A mark at its start now tells it from any other file.
 
-**What is left.** An idle cluster logs about 2 KB a second, so the ballast lasts about an hour. A file system without `fallocate` has none. Replicas have none either: give them a volume of their own.
+**What is left.** An idle cluster logs about 2 KB a second, so the ballast lasts about an hour. Beside 20 refused puts a second, a tester saw it last 15 minutes. A file system without `fallocate` has none. Replicas have none either: give them a volume of their own.
 
 **Cost.** 8 MiB on each key node.
 

@@ -11,7 +11,7 @@
 and are made with `O_EXCL`. The store, the audit trail, the replica's log and the admin log use it, and every whole read has a bound. `data` itself may still be a link.
 
 **Hard links** look like any file, so the first fix left them. Counting a file's names is no defence, since the planter can remove one after the node has opened it. But only the audit export hands
-out bytes unchecked, and it now gives nothing of a file that does not begin with a batch's header. Nothing is written through a name that the process did not make, but for the ballast, which must bear its mark.
+out bytes unchecked, and it now gives nothing of a file that does not begin with a batch's header. At first that hid a whole file behind one bad byte, as another model tester found, so the second batch's header counts too. Nothing is written through a name that the process did not make, but for the ballast, which must bear its mark.
 
 **Cost,** not measured: a few more system calls for each file that is opened. `data/audit`, `data/set-aside` and `data/admin-log` may be mounts, but no longer links.
 

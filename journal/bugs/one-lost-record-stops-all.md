@@ -23,7 +23,7 @@ wrote the new one before it knew the format, without sums. It now goes by the ol
 `a_checkpoint_gets_its_sums_at_the_raise_and_keeps_them_when_it_is_mended` show them.
 
 **What is left.** Damage that takes every copy, on every disk, still stops reads and writes until a backup is restored: `known_issue_damage_to_every_copy_of_a_record_on_every_disk_stops_all_writes`. Records of
-the last half second, and those of a flood of over about 25,000 keys a second, are in the log once until the next checkpoint. The very last block before a stop is lost whole
+the last half second, and those of a flood of over about 25,000 keys a second or 8,192 at once, are in the log once until the next checkpoint. The very last block before a stop is lost whole
 if even one of its values is damaged on every disk, since no disk says yet that it was applied.
 
 **Cost,** not measured. Each written record takes its bytes in the log twice, or three times on a quiet cluster, and a lookup on the protocol's thread. Checkpoints are an eighth larger.

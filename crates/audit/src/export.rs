@@ -63,7 +63,7 @@ impl Unseen {
     fn open(&self, name: Name, folder: &Folder) -> io::Result<BufReader<File>> {
         let mut file = BufReader::new(folder.file(&name.to_string())?);
         // † A hard link looks like any file, and may lead to the platform's key.
-        let is_own = begins_a_trail(&peek(&mut file)?, name);
+        let is_own = begins_a_trail(&mut file, name)?;
         if !is_own || (name.is_kept && self.seen.kept.contains(&name.chain)) {
             file.seek(io::SeekFrom::End(0))?;
         }
@@ -102,10 +102,20 @@ impl Unseen {
 }
 
 /// Whoever plants a file picks its name, and can guess how a text begins. But no text begins with so small a length.
-fn begins_a_trail(start: &[u8], name: Name) -> bool {
-    let length = start.first_chunk().map(|it| u32::from_le_bytes(*it));
-    length.is_some_and(|it| (it as usize) < 2 * log::CAPACITY)
-        && Header::of(start).is_some_and(|it| (it.node, it.chain) == (name.node, name.chain))
+fn begins_a_trail(file: &mut BufReader<File>, name: Name) -> io::Result<bool> {
+    let is_named = |start: &[u8]| {
+        Header::of(start).is_some_and(|it| (it.node, it.chain) == (name.node, name.chain))
+    };
+    let first = peek(file)?;
+    let length = first.first_chunk().map(|it| u32::from_le_bytes(*it));
+    let Some(length) = length.filter(|it| (*it as usize) < 2 * log::CAPACITY) else {
+        return Ok(false);
+    };
+    // The first header may be damaged.
+    file.seek_relative(PREFIX_BYTES as i64 + i64::from(length))?;
+    let second = peek(file)?;
+    file.rewind()?;
+    Ok(is_named(&first) || is_named(&second))
 }
 
 /// Enough for the header of the batch that comes next.

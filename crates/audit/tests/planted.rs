@@ -19,13 +19,15 @@ fn an_export_follows_no_link() {
         first_batch: 0,
     };
     let (name, private) = (name.to_string(), b"private");
-    for folder in ["audit", "elsewhere", "hard"] {
+    for folder in ["audit", "elsewhere", "hard", "damaged"] {
         fs::create_dir(path(folder)).unwrap();
     }
     // A length, and then a header that names this node and chain.
     let header = [&wire::encode(&NodeId([1; 16]))[..], &[0; 128], private].concat();
     let batch = |length: &[u8]| [length, &header].concat();
     fs::write(path("elsewhere").join(&name), batch(&[200, 0, 0, 0])).unwrap();
+    let damaged = [&[1, 0, 0, 0, 9][..], &batch(&[200, 0, 0, 0])].concat();
+    fs::write(path("damaged").join(&name), damaged).unwrap();
     fs::write(path("key"), batch(b"----")).unwrap();
     fs::hard_link(path("key"), path("hard").join(&name)).unwrap();
     symlink(path("elsewhere").join(&name), path("audit").join(&name)).unwrap();
@@ -37,7 +39,7 @@ fn an_export_follows_no_link() {
         pieces.any(|piece| piece.unwrap().ends_with(private))
     };
     assert_eq!(
-        ["elsewhere", "audit", "linked", "hard"].map(exported),
-        [true, false, false, false]
+        ["elsewhere", "audit", "linked", "hard", "damaged"].map(exported),
+        [true, false, false, false, true]
     );
 }
