@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use kedge_core::write::Outcome;
+use kedge_core::{timing::OTHER_ON_TIME, write::Outcome};
 use kedge_store::Tuning;
 use rand::{
     RngExt, SeedableRng,
@@ -224,7 +224,7 @@ fn a_minority_that_still_hears_the_registry_refuses_after_eight_seconds() -> Che
 }
 
 /// Each shape in turn, for longer than a node serves without news, or a sequencer stays far from the leader.
-fn a_connected_majority_goes_on(nodes: usize, seeds: Range<u64>) -> Checked {
+fn a_connected_majority_goes_on(nodes: usize, seeds: Range<u64>, in_tatters: Duration) -> Checked {
     let mut slow = Vec::new();
     for seed in seeds {
         let shape = Shape::VARIANTS[seed as usize % Shape::VARIANTS.len()];
@@ -232,14 +232,16 @@ fn a_connected_majority_goes_on(nodes: usize, seeds: Range<u64>) -> Checked {
         let all: Vec<_> = world.nodes().collect();
         let lead_in = SECOND / 2 + world.up_to(SECOND / 2);
         world.keep_asking(&all, lead_in, true)?;
-        // Among tatters, the first way round a cut may itself be cut.
-        let tries = 1 + u32::from(matches!(shape, Shape::Tatters));
+        let pause = match shape {
+            Shape::Tatters => in_tatters,
+            _ => WRITE_PAUSE,
+        };
         let connected = world.strike(shape);
         let waits = world.keep_asking(&connected, 13 * SECOND, true);
         println!("{nodes} nodes, seed {seed}, {shape:?}: {waits:?}");
         if !waits
             .as_ref()
-            .is_ok_and(|it| it.write < tries * WRITE_PAUSE && it.read < tries * READ_PAUSE)
+            .is_ok_and(|it| it.write < pause && it.read < READ_PAUSE)
         {
             slow.push((seed, shape, waits));
         }
@@ -252,19 +254,33 @@ fn a_connected_majority_goes_on(nodes: usize, seeds: Range<u64>) -> Checked {
 
 #[test]
 fn a_connected_majority_of_9_nodes_goes_on() -> Checked {
-    a_connected_majority_goes_on(9, 0..18)
+    a_connected_majority_goes_on(9, 0..18, OTHER_ON_TIME)
 }
 
 #[test]
 fn a_connected_majority_of_60_nodes_goes_on() -> Checked {
-    a_connected_majority_goes_on(60, 0..9)
+    a_connected_majority_goes_on(60, 0..9, OTHER_ON_TIME)
+}
+
+/// A sequencer that limps on through fosters is replaced only afterwards, so the two waits add up.
+#[test]
+#[should_panic(expected = "Tatters, Ok(")]
+fn known_issue_among_tatters_a_write_can_wait_longer_than_behind_any_other_cut() {
+    let mut seeds = (Shape::Tatters as u64..500).step_by(Shape::VARIANTS.len());
+    (seeds.try_for_each(|seed| a_connected_majority_goes_on(9, seed..seed + 1, WRITE_PAUSE)))
+        .unwrap();
 }
 
 #[test]
-#[ignore = "replays one seed, as in `SEED=1042`"]
-fn one_cut_of_60_nodes() -> Checked {
-    let seed = std::env::var("SEED").map_or(0, |it| it.parse().unwrap());
-    a_connected_majority_goes_on(60, seed..seed + 1)
+#[ignore = "replays one seed, as in `SEED=1042 NODES=60 TRACE=info`"]
+fn one_cut() -> Checked {
+    fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {
+        std::env::var(name).ok()?.parse().ok()
+    }
+    let (seed, nodes) = (setting("SEED").unwrap_or(0), setting("NODES").unwrap_or(60));
+    let level = setting("TRACE").unwrap_or(tracing::Level::ERROR);
+    let run = || a_connected_majority_goes_on(nodes, seed..seed + 1, WRITE_PAUSE);
+    crate::with_trace(level, std::io::stdout, run)
 }
 
 #[test]
