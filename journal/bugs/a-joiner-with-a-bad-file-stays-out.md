@@ -8,6 +8,8 @@
 
 **Fix.** A joiner whose store fails to open asks again after 5 s, and then after twice as long each time, up to 160 s. One confirm is enough to show it that the others go on.
 
+The tester also saw, by reading, that a joiner stayed out for good if the disks' keys changed before its store had begun to open. It waited for the store, the store for the keys, and those come only with a slot. It now waits only for an open that has begun.
+
 **Cost.** Before format 4, where anchors need its ack, each try of a node whose store never opens stops writes for under a second.
 
-**Test.** `a_joiner_whose_store_does_not_open_asks_again_now_and_then` in `node/tests/rules/joiners.rs`.
+**Test.** `a_joiner_whose_store_does_not_open…` and `a_joiner_that_lacks_the_keys…` in `node/tests/rules/joiners.rs`.

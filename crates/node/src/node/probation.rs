@@ -53,9 +53,10 @@ impl Node {
         let was_idle = it.is_idle();
         it.is_on = !self.cx.is_member();
         let (height, since) = *it.owed.get_or_insert((stored, self.cx.now));
+        let is_late = self.cx.now >= since + ACK_WITHIN;
         if it.acked >= Some(height.min(stored)) {
-            (it.owed, it.keeps_up) = (None, true);
-        } else if self.cx.now >= since + ACK_WITHIN {
+            (it.owed, it.keeps_up) = (None, !is_late);
+        } else if is_late {
             it.keeps_up = false;
         }
         // Its acks are of no use unless they reach the sequencer.
@@ -72,8 +73,8 @@ impl Node {
         let secret = (self.secret.as_ref()).filter(|_| is_sent_back && !self.role.is_fenced())?;
         let failed = |error: &kedge_store::DiskError| Refusal::Disk(error.to_string());
         let Some(ledger) = &self.ledger else {
-            let state = &self.cx.view.secret;
-            let is_opening = state.is_anchored() && secret.deriver(state).is_ok();
+            // One that has not begun may lack keys, which only a slot brings.
+            let is_opening = self.opening.is_started();
             let error = self.opening.error().or(secret.disk_error());
             // It may go on without what it can't read, but only with a slot can it learn that others have that.
             let pause = STAY_OUT_FOR * (1 << self.probation.returns.min(MAX_DOUBLINGS));

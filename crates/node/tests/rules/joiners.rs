@@ -8,7 +8,7 @@ use kedge_core::{
     status::{Refusal, Report},
     view::{Change, Slot, SlotState},
 };
-use kedge_node::{Message, Output};
+use kedge_node::{Message, Output, exchange_binding};
 use kedge_store::Disk;
 use kedge_testkit::script::*;
 
@@ -146,4 +146,30 @@ fn a_joiner_whose_store_does_not_open_asks_again_now_and_then() {
         1 < tries[0] && tries[0] < tries[1] && tries[1] < tries[2],
         "{tries:?}"
     );
+}
+
+#[test]
+fn a_joiner_whose_every_ack_is_late_does_not_claim_to_store_blocks() {
+    let mut script = joiner();
+    script.held_syncs = Some(Vec::new());
+    report_after(&mut script, Script::commit);
+    script.outputs.clear();
+    for _ in 0..3 {
+        script.finish_syncs();
+        report_after(&mut script, Script::commit);
+    }
+    assert!(!reports(&script).any(|it| claims_to_store(&it)));
+}
+
+#[test]
+fn a_joiner_that_lacks_the_keys_to_open_its_store_asks_again() {
+    let mut script = Script::joining();
+    let (holder, id, nonce) = script.await_secret_question();
+    script.change(Change::RotateKeys);
+    make(&mut script, SlotState::Joining);
+    let binding = exchange_binding(&root().cluster(), &holder, &script.process(ME), nonce);
+    let answer = seal(&secret(), &binding);
+    script.hear(holder, Message::Answer { id, answer });
+    script.tell(ToNode::Denied(Refusal::Waiting));
+    assert!(tries_to_register(&mut script));
 }

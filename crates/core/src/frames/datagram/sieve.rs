@@ -201,6 +201,19 @@ mod tests {
         }
     }
 
+    /// A session's id says nothing of its app, and the kernel sees no more.
+    #[test]
+    #[should_panic(expected = "a modest app's sessions are ignored")]
+    fn known_issue_past_capacity_the_sieve_ignores_sessions_of_every_app() {
+        let mut node = Node::new(200);
+        node.run(3000, 5.0);
+        let mut modest = (0..20_u32).map(|it| (u32::MAX - it).to_be_bytes());
+        assert!(
+            modest.all(|id| node.sieve.passes(&id)),
+            "a modest app's sessions are ignored"
+        );
+    }
+
     #[test]
     fn a_longer_line_passes_ever_fewer_of_the_same_sessions() {
         let sieve = Node::new(0).sieve;
