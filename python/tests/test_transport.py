@@ -25,7 +25,9 @@ def client_of(answer, tmp_path):
 
         def do_GET(self):
             self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            if (given := answer(self)) is None:
+            is_status = self.path == "/v1/status"
+            given = (200, {"app": "pay"}, {}) if is_status else answer(self)
+            if given is None:
                 self.close_connection = True
                 return
             status, body, headers = given

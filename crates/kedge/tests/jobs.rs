@@ -269,6 +269,13 @@ fn lose_a_value(cluster: &mut Cluster, name: &str) {
             .zip(&before)
             .all(|(now, then)| *now > then + BYTES)
     });
+    // The frame that applies the put goes out with a later block.
+    for _ in 0..2 {
+        let then = sizes();
+        wait_until("a later block", || {
+            sizes().iter().zip(&then).all(|(now, then)| now > then)
+        });
+    }
     nodes.iter().for_each(|it| cluster.kill(it));
     for (log, size) in logs.iter().zip(before) {
         let mut bytes = fs::read(log).unwrap();
