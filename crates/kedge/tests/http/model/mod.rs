@@ -149,7 +149,7 @@ impl Run<'_> {
     /// Through one of `ways` that has this request.
     fn ask(&mut self, who: usize, request: &dyn Request, is_allowed: bool, ways: &[Way]) -> Answer {
         let (person, began) = (&self.people.all[who], Instant::now());
-        let mut way = self.dice.pick(ways);
+        let (mut way, mut may_doubt) = (self.dice.pick(ways), true);
         loop {
             let Some(got) = self.ways.ask(person, way, request) else {
                 way = self.dice.pick(ways);
@@ -157,12 +157,17 @@ impl Run<'_> {
             };
             let (name, waited) = (&person.label, began.elapsed());
             println!("{name} {way:?} {request:?} -> {got:?} after {waited:.0?}");
+            may_doubt &= matches!(way, Way::Library | Way::Agent | Way::Vault);
             let is_readmitted =
                 (self.disturbed.get(&who)).is_some_and(|at| at.elapsed() < READMISSION);
             match got {
-                // A node also hangs up on a connection from before. The model would notice a write that it applied.
-                Err(Code::Forbidden | Code::OutcomeUnknown) if is_allowed && is_readmitted => {
+                Err(Code::Forbidden) if is_allowed && is_readmitted => {
                     self.ways.hang_up(person, way)
+                }
+                // A running library can lose one old connection with the write unanswered, and be refused on another.
+                // The model would notice a write that had applied.
+                Err(Code::OutcomeUnknown) if is_allowed && is_readmitted && may_doubt => {
+                    may_doubt = false
                 }
                 // A node may hang up on a client that it has barred. The model would notice the write later.
                 Err(Code::OutcomeUnknown) if self.model.rights.standing(person).is_none() => {
