@@ -26,6 +26,7 @@ too. So it also takes the present labels, known by their hash, with the one byte
 
 **A value that `rollback`, the library or an older agent hid had no mark.** The agent now also asks the node whether a hidden newest
 value is a JSON object. The question is a version's number that no version has, since an older node hangs up on a new kind of
-request. That tells a reader one bit of a deleted value, as the mark does. The node goes by the first and last characters, so it takes
-broken JSON for an object. What an older agent destroyed is gone, and nothing can tell its kind.
+request. That tells a reader one bit of a deleted value, as the mark does. The node at first went by the first and last characters, and
+took JSON lines for an object, as a model tester showed. It now checks the grammar, by hand: with `serde_json` in the store, types could
+no longer be inferred in the crates above it. What an older agent destroyed is gone, and nothing can tell its kind.
 `test_a_secret_that_a_rollback_hid_keeps_its_kind` shows it.

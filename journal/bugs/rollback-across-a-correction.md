@@ -26,3 +26,4 @@ longer in the future, and a rollback to a later time undid it with exit 0. The s
 nothing tells when the clocks had gone wrong. Now every time before a correction is in doubt, and a span is spared only while its end
 is over a week away. Sparing none would let one error of years keep every rollback from exiting with 0. It errs only if the cluster
 had run for over a week with its time over a week ahead. `dates_are_in_doubt_where_cluster_time_was_set_or_is_behind` shows it.
+The same tester's write from a time that had been 80 s behind had that cause too.

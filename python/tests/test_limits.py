@@ -148,7 +148,10 @@ def test_a_secret_that_a_rollback_hid_keeps_its_kind(cluster, agent, direct, fol
     assert direct.get(name).text == "new"
 
 
-@pytest.mark.parametrize(("old", "new"), [("old", "new"), ("{}", '{"value":"new"}')])
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [("old", "new"), ('{"a": 1}\n{"a": 2}', "new"), ("{}", '{"value":"new"}')],
+)
 def test_it_keeps_its_kind_if_it_is_then_destroyed(
     cluster, agent, direct, folder, old, new
 ):

@@ -133,7 +133,7 @@ pub struct Kept {
     /// The instance that wrote it, if that is known and [`Values::Writers`] was asked for.
     #[serde(with = "since_3")]
     pub writer: Option<String>,
-    /// Whether it begins and ends as a JSON object does, for the newest if [`Values::KIND`] was asked for, even if it is deleted.
+    /// Whether it is a JSON object, for the newest if [`Values::KIND`] was asked for, even if it is deleted.
     #[serde(with = "since_4")]
     pub is_object: Option<bool>,
 }

@@ -1,5 +1,7 @@
 //! Reads of more than one value, each from one state.
 
+mod json;
+
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
@@ -328,10 +330,7 @@ impl Reader {
                 created_s: revision.created_s,
                 deleted_s: revision.deleted_s,
                 is_destroyed: revision.value.is_none(),
-                is_object: value
-                    .as_deref()
-                    .filter(|_| for_kind)
-                    .map(looks_like_an_object),
+                is_object: value.as_deref().filter(|_| for_kind).map(json::is_object),
                 // † Deleted values were read too, for their writers' names or their kind.
                 value: value.filter(|_| !for_writers && !for_kind),
                 writer: writer.map(|name| String::from_utf8_lossy(&name).into()),
@@ -349,14 +348,6 @@ impl Reader {
             updated_s: details.map_or(time(newest), |it| it.updated_s),
         }))
     }
-}
-
-/// Key nodes parse no value.
-fn looks_like_an_object(value: &[u8]) -> bool {
-    let [b'{', inner @ .., b'}'] = value.trim_ascii() else {
-        return false;
-    };
-    matches!(inner.trim_ascii(), [] | [b'"', ..])
 }
 
 /// The names and prefixes in order, without those that a prefix covers. Each says whether it is a prefix.
