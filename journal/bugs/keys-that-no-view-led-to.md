@@ -7,12 +7,12 @@
 **Cause.** A node gets keys with its admission, and seals its secret under the newest at once. It saves a view only later, once an anchor has borne that out, and during a recovery it gets no view at all.
 A registry that forgot those keys could learn of them from nobody.
 
-**Fix.** The admission says what leads to its keys: their generation, the guards, and the changes of admins behind those. The node notes that in the file `keys`, under its platform's key alone, and holds back every job that writes under a disk key until the note is
+**Fix.** A node writes only under the key of a view that it has checked. It notes what leads to that key, namely its generation, the guards, and the changes of admins behind those, in the file `keys`, under its platform's key alone, and holds back every job that writes under a disk key until the note is
 on disk. It objects to a registry that lacks them, shows the note to a recovery, and opens nothing meanwhile. The recovery adds them to the view, and waits for a disk only if the view then leads to it.
 
 **What I rejected.**
 - Using the old key until the view is saved. A host could stall that for ever, and former admins would read new data.
-- Saving unproven views. That misses the keys that a recovery gives.
+- Noting the keys of each admission, which was my first fix. See [the next bug](keys-of-an-unchecked-registry.md).
 - Letting a node use its noted guards by itself. Former admins with a registry of their time would then open later data. So a recovery takes a guard only together with the `admin set` behind it, and refuses the former admins' order.
 
 **A second bug here.** A model tester then gave up a silent node whose history had other keys. It set aside only the files that it could read, so going back to that folder gave an older value without a word.

@@ -1,6 +1,6 @@
 //! What leads to the keys of a node's disk.
 //!
-//! A node gets its keys before a view, and uses them before it may save one. So from format 4 it notes this much
+//! A node writes under a view's keys before it may save that view. So from format 4 it notes this much
 //! first. If the registry then forgets those keys, the node objects, and a recovery takes them from the note.
 
 use std::sync::Arc;
@@ -22,7 +22,7 @@ const MAX_FORGOTTEN_GENERATIONS: u32 = 1024;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Keying {
-    /// Where the registry stood when it gave them.
+    /// The view that they are from.
     pub given_at: Mark,
     pub generation: u32,
     pub guards: Vec<Guard>,
@@ -55,23 +55,6 @@ impl Keying {
 
     pub fn covers(&self, other: &Self) -> bool {
         other.is_within(self.generation, &self.guards)
-    }
-
-    /// One that leads to the keys of both.
-    pub fn and(mut self, later: &Self) -> Self {
-        if self.covers(later) {
-            return self;
-        }
-        if later.covers(&self) {
-            return later.clone();
-        }
-        self.generation = self.generation.max(later.generation);
-        self.guards.retain(|it| !later.guards.contains(it));
-        self.guards.extend_from_slice(&later.guards);
-        if later.successions.len() > self.successions.len() {
-            self.successions.clone_from(&later.successions);
-        }
-        self
     }
 
     /// Makes the view lead to these keys, unless it has other admins in the place of theirs.

@@ -234,9 +234,9 @@ pub struct Admission {
     /// The view's. A node opens its disk before it has a view.
     #[serde(with = "crate::format::since_4")]
     pub guards: Vec<crate::guard::Guard>,
-    /// What leads to all of these keys. Always there, from format 4.
+    /// Or later. A node without a view could not tell what a recovery can read.
     #[serde(with = "since_4")]
-    pub keying: Option<Keying>,
+    pub is_format_4: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -16,6 +16,9 @@ use crate::sealed_files::{KEYS_FILE, SECRET_FILE, VIEW_FILE};
 /// With these, what is set aside boots as a data folder.
 const OTHER_FILES: &[&str] = &[SECRET_FILE, VIEW_FILE, KEYS_FILE];
 
+/// How their names begin.
+const STORE_FILES: &[&str] = &["log-v", "index-v"];
+
 pub(crate) struct Asides {
     disk: Arc<dyn Disk>,
     /// The newest that the disk or the view has shown.
@@ -37,15 +40,17 @@ pub(crate) struct Tidying {
 }
 
 /// † A store would set aside only the files that it has keys for, and the others may have the last writes.
-pub(crate) fn set_all_aside(disk: &dyn Disk, era: u32) -> std::io::Result<()> {
-    let label = unread_label(era);
-    disk.link_aside(&label, &disk.list()?)?;
+/// They can't stay either: a later revocation makes their key again, and the store would take them for its own.
+pub(crate) fn start_empty(disk: &dyn Disk, era: u32) -> std::io::Result<()> {
+    let (label, names) = (format!("recovery-{era}-unread"), disk.list()?);
+    disk.link_aside(&label, &names)?;
     tracing::warn!("keeps its data in set-aside/{label}, since the recovery has given up its keys");
-    Ok(())
-}
-
-fn unread_label(era: u32) -> String {
-    format!("recovery-{era}-unread")
+    let is_stores = |name: &&String| STORE_FILES.iter().any(|it| name.starts_with(it));
+    names
+        .iter()
+        .filter(is_stores)
+        .try_for_each(|it| disk.remove(it))?;
+    disk.sync()
 }
 
 impl Asides {
@@ -61,9 +66,7 @@ impl Asides {
 
     /// † A recovery may have resumed from a chain that lacks this node's writes, so they are set aside first.
     pub fn on_era(&mut self, era: u32, tip: &Header, store: &mut Store) {
-        let is_all_aside =
-            || (self.disk.list_aside()).is_ok_and(|it| it.contains(&unread_label(era)));
-        if era > self.era && tip.height > 0 && !is_all_aside() {
+        if era > self.era && tip.height > 0 {
             let label = format!("recovery-{era}-{}-{:.8}", tip.height, tip.head().hash);
             tracing::warn!(
                 "keeps its data in set-aside/{label}, which goes only if the recovery has kept all of it"

@@ -18,6 +18,7 @@ pub(crate) struct KeptFile<T> {
     disk: Arc<dyn Disk>,
     /// All under which this node may have sealed it, newest last.
     keys: Vec<SecretKey>,
+    sealed_with: Option<SecretKey>,
     value: Option<Arc<T>>,
     /// Whether `value` has changed since the last job started.
     changed: bool,
@@ -38,6 +39,7 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> KeptFile<T> {
             name,
             disk: disk.clone(),
             keys: keys.to_vec(),
+            sealed_with: None,
             value: None,
             changed: false,
             running: false,
@@ -59,6 +61,11 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> KeptFile<T> {
         self.value = found.ok().flatten().map(Arc::new);
         if self.value.is_some() {
             self.next_check = Duration::ZERO;
+            let opens = |key: &&SecretKey| {
+                let alone = || read::<T>(&*self.disk, self.name, std::slice::from_ref(key));
+                self.keys.len() == 1 || matches!(alone(), Ok(Some(_)))
+            };
+            self.sealed_with = self.keys.iter().rfind(opens).cloned();
         }
     }
 
@@ -131,12 +138,21 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> KeptFile<T> {
             };
     }
 
+    /// The one that it is sealed under, if it was found.
+    pub fn found_with(&self) -> Option<&SecretKey> {
+        self.sealed_with.as_ref()
+    }
+
     pub fn advance(&mut self, key: &SecretKey, cx: &mut Context) {
+        if (self.sealed_with.as_ref()).is_some_and(|it| it.expose() != key.expose()) {
+            self.next_check = Duration::ZERO;
+        }
         let to_check = self.value.is_some() || (self.error.is_some() && !self.is_unread);
         if self.running || !(self.changed || (to_check && cx.due(self.next_check))) {
             return;
         }
         (self.running, self.changed) = (true, false);
+        self.sealed_with = Some(key.clone());
         if self
             .keys
             .last()

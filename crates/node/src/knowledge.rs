@@ -200,7 +200,7 @@ impl Knowledge {
     }
 
     pub fn on_admitted(&mut self, admission: &Admission) {
-        if admission.keying.is_some() {
+        if admission.is_format_4 {
             self.offered_format = self.offered_format.max(Format::V4);
         }
     }
@@ -234,9 +234,7 @@ impl Knowledge {
     /// Their note may be all that is left of the order that made them.
     pub fn check_keys(&mut self, view: &View, known: &Known) -> bool {
         let lacked = (known.keying.as_ref()).filter(|it| !it.is_in(view));
-        let is_forgotten = |it: &Mark| {
-            it.era > view.era || it.epoch > view.epoch || view.is_refuted_by(&self.node, it)
-        };
+        let is_forgotten = |it: &Mark| it.epoch > view.epoch || view.is_refuted_by(&self.node, it);
         if let Some(seen) = lacked.map(|it| it.given_at).filter(is_forgotten) {
             self.offered_format = self.offered_format.max(Format::V4);
             self.object(view.era, seen);

@@ -9,7 +9,6 @@ use kedge_core::{
     clock::Span,
     crypto::SecretKey,
     ids::{Hash, IncarnationId, NodeId},
-    keying::Keying,
     login::Petition,
     session::{Admission, ToNode},
     trust::{RegistryRoot, TrustRoot},
@@ -63,7 +62,7 @@ pub struct Admit {
     pub node: NodeId,
     pub node_keys: Vec<SecretKey>,
     pub guards: Vec<kedge_core::guard::Guard>,
-    pub keying: Option<Keying>,
+    pub is_format_4: bool,
     /// The SubjectPublicKeyInfo to certify.
     pub tls_key: Vec<u8>,
     /// The certificate is for this address's host, and for `names`.
@@ -79,7 +78,7 @@ impl Admit {
         Admission {
             node_keys: self.node_keys.clone(),
             guards: self.guards.clone(),
-            keying: self.keying.clone(),
+            is_format_4: self.is_format_4,
             certificate,
             later,
         }

@@ -445,7 +445,7 @@ impl Registry {
             node,
             node_keys: self.root.node_keys(&node, self.state().view.key_generation),
             guards: self.state().view.policy.custody.guards.clone(),
-            keying: self.state().keying(),
+            is_format_4: self.state().view.format >= Format::V4,
             tls_key: registration.tls_key.clone(),
             client_address: registration.client_address.clone(),
             names: registration.names.clone(),

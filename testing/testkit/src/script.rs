@@ -9,7 +9,6 @@ use kedge_core::{
     derive::MasterSecret,
     format::Format,
     ids::{Hash, IncarnationId, NodeId, Nonce},
-    keying::Keying,
     log::{Block, Head, Header},
     policy::{Caller, PolicyChange, Quota},
     seats::Seat,
@@ -235,10 +234,7 @@ impl Script {
     pub fn admit(&mut self, keys: u8) {
         self.tell(ToNode::Admitted(Admission {
             guards: self.view.policy.custody.guards.clone(),
-            keying: (self.view.format >= Format::V4).then(|| Keying {
-                generation: u32::from(keys) - 1,
-                ..Keying::of(&self.view)
-            }),
+            is_format_4: self.view.format >= Format::V4,
             later: Vec::new(),
             node_keys: (6..6 + keys).map(key).collect(),
             certificate: Vec::new(),

@@ -11,10 +11,12 @@ pub fn disk_key(sealing_key: &SecretKey, node_key: &SecretKey) -> SecretKey {
 pub struct DiskKeys {
     /// One for each generation.
     bare: Vec<SecretKey>,
-    /// The last is the present one.
     guards: Vec<Guard>,
-    /// It only grows, and new data is stored under the last.
+    /// It only grows, and ends with the present key.
     all: Vec<SecretKey>,
+    /// The generation and the guards of the last view that was checked.
+    checked: Option<(usize, Vec<Guard>)>,
+    present: Option<SecretKey>,
 }
 
 impl DiskKeys {
@@ -57,14 +59,44 @@ impl DiskKeys {
             self.all
                 .extend(self.bare.iter().skip(from).map(|key| guard.mix_into(key)));
         }
-        let generations = self.bare.len();
-        let present = (self.guards.iter()).rfind(|it| (it.key_generation as usize) < generations);
-        if let Some((guard, key)) = present.zip(self.bare.last()) {
+        self.choose();
+    }
+
+    /// The one that new data is stored under. `None` until a view has been checked.
+    pub fn present(&self) -> Option<&SecretKey> {
+        self.present.as_ref()
+    }
+
+    /// Returns whether that changes the present key.
+    pub fn write_as_in(&mut self, view: &View, sealing_key: &SecretKey) -> bool {
+        let (before, guards) = (self.present.clone(), &view.policy.custody.guards);
+        let checked = Some((view.key_generation as usize, guards.clone()));
+        if self.checked == checked {
+            return false;
+        }
+        self.checked = checked;
+        // From the view, since a host could keep a new admission from it.
+        self.add(sealing_key, &[], guards);
+        self.choose();
+        before.as_ref().map(SecretKey::expose) != self.present().map(SecretKey::expose)
+    }
+
+    fn choose(&mut self) {
+        let Some((generation, guards)) = &self.checked else {
+            return;
+        };
+        let held = &self.bare[..self.bare.len().min(generation + 1)];
+        let guard = (guards.iter()).rfind(|it| (it.key_generation as usize) < held.len());
+        self.present = held.last().cloned();
+        if let Some((guard, key)) = guard.zip(held.last()) {
             // † The first root alone, which former admins have had, must not open new data.
             let key = guard.mix_into(key);
-            if self.all.last().is_none_or(|it| it.expose() != key.expose()) {
-                self.all.push(key);
-            }
+            self.present = Some(key);
+        }
+        if let Some(key) = &self.present
+            && self.all.last().is_none_or(|it| it.expose() != key.expose())
+        {
+            self.all.push(key.clone());
         }
     }
 }

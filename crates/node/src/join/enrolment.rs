@@ -7,7 +7,6 @@ use kedge_core::{
     audit::AuditKey,
     crypto::SecretKey,
     format::Format,
-    keying::Keying,
     session::{Admission, Registration, ToRegistry},
     status::Refusal,
     view::View,
@@ -35,8 +34,6 @@ pub(crate) struct Enrolment {
     admitted_ms: u64,
     /// The newest root that has certified it.
     certified_by: u32,
-    /// Of the last view whose guards it took.
-    epoch: u64,
     disk_keys: DiskKeys,
     pub key_note: KeyNote,
     /// Whether to ask for them, although the view calls for no more.
@@ -53,7 +50,6 @@ impl Enrolment {
             admitted_at: Duration::ZERO,
             admitted_ms: 0,
             certified_by: 0,
-            epoch: 0,
             disk_keys: DiskKeys::default(),
             key_note: KeyNote::new(setup),
             is_wanted: false,
@@ -82,9 +78,13 @@ impl Enrolment {
         self.key_note.is_ahead_of(&self.disk_keys)
     }
 
-    /// A confirm has found that the view has dropped nothing of this note's.
-    pub fn on_checked(&mut self, noted: &Keying, view: &View) {
-        self.key_note.settle(noted, view, &self.disk_keys);
+    pub fn present_key(&self) -> Option<&SecretKey> {
+        self.disk_keys.present()
+    }
+
+    /// Returns whether that changes the present key.
+    pub fn write_as_in(&mut self, view: &View, setup: &Setup) -> bool {
+        self.disk_keys.write_as_in(view, &setup.sealing_key)
     }
 
     pub fn key_generation(&self) -> Option<u32> {
@@ -104,7 +104,6 @@ impl Enrolment {
         (self.refusal, self.admitted_at, self.is_wanted) = (None, cx.now, false);
         self.admitted_ms = cx.gate.time_ms();
         (self.disk_keys).add(&setup.sealing_key, &admission.node_keys, &admission.guards);
-        admission.keying.iter().for_each(|it| self.key_note.add(it));
         let audit_keys = AuditKey::all(&admission.node_keys).collect();
         cx.gate.audit_keys.store(Arc::new(audit_keys));
         self.certified_by = admission.later.last().map_or(0, |it| it.0);
@@ -129,14 +128,6 @@ impl Enrolment {
     }
 
     pub fn advance(&mut self, setup: &Setup, replicas: &mut Replicas, cx: &mut Context) {
-        // From the view, since a host could keep a new admission from it.
-        let guards = &cx.view.policy.custody.guards;
-        if cx.view.epoch != std::mem::replace(&mut self.epoch, cx.view.epoch) {
-            self.disk_keys.add(&setup.sealing_key, &[], guards);
-            if cx.view.format >= Format::V4 {
-                self.key_note.add(&Keying::of(&cx.view));
-            }
-        }
         let has_keys = self.has_keys(&cx.view) && !self.is_wanted;
         if self.admitted_ms == 0 {
             self.admitted_ms = cx.gate.time_ms();

@@ -155,14 +155,17 @@ impl Secret {
         true
     }
 
-    pub fn advance(&mut self, key: &SecretKey, replicas: &Replicas, cx: &mut Context) {
+    /// Without a present key, the file stays under the one that it has.
+    pub fn advance(&mut self, key: Option<&SecretKey>, replicas: &Replicas, cx: &mut Context) {
         if self.file.retry(cx) {
             self.settled = None;
         }
         if cx.view.epoch > 0 && self.settled != Some(cx.view.secret) {
             self.settle(cx);
         }
-        self.file.advance(key, cx);
+        if let Some(key) = key.or(self.file.found_with()).cloned() {
+            self.file.advance(&key, cx);
+        }
         let Some(seat) = cx.seat else { return };
         let message = match cx.view.secret {
             SecretState::Unclaimed

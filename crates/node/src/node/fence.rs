@@ -29,7 +29,7 @@ impl Node {
                     has_keys: false,
                 });
                 self.ledger.iter_mut().for_each(Ledger::on_fence);
-                self.relay = Relay::default();
+                (self.relay, self.empties_at) = (Relay::default(), None);
             }
         }
     }

@@ -144,7 +144,11 @@ impl Node {
             }
             return;
         }
-        if self.cx.view.epoch < stamp.epoch || self.cx.view.era != stamp.era {
+        let is_stale = self.cx.view.epoch < stamp.epoch || self.cx.view.era != stamp.era;
+        if !self.follow_keys(&round.known, !is_stale) {
+            return self.role.step_down();
+        }
+        if is_stale {
             self.rounds.want();
             return;
         }
@@ -160,9 +164,6 @@ impl Node {
         }
         let has_heeded_log = self.log_end.take_if(|it| Some(*it) == round.known.log_end);
         self.is_disk_heeded |= has_heeded_log.or(round.known.store).is_some();
-        if let Some(noted) = &round.known.keying {
-            self.enrolment.on_checked(noted, &self.cx.view);
-        }
         self.knowledge.correct_time(&stamp, &round.known.memory);
         (self.knowledge.time).on_confirmed((stamp.time_ms, now), round.started_at, self.cx.now);
         self.on_stamp(&stamp);
@@ -294,6 +295,7 @@ impl Node {
 
     pub(super) fn is_in_office(&self) -> bool {
         !self.role.is_fenced()
+            && self.empties_at.is_none()
             && !self.knowledge.is_rolled_back()
             && self.enrolment.refusal().is_none()
     }

@@ -4,6 +4,7 @@ mod disks;
 mod fence;
 mod from_peers;
 mod from_registry;
+mod keys;
 mod leftovers;
 mod probation;
 mod reaching;
@@ -82,6 +83,8 @@ pub struct Node {
     glanced_with: usize,
     /// Whether a confirm has found the registry not behind that, or the open store.
     is_disk_heeded: bool,
+    /// Once a recovery has given up the disk's keys: when it next tries to set all aside.
+    empties_at: Option<Duration>,
     opening: Opening,
     ledger: Option<Ledger>,
     disks: Disks,
@@ -125,6 +128,7 @@ impl Node {
             log_end: None,
             glanced_with: 0,
             is_disk_heeded: false,
+            empties_at: None,
             opening: Opening::default(),
             ledger: None,
             shown: None,
@@ -179,7 +183,10 @@ impl Node {
                 self.stop = self.stop.take().or(Some(Stop::new(leave, self.cx.now)))
             }
             _ if self.enrolment.is_over() => {}
-            Event::Peer { from, envelope } => self.on_envelope(from, envelope),
+            Event::Peer { from, envelope } => {
+                self.note_company(&from, envelope.era);
+                self.on_envelope(from, envelope)
+            }
             Event::Registry { slot, message } => self.on_registry(slot, message),
             Event::ReplicaUnlinked { slot } => {
                 self.rounds
@@ -224,6 +231,7 @@ impl Node {
         self.enrolment.key_note.advance(&mut self.cx);
         self.knowledge.advance(&mut self.cx);
         self.reopen_for_fence();
+        self.give_up_the_disk();
         self.open_disk();
         self.apply();
         if let Some(ledger) = self.ledger.as_mut().filter(|it| it.height().is_some()) {
@@ -260,9 +268,8 @@ impl Node {
         self.measure_disks();
         self.review_leftovers();
         self.sequence();
-        if let Some(ack) = self
-            .ledger
-            .as_mut()
+        let may_write = self.enrolment.present_key().is_some() && self.empties_at.is_none();
+        if let Some(ack) = (self.ledger.as_mut().filter(|_| may_write))
             .and_then(|ledger| ledger.advance(self.enrolment.disk_keys(), &mut self.cx))
         {
             self.on_own_ack(ack);
@@ -387,6 +394,7 @@ impl Node {
                 (self.opening).on_failed(error, self.knowledge.stamp.stored, now)
             }
             (Finished::Opened(Ok(opened)), _) => {
+                let is_behind_its_keys = opened.key_count < self.enrolment.disk_keys().len();
                 self.cx.gate.set_past_blocks(opened.store.past_blocks());
                 let ledger = self.ledger.insert(Ledger::new(opened));
                 ledger.enter_era(self.cx.view.era);
@@ -398,6 +406,9 @@ impl Node {
                 self.receipts = Receipts::starting_at(ledger.applied().height);
                 // The next confirm tells whether this disk is behind the registry, or ahead of it.
                 self.rounds.want();
+                if is_behind_its_keys {
+                    self.give_store_its_key();
+                }
             }
             (Finished::Synced(done), Some(ledger)) => {
                 self.disks.unsynced_since = None;
@@ -425,7 +436,9 @@ impl Node {
 
     fn open_disk(&mut self) {
         let keys = self.enrolment.disk_keys();
-        let Some(newest) = keys.last() else { return };
+        if keys.is_empty() || self.empties_at.is_some() {
+            return;
+        }
         if self.ledger.is_none() && self.glanced_with < keys.len() {
             // † The saved view may be from before a revocation that the log is not.
             let last = kedge_store::last_applied(&*self.setup.disk, keys);
@@ -434,7 +447,7 @@ impl Node {
         }
         let secret = (self.secret).get_or_insert_with(|| Secret::open(&self.setup.disk, keys));
         secret.try_keys(keys);
-        secret.advance(newest, &self.replicas, &mut self.cx);
+        secret.advance(self.enrolment.present_key(), &self.replicas, &mut self.cx);
         self.opening.obstacle = self.enrolment.key_note.obstacle().cloned();
         // The store would pass over its newest files, and begin others in their place.
         let lacks_keys = self.enrolment.lacks_noted_keys()

@@ -113,14 +113,19 @@ fn a_disk_that_needs_newer_keys_than_a_restored_registry_gave_is_read_once_they_
         script.tell(ToNode::Admitted(Admission {
             guards: Vec::new(),
             later: Vec::new(),
-            keying: None,
+            is_format_4: false,
             node_keys,
             certificate,
         }));
     };
+    script.change(Change::RotateKeys);
+    script.confirm();
     admit(&mut script);
     script.commit();
     script.pass(6 * SECOND);
+    for name in ["view", "keys"] {
+        kedge_store::Disk::remove(&*script.disk, name).unwrap();
+    }
     script.reboot();
     assert_eq!(script.fence().disk.unwrap().tip, None);
     admit(&mut script);
@@ -137,7 +142,7 @@ fn a_node_that_knows_of_keys_it_was_not_given_does_not_call_its_disk_empty() {
         script.tell(ToNode::Admitted(Admission {
             guards: Vec::new(),
             later: Vec::new(),
-            keying: None,
+            is_format_4: false,
             node_keys: vec![key(6), key(7)],
             certificate: Vec::new(),
         }));

@@ -225,6 +225,7 @@ fn a_node_objects_to_a_registry_that_has_forgotten_its_disks_keys() {
     let (view, stamp) = (script.view.clone(), script.stamp);
     script.start_cold(LEAP);
     script.change(Change::RotateKeys);
+    script.confirm();
     script.admit(2);
     script.pass(6 * SECOND);
     (script.view, script.stamp) = (view, stamp);
@@ -309,24 +310,65 @@ fn after_a_cold_start_a_sequencer_repeats_the_writes_that_it_has_stored() {
     assert_eq!(repeated.effects().len(), 1);
 }
 
+fn opens_with_the_first_key(script: &Script) -> bool {
+    let first = [kedge_node::disk_key(&key(4), &key(6))];
+    kedge_node::stored_secret(&*script.disk, &first).is_some()
+}
+
+#[test]
+fn nothing_is_written_under_the_keys_of_a_registry_that_was_not_checked() {
+    for reboots in [false, true] {
+        let mut script = Script::serving();
+        if reboots {
+            script.reboot();
+        }
+        script.admit(2);
+        script.pass(6 * SECOND);
+        assert!(opens_with_the_first_key(&script));
+        script.confirm();
+        script.commit();
+        script.confirm();
+        script.commit();
+        script.pass(6 * SECOND);
+        script.reboot();
+        assert!(script.fence().disk.unwrap().tip == Some(script.header.clone()));
+    }
+}
+
 #[test]
 fn a_disk_whose_keys_a_recovery_gave_up_is_set_aside_whole() {
-    let mut script = Script::serving();
-    let (view, stamp, header) = (script.view.clone(), script.stamp, script.header.clone());
-    script.change(Change::RotateKeys);
-    script.confirm();
-    script.admit(2);
-    script.commit();
-    script.confirm();
-    script.pass(6 * SECOND);
-    let before = script.disk.contents();
-    (script.view, script.stamp, script.header) = (view, stamp, header);
-    recover(&mut script, Cause::Loss);
-    script.reboot();
-    script.confirm();
-    script.pass(SECOND);
-    let labels = script.disk.list_aside().unwrap();
-    assert_eq!(labels.len(), 1, "{labels:?}");
-    assert_eq!(script.disk.aside(&labels[0]).unwrap().contents(), before);
-    assert!(script.disk.contents()["keys"] != before["keys"]);
+    for reboots in [false, true] {
+        let mut script = Script::serving();
+        let (view, stamp, header) = (script.view.clone(), script.stamp, script.header.clone());
+        script.change(Change::RotateKeys);
+        script.confirm();
+        script.admit(2);
+        script.commit();
+        script.confirm();
+        script.pass(6 * SECOND);
+        let before = script.disk.contents();
+        (script.view, script.stamp, script.header) = (view, stamp, header);
+        recover(&mut script, Cause::Loss);
+        if reboots {
+            script.reboot();
+        }
+        script.confirm();
+        script.pass(SECOND);
+        assert!(
+            script.disk.list_aside().unwrap().is_empty(),
+            "it runs alone"
+        );
+        script.spread(&child_of(&script.header));
+        script.pass(SECOND);
+        let labels = script.disk.list_aside().unwrap();
+        assert_eq!(labels.len(), 1, "{labels:?}");
+        assert_eq!(script.disk.aside(&labels[0]).unwrap().contents(), before);
+        let now = script.disk.contents();
+        assert!(now["keys"] != before["keys"]);
+        assert!(
+            !now.keys()
+                .any(|it| it.starts_with("log") && before.contains_key(it))
+        );
+        assert!(reboots || opens_with_the_first_key(&script));
+    }
 }

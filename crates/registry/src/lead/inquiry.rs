@@ -211,8 +211,22 @@ impl Review<'_> {
     fn with_keys(&self, mut view: View) -> View {
         // Nor may a later adoption go back on the admins: the node that showed them may have been revoked since.
         let state = self.cx.state();
-        let adopted = state.keying().filter(|_| state.descent.has_adopted);
-        for keying in adopted.iter().chain(self.panel.keyings()) {
+        let is_adopted = state.descent.has_adopted && state.view.format >= Format::V4;
+        let adopted = is_adopted.then(|| Keying::of(&state.view));
+        // The admins go back to a state that was set aside by starting its node alone.
+        let is_going_back = self.inquiry.may_lose && self.panel.witnesses.len() == 1;
+        let noted = self.panel.witnesses.values().filter_map(|it| {
+            let saved = it.view.and_then(|it| self.panel.view(&it));
+            let saved = saved.filter(|_| is_going_back).map(Keying::of);
+            let keying = it.keying.clone().or(saved.filter(|it| !it.is_first()))?;
+            // † Keys that an earlier recovery gave up stay so, and so does the `admin set` behind them.
+            let seen = &keying.given_at;
+            let is_given_up = view.has_left(seen) || view.branches.has_given_up(&it.node, seen);
+            (!is_given_up || is_going_back).then_some(keying)
+        });
+        let is_format_4 = view.format >= Format::V4;
+        let noted = noted.filter(|_| is_format_4 || self.panel.keyings().next().is_some());
+        for keying in Vec::from_iter(adopted.into_iter().chain(noted)) {
             view.apply(Change::Format(Format::V4));
             keying.add_to(&mut view, self.cx.trust);
         }

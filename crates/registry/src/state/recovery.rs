@@ -6,7 +6,6 @@ use kedge_core::{
     branches::{Cause, LEAPS, Mark, Version, Weighed},
     format::Format,
     ids::{Hash, Nonce},
-    keying::Keying,
     log::{ERA_SHIFT, Head, Header},
     policy::PolicyChange,
     seats::Seat,
@@ -124,14 +123,6 @@ impl State {
     pub fn carries_on(&self, header: &Header) -> bool {
         let hash = header.head().hash;
         self.view.format >= Format::V4 && self.carried.iter().any(|it| it.parent == hash)
-    }
-
-    /// What leads to the keys that it gives now.
-    pub fn keying(&self) -> Option<Keying> {
-        let mut keying = (self.view.format >= Format::V4).then(|| Keying::of(&self.view))?;
-        // A recovery's epochs are on no branch, and another history may have the same.
-        keying.given_at.era += u32::from(self.recovery.is_some());
-        Some(keying)
     }
 
     /// Whether it has no slot, and could get one.

@@ -844,3 +844,22 @@ fn an_admins_slow_clock_does_not_let_an_absent_slots_disk_win_a_cold_start() {
     restart_from(&mut world, last);
     assert_eq!(world.view().era, era);
 }
+
+#[test]
+fn an_admin_set_that_was_given_up_does_not_come_back_by_a_note() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let (old, first) = (snapshot(&world), world.keys.admins.clone());
+    replace_admins(&mut world);
+    let noted = kedge_core::keying::Keying::of(&world.view());
+    (world.keys.admins, world.keys.successions) = (first, Vec::new());
+    go_back(&mut world, &old, 0..2);
+    write_up_to(&mut world, 10);
+    accept_loss(&mut world);
+    write_up_to(&mut world, 5);
+    (world.nodes[2].view, world.nodes[2].keying) = (None, Some(noted));
+    world.reboot(2);
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+    assert_eq!(world.view().policy.admins.generation, 0);
+}

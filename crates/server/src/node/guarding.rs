@@ -182,7 +182,7 @@ mod tests {
             certificate: Vec::new(),
             later: Vec::new(),
             guards: view.policy.custody.guards.clone(),
-            keying: None,
+            is_format_4: true,
         });
         guarding.passes(&replica(from), &mut message) && !guards_in(&message).is_empty()
     }

@@ -13,7 +13,7 @@ use crate::{
     disasters::recovery,
     oracle::require,
     violation::Checked,
-    world::{MachineId, World, clock::true_wall_ms},
+    world::{MachineId, Pid, World, clock::true_wall_ms},
 };
 
 /// With every machine running. It allows for a plain recovery, then one that names a loss, then the last.
@@ -231,7 +231,9 @@ impl Stage {
         let refusals = (world.running_nodes()).filter_map(|it| world.processes[it].refusal());
         let refusals = Vec::from_iter(refusals);
         let is_open = status.confirmed && status.recovery.is_none() && status.objectors.is_empty();
-        let is_alone = is_open && refusals.contains(&Refusal::RegistryRolledBack);
+        // Once it has caught a registry out, a process believes none of that era.
+        let is_new = |pid: &Pid| !self.office.incident.objectors.contains(pid);
+        let is_alone = is_open && world.objectors().iter().any(is_new);
         let since = &mut self.office.incident.unheard_since;
         *since = is_alone.then(|| since.unwrap_or(world.now));
         require!(
@@ -322,4 +324,11 @@ impl Stage {
 
 fn is_banned(world: &World, machine: MachineId, status: &Status) -> bool {
     (status.view.policy.banned_platforms).contains(&world.machines[machine].node)
+}
+
+impl World {
+    pub(super) fn objectors(&self) -> Vec<Pid> {
+        let objects = |it: &Pid| self.processes[*it].refusal() == Some(Refusal::RegistryRolledBack);
+        self.running_nodes().filter(objects).collect()
+    }
 }

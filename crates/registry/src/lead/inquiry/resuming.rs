@@ -347,7 +347,6 @@ impl Review<'_> {
         let view = &self.cx.state().view;
         let heard =
             (self.panel.stamps().map(|it| it.mark())).chain(self.objections().map(|it| it.1));
-        // Those that this recovery gave have its own era.
         let lacked = self.panel.keyings().filter(|it| !it.is_in(view));
         let heard = heard.chain(lacked.map(|it| it.given_at));
         let tips = self.panel.disks().filter_map(|it| it.tip.as_ref());

@@ -1,0 +1,80 @@
+//! Which key this node writes under: that of the last view which it has checked, and no other.
+//!
+//! An admission comes before any check of the registry, so its keys only open files.
+
+use std::time::Duration;
+
+use kedge_core::{format::Format, ids::IncarnationId, keying::Keying};
+
+use super::Node;
+use crate::{aside::start_empty, knowledge::Known};
+
+const RETRY: Duration = Duration::from_secs(1);
+
+impl Node {
+    /// For a view that has been checked against `known`. Returns whether the disk is in step with it.
+    pub(super) fn follow_keys(&mut self, known: &Known, is_current: bool) -> bool {
+        let (view, note) = (self.cx.view.clone(), &mut self.enrolment.key_note);
+        if note.is_awaited() || view.epoch == 0 {
+            return true;
+        }
+        let keying = Keying::of(&view);
+        match note.get() {
+            Some(noted) if !noted.is_in(&view) => {
+                // † Only a recovery gives keys up, and only a check of this very note shows that one has.
+                let is_given_up = is_current
+                    && known.keying.as_ref() == Some(noted)
+                    && view.era > noted.given_at.era;
+                if is_given_up {
+                    self.empties_at.get_or_insert(Duration::MAX);
+                }
+                return false;
+            }
+            Some(noted) if noted.covers(&keying) => {}
+            _ if keying.is_first() || view.format < Format::V4 => {}
+            _ => note.set(keying, &mut self.cx),
+        }
+        if self.enrolment.write_as_in(&view, &self.setup) {
+            self.give_store_its_key();
+        }
+        true
+    }
+
+    /// A node that runs alone keeps its disk, since the admins may be going back to it.
+    pub(super) fn note_company(&mut self, peer: &IncarnationId, era: u32) {
+        if let Some(at @ &mut Duration::MAX) = self.empties_at.as_mut()
+            && era == self.cx.view.era
+            && self.cx.seat_of(peer).is_some()
+        {
+            *at = self.cx.now;
+        }
+    }
+
+    /// Before it takes another block.
+    pub(super) fn give_store_its_key(&mut self) {
+        if let Some((ledger, key)) = self.ledger.as_mut().zip(self.enrolment.present_key()) {
+            ledger.store.add_key(key.clone());
+        }
+    }
+
+    /// † Its next boot could not read what it has, so it must not vouch for that.
+    pub(super) fn give_up_the_disk(&mut self) {
+        let Some(at) = self.empties_at.as_mut() else {
+            return;
+        };
+        // A job's result is for the store that began it.
+        if self.cx.jobs > 0 || !self.cx.every(at, RETRY) {
+            return;
+        }
+        (self.ledger, self.opening, self.catch_up) = Default::default();
+        self.role.step_down();
+        if let Err(error) = start_empty(&*self.setup.disk, self.cx.view.era) {
+            return tracing::warn!("cannot set its data aside, and waits: {error}");
+        }
+        (self.empties_at, self.log_end, self.glanced_with) = (None, None, 0);
+        let view = self.cx.view.clone();
+        (self.enrolment.key_note).set(Keying::of(&view), &mut self.cx);
+        self.enrolment.write_as_in(&view, &self.setup);
+        self.rounds.want();
+    }
+}
