@@ -5,6 +5,9 @@
 | Bug | Why it is left | Expected failure |
 |---|---|---|
 | A rollback further back than the nodes remember misses erased secrets. It says so, and exits with 3 | See below | `known_issue_a_rollback_without_the_recent_changes_misses_an_erased_secret` |
+| Until format 4, a watch that resumes can miss a new share | No block can [give it a place](watch-from-before-a-share.md) | `known_issue_until_the_raise_a_watch_from_before_a_share_does_not_tell_of_it` |
+| Until format 4, `rollback` can miss a lifetime that was taken off, or a change near a `time set` | Nothing records either | `known_issue_until_the_raise_a_rollback_misses_a_lifetime_that_was_taken_off` |
+| A plain secret that an agent before 0.4.0 destroyed turns into JSON at Vault's next write | Its bytes are gone, and nothing else tells its kind | `known_issue_a_plain_secret_that_an_older_agent_destroyed_comes_back_as_json` |
 | `import` stores a wrapper that has the shape of ordinary secrets, with a note | [No rule can tell them apart](import-of-unknown-wrappers.md) | `known_issue_a_wrapper_that_looks_like_a_json_secret_is_imported_as_one` |
 
 **Why no rollback can name every erased secret.** An app within its quota can make and erase new names without end. To name them

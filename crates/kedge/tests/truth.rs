@@ -16,7 +16,7 @@ use common::{
     Cluster, Curl, KEDGE, Ran, Run, Running, kedge, own_ip, signal, wait_for, wait_until,
 };
 use futures_util::FutureExt as _;
-use kedge_client::{Client, Credential, Profile};
+use kedge_client::{Action, Client, Condition, Credential, Profile, Revise, Write};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -581,4 +581,30 @@ fn a_renewal_does_not_overwrite_an_admins_new_certificate() {
     let issued = credential();
     profile.save_renewed(&renewed).unwrap();
     assert_eq!(credential(), issued);
+}
+
+#[test]
+#[should_panic(expected = "it has turned into JSON")]
+fn known_issue_a_plain_secret_that_an_older_agent_destroyed_comes_back_as_json() {
+    let cluster = Cluster::start();
+    let (_agent, curl) = (agent(&cluster, ""), Curl::through(&cluster.path("socket")));
+    put(&cluster, "demo", "password", "old");
+    // As that agent does it, with no mark first.
+    let destroy = Action::Revise(Revise::Destroy(vec![1]));
+    let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let write = Write::new("password", destroy, Condition::Always);
+        Client::from_profile(&profile)
+            .unwrap()
+            .write(write)
+            .await
+            .unwrap();
+    });
+    let body = br#"{"data": {"value": "new"}}"#;
+    wait_until("the write", || {
+        curl.request("POST", "/v1/secret/data/password", &[], body)
+            .status
+            == 200
+    });
+    assert_eq!(curl.get("password").ok(), "new", "it has turned into JSON");
 }

@@ -206,6 +206,17 @@ fn a_cluster_rolls_from_the_last_release_and_back_and_then_raises_its_format() {
     roll_back_and_forth_and_raise(&Old::last());
 }
 
+fn allow_this_release(old: &Old, cluster: &Cluster) {
+    let allowed: Value = old
+        .admin(cluster, &["release", "allow", KEDGE, "--json"])
+        .json();
+    let endorsement = Path::new(allowed["file"].as_str().unwrap());
+    for server in servers(cluster) {
+        let releases = server.data.with_file_name("releases");
+        fs::copy(endorsement, releases.join(endorsement.file_name().unwrap())).unwrap();
+    }
+}
+
 fn roll_back_and_forth_and_raise(old: &Old) {
     let (new, mut cluster) = (Path::new(KEDGE), Cluster::of_release(&old.executable));
     for (app, value) in [("demo", "1"), ("demo", "2"), ("other", "3"), ("other", "4")] {
@@ -214,14 +225,7 @@ fn roll_back_and_forth_and_raise(old: &Old) {
     let known = facts(&cluster, 0);
     let check_facts =
         |cluster: &Cluster| (0..3).for_each(|it| assert_eq!(facts(cluster, it), known));
-    let allowed: Value = old
-        .admin(&cluster, &["release", "allow", KEDGE, "--json"])
-        .json();
-    let endorsement = Path::new(allowed["file"].as_str().unwrap());
-    for server in servers(&cluster) {
-        let releases = server.data.with_file_name("releases");
-        fs::copy(endorsement, releases.join(endorsement.file_name().unwrap())).unwrap();
-    }
+    allow_this_release(old, &cluster);
 
     under_load(old, &mut cluster, |cluster, await_progress| {
         let mut orders = 0;
@@ -361,4 +365,52 @@ fn a_chain_that_the_last_release_took_past_a_change_of_holders_ends() {
     assert!(follows(&fourth, &third) && follows(&fifth, &fourth));
     std::fs::remove_file(third).unwrap();
     assert!(!follows(&sixth, &fifth));
+}
+
+/// Every server runs this release, and the format is still the last one's.
+fn rolled_but_not_raised() -> Cluster {
+    let old = Old::last();
+    let mut cluster = Cluster::of_release(&old.executable);
+    allow_this_release(&old, &cluster);
+    for index in 0..6 {
+        restart_as(&mut cluster, index, Path::new(KEDGE));
+        cluster.await_safe();
+    }
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "the watch went on past the share")]
+fn known_issue_until_the_raise_a_watch_from_before_a_share_does_not_tell_of_it() {
+    let cluster = rolled_but_not_raised();
+    let before = cluster.curl("other", 0).put("db/old", "x").json()["version"].to_string();
+    (cluster.admin(&["app", "share", "other", "db/", "--with", "demo"])).ok();
+    cluster.curl("other", 0).put("db/new", "x").ok();
+    let (mut command, log) = (cluster.kedge("demo"), cluster.path("watch.log"));
+    command.args(["watch", "@other/db/", "--after", &before]);
+    let mut watch = Running::start(&mut command, &log);
+    let goes_on = || fs::read_to_string(&log).unwrap().contains("db/new");
+    wait_until("its word", || goes_on() || watch.exit().is_some());
+    assert!(!goes_on(), "the watch went on past the share");
+}
+
+#[test]
+#[should_panic(expected = "it has no lifetime, after exit 0")]
+fn known_issue_until_the_raise_a_rollback_misses_a_lifetime_that_was_taken_off() {
+    let cluster = rolled_but_not_raised();
+    let demo = |line: &str| cluster.kedge("demo").args(line.split(' ')).feed(b"x");
+    let tick = || {
+        demo("put clock").ok();
+        let history = demo("history clock --json").json();
+        history["versions"][0]["written"].as_u64().unwrap()
+    };
+    // Each node vouches for its memory from a few seconds after its start.
+    let time = tick() + 6;
+    demo("put db/token --ttl 90000").ok();
+    let time = time.max(tick());
+    wait_until("a later second", || tick() > time);
+    demo("put db/token").ok();
+    let code = demo(&format!("rollback db/ --to {time} --yes")).code;
+    let ends = !demo("history db/token --json").json()["expires"].is_null();
+    assert!(ends || code != Some(0), "it has no lifetime, after exit 0");
 }
