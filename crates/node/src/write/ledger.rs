@@ -409,6 +409,9 @@ impl Ledger {
         }
         let is_due = std::mem::take(&mut self.has_just_maintained)
             || cx.every(&mut self.next_maintenance, MAINTENANCE_PERIOD);
+        if self.on_chain && !self.lacks_anchored() {
+            self.store.on_caught_up();
+        }
         if is_due && let Some(job) = self.store.maintain() {
             cx.start(Work::Maintain(job));
         }

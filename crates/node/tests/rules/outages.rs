@@ -2,7 +2,8 @@
 
 mod losses;
 
-use kedge_core::{crypto::SecretKey, status::Refusal};
+use kedge_core::{crypto::SecretKey, session::ToRegistry, status::Refusal};
+use kedge_node::Output;
 
 use kedge_store::{Disk, find_sealed, write_sealed};
 use kedge_testkit::{BadReads, MemDisk, script::*};
@@ -124,4 +125,27 @@ fn the_largest_view_is_read_back() {
     );
     write_sealed(&*disk, "view", &keys[0], &view, rng).unwrap();
     assert!(find_sealed(&*disk, ["view"; 2], &keys).unwrap().opened() == Some(view));
+}
+
+/// A majority may need it whole before any block is anchored.
+#[test]
+fn a_node_whose_log_ended_torn_saves_its_state_anew_without_waiting_for_a_block() {
+    let mut script = Script::serving();
+    // This one is never anchored. Its sync saves the frame that applied the last.
+    script.spread(&child_of(&script.header));
+    let names = script.disk.list().unwrap();
+    let log = names.iter().rfind(|it| it.starts_with("log-")).unwrap();
+    script.disk.edit(log, |bytes| bytes.extend([0; 100]));
+    script.reboot();
+    run(&mut script, 2, false);
+    script.disk.remove(log).unwrap();
+    run(&mut script, 4, false);
+    let report = script.await_new(|output| match output {
+        Output::Registry {
+            message: ToRegistry::Confirm(confirm),
+            ..
+        } => confirm.report.clone(),
+        _ => None,
+    });
+    assert!(report.height.is_some(), "it is not whole");
 }

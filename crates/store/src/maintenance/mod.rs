@@ -187,6 +187,13 @@ impl Store {
         (self.has_all_records() && !self.may_hide_later_state()) || self.needs_room_to_copy()
     }
 
+    /// For when no later block is anchored. A store that must be saved anew to be whole can't wait for one, since that may need its ack.
+    pub fn on_caught_up(&mut self) {
+        if !self.maintenance.checkpoints.is_sound() {
+            self.maintenance.doubted = None;
+        }
+    }
+
     fn may_hide_later_state(&self) -> bool {
         self.maintenance.doubted.as_ref() == Some(&self.applied)
     }
