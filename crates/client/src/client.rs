@@ -62,40 +62,10 @@ impl Client {
         let (profile, weak) = (profile.clone(), commands.downgrade());
         let client = Self::over(commands, session.clone());
         tokio::spawn(async move {
-            let config = Self::pin(&profile, config, &weak).await;
-            driver::start(config.clone(), receiver);
+            let config = pin::start(&profile, config, (weak.clone(), receiver)).await;
             renewal::follow_files(profile, (config, renew_at), session, weak).await
         });
         Ok(client)
-    }
-
-    /// Gives `config` its [pin], if it wants one. Unless a node answers soon, that comes later, by the profile's files.
-    async fn pin(
-        profile: &Profile,
-        mut config: Config,
-        user: &mpsc::WeakSender<Command>,
-    ) -> Config {
-        let Some(file) = pin::wanted(profile, &config) else {
-            return config;
-        };
-        let (files, first, user) = (profile.clone(), config.clone(), user.clone());
-        let asking = tokio::spawn(async move {
-            let mut pause = pin::PATIENCE;
-            while user.strong_count() > 0 {
-                let client = Self::new(files.config().unwrap_or_else(|_| first.clone()));
-                if let Ok(status) = client.status().await
-                    && pin::note(file.clone(), status).await.is_some()
-                {
-                    return;
-                }
-                drop(client);
-                tokio::time::sleep(pause).await;
-                pause = pin::LONGEST_PAUSE.min(2 * pause);
-            }
-        });
-        _ = tokio::time::timeout(pin::PATIENCE, asking).await;
-        config.credential = profile.read_credential().unwrap_or(config.credential);
-        config
     }
 
     fn over(commands: mpsc::Sender<Command>, session: Arc<Session>) -> Self {
@@ -354,7 +324,8 @@ impl Client {
         let sent = self.commands.send(Command::call(operation, caller)).await;
         sent.map_err(|_| stopped(Code::Unavailable))?;
         let answer = answer.await.map_err(|_| stopped(if_lost))?;
-        answer.inspect_err(|error| self.session.doubt(error))
+        (answer.inspect_err(|error| self.session.doubt(error)))
+            .map_err(|error| self.session.explain(error))
     }
 }
 

@@ -3,12 +3,12 @@
 use std::{
     fmt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use kedge_core::{format::Format, ids::Hash, trust::TrustRoot, wire};
+use kedge_core::{genesis::UNBOUND, ids::Hash, trust::TrustRoot, wire};
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -39,6 +39,9 @@ pub struct Profile {
     pub admin: Option<toml::Table>,
     /// The file from which it was loaded.
     pub path: Option<PathBuf>,
+    /// The first master secret that its files have named, for when they no longer do.
+    #[doc(hidden)]
+    pub known_secret: Arc<OnceLock<Hash>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -82,6 +85,7 @@ impl Profile {
             login: None,
             admin: None,
             path: None,
+            known_secret: Arc::default(),
         }
     }
 
@@ -196,27 +200,56 @@ impl Profile {
 
     /// As its file is now, which may name another credential.
     pub(crate) fn reloaded(&self) -> Result<Self, ProfileError> {
-        self.path
-            .as_ref()
-            .map_or_else(|| Ok(self.clone()), Self::load)
+        let new = (self.path.as_ref()).map_or_else(|| Ok(self.clone()), Self::load)?;
+        Ok(Self {
+            known_secret: self.known_secret.clone(),
+            ..new
+        })
     }
 
     pub(crate) fn read_credential(&self) -> Result<Credential, ProfileError> {
         let (path, pem) = self.credential_pem()?;
         let mut credential =
             Credential::from_pem(&pem).map_err(|error| ProfileError::Credential(path, error))?;
-        if let Some(file) = self.pin_file(&credential) {
-            credential.1 = read_pin(&file)?;
+        // † Also for a certificate that names a secret, since it may have been renewed under a second.
+        credential.1 = self.pinned_secret()?;
+        match (credential.1).or(credential.secret().filter(|it| *it != UNBOUND)) {
+            Some(secret) => _ = self.known_secret.set(secret),
+            // A deploy may replace a running client's certificate, or remove its pin.
+            None => {
+                credential.1 = self.known_secret.get().copied();
+                credential.1.inspect(|it| _ = self.pin(*it));
+            }
         }
         Ok(credential)
     }
 
-    /// Where it notes the master secret's hash, if nothing else holds this credential to one secret.
-    pub(crate) fn pin_file(&self, credential: &Credential) -> Option<PathBuf> {
-        // A cluster that began at format 1 never makes another.
-        let may_change = self.trust_root.charter.format >= Format::V2;
-        (may_change && self.path.is_some() && !credential.names_a_secret())
-            .then(|| self.beside(format!("secret-{:.8}.pin", self.trust_root.cluster())))
+    /// The hash of the master secret that a client of its folder has noted.
+    pub fn pinned_secret(&self) -> Result<Option<Hash>, ProfileError> {
+        let Some(file) = self
+            .pin_file()
+            .filter(|it| !matches!(it.try_exists(), Ok(false)))
+        else {
+            return Ok(None);
+        };
+        let why = "it must hold the master secret's hash, as `kedge status` shows it";
+        let pinned = files::read_text(&file)?.trim().parse().map(Some);
+        pinned.map_err(|_| ProfileError::Invalid(file, why.into()))
+    }
+
+    /// Unless another client of its folder was first.
+    pub(crate) fn pin(&self, secret: Hash) -> std::io::Result<()> {
+        match self.pin_file() {
+            Some(file) if !file.try_exists()? => {
+                files::replace(&file, format!("{secret}\n").as_bytes(), 0o644)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn pin_file(&self) -> Option<PathBuf> {
+        let name = || format!("secret-{:.8}.pin", self.trust_root.cluster());
+        self.path.as_ref().map(|_| self.beside(name()))
     }
 
     /// The certificate's file, and the text of the certificate and its key.
@@ -294,6 +327,7 @@ impl Profile {
             login: layout.login,
             admin: layout.admin,
             path: None,
+            known_secret: Arc::default(),
         })
     }
 }
@@ -302,15 +336,6 @@ impl fmt::Debug for Profile {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Profile({:?})", self.source())
     }
-}
-
-fn read_pin(file: &Path) -> Result<Option<Hash>, ProfileError> {
-    if matches!(file.try_exists(), Ok(false)) {
-        return Ok(None);
-    }
-    let why = "it must hold the master secret's hash, as `kedge status` shows it";
-    let pinned = files::read_text(file)?.trim().parse().map(Some);
-    pinned.map_err(|_| ProfileError::Invalid(file.into(), why.into()))
 }
 
 const DAMAGED_ROOT: &str = "its trust_root is damaged; copy the profile again";
@@ -336,5 +361,29 @@ fn parse_seed(seed: &str) -> Result<String, String> {
             Ok(address.into())
         }
         _ => Err(format!("the seed {seed:?} is not HOST:PORT")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_core::format::Format;
+
+    use super::*;
+
+    #[test]
+    fn a_running_client_keeps_its_secret_when_its_pin_is_removed() {
+        let (folder, secret) = (tempfile::tempdir().unwrap(), Hash([1; 32]));
+        let made = rcgen::generate_simple_self_signed([]).unwrap();
+        let mut profile = Profile::new(Vec::new(), TrustRoot::empty(Format::NEWEST));
+        profile.credential = Some(made.cert.pem() + &made.signing_key.serialize_pem());
+        let path = folder.path().join("client.toml");
+        files::replace(&path, profile.to_toml().as_bytes(), 0o600).unwrap();
+        let running = Profile::load(&path).unwrap();
+        running.pin(secret).unwrap();
+        for _ in 0..2 {
+            let credential = running.reloaded().unwrap().read_credential().unwrap();
+            assert_eq!(credential.1, Some(secret));
+            std::fs::remove_file(running.pin_file().unwrap()).unwrap();
+        }
     }
 }

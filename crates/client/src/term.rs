@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kedge_core::{
-    genesis::UNBOUND,
+    ids::Hash,
     login::{BACKDATE, RENEWABLE},
     policy::split_uri,
 };
@@ -32,16 +32,14 @@ impl Credential {
         })
     }
 
-    pub(crate) fn names_a_secret(&self) -> bool {
-        let named = || {
-            let (_, certificate) = x509_parser::parse_x509_certificate(self.certificate()).ok()?;
-            let names = certificate.subject_alternative_name().ok()??;
-            names.value.general_names.iter().find_map(|it| match it {
-                GeneralName::URI(uri) => split_uri(uri)?.1,
-                _ => None,
-            })
-        };
-        named().is_some_and(|it| it != UNBOUND)
+    /// The master secret that its certificate names.
+    pub(crate) fn secret(&self) -> Option<Hash> {
+        let (_, certificate) = x509_parser::parse_x509_certificate(self.certificate()).ok()?;
+        let names = certificate.subject_alternative_name().ok()??;
+        names.value.general_names.iter().find_map(|it| match it {
+            GeneralName::URI(uri) => split_uri(uri)?.1,
+            _ => None,
+        })
     }
 
     /// The client's own, in DER.

@@ -119,7 +119,7 @@ pub(crate) fn signer(key: PrivateKeyDer<'static>) -> Result<Arc<dyn SigningKey>,
 #[derive(Clone)]
 pub struct Credential(
     pub(crate) Arc<CertifiedKey>,
-    /// The master secret that its client is pinned to, if the certificate names none.
+    /// The master secret that its client is pinned to.
     pub(crate) Option<Hash>,
 );
 

@@ -59,11 +59,15 @@ impl View {
 }
 
 impl Caller {
-    /// Holds it to the secret that its client has had keys from, unless its certificate names one.
+    /// Holds it to the secret that its client has had keys from, as well as to its certificate's.
     pub fn pin(&mut self, pinned: Option<Hash>) {
-        if self.secret.is_none_or(|it| it == UNBOUND) {
-            self.secret = pinned.or(self.secret);
-        }
+        self.secret = match (self.secret.filter(|it| *it != UNBOUND), pinned) {
+            // No cluster has both.
+            (Some(named), Some(pinned)) if named != pinned => {
+                Some(Hash::of("kedge two secrets", &[named, pinned]))
+            }
+            _ => pinned.or(self.secret),
+        };
     }
 }
 

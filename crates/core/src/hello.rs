@@ -14,7 +14,7 @@ const NEED_PREFIX: &[u8] = b"kedge/1 need ";
 const HINTS: &[u8] = b"kedge/1 hints";
 const PIN_PREFIX: &[u8] = b"kedge/1 secret ";
 
-/// Names the only master secret that the client takes, for a certificate that names none. The handshake's signatures cover it.
+/// Names the only master secret that the client takes. The handshake's signatures cover it.
 pub fn pin_offer(secret: Hash) -> Vec<u8> {
     [PIN_PREFIX, &secret.0].concat()
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use common::{Cluster, Curl, Ran, Run, Running, archive, kedge, wait_for, wait_until};
-use kedge_client::Profile;
+use kedge_client::{Client, Code, Profile};
 use kedge_server::{
     files::{ClientCaKey, Stored},
     genesis::{Memory, RegistryMemo},
@@ -225,13 +225,65 @@ fn a_certificate_that_names_no_secret_gets_no_keys_of_a_second() {
         derive(profile).fails(7, "another master secret");
     }
     assert_eq!(derive_plainly(), 403);
-    let mut renew = kedge(path("second/admin.toml"));
-    renew
-        .args(["app", "issue", "pay", "--renew", "--out"])
-        .arg(&profiles[0])
+    let renew = |profile: &Path| {
+        let mut renew = kedge(path("second/admin.toml"));
+        renew
+            .args(["app", "issue", "pay", "--renew", "--out"])
+            .arg(profile)
+            .run()
+    };
+    renew(&profiles[0]).fails(1, "another master secret");
+    // An admin who renews a copy elsewhere does not see the pin.
+    let copy = path("client.toml");
+    for kind in ["toml", "pem"] {
+        fs::copy(profiles[0].with_extension(kind), copy.with_extension(kind)).unwrap();
+    }
+    renew(&copy).ok();
+    fs::copy(
+        copy.with_extension("pem"),
+        profiles[0].with_extension("pem"),
+    )
+    .unwrap();
+    assert_eq!(derive_plainly(), 200);
+    derive(&profiles[0]).fails(7, "another master secret");
+}
+
+#[test]
+fn a_client_that_starts_before_its_cluster_is_never_forbidden_a_key() {
+    let folder = tempfile::tempdir().unwrap();
+    let (home, copy) = (folder.path().join("prod"), folder.path().join("first"));
+    let ([early, _], _) = with_early_clients(&home);
+    let mut issue = kedge(home.join("admin.toml"));
+    issue
+        .args(["app", "issue", "pay", "--renew", "--renewable", "--out"])
+        .arg(&early)
         .run()
         .ok();
-    assert_eq!(derive_plainly(), 200);
+    let profile = Profile::load(&early).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::from_profile(&profile).unwrap() });
+    let derive = |client: &Client| runtime.block_on(client.derive("k", "", 32)).map(drop);
+    assert_eq!(derive(&client).unwrap_err().code, Code::Unavailable);
+    let _servers = begin(&home, &copy);
+    wait_until("a key", || {
+        let derived = derive(&client);
+        assert!(
+            !(derived.as_ref()).is_err_and(|it| it.message.contains("names no")),
+            "{derived:?}"
+        );
+        derived.is_ok()
+    });
+
+    // Nor with a renewed certificate that it has only in memory.
+    kedge(copy.join("admin.toml"))
+        .args(["ca", "renewals", "on"])
+        .run()
+        .ok();
+    let mut config = profile.config().unwrap();
+    config.credential = runtime
+        .block_on(profile.notary().unwrap().renew(&config.credential))
+        .unwrap();
+    derive(&runtime.block_on(async { Client::new(config) })).unwrap();
 }
 
 fn settled(client: &Curl) -> common::Answer {

@@ -107,9 +107,10 @@ impl Issue {
                 path.display()
             );
         }
-        let mut key_is_apart = false;
+        let (mut key_is_apart, mut pinned) = (false, None);
         if profile.exists() {
             let found = Profile::load(&profile)?;
+            pinned = found.pinned_secret()?;
             ensure!(
                 found.trust_root.cluster() == operator.trust().cluster(),
                 "{} is for another cluster; use that cluster's admin profile, or choose another --out",
@@ -132,6 +133,7 @@ impl Issue {
             )
         })?;
         let mut grant = self.grant(instance, old.as_ref().map(|old| &old.grant))?;
+        grant.secret = grant.secret.or(pinned);
         let memo = recall_genesis(operator)?;
         let secret = memo
             .filter(|it| it.format >= Format::V2)
@@ -196,7 +198,8 @@ impl Issue {
         let secret = Certified::from_pem(&read_text(&pem)?)?.grant.secret;
         if secret == Some(UNBOUND) {
             text += "\nIt names no master secret, since this profile has seen none. Until you renew it, it gets keys \
-                     only through Kedge's own clients, which note the secret beside their profile.";
+                     only through Kedge's own clients, which note the secret beside their profile. \
+                     To issue offline, first copy a server's genesis-….pem beside this profile.";
         }
         json["secret_hash"] = json!(secret.filter(|it| *it != UNBOUND));
         json["profile"] = json!(profile.to_string_lossy());
