@@ -8,6 +8,7 @@
 
 **Fix.** Every certificate from the registry names its certifier. From format 4 a dismissal, or the raise for earlier ones, sets an end 90 days on,
 which each request is held to, also on an open connection. Each app has its own end, so that another duty and dismissal prolong nothing.
+A model tester found that a cluster restored from an earlier format's backup had no such end, since it is never raised. There it now counts from the backup.
 
 **Tried and dropped.** On paper: ending them at once. Changing a deployment job's key, or an admin's, would then cut off every client that it has
 certified, which the manual says it does not. A cap on `--lifetime` would have broken certifiers that are still trusted. 90 days is the default

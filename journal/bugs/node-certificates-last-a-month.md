@@ -10,9 +10,13 @@
 Only clocks do. A certificate is dated by the later of cluster time and the replicas' clocks. A cluster that is over a day behind already refuses every
 new client certificate, and a wrong time zone at the client adds up to 14 hours.
 
+That caused a new bug, which a model tester found. When every machine's clock stepped three days ahead, no client could connect until the next hourly renewal, since
+neither cluster time nor uptime had moved. A node now also asks, every 5 s, while its own clock says that its certificate has under a day left. That alone changed nothing, as its script showed: the replicas' votes
+follow no step either. So the date is now what most of their wall clocks have reached. Below format 4 the 30 days stay, since 0.3.0's nodes renew by uptime alone.
+
 **Tried and dropped.** On paper: a few hours, which one wrong time zone would turn into a lockout.
 
-**Cost.** A client whose clock is two days ahead of the cluster's can't connect. Nor can one reach a node that has been without the registry for two
+**Cost.** Format 4. A client whose clock is two days ahead of the cluster's can't connect. Nor can one reach a node that has been without the registry for two
 days: it gets a TLS error in place of 503.
 
-**Test.** `machines_are_replaced_and_the_cluster_restored_with_no_key_leaving_home` reads the certificate's end.
+**Test.** `machines_are_replaced_and_the_cluster_restored_with_no_key_leaving_home` reads the certificate's end. `a_step_of_the_clock_asks_for_certificates_until_one_is_good` has the rule for a step, but not its place in the node's loop.

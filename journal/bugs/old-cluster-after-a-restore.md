@@ -7,7 +7,7 @@
 **Cause.** The two clusters share no server, and nothing says which of them counts.
 
 **Fix.** At a terminal, `restore --out` now needs the old cluster declared dead, or the restore declared a drill. With a profile of the old cluster it asks that
-cluster, and takes no such word while it serves. A script is told, as `old_cluster_serves`.
+cluster, and takes no such word while it serves. A script is told, as `old_cluster_serves`. One that runs under a terminal needs `--yes`.
 
 That is partial. A drill and a real restore are the same command on the same files, and a drill must not stop production. So a fence takes a word from the
 admin, and requiring one would fail every script that follows the manual, in the hour in which it is needed. An old cluster that is out of reach can't be fenced at all.

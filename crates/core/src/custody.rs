@@ -110,6 +110,15 @@ impl Custody {
         end.is_some_and(|it| time_ms > *it) && !self.stands_by(certifier, app)
     }
 
+    /// For a restore, which is no raise: a backup from before format 4 has no ends.
+    pub fn end_undated_graces(&mut self, dismissed_by_ms: u64) {
+        for key in &self.dismissed {
+            let ends = self.graces.entry(*key).or_default();
+            ends.entry(None)
+                .or_insert(dismissed_by_ms.saturating_add(GRACE_MS));
+        }
+    }
+
     /// A restored cluster has no delegates, and renews just what the old one did.
     pub fn inherit(&mut self, old: &Self) {
         self.dismissed.clone_from(&old.dismissed);

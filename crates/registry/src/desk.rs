@@ -403,14 +403,14 @@ impl Registry {
                 }),
             };
         }
-        let checked = (state.check_order(&order.signed))
-            .and_then(|()| state.scrutinize(&order.signed))
-            .and_then(|()| state.check_renewers(&order.signed.order.action, &self.trust));
+        let checked =
+            (state.check_order(&order.signed)).and_then(|()| state.scrutinize(&order.signed));
         if let Err(why) = checked {
             return Some(Answer::Refused(why));
         }
         let among = order.signed.spared_among.clone();
-        let checked = (self.check_spare(&mut order.signed))
+        let checked = (state.check_renewers(&order.signed.order.action, &self.trust))
+            .and_then(|()| self.check_spare(&mut order.signed))
             .and_then(|()| self.check_readers(&mut order.signed));
         // The log passes over a copy that was judged among other replicas.
         order.is_on_its_way &= among == order.signed.spared_among;

@@ -80,14 +80,17 @@ impl Can {
                 let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
                 let refused = |why| format!("the nodes refuse this certificate: {why}");
                 let algorithms = aws_lc_rs::default_provider().signature_verification_algorithms;
-                identify(
+                let caller = identify(
                     (policy, operator.trust().ca_for_clients()),
                     &chain[0],
                     &chain[1..],
                     now_ms,
                     algorithms.all,
                 )
-                .map_err(|why| Error::new(Code::Forbidden, refused(why)))?
+                .map_err(|why| Error::new(Code::Forbidden, refused(why)))?;
+                // The registry is asked without the time, or the certifier.
+                view.authorize(&caller, registry.any_status()?.stamp.time_ms)?;
+                caller
             }
             (None, Some(uri)) if uri.contains("://") => self.by_uri(view, uri)?,
             (None, instance) => {

@@ -21,6 +21,23 @@ impl Registry {
         Answer::Receipt(key.signature(&self.trust.cluster(), &Listed(release)))
     }
 
+    /// What most replicas' wall clocks have reached, or 0. Unlike cluster time it follows a step, as clients' clocks do.
+    pub fn clocks_ms(&self) -> u64 {
+        let of_slot = |slot: u8| {
+            let fellows = self.fellows.iter().filter(|it| it.1.slot == slot);
+            let own = (slot == self.me.slot).then_some(self.time_vote.wall_ms);
+            own.or(fellows.filter_map(|it| Some(it.1.wall?.0)).min())
+                .unwrap_or(0)
+        };
+        let mut clocks =
+            Vec::from_iter((0..self.state().view.policy.replicas.len() as u8).map(of_slot));
+        clocks.sort_unstable();
+        clocks
+            .get(clocks.len().saturating_sub(1) / 2)
+            .copied()
+            .unwrap_or(0)
+    }
+
     /// `format raise` names such admins again, in a second order. Until that has passed, no new node comes in.
     pub fn check_papers(&self, registration: &Registration) -> Result<(), Refusal> {
         let (state, certificate) = (self.state(), &registration.attestation.certificate);

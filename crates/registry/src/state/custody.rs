@@ -79,6 +79,18 @@ impl State {
         }
     }
 
+    /// Those from before format 4 have no end yet, nor have those that a recovery repeated.
+    pub(super) fn date_dismissals(&mut self) {
+        let custody = self.view.policy.custody.clone();
+        for key in custody
+            .dismissed
+            .iter()
+            .filter(|it| !custody.graces.contains_key(it))
+        {
+            self.begin_grace(*key);
+        }
+    }
+
     /// Sets an end for what this key has certified, before it loses its duties.
     pub(super) fn begin_grace(&mut self, key: PublicKey) {
         let custody = &self.view.policy.custody;

@@ -203,6 +203,7 @@ impl State {
         if is_outside_the_view && refusal.is_none() && self.view.format >= Format::V4 {
             self.next_epoch();
         }
+        self.date_dismissals();
         self.sign_words(said, &signers, needs_one_admin);
         self.settle_shares(&before, &signers);
         self.close_batch();
@@ -307,10 +308,6 @@ impl State {
                 }
                 if policy.custody.guards.is_empty() {
                     self.guard_disks();
-                }
-                let dismissed = policy.custody.dismissed.iter();
-                for key in dismissed.filter(|it| !policy.custody.graces.contains_key(it)) {
-                    self.begin_grace(*key);
                 }
             }
             Action::Revoke(revocation) => self.revoke(revocation, &signed.signers)?,

@@ -129,3 +129,19 @@ fn a_withdrawn_recovery_does_not_begin() {
         assert_eq!(world.view().era, 0);
     }
 }
+
+#[test]
+fn nodes_certificates_follow_a_step_of_most_replicas_clocks_and_not_of_one() {
+    const STEP_MS: u64 = 3 * 86_400_000;
+    let mut world = World::with_replicas(3);
+    for (slot, follows) in [(0, false), (1, true)] {
+        world.replicas[slot].shift = (0, STEP_MS as _);
+        world.run(2000);
+        let ahead_ms = world
+            .process(0)
+            .unwrap()
+            .clocks_ms()
+            .saturating_sub(world.unix_ms());
+        assert_eq!(ahead_ms > STEP_MS / 2, follows);
+    }
+}

@@ -12,7 +12,7 @@ use tokio::{
     sync::{mpsc, watch},
 };
 
-use super::{guarding::Guarding, log::StandingLog};
+use super::{expiry::Expiry, guarding::Guarding, log::StandingLog};
 use crate::genesis::Memory;
 use crate::{
     errand::desk::Desk,
@@ -67,12 +67,15 @@ impl Driver {
         mut local: mpsc::UnboundedReceiver<Event>,
     ) {
         let (mut timer, mut from_links, mut from_here) = (Timer::new(), Vec::new(), Vec::new());
-        let mut sleeps = Sleeps::new();
+        let (mut sleeps, mut expiry) = (Sleeps::new(), Expiry::default());
         loop {
             if let Some(slept) = sleeps.take() {
                 self.node.was_suspended(slept);
             }
             let clock = timer.now();
+            if expiry.is_due(clock) {
+                self.node.renew_certificates();
+            }
             let received = from_links
                 .drain(..)
                 .filter_map(|(from, mut event, _charge)| {
@@ -96,6 +99,9 @@ impl Driver {
             while let Some(mut output) = self.node.poll(clock) {
                 if let Output::Registry { message, .. } = &mut output {
                     self.guarding.amend(message);
+                }
+                if let Output::Certificate(_, der) = &output {
+                    expiry.note(der);
                 }
                 match output {
                     Output::Stopped => return,

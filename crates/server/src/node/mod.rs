@@ -10,6 +10,7 @@
 //! | the front's | clients |
 
 mod driver;
+mod expiry;
 mod guarding;
 mod log;
 

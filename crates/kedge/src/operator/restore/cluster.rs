@@ -80,6 +80,7 @@ fn begin(
         view,
         &opened.contents.policy,
         &founding.operator.trust().node_ca,
+        label.time_ms,
     );
     let version = first_version(label.era, label.time_ms, clock_ms()?);
     view.era = (version >> ERA_SHIFT) as u32;
@@ -144,7 +145,7 @@ fn first_version(era: u32, backup_ms: u64, now_ms: u64) -> u64 {
 }
 
 /// All that the old admins ruled about apps and clients stays. Who runs the cluster is new.
-fn inherit(view: &mut View, old: &Policy, registry_ca: &[u8]) {
+fn inherit(view: &mut View, old: &Policy, registry_ca: &[u8], time_ms: u64) {
     let new = Policy::clone(&view.policy);
     let mut policy = Policy {
         admins: new.admins,
@@ -173,6 +174,7 @@ fn inherit(view: &mut View, old: &Policy, registry_ca: &[u8]) {
     }
     policy.generations.edit().branch(&mut rand::rng());
     policy.custody.edit().inherit(&old.custody);
+    policy.custody.edit().end_undated_graces(time_ms);
     // Those that were allowed need the new admins' signatures, and a revocation stays.
     (policy.releases).retain(|_, state| *state == kedge_core::policy::ReleaseState::Revoked);
     view.policy = Arc::new(policy);
@@ -257,13 +259,15 @@ mod tests {
             old.apply(PolicyChange::Custody(change));
         }
 
-        inherit(&mut view, &old, b"new");
+        inherit(&mut view, &old, b"new", 0);
         let renewers = |der| &view.policy.client_cas[&Hash::of_bytes(der)].renewers;
         assert_eq!(*renewers(b"old"), [&b"later"[..], b"new"]);
         assert_eq!(*renewers(&trust.client_ca), [b"new"]);
         let custody = &view.policy.custody;
         assert!(custody.stands_by(&key, &pay) && !custody.stands_by(&key, &ops));
         assert!(custody.delegates.is_empty());
+        let has_ended = |app| custody.has_ended(&key, app, kedge_core::custody::GRACE_MS + 1);
+        assert!(has_ended(&ops) && !has_ended(&pay));
     }
 
     #[test]

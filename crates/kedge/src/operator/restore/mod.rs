@@ -53,6 +53,9 @@ pub struct Restore {
     #[arg(long = "node", value_name = "REGION=HOST:PORT", requires = "out")]
     #[arg(value_parser = init::parse_placed, help_heading = "On new machines")]
     nodes: Vec<(String, Address)>,
+    /// Don't ask at a terminal whether the old cluster is dead
+    #[arg(long, requires = "out", help_heading = "On new machines")]
+    yes: bool,
     /// With --admin: for each --node, the file on this machine that has its key
     #[arg(
         long = "node-key",
@@ -105,7 +108,7 @@ impl Restore {
             shape: self.shape,
         };
         let serves = old::serves(profile, &opened.contents.label);
-        if stdin().is_terminal() && stderr().is_terminal() {
+        if !self.yes && stdin().is_terminal() && stderr().is_terminal() {
             old::declare(serves, stdin().lock())?;
         }
         let nodes = self.nodes.into_iter().map(options).collect();

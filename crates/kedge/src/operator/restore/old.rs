@@ -24,7 +24,7 @@ pub fn serves(profile: Option<Profile>, label: &Label) -> Option<bool> {
 /// A drill must not stop it, and only the admin knows whether this is one.
 pub fn declare(serves: Option<bool>, mut input: impl BufRead) -> Result<()> {
     eprint!(
-        "If the old cluster can never serve again, type `dead`. If no client will move to this one, type `drill`: "
+        "If the old cluster can never serve again, type `dead`. If no client will move to this one, type `drill` (--yes skips this): "
     );
     let mut typed = String::new();
     input.read_line(&mut typed)?;
