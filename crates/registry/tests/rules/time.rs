@@ -413,25 +413,29 @@ fn known_issue_a_restart_with_most_clocks_ahead_takes_time_along() {
     assert!(lead(&world) < MINUTE, "live secrets are hidden");
 }
 
-/// Returns a second that it passed over.
-fn set_by(world: &mut World, step_ms: i64) -> u32 {
+/// Returns the earlier of its two times, less what the order may take, and the later, in seconds.
+fn set_by(world: &mut World, step_ms: i64) -> (u32, u32) {
     let cluster_ms = world.stamp().time_ms;
     world.must(Action::SetTime(SetTime {
         cluster_ms,
         clock_ms: cluster_ms.saturating_add_signed(step_ms),
     }));
-    (cluster_ms.saturating_add_signed(step_ms / 2) / 1000) as u32
+    let [from, to] = [0, step_ms].map(|it| (cluster_ms.saturating_add_signed(it) / 1000) as u32);
+    (from.min(to) - 1, from.max(to))
 }
 
 #[test]
 fn no_correction_is_forgotten_and_none_is_noted_before_the_raise() {
     let mut world = World::serving(3);
-    let steps = [-60_000, 600_000].repeat(20);
-    let passed = Vec::from_iter(steps.into_iter().map(|it| set_by(&mut world, it)));
+    // The second has the latest start, and is among those that are merged.
+    let steps = [MONTH, MINUTE, -MONTH]
+        .into_iter()
+        .chain([2 * MONTH, -2 * MONTH].repeat(20));
+    let passed = Vec::from_iter(steps.map(|it| set_by(&mut world, it)));
     let noted = &world.view().policy.time_corrections;
     assert_eq!(noted.len(), 32);
-    for second in passed {
-        assert!(noted.iter().any(|it| second < it.1));
+    for (early, late) in passed {
+        assert!(noted.iter().any(|it| it.0 >= early && it.1 >= late));
     }
 
     let mut world = World::at_format(3, Format::V3).with_members(3);
