@@ -7,7 +7,7 @@
 **Cause.** Chance can part numbers but not order them, and there are only 8,192 eras.
 
 **Fix.** The admin's clock, which is trusted, orders them. An era's versions start at two million for each second of a window of three days. With `--accept-loss` the era is the one among the 64 allowed that matches the window's number, so the
-place comes round in 194 days. An audit export takes that skip for no gap.
+place comes round in 194 days. An audit export takes that skip for no gap. A recovery that old disks bring back goes by the leader's clock, since its order's time has been used.
 
 **What no design removes.** A recovery that hears nothing of earlier ones can't know how many eras they used. Any leap is passed by enough of them. Only a version taken from the clock alone would do, but the era in its top bits must rise at every recovery, also at
 ten in a minute, and 8,192 eras can't tell seconds apart for years. `known_issue_a_recovery_that_hears_nothing_of_the_last_two_has_lower_versions` shows it. Versions then fall, but don't repeat.

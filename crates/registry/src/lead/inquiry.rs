@@ -41,7 +41,9 @@ pub(super) struct Inquiry {
     pub note: Option<String>,
     /// What it would lose, if it waits only for the admins to agree to that.
     pub loss: Option<Loss>,
-    /// Whether the admins accept a loss, by an order that a running replica has taken from them.
+    /// Whether a running replica has taken the order from the admins.
+    is_fresh: bool,
+    /// Whether it is fresh, and accepts a loss.
     may_lose: bool,
     witnesses: Witnesses,
     own: ViewSeal,
@@ -77,6 +79,7 @@ impl Inquiry {
             attempt: recovery.attempt(),
             note: None,
             loss: None,
+            is_fresh: false,
             may_lose: false,
             witnesses: Witnesses::new(now),
             own: recovery.own_view.seal(),
@@ -90,6 +93,7 @@ impl Inquiry {
     /// So its leave lasts only while the replica that took it repeats it.
     pub fn hear_repeated(&mut self, SignedOrder { order, .. }: &SignedOrder) {
         let accepts_loss = matches!(&order.action, Action::Recover(it) if it.accept_loss);
+        self.is_fresh |= order.nonce == self.attempt;
         self.may_lose |= accepts_loss && order.nonce == self.attempt;
     }
 

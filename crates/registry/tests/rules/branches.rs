@@ -863,3 +863,20 @@ fn an_admin_set_that_was_given_up_does_not_come_back_by_a_note() {
     await_done(&mut world, &order);
     assert_eq!(world.view().policy.admins.generation, 0);
 }
+
+#[test]
+fn a_recovery_that_old_disks_bring_back_repeats_no_versions() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    world.stop_nodes(0..3);
+    let order = world.recovery(|_| {});
+    world.submit(&order, 3);
+    let waiting = snapshot(&world);
+    let [first, second] = [(); 2].map(|()| {
+        go_back(&mut world, &waiting, 0..3);
+        world.until(20_000, |it| it.view().era == 1);
+        world.run(2000);
+        world.view().first_version()
+    });
+    assert!(second > first);
+}

@@ -432,9 +432,11 @@ impl Review<'_> {
         }
     }
 
-    /// The admin's.
+    /// The admin's, unless old disks may have brought the order back. Its time has been used then.
     fn clock_s(&self) -> u64 {
-        self.terms().map_or(0, |it| it.clock_ms / 1000)
+        let ordered_ms = self.terms().map_or(0, |it| it.clock_ms);
+        let now_ms = (!self.inquiry.is_fresh).then_some(self.cx.wall_ms);
+        ordered_ms.max(now_ms.unwrap_or(0)) / 1000
     }
 }
 
