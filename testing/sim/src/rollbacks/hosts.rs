@@ -107,10 +107,14 @@ impl Stage {
             Some((_, old)) => disk.restore(old),
             None => {}
         }
+        let before = disk.contents();
         if lot.is_damaged {
             corrupt(&disk, &mut world.rng);
             disk.sync().expect("the disk works");
         }
+        let after = disk.contents();
+        let lost =
+            ["view", "keys"].map(|it| before.get(it).is_none_or(|old| after.get(it) != Some(old)));
         let has_parted = snapshot.is_some_and(|it| world.forks().has_parted_from(&it.past));
         if has_parted || world.nodes().contains(&machine) {
             self.unharmed_since = None;
@@ -123,6 +127,7 @@ impl Stage {
         }
         if is_emptied || lot.is_damaged {
             world.forks().node_is_damaged(machine, is_emptied);
+            world.forks().node_loses_files(machine, lost);
         }
         world.has_stopped(machine);
         world.machines[machine].open_delay = world.up_to(SECOND / 2);

@@ -328,6 +328,25 @@ fn known_issue_no_recovery_goes_back_by_itself_to_a_state_that_was_set_aside() {
     assert!(!play().unwrap(), "an admin had to put a folder back");
 }
 
+/// A known issue: see docs/recovery.md. Former admins could have made it.
+#[test]
+#[should_panic(expected = "it stops nothing")]
+fn known_issue_a_node_that_is_turned_away_for_its_admins_is_not_heard() {
+    let play = || {
+        let mut stage = cluster(3, 0)?;
+        stage.grow(1)?;
+        stage.pass(3 * SECOND)?;
+        stage.strike_as(0, "bbb bbbo");
+        stage.goes_on()?;
+        stage.replace_admins()?;
+        stage.start(stage.world.nodes().end - 1);
+        stage.pass(5 * SECOND)?;
+        stage.status(&stage.office.true_admins())
+    };
+    let status = play().unwrap().unwrap();
+    assert!(!status.objectors.is_empty(), "it stops nothing");
+}
+
 #[test]
 fn a_replica_with_a_disk_from_an_abandoned_recovery_votes_again() -> Checked {
     ends_in(PLAIN, 1, 3, |stage| {

@@ -25,6 +25,8 @@ pub(super) struct Memory {
     pub is_blank: bool,
     /// Its disk was damaged, and it has not served for long since. So its saved view may be gone.
     pub is_damaged: bool,
+    /// Whether that damage has left it without its view, and without the note of its keys.
+    pub has_lost: [bool; 2],
     pub running_since: Option<Duration>,
     serving_since: Option<Duration>,
     /// The last that gave its disk keys.
@@ -103,6 +105,11 @@ impl Forks {
         let memory = self.nodes.entry(machine).or_default();
         memory.is_blank |= is_emptied;
         memory.is_damaged = true;
+    }
+
+    pub fn node_loses_files(&mut self, machine: MachineId, lost: [bool; 2]) {
+        let known = &mut self.nodes.entry(machine).or_default().has_lost;
+        *known = [known[0] || lost[0], known[1] || lost[1]];
     }
 
     pub fn node_has_no_view(&mut self, machine: MachineId) {
@@ -197,6 +204,7 @@ impl World {
             };
             memory.serving_since = serves.then(|| memory.serving_since.unwrap_or(now));
             memory.is_damaged &= memory.serving_since.is_none_or(|it| now < it + SAVED_AFTER);
+            memory.has_lost = memory.has_lost.map(|it| it && memory.is_damaged);
             if serves
                 || memory
                     .view

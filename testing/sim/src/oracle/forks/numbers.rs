@@ -1,11 +1,8 @@
 //! No version or generation is given two meanings.
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    time::Duration,
-};
+use std::{collections::HashMap, time::Duration};
 
-use kedge_core::{generations::NEWEST, ids::Hash, log::ERA_SHIFT, view::View};
+use kedge_core::{generations::NEWEST, ids::Hash, view::View};
 
 use super::Forks;
 use crate::{
@@ -17,8 +14,6 @@ use crate::{
 /// Each number's meanings, with the time at which the last was given.
 #[derive(Default)]
 pub(super) struct Numbers {
-    /// By chance, or by recoveries that could know nothing of each other.
-    pub repeated_eras: BTreeSet<u32>,
     writes: HashMap<u64, (Vec<usize>, Duration)>,
     seeds: HashMap<u32, (Vec<Hash>, Duration)>,
     keys: HashMap<(u32, Option<Hash>), Vec<u8>>,
@@ -65,13 +60,11 @@ impl Forks {
         ) else {
             return Ok(());
         };
-        let era = (version >> ERA_SHIFT) as u32;
         require!(
             P2Saved,
             [asked_at, now]
                 .into_iter()
-                .any(|it| self.may_be_unaware_of(at, it))
-                || self.numbers.repeated_eras.contains(&era),
+                .any(|it| self.may_be_unaware_of(at, it)),
             "a number has two meanings: version {version} is write {write}, and was another at {at:?}"
         );
         Ok(())

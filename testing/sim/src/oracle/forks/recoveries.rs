@@ -140,7 +140,6 @@ impl World {
         );
         if earlier.is_some() {
             forks.count("eras given again, where none could know");
-            forks.numbers.repeated_eras.insert(era);
         }
         forks.count(match (order.accept_loss, order.told) {
             (false, _) => "recoveries, plain",
@@ -164,7 +163,7 @@ impl World {
         let witnesses = forks.nodes.iter().filter(|(machine, it)| {
             let has_answered = |at| at <= fenced_at || at + ANSWERS_AFTER <= now;
             // Damage has taken all that led to its disk's keys. It can show no more than a silent node.
-            let is_locked_out = it.is_damaged && it.is_locked_out_by(view);
+            let is_locked_out = it.has_lost == [true; 2] && it.is_locked_out_by(view);
             heard.contains(machine) && it.running_since.is_some_and(has_answered) && !is_locked_out
         });
         if order.accept_loss && witnesses.clone().count() < machines {

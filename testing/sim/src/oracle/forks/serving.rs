@@ -152,7 +152,7 @@ impl World {
         // Whoever certified it may be a former admin, and could make up any objection.
         let is_rejected = |machine: &MachineId| {
             let mut pids = self.machines[*machine].running.iter();
-            pids.any(|it| matches!(self.processes[*it].refusal(), Some(Refusal::Rejected(_))))
+            pids.any(|it| matches!(self.processes[*it].refusal(), Some(Refusal::Rejected(why)) if why.contains("credential is from admins")))
         };
         let mut admitted = knowing.clone().filter(|it| !is_rejected(it.0));
         let heard = admitted.find(|(_, memory)| {
