@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::{guard::Guard, view::View};
+use kedge_core::{guard::Guard, ids::IncarnationId, view::View};
 
 pub(crate) use facts::{Effect, Fact};
 pub(crate) use memory::Past;
@@ -31,6 +31,8 @@ pub(crate) struct Forks {
     pub outcasts: BTreeSet<MachineId>,
     /// Those of every view so far, with which disks' keys are mixed.
     pub(super) guards: Vec<Vec<Guard>>,
+    /// Every process that has had a slot, in any history.
+    pub(super) registered: BTreeSet<IncarnationId>,
     /// What former admins' orders did, each with the generation of those admins.
     trespasses: Vec<(Effect, u32)>,
     tree: tree::Tree,
@@ -46,7 +48,8 @@ pub(crate) struct Forks {
 }
 
 impl Forks {
-    pub(super) fn note_guards(&mut self, view: &View) {
+    pub(super) fn note_view(&mut self, view: &View) {
+        (self.registered).extend(view.incarnations().map(|it| it.2.id));
         let guards = &view.policy.custody.guards;
         if !self.guards.contains(guards) {
             self.guards.push(guards.clone());

@@ -106,7 +106,8 @@ impl World {
         let mut views = own.iter().chain(self.oracle.views.values().rev());
         require!(
             P3Sealed,
-            views.any(|view| view.seat_of(&asker.id).is_some()) || self.oracle.forks.is_some(),
+            views.any(|view| view.seat_of(&asker.id).is_some())
+                || (self.oracle.forks.iter()).any(|it| it.registered.contains(&asker.id)),
             "{holder} answered {}, which was never registered",
             asker.name
         );

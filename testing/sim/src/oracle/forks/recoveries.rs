@@ -96,7 +96,7 @@ impl World {
     pub(crate) fn look_at_the_registry(&mut self) -> Checked {
         let (now, view) = (self.now, self.ready_leader().map(|it| it.view().clone()));
         if let Some(view) = view {
-            self.forks().note_guards(&view);
+            self.forks().note_view(&view);
             self.forks().generations_have_one_meaning(&view, now)?;
         }
         self.watch_the_recovery()
