@@ -18,4 +18,4 @@ This never happens while only a minority of slots goes back. The leader addresse
 
 **Cost.** No new format. The abandoned log is overwritten, as one from any earlier group always was.
 
-**Test.** The last two in `consensus/src/tests/rules.rs`, and `a_replica_with_a_disk_from_an_abandoned_recovery…` in the simulator's `rollbacks/scripts.rs`.
+**Test.** `a_later_groups_log…` and `a_disk_from_an_abandoned_group…` in `consensus/src/tests/rules.rs`, and `a_replica_with_a_disk_from_an_abandoned_recovery…` in the simulator's `rollbacks/scripts.rs`.

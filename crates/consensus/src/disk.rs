@@ -158,10 +158,10 @@ impl Disk {
         }
     }
 
-    /// For a process that a leader of `group` has taken in. A group commits nothing once a later one has formed,
+    /// For a process that a leader of `term` has taken in. A term commits nothing once a later one has begun,
     /// so if this log is of one, most slots have gone back from it. The file stays until a new log replaces it.
-    pub fn give_up_log_above(&mut self, group: u64) {
-        if self.rank().is_some_and(|rank| rank.group() > group) {
+    pub fn give_up_log_above(&mut self, term: u64) {
+        if self.rank().is_some_and(|rank| rank.term > term) {
             (self.promised, self.log, self.needs_rewrite) = (self.promised(), None, false);
             // † Or it would acknowledge entries that it has not stored.
             let outstanding = self.outstanding.iter_mut().map(|(_, durable)| durable);

@@ -88,6 +88,11 @@ impl Report {
         self.group.is_none_or(|number| number == group)
             && self.stored.map_or(0, Position::group) <= group
     }
+
+    /// Whether a leader of this term could take it in, at no cost to its log.
+    pub fn can_follow(&self, term: u64) -> bool {
+        self.is_free_for(crate::api::group_of(term)) && self.stored.is_none_or(|it| it.term <= term)
+    }
 }
 
 /// A member's answer to a confirm.
@@ -122,6 +127,13 @@ pub(crate) enum Request {
     /// Step 3.
     StillThere,
     Form {
+        voters: Vec<NodeId>,
+        log: Log,
+    },
+    /// From format 4, in place of `Form`. Two groups that began from the same old disks have one number,
+    /// so each has its first term by chance, and their logs never pass for each other.
+    FormAt {
+        term: u64,
         voters: Vec<NodeId>,
         log: Log,
     },

@@ -390,8 +390,8 @@ impl<M: StateMachine> Replica<M> {
                     self.cx.send(from, answer);
                 }
             }
-            // † Its state is of a later group's history, and must not pass for a newer one of theirs.
-            Body::Witness { witness, .. } if group_of(witness.term) < self.cx.applied.group() => {}
+            // † Its state is of a later group's or term's history, and must not pass for a newer one of theirs.
+            Body::Witness { witness, .. } if witness.term < self.cx.applied.term => {}
             Body::Witness { round, witness } if slot_of(witness.id) == from.slot => {
                 self.cx
                     .events
@@ -435,7 +435,12 @@ impl<M: StateMachine> Replica<M> {
             RaftKind::Append { .. } | RaftKind::Heartbeat { .. }
         );
         if self.group.is_none() && is_from_leader {
-            self.cx.disk.give_up_log_above(number);
+            // Before format 4, a deposed leader may address a guest that has a later term's log.
+            let last = match self.cx.is_format_4 {
+                true => message.term,
+                false => first_term_of(number) | u64::from(u32::MAX),
+            };
+            self.cx.disk.give_up_log_above(last);
             // The leader has committed this identity, which is younger than any promise: its group still has a
             // quorum, and the attempt is off.
             self.promise = None;
@@ -472,16 +477,20 @@ impl<M: StateMachine> Replica<M> {
                 .send(coordinator, Body::Reply(attempt, Reply::Refused));
         };
         self.coordinator.taking_part(self.cx.now());
+        let term = match request {
+            Request::FormAt { term, .. } => term,
+            _ => first_term_of(attempt.group),
+        };
         match request {
             Request::Promise { .. } => promise.asked_by(coordinator),
             Request::StillThere => self
                 .cx
                 .send(coordinator, Body::Reply(attempt, Reply::StillThere)),
-            Request::Form { voters, log } => {
+            Request::Form { voters, log } | Request::FormAt { voters, log, .. } => {
                 let voter = promise.voter;
                 self.promise = None;
                 self.group = (log.completed_by(self.cx.disk.log()))
-                    .and_then(|log| Group::found(&mut self.cx, attempt.group, voter, voters, &log));
+                    .and_then(|log| Group::found(&mut self.cx, term, voter, voters, &log));
                 if let Some(group) = &mut self.group {
                     self.id = voter;
                     if coordinator == self.cx.me {

@@ -7,6 +7,7 @@ use rand::RngExt;
 use super::probe::{Probe, enough_logs};
 use crate::{
     Authorisation, Blocked, Peer, Position, StateMachine,
+    api::first_term_of,
     context::Context,
     log::Log,
     membership::{NodeId, fresh_id},
@@ -45,6 +46,8 @@ pub(crate) struct Coordinator {
 struct Running {
     attempt: Attempt,
     leave: Authorisation,
+    /// As of its start, since all voters must begin in the same term.
+    is_format_4: bool,
     step: Step,
     participants: Vec<Participant>,
     /// One for each slot. That of a dead slot belongs to nobody, but keeps every quorum a majority of all slots.
@@ -143,6 +146,7 @@ impl Coordinator {
                     nonce: cx.rng.random(),
                 },
                 leave,
+                is_format_4: cx.is_format_4,
                 step: Step::Promise,
                 participants: participants
                     .into_iter()
@@ -304,6 +308,12 @@ impl Running {
             let request = match (self.step, &self.best) {
                 (Step::Promise, _) => Request::Promise {
                     forced: self.leave.group_above.is_some(),
+                },
+                // Half of the group's terms stay free for elections.
+                (Step::Form, Some(log)) if self.is_format_4 => Request::FormAt {
+                    term: first_term_of(self.attempt.group) + (self.attempt.nonce >> 97) as u64,
+                    voters: self.voters.clone(),
+                    log: cx.shortened(log, each.rank),
                 },
                 (Step::Form, Some(log)) => Request::Form {
                     voters: self.voters.clone(),

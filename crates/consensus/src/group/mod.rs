@@ -22,7 +22,7 @@ use raft::{Raft, RaftState, StateRole, Storage, eraftpb::HardState};
 use self::{early::Early, election::Election, leader::Leader, memory::Memory};
 use crate::{
     BadSnapshot, Event, Peer, Position, Role, StateMachine,
-    api::{first_term_of, group_of},
+    api::group_of,
     context::Context,
     log::{self, Log},
     membership::{Change, Membership, NodeId, slot_of},
@@ -58,7 +58,7 @@ impl Group {
     /// Starts as one of the first voters of a new group, all of whom hold the same log.
     pub fn found<M: StateMachine>(
         cx: &mut Context<M>,
-        number: u64,
+        term: u64,
         id: NodeId,
         voters: Vec<NodeId>,
         log: &Log,
@@ -72,7 +72,7 @@ impl Group {
         };
         let commit = log.committed.min(log.rank().index).max(cx.applied.index);
         let hard_state = HardState {
-            term: first_term_of(number),
+            term,
             commit,
             ..HardState::default()
         };
@@ -89,7 +89,7 @@ impl Group {
                     .map_or(Payload::Empty, Payload::Command),
             ));
         }
-        let mut group = Self::new(cx, number, id, memory, membership)?;
+        let mut group = Self::new(cx, group_of(term), id, memory, membership)?;
         group.raft.commit_apply(cx.applied.index);
         group.settle(cx);
         Some(group)

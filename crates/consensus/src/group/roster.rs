@@ -103,7 +103,7 @@ pub(super) fn next_change<M: StateMachine>(
         peers.iter().find_map(|(peer, report)| {
             // Its disk may be from a later group, which every other slot has gone back from.
             let is_stranded = report.group.is_none() && cx.is_borne_out;
-            let is_free = report.is_free_for(group.number) || is_stranded;
+            let is_free = report.can_follow(group.raft.term) || is_stranded;
             let has_room = learner_of(peer.slot).is_none() && !membership.contains(report.id);
             (is_free && has_room && !is_spared(report.id)).then_some(Change::AddLearner(report.id))
         })

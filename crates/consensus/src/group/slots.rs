@@ -92,7 +92,7 @@ impl Group {
             let report = cx.peers.with_id(id).map(|(_, report)| report);
             self.membership.is_shrunk(cx.slots)
                 && report
-                    .is_some_and(|it| it.is_free_for(self.number) && it.promised <= self.number)
+                    .is_some_and(|it| it.can_follow(self.raft.term) && it.promised <= self.number)
         };
         let tracker = self.raft.prs();
         let mut newcomers = cx.peers.iter().map(|(_, report)| report.id);

@@ -146,7 +146,7 @@ fn no_group_forms_if_a_slot_forgets_its_promise_before_the_last_answer() {
             {
                 note_answered.set(Some(*attempt));
             }
-            Body::Request(attempt, Request::Form { .. })
+            Body::Request(attempt, Request::Form { .. } | Request::FormAt { .. })
                 if Some(*attempt) == note_answered.get() =>
             {
                 note_formed.set(true)
@@ -274,4 +274,35 @@ fn a_disk_from_an_abandoned_group_learns_and_votes_in_one_that_is_borne_out() {
 
     (0..3).for_each(|host| world.restart(host));
     world.settle();
+}
+
+#[test]
+fn two_groups_of_one_number_have_no_term_in_common() {
+    let ranks = (0..12).map(|seed| {
+        let disk = Disk::load(&World::running(3, seed).hosts[0].records()).unwrap();
+        disk.rank().unwrap().term
+    });
+    assert_eq!(std::collections::BTreeSet::from_iter(ranks).len(), 12);
+}
+
+#[test]
+fn a_disk_from_another_group_of_the_same_number_takes_this_groups_log_whichever_ranks_higher() {
+    let mut orders = std::collections::BTreeSet::new();
+    for seed in 0..12 {
+        let rank = |world: &World| {
+            Disk::load(&world.hosts[0].records())
+                .unwrap()
+                .rank()
+                .unwrap()
+        };
+        let (mut other, mut world) = (World::new(3, seed + 100), World::running(3, seed));
+        other.run(ms(4000));
+        let (foreign, own) = (rank(&other), rank(&world));
+        orders.extend((foreign.group() == own.group()).then_some(foreign > own));
+        world.restart_from(0, other.hosts[0].disk.clone());
+        (1..3).for_each(|host| world.replica(host).set_borne_out(true));
+        world.settle();
+        assert_eq!(rank(&world).term, world.replica(1).applied().term);
+    }
+    assert_eq!(orders.len(), 2);
 }

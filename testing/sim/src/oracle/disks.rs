@@ -51,11 +51,21 @@ impl World {
                 .filter(|it| it.state != SlotState::Trial);
             counted.filter(|slot| !slot.leaving).count()
         };
-        let slots = views.map(|(_, view)| staying(view)).min().unwrap_or(0);
+        let slots = views
+            .clone()
+            .map(|(_, view)| staying(view))
+            .min()
+            .unwrap_or(0);
+        let is_on_trial = |&pid: &Pid| {
+            let id = &self.processes[pid].id;
+            let mut states = (views.clone()).map(|(_, it)| Some(it.slots[&it.seat_of(id)?].state));
+            states.all(|it| it == Some(SlotState::Trial))
+        };
         // A host may destroy what was stored, which is why it takes a majority.
         let holders = self.nodes().filter(|&machine| {
             let host = &self.machines[machine];
-            host.tampered_at.is_some() || self.has_block(machine, &host.disk, block.head())
+            !host.running.iter().any(is_on_trial)
+                && (host.tampered_at.is_some() || self.has_block(machine, &host.disk, block.head()))
         });
         let holders = holders.take(slots / 2 + 1).count();
         require!(
