@@ -668,7 +668,7 @@ fn a_block_of_a_later_epoch_does_not_stand_in_for_its_orders() {
     restart_from(&mut world, vec![Vec::new(); 5]);
     for node in 0..2 {
         world.nodes[node].view.clone_from(&old.nodes[node].0);
-        world.reboot(node);
+        world.nodes[node].is_up = true;
     }
     let order = world.recovery(|it| it.accept_empty = true);
     await_done(&mut world, &order);

@@ -233,6 +233,8 @@ impl Stage {
         let is_open = status.confirmed && status.recovery.is_none() && status.objectors.is_empty();
         // Once it has caught a registry out, a process believes none of that era.
         let is_new = |pid: &Pid| !self.office.incident.objectors.contains(pid);
+        // Before its genesis it is refused for its secret, which takes no objection.
+        let is_open = is_open && status.view.secret.is_anchored();
         let is_alone = is_open && world.objectors().iter().any(is_new);
         let since = &mut self.office.incident.unheard_since;
         *since = is_alone.then(|| since.unwrap_or(world.now));

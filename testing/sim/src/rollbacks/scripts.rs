@@ -190,7 +190,7 @@ fn a_disk_opens_although_only_its_note_is_left_of_a_change_of_admins() -> Checke
 
 #[test]
 fn a_joiner_without_a_view_has_its_writes_kept() -> Checked {
-    ends_in(PLAIN, 1, 3, |stage| {
+    ends_in(ANY, 1, 3, |stage| {
         stage.grow(1)?;
         stage.pass(3 * SECOND)?;
         stage.strike_as(0, "ooo oooo");
