@@ -170,15 +170,9 @@ fn a_real_loss_is_accepted_only_when_told_to() {
 fn two_survivors_of_five_keep_what_they_hold_when_the_registry_is_empty() {
     let mut cluster = Cluster::with(&["--nodes", "5"]);
     let version = put(&cluster, "name", "value");
-    put(&cluster, "other", "so that the first is on their disks");
-    (0..2).for_each(|node| {
-        expect(
-            &cluster,
-            node,
-            "other",
-            "so that the first is on their disks",
-        )
-    });
+    let (other, mut is_given_up) = ("so that the first is on their disks", false);
+    let later = put(&cluster, "other", other);
+    (0..2).for_each(|node| expect(&cluster, node, "other", other));
     let all = servers(&cluster);
     kill(&mut cluster, &all);
     (all[..3].iter()).for_each(|replica| fs::remove_dir_all(&replica.data).unwrap());
@@ -194,12 +188,16 @@ fn two_survivors_of_five_keep_what_they_hold_when_the_registry_is_empty() {
             let name = hex::decode(loss[1]).unwrap();
             let shown: kedge_registry::admin::Loss = kedge_core::wire::decode(&name).unwrap();
             assert!(shown.version >= version, "{}", first.stderr);
+            is_given_up = shown.version < later;
             cluster.admin(&[&recover[..], &loss].concat()).ok()
         }
         None => first.ok(),
     };
     (cluster.admin(&["node", "remove", &all[5].id, &all[6].id, &all[7].id])).ok();
     (0..2).for_each(|node| expect(&cluster, node, "name", "value"));
+    if !is_given_up {
+        (0..2).for_each(|node| expect(&cluster, node, "other", other));
+    }
 }
 
 #[test]

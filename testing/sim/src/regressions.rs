@@ -295,7 +295,6 @@ fn clocks_that_step_back_for_a_moment_in_an_outage_leave_no_lag() -> Checked {
     let skew = |world: &mut World, by_ms: i64| {
         (world.machines.iter_mut()).for_each(|it| it.clock.skew_ms += by_ms);
     };
-    let stood_ms = world.stamp().unwrap().time_ms;
     world.network.cuts.push(Cut {
         from: world.replicas().collect(),
         to: world.replicas().collect(),
@@ -303,6 +302,8 @@ fn clocks_that_step_back_for_a_moment_in_an_outage_leave_no_lag() -> Checked {
         holds: false,
     });
     world.run_for(9 * SECOND)?;
+    let replicas = world.processes.iter().filter_map(|it| it.registry());
+    let stood_ms = replicas.map(|it| it.status().stamp.time_ms).max().unwrap();
     let lag_ms = true_wall_ms(world.now) - stood_ms;
     assert!(lag_ms > 4000);
     skew(&mut world, 1000 - lag_ms as i64);
