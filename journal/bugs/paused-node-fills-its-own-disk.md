@@ -12,6 +12,10 @@ That holds only from the jump until the copied state is first durable, and only 
 **What was weighed.** Refusing blocks while room is short would deadlock: a copy's answers wait for the blocks before them. Removing early on *any* full disk would let one filler on a majority, and then a crash,
 lose saved values: `a_full_disk_after_a_copy_gives_up_nothing_that_was_durable`.
 
+**The first fix lost values.** It took a store that opened with missing values for a copy that goes on. The simulator's disk storms (seed 5340) had all reads fail, and then all disks full: each node found its values
+again, in memory, removed their files, and crashed. Now only the process that jumped may remove early, so its source never does. A node that restarts in a copy on a disk with no room at all may need its disk emptied.
+`values_that_are_found_again_on_a_full_disk_keep_their_files` shows the loss.
+
 **Cost.** Near the end of its room, a copy has fewer answers on their way.
 
 **Tests.** The store's `space::a_copy_asks_for_no_more_at_once_than_its_disk_has_room_for` and `a_copy_that_has_filled_its_disk_makes_room`.

@@ -152,8 +152,6 @@ impl Store {
         let checked = maintenance::sweep(&store.shared, Vec::new(), room, |_| true);
         store.forget_values(checked.damaged);
         store.check_digest();
-        let resumes_copy = is_clean && store.stats().damage_found == 0 && !store.is_whole();
-        store.copy_ends_at = resumes_copy.then_some(u64::MAX);
         Ok(store)
     }
 }

@@ -38,7 +38,8 @@ pub struct Store {
     pub(crate) maintenance: Maintenance,
     /// Whether the open had to skip damage, and the store has not jumped since.
     pub(crate) opened_damaged: bool,
-    /// The position in the log at which the last copy was whole, or `u64::MAX` until then.
+    /// The position in the log at which the last copy was whole, or `u64::MAX` until then. A start can't tell
+    /// a copy from an outage, after which this disk may have the last of a value, so it is `None` until a jump.
     pub(crate) copy_ends_at: Option<u64>,
 }
 

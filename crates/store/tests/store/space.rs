@@ -1,7 +1,7 @@
 //! A disk that is too small for all that is offered to it.
 
 use kedge_store::{Disk, Tuning};
-use kedge_testkit::store::*;
+use kedge_testkit::{BadReads, store::*};
 
 const SIZE: u64 = 400 << 10;
 
@@ -234,5 +234,24 @@ fn a_full_disk_after_a_copy_gives_up_nothing_that_was_durable() {
     node.disk.set_full(false);
     node.reopen();
     node.follow(&truth);
+    node.assert_holds(&truth);
+}
+
+#[test]
+fn values_that_are_found_again_on_a_full_disk_keep_their_files() {
+    let truth = history(300, 1);
+    let mut node = Node::with(1, &truth);
+    node.disk.set_bad_reads(Some(BadReads::Fail));
+    node.check(&truth);
+    node.tick();
+    node.store.write_off(&node.store.inquest());
+    node.settle();
+    node.disk.set_bad_reads(None);
+    node.disk.set_full(true);
+    node.reopen();
+    node.settle();
+    node.disk.set_full(false);
+    node.reopen();
+    node.settle();
     node.assert_holds(&truth);
 }
