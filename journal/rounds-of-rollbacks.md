@@ -37,7 +37,19 @@ behind themselves, 14 terms had two chains, 13 recoveries dropped an order, 12 n
 | `--accept-loss` waits for ever for one running node's data | [Mended](bugs/keys-that-no-view-led-to.md) |
 
 Seeds 0 to 699 passed at daec24b. Of about 220 more at 3579b2c, 13 failed: seven for the nonce, and six for the open finds, of which two only look alike.
-So a long run still fails, and 20,000 seeds were not tried. A seed takes about 0.5 CPU-seconds in the dev profile.
+A seed takes about one CPU-second.
+
+Later runs, as those were mended. Each change of the protocol moves every seed, and no build has run 20,000.
+
+| Build | Seeds | Failed |
+|---|---|---|
+| Before the fixes | 0 to 999 | 11 |
+| With the first fixes, and an oracle that excuses less | 0 to 3,999 | 12 |
+| Before [the groups' terms](bugs/two-groups-of-one-number.md) were drawn by chance | 14,000 to 15,249 | 1, for that |
+| After | 16,000 to 17,499 | 1 |
+
+That last one, 16563, is the oracle's by its trace, and is not mended. A node vouched and was then emptied, and the oracle had forgotten that fence when one replica went back.
+The replicas that kept two states had hidden behind the admin, who simply recovered again. So a node that refuses without an objection now fails a run.
 
 ## Wrong guesses
 - Most first failures were the harness's. It opened disks with the running replicas' keys while none ran, and it opened what a power loss would leave, which brought back files that a host had removed.
