@@ -50,7 +50,7 @@ tells the two apart. That holds only for a node that was silent while they did. 
 
 **Former admins, with hosts that go back to their time.** That is their never having left. A running client refuses their plain `recover` if it has seen later writes, but they can accept a loss.
 
-**A block that was stored, and marked as anchored on no surviving disk,** looks like one that a failover dropped. That is true, but nothing says that it must be dropped: [it is now kept](bugs/the-last-write-before-a-power-loss.md).
+**A block that was stored, and marked as anchored on no surviving disk,** looks like one that a failover dropped. [A try to keep it](bugs/the-last-write-before-a-power-loss.md) was undone.
 
 ## Cost
 | What | Cost |

@@ -69,7 +69,7 @@ pub struct Weighed {
 }
 
 /// The last block of a term that a chain has.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TermEnd {
     pub term: u64,
     pub height: u64,

@@ -78,8 +78,6 @@ pub enum ToRegistry {
     /// At format 4: the node remembers this, and the registry does not. Repeated for each confirm.
     /// A node that waits for a slot sends all that it remembers, and the registry decides.
     Object(Mark),
-    /// At format 4, after a cold start: the node has stored writes above the head, through this block. Repeated.
-    Leftovers(TermEnd),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -90,5 +90,4 @@ pub(crate) enum Errand {
     Shelved(u8, Hash),
     Publish(Box<kedge_core::login::Publication>),
     Object(NodeId, kedge_core::branches::Mark),
-    Leftovers(IncarnationId, kedge_core::branches::TermEnd),
 }

@@ -140,7 +140,6 @@ impl Registry {
             ToRegistry::Claim { hash } => self.tell_leader(Errand::Claim(from, hash)),
             ToRegistry::Holding { hash } => self.tell_leader(Errand::Holding(from, hash)),
             ToRegistry::Resign { term } => self.tell_leader(Errand::Resign(from, term)),
-            ToRegistry::Leftovers(end) => self.tell_leader(Errand::Leftovers(from, end)),
             ToRegistry::Leave => self.tell_leader(Errand::Leave(from)),
             ToRegistry::FetchCarried => self.ask(from, true, Ask::Carried(0)),
             ToRegistry::FetchCarriedAbove(height) => self.ask(from, true, Ask::Carried(height)),

@@ -288,12 +288,8 @@ impl Node {
         }
     }
 
-    /// Whether this node may acknowledge its tip.
+    /// Whether this node may acknowledge blocks, or make them.
     pub(super) fn may_vote(&self) -> bool {
-        self.is_in_office() && (self.leftovers.is_empty() || !self.holds_out_for_leftovers())
-    }
-
-    pub(super) fn is_in_office(&self) -> bool {
         !self.role.is_fenced()
             && self.empties_at.is_none()
             && !self.knowledge.is_rolled_back()

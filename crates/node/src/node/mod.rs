@@ -5,7 +5,6 @@ mod fence;
 mod from_peers;
 mod from_registry;
 mod keys;
-mod leftovers;
 mod probation;
 mod reaching;
 mod role;
@@ -26,7 +25,6 @@ use kedge_store::Tuning;
 
 use self::{
     disks::Disks,
-    leftovers::Leftovers,
     probation::Probation,
     reaching::Reaching,
     role::Role,
@@ -99,7 +97,6 @@ pub struct Node {
 
     role: Role,
     succession: Succession,
-    leftovers: Leftovers,
     inbox: Inbox,
     stop: Option<Stop>,
 
@@ -141,7 +138,6 @@ impl Node {
             reaching: Reaching::default(),
             role: Role::Follower,
             succession: Succession::default(),
-            leftovers: Leftovers::default(),
             inbox: Inbox::default(),
             stop: None,
             permits: Permits::default(),
@@ -266,7 +262,6 @@ impl Node {
             &mut self.cx,
         );
         self.measure_disks();
-        self.review_leftovers();
         self.sequence();
         let may_write = self.enrolment.present_key().is_some() && self.empties_at.is_none();
         if let Some(ack) = (self.ledger.as_mut().filter(|_| may_write))

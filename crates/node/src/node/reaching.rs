@@ -184,8 +184,7 @@ impl Node {
             id: self.cx.now.as_micros() as u64,
             epoch: self.cx.view.epoch,
             answered,
-            // No read may miss a write that the new branch has yet to repeat.
-            is_unchecked: !self.is_checked() || !self.leftovers.is_empty(),
+            is_unchecked: !self.is_checked(),
         };
         let replica = self.replicas.best(self.cx.now);
         self.cx.tell_registry(replica, ToRegistry::Links(links));

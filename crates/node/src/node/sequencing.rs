@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kedge_core::{ids::IncarnationId, log::Block, seats::Seats, session::ToRegistry};
+use kedge_core::{ids::IncarnationId, seats::Seats, session::ToRegistry};
 
 use super::{Node, role::Role};
 use crate::{
@@ -22,8 +22,6 @@ const LEAVE_PATIENCE: Duration = Duration::from_secs(15);
 pub(super) struct Succession {
     /// The last term that this process began or gave up.
     spent_term: u64,
-    /// The last that it began with [leftovers](super::leftovers). Its draft knows nothing of those, so it decides no write.
-    inherited_term: u64,
     /// The sequencer of the term before this one, and so probably dead.
     pub predecessor: Option<IncarnationId>,
     next_resignation: Duration,
@@ -78,10 +76,8 @@ impl Node {
             self.role.sequencer().is_none_or(Sequencer::is_drained)
                 || self.cx.now >= stop.since + DRAIN
         };
-        let is_heir = self.succession.inherited_term == stamp.term;
         if self.sequencing_height().is_none()
             || is_ill_linked
-            || (is_heir && self.role.sequencer().is_some_and(Sequencer::is_drained))
             || self.stop.as_ref().is_some_and(is_drained)
         {
             self.role.step_down();
@@ -110,8 +106,7 @@ impl Node {
                 time_ms: stamp.time_ms,
                 now: self.knowledge.time.now(stamp.time_ms, self.cx.now),
             };
-            let is_heir = self.succession.inherited_term == stamp.term;
-            let inbox = (self.stop.is_none() && !is_heir).then_some(&mut self.inbox);
+            let inbox = self.stop.is_none().then_some(&mut self.inbox);
             let Some(spread) = sequencer.next_spread(inbox, &facts, &mut self.cx) else {
                 break;
             };
@@ -127,7 +122,7 @@ impl Node {
             .ledger
             .as_ref()
             .filter(|ledger| ledger.store.is_whole() && ledger.disk_error().is_none())?;
-        ledger.height().filter(|_| self.is_in_office())
+        ledger.height().filter(|_| self.may_vote())
     }
 
     fn begin_term(&mut self) {
@@ -160,26 +155,15 @@ impl Node {
             .filter(|&seat| (known.is_empty() || known.contains(seat)) && Some(seat) != failed)
             .collect();
         self.succession.spent_term = stamp.term;
-        let base = ledger.store.applied();
-        let repeated = (self.leftovers).repeated(base, stamp.term, self.cx.view.epoch);
-        let mut sequencer = Box::new(Sequencer::new(
+        self.role = Role::Sequencer(Box::new(Sequencer::new(
             &stamp,
-            repeated.last().map_or(base, Block::header),
+            ledger.store.applied(),
             &secret,
             &self.receipts,
             prompt,
             self.tuning.heavy_rate,
             &self.cx,
-        ));
-        if !repeated.is_empty() {
-            tracing::info!(
-                blocks = repeated.len(),
-                "repeats what was stored before the restart"
-            );
-            self.succession.inherited_term = stamp.term;
-            sequencer.inherit(base, repeated);
-        }
-        self.role = Role::Sequencer(sequencer);
+        )));
     }
 
     pub(super) fn wind_down(&mut self) {

@@ -5,14 +5,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use kedge_core::{
     branches::Cause,
     format::Format,
-    log::{Block, Header},
+    log::Header,
     policy::PolicyChange,
     session::{ToNode, ToRegistry},
     status::Refusal,
     view::Change,
-    write::{Action, Condition, Write},
 };
-use kedge_node::{Event, Output, Request};
+use kedge_node::Output;
 use kedge_store::Disk;
 use kedge_testkit::script::*;
 
@@ -257,57 +256,6 @@ fn a_node_that_waits_for_a_slot_tells_what_it_remembers() {
     let mut script = Script::serving();
     script.tell(ToNode::Denied(Refusal::Waiting));
     assert!(has_objected(&script));
-}
-
-/// The node has stored a write that the registry has not anchored, which then starts cold.
-fn with_leftover(has_term_ended: bool) -> (Script, Block) {
-    let mut script = Script::sequencing();
-    let write = Write::new("db", Action::put(vec![7]), Condition::Always);
-    script.handle(Event::Request(Request::Write {
-        token: 0,
-        caller: caller().into(),
-        floor: script.view.epoch,
-        id: None,
-        write: script.node.gate().take_write(write).unwrap(),
-    }));
-    script.pass(MOMENT);
-    let stored = script.last_block().unwrap();
-    script.stamp.term += u64::from(has_term_ended);
-    script.stamp.sequencer = Some(script.process(SEQUENCER));
-    script.start_cold(LEAP);
-    script.reboot();
-    script.confirm();
-    script.confirm();
-    (script, stored)
-}
-
-#[test]
-fn after_a_cold_start_no_chain_is_acknowledged_at_once_that_lacks_a_stored_write() {
-    for has_term_ended in [false, true] {
-        let (mut script, _) = with_leftover(has_term_ended);
-        let mut other = child_of(&script.header).header().clone();
-        (other.term, other.floor) = (script.stamp.term, script.view.epoch);
-        let other = block(other);
-        script.spread(&other);
-        script.pass(SECOND);
-        assert_eq!(script.has_acked(&other), has_term_ended);
-
-        script.pass(2 * SECOND);
-        script.spread(&other);
-        script.pass(MOMENT);
-        assert!(script.has_acked(&other));
-    }
-}
-
-#[test]
-fn after_a_cold_start_a_sequencer_repeats_the_writes_that_it_has_stored() {
-    let (mut script, stored) = with_leftover(false);
-    script.begin_term(ME);
-    script.pass(MOMENT);
-    let repeated = script.last_block().unwrap();
-    assert_eq!(repeated.header().term, script.stamp.term);
-    assert_eq!(repeated.header().body, stored.header().body);
-    assert_eq!(repeated.effects().len(), 1);
 }
 
 fn opens_with_the_first_key(script: &Script) -> bool {

@@ -198,9 +198,6 @@ impl Leader {
             Errand::Resign(from, term) if (state.term, state.sequencer) == (term, Some(from)) => {
                 self.terms.resigned(term);
             }
-            Errand::Leftovers(from, end) if state.is_on_probation() => {
-                self.terms.claimed(from, end)
-            }
             Errand::Leave(from) if state.may_leave(&from) => drop(self.leaving.insert(from)),
             Errand::Order(order) if state.record_of(&order.order.hash()).is_none() => {
                 cx.propose(&Command::Order(order));

@@ -3,7 +3,6 @@
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use kedge_core::{
-    branches::TermEnd,
     ids::{IncarnationId, NodeId},
     status::Refusal,
     timing::{MAX_SEQUENCER_SLOW_FOR, SEQUENCER_SILENT_FOR, SEQUENCER_SLOW_FOR},
@@ -30,8 +29,6 @@ const OUTLIVED_FOR: Duration = Duration::from_millis(1500);
 const NEW_LEADER_GRACE: Duration = Duration::from_millis(300);
 /// A working sequencer moves to the leader's region once both have been in place this long.
 const MOVE_AFTER: Duration = Duration::from_secs(10);
-/// After that, the cluster goes on without what only that node has stored.
-const TRIES_WITH_LEFTOVERS: u32 = 2;
 const FAILURE_COUNTS_FOR: Duration = Duration::from_secs(60);
 
 pub(super) struct Terms {
@@ -46,9 +43,6 @@ pub(super) struct Terms {
     resigned: Option<u64>,
     /// A term with a block that can never be anchored, as after an outage.
     doomed: Option<u64>,
-    /// On probation: how far each process has stored writes above the head, and how many of its terms have failed
-    /// since. The furthest must repeat them.
-    leftovers: BTreeMap<IncarnationId, (TermEnd, u32)>,
     failed_at: BTreeMap<NodeId, Duration>,
     /// Terms that failed since anchors were last steady.
     failures: u32,
@@ -65,7 +59,6 @@ enum Reason {
     Slow,
     Stalls,
     FarFromLeader,
-    LacksLeftovers,
 }
 
 /// Ends the term along with an election, if nothing has come from the sequencer's region since the
@@ -110,7 +103,6 @@ impl Terms {
             apart_since: None,
             resigned: None,
             doomed: None,
-            leftovers: BTreeMap::new(),
             failed_at: BTreeMap::new(),
             failures: 0,
             troubled_at: now,
@@ -119,21 +111,6 @@ impl Terms {
 
     pub fn resigned(&mut self, term: u64) {
         self.resigned = Some(term);
-    }
-
-    pub fn claimed(&mut self, by: IncarnationId, end: TermEnd) {
-        self.leftovers.entry(by).or_insert((end, 0)).0 = end;
-    }
-
-    fn leftovers_of(&self, id: &IncarnationId) -> Option<TermEnd> {
-        let (end, failures) = self.leftovers.get(id)?;
-        (*failures < TRIES_WITH_LEFTOVERS).then_some(*end)
-    }
-
-    /// Whether the next sequencer would have more of them.
-    fn is_outdone(&self, cx: &Context) -> bool {
-        let of = |id: Option<IncarnationId>| self.leftovers_of(&id?);
-        !self.leftovers.is_empty() && of(self.choose(cx).map(|it| it.0)) > of(self.sequencer)
     }
 
     pub fn doomed(&mut self, term: u64) {
@@ -156,22 +133,16 @@ impl Terms {
         self.failed_at
             .retain(|_, at| cx.since(*at) < FAILURE_COUNTS_FOR);
 
-        (self.leftovers)
-            .retain(|id, _| state.is_on_probation() && cx.census.seated.contains_key(id));
-
         let current = state.sequencer.and_then(|id| cx.census.seated.get(&id));
         let reason = match current {
             None => Reason::Vacant,
             Some(_) if self.resigned == Some(self.term) => Reason::Resigned,
             Some(current) if self.is_cut_off(cx, current, leading_since) => Reason::CutOff,
-            Some(_) if self.is_outdone(cx) => Reason::LacksLeftovers,
             Some(_) if self.doomed == Some(self.term) && self.failures == 0 => Reason::Slow,
             Some(_) if cx.since(leading_since) < NEW_LEADER_GRACE => return None,
             Some(current) => self.complaint(cx, current, leading_since)?,
         };
-        if let Some(current) =
-            current.filter(|_| !matches!(reason, Reason::FarFromLeader | Reason::LacksLeftovers))
-        {
+        if let Some(current) = current.filter(|_| reason != Reason::FarFromLeader) {
             self.failed_at.insert(current.slot.node, cx.now);
         }
         let next = self.choose(cx);
@@ -190,13 +161,10 @@ impl Terms {
             Reason::FarFromLeader if !next.is_some_and(is_gain) => return None,
             Reason::FarFromLeader | Reason::Resigned => {}
             _ if next.is_none() => return None,
-            Reason::Vacant | Reason::LostWithLeader | Reason::LacksLeftovers => {}
+            Reason::Vacant | Reason::LostWithLeader => {}
             Reason::CutOff | Reason::Silent | Reason::Slow | Reason::Stalls => {
                 (self.failures, self.troubled_at) = (MAX_DOUBLINGS.min(self.failures + 1), cx.now);
             }
-        }
-        if let Some((_, failures)) = self.sequencer.and_then(|id| self.leftovers.get_mut(&id)) {
-            *failures += u32::from(reason != Reason::LacksLeftovers);
         }
         let node = next.map(|(_, next)| next.slot.node);
         tracing::info!(term = self.term, ?reason, next = ?node, "ending a term");
@@ -320,7 +288,6 @@ impl Terms {
             let rank = (
                 is_apart,
                 node.silence(cx.now) >= SEQUENCER_SILENT_FOR,
-                Reverse(self.leftovers_of(&id)),
                 self.failed_at.get(&node.slot.node),
                 node.slot.leaving,
                 distance.unwrap_or(Duration::MAX),

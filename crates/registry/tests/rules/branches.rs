@@ -1,7 +1,7 @@
 //! A registry that starts cold: its probation, the nodes' objections, and recoveries among its histories.
 
 use kedge_core::{
-    branches::{Mark, TermEnd},
+    branches::Mark,
     custody::CustodyChange,
     format::Format,
     ids::AppName,
@@ -784,21 +784,6 @@ fn a_recovery_keeps_its_admins_when_the_one_node_that_showed_them_is_revoked() {
         (&view.policy.admins, view.epoch),
         (&admins, world.view().epoch)
     );
-}
-
-#[test]
-fn on_probation_the_node_with_the_most_stored_writes_is_made_the_sequencer() {
-    let mut world = with_app(3);
-    write_up_to(&mut world, 10);
-    let (same, tip) = (disks(&world), highest_tip(&world));
-    restart_from(&mut world, same);
-    world.run(2000);
-    for node in 0..3 {
-        let (term, height) = (tip.term, tip.height + 1 + node as u64);
-        world.send(node, ToRegistry::Leftovers(TermEnd { term, height }));
-        world.run(300);
-        assert_eq!(world.stamp().sequencer, Some(world.nodes[node].boot.id));
-    }
 }
 
 /// A known issue: see docs/recovery.md. It can follow only a higher era than its own.

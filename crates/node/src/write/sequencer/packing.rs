@@ -10,7 +10,6 @@ use kedge_core::{
     log::{Block, Digest, Header},
 };
 
-use super::Sequencer;
 use crate::{
     context::Context,
     job::Work,
@@ -22,8 +21,6 @@ const MAX_WAITING: usize = 3;
 
 /// One term's batches that have not left yet.
 pub(super) struct Packing {
-    /// Blocks that go first.
-    inherited: VecDeque<Block>,
     /// By height. `None` while its job runs.
     waiting: VecDeque<(u64, Option<PackedBatch>)>,
     /// Of the last block that left.
@@ -34,7 +31,6 @@ pub(super) struct Packing {
 impl Packing {
     pub fn new(base: &Header) -> Self {
         Self {
-            inherited: VecDeque::new(),
             waiting: VecDeque::new(),
             parent: base.head().hash,
             digest: base.digest,
@@ -42,11 +38,11 @@ impl Packing {
     }
 
     pub fn len(&self) -> usize {
-        self.inherited.len() + self.waiting.len()
+        self.waiting.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.len() == 0
+        self.waiting.is_empty()
     }
 
     pub fn is_full(&self) -> bool {
@@ -70,21 +66,10 @@ impl Packing {
     }
 
     pub fn next_block(&mut self) -> Option<Block> {
-        if let Some(block) = self.inherited.pop_front() {
-            return Some(block);
-        }
         let batch = self.waiting.pop_front_if(|(_, it)| it.is_some())?.1?;
         self.digest ^= batch.shift;
         let block = batch.packed.link(self.parent, self.digest);
         self.parent = block.head().hash;
         Some(block)
-    }
-}
-
-impl Sequencer {
-    /// For one that was made as if it followed these blocks, which lead on from the anchored `base`.
-    pub fn inherit(&mut self, base: &Header, blocks: Vec<Block>) {
-        (self.anchored, self.applied) = (base.head(), base.height);
-        self.packing.inherited = blocks.into();
     }
 }
