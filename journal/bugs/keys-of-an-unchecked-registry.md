@@ -15,6 +15,9 @@ the noted keys, the node links its folder aside and starts empty, running or not
 **What failed.** Both rules at first barred the way back to that folder: its node emptied itself again, and no recovery gave it the keys. So a node empties only once it hears a peer, and `--accept-loss` with one node alone takes that
 node's keys, with any `admin set` behind them.
 
+The fix also made a worse bug. With an `admin set` in both histories, `--accept-loss` could adopt the registry's, go on from disks that running nodes could still read, and so make every node set its data aside.
+A disk whose keys the adopted view lacks now counts as not shown, so that recovery waits. Choosing the nodes' history instead would let former admins win while the true nodes are off.
+
 **Cost.** A node whose keys were given up copies all the data again. A booted node reseals its secret one confirm later. Not timed.
 
 **Tests.** `nothing_is_written_under_the_keys_of_a_registry_that_was_not_checked` and `a_disk_whose_keys_a_recovery_gave_up_is_set_aside_whole` in `node/tests/rules/branches.rs`; `an_admin_set_that_was_given_up_…` in the registry's.

@@ -301,8 +301,16 @@ impl Review<'_> {
         let is_all_read =
             |disk: &DiskReport| (disk.key_generation).is_none_or(|it| it >= view.key_generation);
         witness.disk.as_ref().is_some_and(is_all_read)
+            && !self.loses_its_keys(witness)
             && (self.cx.census.seated.contains_key(&witness.id)
                 || view.seat_of_node(&witness.node).is_none())
+    }
+
+    /// † A running node still reads a disk whose keys the adopted view leaves out, and sets it aside afterwards.
+    fn loses_its_keys(&self, witness: &Witness) -> bool {
+        let saved = witness.view.and_then(|it| self.panel.view(&it));
+        let saved = saved.filter(|it| it.format >= Format::V4).map(Keying::of);
+        (witness.keying.clone().or(saved)).is_some_and(|it| !it.is_in(&self.cx.state().view))
     }
 
     /// † A node gets the keys to its disk only after the adoption, and may take long to read it.

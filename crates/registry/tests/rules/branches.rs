@@ -481,6 +481,14 @@ fn known_issue_a_recovery_that_hears_nothing_of_the_last_two_has_lower_versions(
 
 #[test]
 fn a_node_that_a_dropped_historys_guard_keeps_shut_is_not_waited_for() {
+    let mut world = rival_admins(1);
+    world.script(2..3, |it| it.opens = false);
+    bring_back(&mut world, 2);
+    assert_eq!(accept_named_loss(&mut world).version, 10);
+}
+
+/// Node 2 has written under one `admin set`, and the others have since made so many that never heard of it.
+fn rival_admins(sets: usize) -> World {
     let mut world = with_app(3);
     write_up_to(&mut world, 10);
     let (old, first) = (snapshot(&world), world.keys.admins.clone());
@@ -489,16 +497,27 @@ fn a_node_that_a_dropped_historys_guard_keeps_shut_is_not_waited_for() {
     (world.keys.admins, world.keys.successions) = (first, Vec::new());
     go_back(&mut world, &old, 0..2);
     write_up_to(&mut world, 20);
-    let mut admins = world.view().policy.admins.clone();
-    admins.generation = admins.next_generation(Format::V4);
-    let signatures = (world.keys.sign(admins.clone(), &world.keys.admins)).signatures;
-    let succession = Succession { signatures, admins };
-    world.must(Action::ReplaceAdmins(succession.clone()));
-    world.keys.successions = vec![succession];
-    world.run(500);
-    world.script(2..3, |it| it.opens = false);
+    for _ in 0..sets {
+        let mut admins = world.view().policy.admins.clone();
+        admins.generation = admins.next_generation(Format::V4);
+        let signatures = (world.keys.sign(admins.clone(), &world.keys.admins)).signatures;
+        let succession = Succession { signatures, admins };
+        world.must(Action::ReplaceAdmins(succession.clone()));
+        world.keys.successions.push(succession);
+        world.run(500);
+    }
+    world
+}
+
+#[test]
+fn no_recovery_goes_on_from_a_disk_whose_keys_it_gives_up() {
+    let mut world = rival_admins(2);
+    world.stop_nodes(0..2);
     bring_back(&mut world, 2);
-    assert_eq!(accept_named_loss(&mut world).version, 10);
+    let order = world.recovery(|it| it.accept_loss = true);
+    stays_pending(&mut world, &order, "another history's `admin set`");
+    world.reboot(0);
+    accept_named_loss(&mut world);
 }
 
 #[test]

@@ -244,6 +244,14 @@ impl Review<'_> {
             );
         }
         self.require_disks()?;
+        if let Some(it) = (self.panel.witnesses.values()).find(|it| self.loses_its_keys(it)) {
+            return Err(format!(
+                "node {} has its data under the keys of another history's `admin set`, and no member \
+                 that answers has this history's: bring one back, or the registry's disks of the \
+                 other history (see docs/recovery.md)",
+                it.node
+            ));
+        }
         Err(
             "no member that answers has both the master secret and a whole state: bring one back, or a state \
              that one has set aside (see docs/recovery.md)"
