@@ -63,8 +63,14 @@ impl Placement {
             .is_some_and(|((best, _), own)| best + MARGIN + own / 20 < own);
         self.beaten_since = is_beaten.then(|| self.beaten_since.unwrap_or(now));
         let settled = self.beaten_since.is_some_and(|since| now >= since + SETTLE);
-        let (_, successor) =
-            best.filter(|_| (settled || !cx.fit_to_lead()) && now >= self.retry_at)?;
+        // Of three slots, only a leader that stays can carry the registry through this one's restart.
+        let last_resort = || {
+            let mut staying = others().map(|report| report.id);
+            let is_needed = cx.retiring && cx.is_format_4 && cx.slots == 3;
+            staying.find(|&id| is_needed && is_caught_up(id) && !cx.is_leaving(id))
+        };
+        let successor = (best.map(|(_, id)| id).or_else(last_resort))
+            .filter(|_| (settled || !cx.fit_to_lead()) && now >= self.retry_at)?;
         self.beaten_since = None;
         self.retry_at = now + RETRY_AFTER;
         Some(successor)

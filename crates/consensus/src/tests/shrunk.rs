@@ -210,6 +210,19 @@ fn with_one_of_three_lost_the_others_can_restart_in_good_order_in_turn() {
 }
 
 #[test]
+fn a_stopping_leader_hands_over_to_the_last_voter_even_if_that_blames_its_links() {
+    for (lost, step) in (0..6).map(|it| (it % 3, 1 + it / 3)) {
+        let (first, mut world) = ((lost + step) % 3, World::running(3, 0));
+        world.kill_and_close(lost);
+        world.replica(3 - lost - first).set_bad_links(true);
+        world.run(ms(3000));
+        stop(&mut world, first);
+        world.restart(first);
+        assert!(world.commit() < ms(2000));
+    }
+}
+
+#[test]
 fn a_lone_voter_commits_confirms_and_stands_for_nothing_until_a_second_slot_is_there() {
     let (mut world, last) = alone(0, 2, true);
     let before = world.history.len();
