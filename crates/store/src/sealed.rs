@@ -8,10 +8,13 @@ use kedge_core::{
 };
 use rand::CryptoRng;
 
-use crate::{Disk, DiskError};
+use crate::{Disk, DiskError, Tuning, ballast::Ballast};
 
 /// A host can plant a file of any size, so larger ones are not even read. No link carries a view of this size.
 const MAX_BYTES: u64 = 256 << 20;
+
+/// One up to this size may take its room from the ballast, since writes can wait for it.
+const SMALL_BYTES: u64 = 64 << 10;
 
 /// What is under a sealed file's name.
 #[derive(Debug, PartialEq, Eq)]
@@ -62,9 +65,17 @@ pub fn draft_sealed(
         return Err(io::Error::from(io::ErrorKind::FileTooLarge).into());
     }
     let draft = format!("{name}.new");
-    let file = disk.create(&draft)?;
-    file.write_at(0, &sealed)?;
-    file.sync()?;
+    let write = || {
+        let file = disk.create(&draft)?;
+        file.write_at(0, &sealed)?;
+        file.sync()
+    };
+    let size = sealed.len() as u64;
+    let gets_room = |error: &_| Ballast::default().give(disk, error, size, &Tuning::default());
+    match write() {
+        Err(error) if size <= SMALL_BYTES && gets_room(&error) => write()?,
+        outcome => outcome?,
+    }
     Ok(draft)
 }
 

@@ -5,6 +5,7 @@ mod storms;
 use std::time::Duration;
 
 use kedge_core::write::{Action, Condition, Write};
+use kedge_registry::admin::{self, Revocation};
 use kedge_store::Disk;
 use kedge_testkit::{BadReads, MemDisk};
 
@@ -182,6 +183,12 @@ fn disks_that_something_else_has_filled_take_deletes() -> Checked {
         world.machines[machine].disk.fill();
     }
     let deletes = ["junk", "more"].map(|it| Write::new(it, Action::Delete, Condition::Always));
-    assert_eq!(deletes.map(|it| takes_write(&mut world, it)), [true; 2]);
+    let [first, second] = deletes;
+    assert!(takes_write(&mut world, first));
+    // Each node must note its new keys before it stores more.
+    let unused = Revocation::Release(crate::world::keys::measurement(99));
+    world.order(admin::Action::Revoke(unused));
+    world.run_for(3 * SECOND)?;
+    assert!(takes_write(&mut world, second));
     Ok(())
 }
