@@ -12,7 +12,7 @@ use crate::{Disk, Tuning};
 /// A small disk gives it no more than this part.
 const DIVISOR: u64 = 64;
 
-pub fn is_no_room(error: &io::Error) -> bool {
+fn is_no_room(error: &io::Error) -> bool {
     use io::ErrorKind::{QuotaExceeded, StorageFull};
     matches!(error.kind(), StorageFull | QuotaExceeded)
 }

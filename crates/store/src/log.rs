@@ -7,7 +7,6 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::{
     DiskError,
-    ballast::is_no_room,
     chain::Extent,
     file::{DataFile, FlushError, Kind},
     frame::Unsealed,
@@ -31,8 +30,6 @@ pub struct Log {
     needed: u64,
     durable: u64,
     is_syncing: bool,
-    /// Whether the last sync failed for lack of room.
-    pub is_full: bool,
     /// Not yet linked, oldest first.
     asides: Vec<Aside>,
     /// What a restart would replay.
@@ -132,7 +129,6 @@ impl Log {
             needed: 0,
             durable: 0,
             is_syncing: false,
-            is_full: false,
             asides: Vec::new(),
             replay,
         }
@@ -261,7 +257,6 @@ impl Log {
 
     pub fn synced(&mut self, done: SyncDone) -> Result<(), DiskError> {
         self.is_syncing = false;
-        self.is_full = matches!(&done.failure, Some((_, FlushError::Io(it))) if is_no_room(it));
         self.unsynced
             .retain(|segment| segment.durable() < segment.size());
         match done.failure {

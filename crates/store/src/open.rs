@@ -124,7 +124,6 @@ impl Store {
             applied,
             chain,
             opened_damaged: !is_clean,
-            copy_ends_at: None,
         };
         if is_garbled && tolerate == Tolerate::NoFailedReads {
             return Err(io::Error::other("its files read as nothing that was written").into());

@@ -38,9 +38,6 @@ pub struct Store {
     pub(crate) maintenance: Maintenance,
     /// Whether the open had to skip damage, and the store has not jumped since.
     pub(crate) opened_damaged: bool,
-    /// The position in the log at which the last copy was whole, or `u64::MAX` until then. A start can't tell
-    /// a copy from an outage, after which this disk may have the last of a value, so it is `None` until a jump.
-    pub(crate) copy_ends_at: Option<u64>,
 }
 
 impl Store {
@@ -113,9 +110,6 @@ impl Store {
     /// `None` while a sync is running, or if [`Self::is_synced`]. Merges and maintenance need
     /// syncs too, so ask after those as well.
     pub fn sync(&mut self) -> Option<SyncJob> {
-        if self.copy_ends_at == Some(u64::MAX) && self.is_whole() {
-            self.copy_ends_at = Some(self.log.require_all());
-        }
         self.log.sync()
     }
 
@@ -167,7 +161,7 @@ impl Store {
     ///
     /// The old state is given up, so call this only when a peer has the new one.
     pub fn begin_copy(&mut self, header: &Header) {
-        (self.opened_damaged, self.copy_ends_at) = (false, Some(u64::MAX));
+        self.opened_damaged = false;
         self.end_echoes();
         self.advance(header);
         self.log.require_all();

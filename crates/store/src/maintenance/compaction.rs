@@ -26,8 +26,7 @@ impl Store {
     pub(super) fn compaction_task(&mut self) -> Option<Task> {
         // Moving values would use up what is left for deletes.
         let is_cramped = self.shared.ballast.is_in_use() && self.maintenance.lost.is_empty();
-        let must_wait = (self.is_disk_behind() || is_cramped) && !self.is_jammed();
-        if must_wait || !self.may_remove_files() {
+        if self.is_disk_behind() || is_cramped || !self.may_remove_files() {
             return None;
         }
         if self.maintenance.compaction.round.is_none() {
@@ -46,14 +45,13 @@ impl Store {
         *round = round.take().map(|(segments, _)| segments).zip(sweep.next);
     }
 
-    /// A segment goes only when the frames that emptied it are durable, unless they never could be.
+    /// A segment goes only when the frames that emptied it are durable.
     pub(super) fn retire_segments(&mut self) {
         if !self.maintenance.checkpoints.is_sound() || !self.may_remove_files() {
             return;
         }
-        let is_jammed = self.is_jammed();
         let retiring = &mut self.maintenance.compaction.retiring;
-        if let Some((mut ids, _)) = retiring.take_if(|it| is_jammed || self.log.is_durable(it.1)) {
+        if let Some((mut ids, _)) = retiring.take_if(|it| self.log.is_durable(it.1)) {
             ids.retain(|id| !self.is_unsearched(*id));
             for id in ids {
                 self.maintenance.lost.remove(&id);

@@ -59,13 +59,6 @@ impl Store {
             .is_some_and(|(usable, _)| stats.disk_bytes + stats.unsynced_bytes + more >= usable)
     }
 
-    /// A copy has filled the disk, so nothing becomes durable until files go. A peer has what a crash would then cost.
-    pub(super) fn is_jammed(&self) -> bool {
-        // † What it has vouched for as whole must stay durable, whatever else it lacks.
-        let is_unsettled = self.copy_ends_at.is_some_and(|at| !self.log.is_durable(at));
-        self.log.is_full && is_unsettled && (self.needs_room_to_copy() || self.is_whole())
-    }
-
     pub(super) fn allowance(&self) -> Allowance {
         let Some(((usable, live), space)) = self.usable_and_live().zip(self.maintenance.space)
         else {
