@@ -14,6 +14,8 @@ That caused a new bug, which a model tester found. When every machine's clock st
 neither cluster time nor uptime had moved. A node now also asks, every 5 s, while its own clock says that its certificate has under a day left. That alone changed nothing, as its script showed: the replicas' votes
 follow no step either. So the date is now what most of their wall clocks have reached. Below format 4 the 30 days stay, since 0.3.0's nodes renew by uptime alone.
 
+The next model tester set two replicas' clocks ten years ahead, and got a certificate for that long. So those clocks now count for at most 30 days past cluster time, which was the old lifetime.
+
 **Tried and dropped.** On paper: a few hours, which one wrong time zone would turn into a lockout.
 
 **Cost.** Format 4. A client whose clock is two days ahead of the cluster's can't connect. Nor can one reach a node that has been without the registry for two

@@ -11,6 +11,9 @@ use kedge_core::{
 
 use crate::{Registry, admin::Answer};
 
+/// Hosts set those clocks, and must not get a node a certificate for years.
+const LONGEST_STEP_MS: u64 = 30 * 24 * 3_600_000;
+
 impl Registry {
     pub(super) fn receipt_for(&self, release: Hash) -> Answer {
         // † It completes a paper that no later order can take back.
@@ -32,10 +35,10 @@ impl Registry {
         let mut clocks =
             Vec::from_iter((0..self.state().view.policy.replicas.len() as u8).map(of_slot));
         clocks.sort_unstable();
-        clocks
-            .get(clocks.len().saturating_sub(1) / 2)
-            .copied()
-            .unwrap_or(0)
+        let median = clocks.get(clocks.len().saturating_sub(1) / 2);
+        let cluster_ms = Some(self.state().time_ms).filter(|it| *it > 0);
+        let most_ms = cluster_ms.map_or(u64::MAX, |it| it.saturating_add(LONGEST_STEP_MS));
+        median.map_or(0, |it| most_ms.min(*it))
     }
 
     /// `format raise` names such admins again, in a second order. Until that has passed, no new node comes in.

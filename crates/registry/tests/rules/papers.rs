@@ -144,4 +144,8 @@ fn nodes_certificates_follow_a_step_of_most_replicas_clocks_and_not_of_one() {
             .saturating_sub(world.unix_ms());
         assert_eq!(ahead_ms > STEP_MS / 2, follows);
     }
+    let mut world = World::serving(3);
+    (world.replicas.iter_mut()).for_each(|it| it.shift = (0, 1000 * STEP_MS as i64));
+    world.run(2000);
+    assert!(world.process(0).unwrap().clocks_ms() <= world.unix_ms() + 10 * STEP_MS);
 }
