@@ -130,26 +130,56 @@ One file for each design decision: the problem, the options with their numbers, 
 One file for each: who found it, how it showed, its cause, the fix and its test.
 
 - [A certificate from before the genesis could get keys of two secrets](bugs/a-certificate-from-before-the-genesis.md)
+- [A change of keys stopped nodes whose disks were full](bugs/a-change-of-keys-stopped-full-disks.md)
 - [A client stayed with nodes that had been revoked or removed](bugs/a-client-stayed-with-revoked-nodes.md)
 - [A cold start gave up on each log before it had arrived](bugs/a-cold-start-gave-up-on-each-log.md)
+- [A replica with a disk from an abandoned recovery never voted again](bugs/a-disk-from-an-abandoned-recovery.md)
+- [A fenced node stuck to a dead replica](bugs/a-fenced-node-stuck-to-a-dead-replica.md)
+- [A joiner with one unreadable file never asked again](bugs/a-joiner-with-a-bad-file-stays-out.md)
+- [A plain recovery dropped writes that only a joiner had](bugs/a-joiners-writes-were-dropped.md)
+- [A node that missed a recovery gave up its writes unasked](bugs/a-late-node-gave-up-unasked.md)
+- [A recovery dropped a revocation that a node showed](bugs/a-later-revocation-of-a-probation.md)
 - [A seed that a recovery had given up lived on in one node's memory](bugs/a-lost-seed-lived-on-in-memory.md)
 - [A name's first address hid its second](bugs/a-names-first-address-hid-its-second.md)
+- [A new node that reached no peer stopped writes at each try](bugs/a-needed-joiner-that-reaches-no-peer.md)
 - [A node without news refused good certificates](bugs/a-node-without-news-refused-certificates.md)
+- [A refused replacement certificate locked out a quiet client](bugs/a-refused-replacement-locks-a-client-out.md)
+- [A replica that restarted while another of three was down stopped the registry](bugs/a-restart-beside-a-lost-replica.md)
 - [A session that was probed too soon was lost, and its client stayed on TLS](bugs/a-session-probed-too-soon.md)
 - [A shut HTTP/2 window had no timer](bugs/a-shut-http2-window-had-no-timer.md)
 - [A name that did not resolve stalled a server's other work](bugs/a-silent-name-stalled-other-work.md)
+- [An admin's slow clock could make a recovery needed twice](bugs/a-slow-admin-numbered-the-group.md)
+- [A replica's slow clock was never outvoted](bugs/a-slow-clock-was-never-outvoted.md)
+- [A stopping leader handed over to nobody](bugs/a-stopping-leader-had-no-heir.md)
+- [One admin could prolong a probation, and so stay in office](bugs/a-thief-prolonged-the-probation.md)
+- [A client without a lease yet read behind itself](bugs/a-vouched-client-read-behind-itself.md)
+- [A write was dated before its sequencer's machine slept](bugs/a-write-dated-before-a-suspension.md)
 - [Nodes signed for callers who had gone](bugs/abandoned-batches.md)
 - [`admin set` said that the registry refused, although it was carried out](bugs/admin-set-refused-but-applied.md)
+- [A recovery adopted two views in turn for ever](bugs/adoptions-without-end.md)
 - [The agent aborted if it could not write its log](bugs/agent-dies-of-its-log.md)
+- [The agent dated a repeated write anew](bugs/agent-dropped-a-writes-date.md)
 - [Long answers were charged only once they were ready to send](bugs/answers-were-charged-too-late.md)
+- [A backup held the policy of one moment and the records of an earlier one](bugs/backup-of-two-moments.md)
 - [A bundle dropped a root whose key another had](bugs/bundle-drops-a-renamed-root.md)
+- [The agent's cache outlasted a suspension](bugs/cache-outlasted-a-suspension.md)
+- [A client whose certificate named no master secret got keys of a second](bugs/certificate-that-names-no-secret.md)
 - [A running client read behind its own write](bugs/client-reads-behind-itself.md)
+- [Running clients lost their certificates](bugs/clients-lost-their-certificates.md)
+- [Small ways in which clients stuck](bugs/clients-small-stalls.md)
+- [Library clients that were not answered sent more](bugs/clients-that-are-not-answered-send-more.md)
 - [Custody left the first admin's CAs and delegates](bugs/custody-leaves-a-way-in.md)
+- [With over seven nodes, `status` missed large cuts](bugs/cuts-unseen-in-a-large-cluster.md)
 - [One altered byte in a replica's log kept it down](bugs/damaged-format-byte-stops-a-replica.md)
 - [A write was dated after a later one](bugs/dates-fell-along-the-log.md)
 - [A dead boot took the running one's slot](bugs/dead-boot-takes-the-slot.md)
+- [After one pause, a dead source held up a copy for minutes](bugs/dead-source-holds-a-copy.md)
+- [A registry from before the raise was deaf to an objection](bugs/deaf-from-before-the-raise.md)
+- [Two clusters took each other's tokens](bugs/default-audience.md)
+- [A delegate's folder never learnt later admins or former replicas](bugs/delegate-never-learns.md)
 - [A destroyed key stayed in `set-aside/`, and nobody was told](bugs/destroyed-key-stays-aside.md)
 - [A dismissed auditor's keys opened later records](bugs/dismissed-auditor-reads-on.md)
+- [A dismissed certifier's certificates lasted as long as it chose](bugs/dismissed-certifiers-certificates.md)
 - [An order said "Done" before any key node had saved it](bugs/done-before-it-was-saved.md)
 - [Empty replicas knew only the first machines and the first admins](bugs/empty-replicas-ignored-their-folders.md)
 - [A named key's version was used before a majority had its seed](bugs/encrypted-under-an-unsaved-seed.md)
@@ -157,7 +187,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Two recoveries gave out one era](bugs/era-given-out-twice.md)
 - [One app's expiries made a block that no link carried](bugs/expiries-make-too-large-a-block.md)
 - [The audit export skipped records, and exited with 0](bugs/export-skips.md)
+- [Disks that something else had filled took no delete](bugs/filled-disks-take-no-delete.md)
 - [A revoked node could pose as a key node to library clients](bugs/first-root-signs-leases.md)
+- [A rendered folder lacked its new names for a moment](bugs/folder-lacked-its-new-names.md)
 - [One former admin and one node's host read secrets from after custody](bugs/former-admin-opens-a-new-node.md)
 - [A recovery kept the wrong orders](bugs/former-admin-outlasts-recovery.md)
 - [A client with four silent links looked no further](bugs/four-silent-links-ended-the-search.md)
@@ -165,8 +197,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A node with a full disk asked for the same blocks without a pause](bugs/full-disk-asks-without-pause.md)
 - [One admin could end all revocation of clients](bugs/full-revocation-table.md)
 - [A suspended node applied an old write over a newer one](bugs/held-write-applies-again.md)
+- [A held write applied again if it had no `Date`, or a new one](bugs/held-write-without-a-date.md)
+- [A new kind of frame was taken for the answer](bugs/hints-taken-for-answers.md)
 - [HTTP/1.1 went on after a framing error, and `x#old` erased `x`](bugs/http1-goes-on-after-an-error.md)
 - [`import` skipped secrets, or took other teams', and exited with 0](bugs/import-misreads.md)
+- [`import` stored an unknown tool's wrapper as a secret](bugs/import-of-unknown-wrappers.md)
 - [Backups that the present holders could not restore](bugs/increment-after-escrow-change.md)
 - [The install guide broke its own first sentence](bugs/install-guide-let-one-admin-in.md)
 - [An interrupted `restore --dev` became a cluster with another secret](bugs/interrupted-restore.md)
@@ -176,24 +211,46 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [One keeper locked out another CA's clients](bugs/keeper-locks-out-others.md)
 - [A key's change ignored `If-Match`](bugs/key-change-ignores-its-condition.md)
 - [Key nodes' clocks, or one replica's, held time back](bugs/key-nodes-held-time-back.md)
+- [A node wrote under keys that the cluster had given up](bugs/keys-of-an-unchecked-registry.md)
+- [A disk got keys that no saved view led to](bugs/keys-that-no-view-led-to.md)
+- [The signatures of a lapsed proposal still allowed its release](bugs/lapsed-proposal-allows-its-release.md)
+- [The registry's largest state did not fit a link](bugs/largest-view-outgrew-a-link.md)
+- [Joiners with very slow disks passed for ones that keep up](bugs/late-acks-passed-for-keeping-up.md)
+- [A late body got 400, which a client in doubt took as settled](bugs/late-body-got-400.md)
+- [A late repeat of a put brought an expired value back](bugs/late-repeat-revives-an-expired-value.md)
 - [After a planned stop and start, nodes were thrown out and looked healthy](bugs/leaver-removed-after-its-restart.md)
 - [What the clients and tools still get wrong](bugs/limits-of-the-tools.md)
 - [What is left under the trust model's limits, and why](bugs/limits-of-trust.md)
 - [A link under `data/` gave away the platform key](bugs/links-under-data.md)
+- [After many changes of admins, whoever had been away was locked out for good](bugs/locked-out-after-many-admin-sets.md)
+- [`kedge login` dropped a renewal that it could not save](bugs/login-dropped-a-renewal.md)
 - [A stranger's chain of certificates held a client thread for seconds](bugs/long-chain-holds-a-thread.md)
 - [Compacting long histories held up other apps](bugs/long-histories-stall-others.md)
 - [One secret's history stopped every join](bugs/long-history-stops-joins.md)
+- [A page of over 1,000 names was of several moments](bugs/long-page-of-two-moments.md)
 - [A client stayed on datagrams that could not carry its secrets](bugs/long-secrets-stuck-on-datagrams.md)
 - [`status` advised a loss on one node's word](bugs/loss-advised-on-one-word.md)
+- [A key whose stored answer was lost kept the cluster degraded](bugs/lost-key-answer-stays.md)
+- [A lost value failed every read by prefix around it](bugs/lost-value-hides-its-neighbours.md)
 - [A value that no disk had could not be replaced or destroyed](bugs/lost-value-stops-its-own-cure.md)
 - [A lost value let its last holder be removed, and kept a survivor from going on](bugs/lost-values-and-removals.md)
 - [`admin set` took a key that was no key](bugs/mistyped-admin-key.md)
+- [A mistyped revocation said "Done"](bugs/mistyped-revocation.md)
+- [When most key nodes are killed outright, the rest wait for an admin](bugs/most-nodes-killed-outright.md)
 - [An intermediate with `--name` escaped revocation and narrowing](bugs/named-intermediate.md)
 - [Before the raise, a node stored audit records that the old release called damaged](bugs/new-audit-record-before-raise.md)
+- [A listing of a share gave a `next` that no request could send](bugs/next-too-long-under-a-share.md)
+- [A plain client could take a revoked node for a good one for 30 days](bugs/node-certificates-last-a-month.md)
 - [The command said "not applied" for changes that were](bugs/not-applied-but-applied.md)
+- ["Not found" had no version](bugs/not-found-had-no-version.md)
 - [An authority that was not upgraded attested nobody after the next `admin set`](bugs/old-authority-after-the-raise.md)
+- [After a restore, the old cluster could still acknowledge writes](bugs/old-cluster-after-a-restore.md)
+- [Old registry disks gave old orders again](bugs/old-disks-gave-old-orders-again.md)
+- [Far past capacity, one app's crowd costs other apps their sessions](bugs/one-apps-crowd-costs-others-their-sessions.md)
 - [One replica's clock made key nodes' certificates last for years](bugs/one-clock-lengthened-node-certificates.md)
+- [One wrong clock took an app's idempotency keys until its time came](bugs/one-date-ahead-locks-the-keys.md)
 - [One host could push every node's audit heads out of the registry](bugs/one-host-evicts-audit-heads.md)
+- [Damage to the same place on every disk stopped all reads and writes](bugs/one-lost-record-stops-all.md)
 - [One value that no disk had stopped every app for good](bugs/one-lost-value-stops-all.md)
 - [The first rule for doubt let one replica's clock stop service](bugs/one-replicas-clock-stopped-service.md)
 - [Small untruths of the operator's commands and manual](bugs/operators-false-sentences.md)
@@ -201,42 +258,57 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [`node remove` said "Done" after it was called off](bugs/orders-that-wait.md)
 - [Backups, exports and restores trusted versions from another history](bugs/outsiders-on-another-history.md)
 - [One admin could end all administration by padding a proposal](bugs/padded-admin-set.md)
+- [A node that caught up on a small disk filled it, and never recovered](bugs/paused-node-fills-its-own-disk.md)
 - [After a pause, plain clients stayed late for as long as their load lasted](bugs/plain-crowd-stays-down.md)
 - [A password turned into JSON after Vault's delete](bugs/plain-secret-turns-json.md)
+- [`restore --app --prune` erased without asking](bugs/prune-erased-unasked.md)
+- [`restore --app --prune` erased a secret whose value the backup lacked](bugs/prune-erased-what-the-backup-lacked.md)
 - [Python called an applied write invalid](bugs/python-doubt.md)
 - [After a fork, Python's `get` gave another secret's value](bugs/python-fork.md)
 - [Python's `Client.login` let its certificate and its nodes run out](bugs/python-login-upkeep.md)
 - [One rate's 429 stopped all of Python's requests](bugs/python-one-rate.md)
 - [Python's watch needed the right to list, and a long read failed after `main`](bugs/python-small-faults.md)
 - [The quota's alert never fired for library clients](bugs/quota-alert-never-fires.md)
+- [`status` understated what the quotas promise](bugs/quotas-promised-too-little.md)
+- [The raise left alive the issuers that an earlier `admin set` was to end](bugs/raise-leaves-ended-issuers.md)
 - [Read errors that passed made every node erase its store](bugs/read-errors-erase-the-store.md)
 - [The agent was ready while a folder was stale, closed or gone](bugs/ready-with-a-stale-folder.md)
 - [A node that was certified again kept its old region and issuer](bugs/recertified-node-keeps-its-slot.md)
+- [Nothing checked that a node's records had the digest that it claimed](bugs/records-taken-on-trust.md)
 - [`recover` counted nodes that could not know, and missed some that did](bugs/recover-took-any-witness.md)
+- [An order was refused, and then carried out](bugs/refused-but-applied.md)
 - [A renewal replaced a good certificate with one that no node took](bugs/renewal-locks-out.md)
 - [Short runs never renewed, and a renewal took the file from its service](bugs/renewals-lock-out.md)
 - [Renewals were dropped after a new profile, or ended at one error](bugs/renewals-that-stop.md)
 - [A dismissed certifier got new certificates by repeating an order](bugs/repeated-certify.md)
 - [`registry replace` misreported, once its order came first](bugs/replace-after-its-order.md)
 - [`registry replace` took the quorum away](bugs/replace-takes-the-quorum.md)
+- [Before format 3, empty replicas did not know one that had been replaced](bugs/replaced-replica-before-format-3.md)
 - [Replacing the replicas in turn lost most of a long admin log](bugs/replaced-replicas-lose-the-admin-log.md)
 - [A replica that was replaced before format 3 was still a replica](bugs/replica-replaced-before-raise.md)
 - [`repoint` said "Moved", and clients trusted only the old root](bugs/repoint-moves-nobody.md)
 - [A sequencer resigned after a mere stall](bugs/resigns-after-a-stall.md)
+- [A restart forgot a lost value, and let its last holder go](bugs/restart-forgets-a-lost-value.md)
 - [Each restart left a segment open](bugs/restarts-use-up-the-files.md)
 - [A restore revived a retired root's certificates, and broke renewals](bugs/restore-and-renewals.md)
 - [`restore --app` took another cluster's file, and left lifetimes](bugs/restore-app.md)
 - [`ca restore` brought back renewals that had been turned off](bugs/restored-ca-renews-again.md)
+- [A node that was restored during a recovery did not come back](bugs/restored-during-a-recovery.md)
 - [`node restore` did not bring a node back after `admin set`](bugs/restored-node-stays-out.md)
 - [`root retire` cut off the clients that had moved](bugs/retire-cuts-off-the-moved.md)
+- [`root retire` from another admin's folder cut off moved clients](bugs/retire-from-another-folder.md)
 - [One write id applied twice](bugs/retry-applied-twice.md)
+- [A returning node dropped blocks that it had acknowledged](bugs/returning-node-drops-its-blocks.md)
 - [A revoked issuer's node came back with another certificate](bugs/revoked-issuers-node-returns.md)
 - [Replicas could not roll off a release that was revoked first](bugs/revoked-release-blocks-the-roll.md)
+- [`rollback` trusted dates that `time set` had made wrong](bugs/rollback-across-a-correction.md)
+- [`rollback` kept a bad deploy's lifetime](bugs/rollback-kept-a-bad-lifetime.md)
 - [`rollback` left bad values, revived hidden ones, and exited with 0](bugs/rollback-misjudges.md)
 - [After a time that was set back, a rollback changed nothing and exited with 0](bugs/rollback-trusted-a-lowered-floor.md)
 - [A registry that went back overtook the true one](bugs/rolled-back-registry-overtakes.md)
 - [Three ways in which room was miscounted](bugs/room-is-miscounted.md)
 - [`status` said SAFE when one failure would stop the cluster](bugs/safe-when-it-was-not.md)
+- [A new generation's seed passed through the registry under generation 0](bugs/seed-passes-through-the-registry.md)
 - [A new mapping revived a certificate that was revoked by its serial number](bugs/serial-revived-by-mapping.md)
 - [Servers' clocks and an unrelated write erased live secrets](bugs/servers-clocks-erased.md)
 - [A service never heard of its new secret](bugs/service-never-told.md)
@@ -244,6 +316,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A watch stayed silent when its prefix became a share](bugs/share-under-a-watch.md)
 - [A recovery lost more than it showed, or asked where nothing was lost](bugs/shown-loss-untrue.md)
 - [Silent callers took every file of a server](bugs/silent-callers-took-every-file.md)
+- [Behind random cuts, writes waited longer than the tests admitted](bugs/slow-behind-random-cuts.md)
 - [On a slow link a node never caught up](bugs/slow-link-never-catches-up.md)
 - [One damaged byte in each disk's checkpoint stopped a small cluster](bugs/small-checkpoint-one-frame.md)
 - [A small file that could not be read was taken for a missing or foreign one](bugs/small-files-taken-for-foreign.md)
@@ -251,12 +324,28 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [After an outage, the time at which it began passed for the present](bugs/stale-time-passed-for-the-present.md)
 - [Suspended replicas left time behind for good](bugs/suspended-replicas-left-time-behind.md)
 - [The shipped HAProxy file never failed over to another region](bugs/the-balancer-never-went-abroad.md)
+- [A cut-off node lost its last refusal over HTTP/2](bugs/the-last-refusal-over-http2-was-lost.md)
+- [The last acknowledged write can go when the registry goes back a moment (open)](bugs/the-last-write-before-a-power-loss.md)
 - [Cluster time stopped for good after `time set`](bugs/time-stopped-after-a-correction.md)
+- [After `root replace`, the command said to replace the root](bugs/told-to-replace-the-root-again.md)
+- [A watch was too old although nodes remembered](bugs/too-old-although-a-node-remembers.md)
+- [Nodes with torn logs waited for a block that needed their acks](bugs/torn-logs-wait-for-a-block.md)
 - [Transit dropped settings and contexts, and said 200](bugs/transit-drops-fields.md)
+- [Replicas diverged after two cold starts from the same disks](bugs/two-groups-of-one-number.md)
+- [Two prefixes in one folder replaced each other's files](bugs/two-prefixes-one-folder.md)
+- [Two recoveries gave out the same versions, or falling ones](bugs/two-recoveries-one-era.md)
 - [Two renderers left a folder with some of its secrets](bugs/two-renderers.md)
+- [Two replicas were replaced at once, and the registry lost its quorum](bugs/two-replacements-at-once.md)
 - [Two secrets of one read came from two moments](bugs/two-secrets-of-two-moments.md)
+- [A used proposal for a rotation said "Done" again](bugs/used-rotation-says-done.md)
+- [Patches crowded each other out, and a refused encryption made a key](bugs/vault-small-faults.md)
 - [A token that was asked for with limits had every right, for ever](bugs/vault-token-limits.md)
+- [A watch that resumed from before a share didn't tell of it](bugs/watch-from-before-a-share.md)
 - [A watch skipped its first changes after a lapsed lease](bugs/watch-skips.md)
+- [A watch went on in another app](bugs/watch-went-on-in-another-app.md)
 - [A withdrawal said "Done" in vain, or cut off nodes that served](bugs/withdrawals-that-misfire.md)
 - [A withdrawn proposal still gave away a root, a release or a backup](bugs/withdrawn-proposals.md)
+- [A withdrawn recovery was carried out, and lost a write](bugs/withdrawn-recovery.md)
+- [A replica whose proposal had been withdrawn could get a slot that no folder believed](bugs/withdrawn-replica-gets-a-slot.md)
+- [Writes whose bodies had no clear end were carried out](bugs/writes-without-a-clear-end.md)
 - [What a wrong time had dated outlived `time set`](bugs/wrong-time-outlived-its-correction.md)

@@ -192,3 +192,20 @@ fn disks_that_something_else_has_filled_take_deletes() -> Checked {
     assert!(takes_write(&mut world, second));
     Ok(())
 }
+
+/// A known issue: see the README. A write-off waits for a checkpoint, which takes no room from the ballast.
+#[test]
+#[should_panic(expected = "no delete is taken")]
+fn known_issue_a_lost_value_stops_disks_that_something_else_has_filled() {
+    let mut world = cluster(3, 0).unwrap();
+    lose_a_value(&mut world).unwrap();
+    for machine in world.nodes() {
+        let disk = &world.machines[machine].disk;
+        disk.set_size(1 << 30);
+        disk.set_ballast(1 << 20).unwrap();
+        disk.fill();
+    }
+    world.run_for(15 * SECOND).unwrap();
+    let delete = Write::new("junk", Action::Delete, Condition::Always);
+    assert!(takes_write(&mut world, delete), "no delete is taken");
+}
