@@ -1,4 +1,4 @@
-# A key whose stored answer was lost kept the cluster degraded
+# A key whose stored answer was lost kept the cluster degraded (open)
 
 **Found by** a model tester of the store, in the fix for [held writes](held-write-without-a-date.md).
 
@@ -6,6 +6,9 @@
 
 **Cause.** The key's answer is a value too. It used to go with its key after 15 to 30 minutes, but an app's newest keys now stay.
 
-**Fix.** A key whose answer is written off is erased once it has ended, as before. **Cost:** such a key no longer stops a held repeat without a `Date`.
+**A fix that was undone.** Such keys were erased once they had ended. But a write-off is not final. The next model tester failed all reads for over 15 minutes while the app wrote: every kept key was erased,
+and a repeat without `Date` applied over a newer write. That is worse than a note that stays.
 
-**Test.** `lifetimes::a_key_whose_answer_is_lost_is_not_kept_past_its_end`.
+**What a second try needs.** Keep the key, and drop only its answer, so that a repeat gets 504.
+
+**Test.** `lifetimes::known_issue_a_key_whose_answer_is_lost_is_kept_past_its_end`.

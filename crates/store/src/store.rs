@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kedge_core::{
     crypto::SecretKey,
     ids::{AppId, Hash},
-    log::{Block, DigestKey, Header, Key, Puts, Record, Space, ValueRef},
+    log::{Block, DigestKey, Header, Key, Puts, Record, ValueRef},
 };
 
 use crate::{
@@ -15,7 +15,7 @@ use crate::{
     copy::Copy,
     file::Source,
     frame::{self, Frame, Unsealed},
-    index::{PackedKey, pack, pack_parts, unpack},
+    index::{PackedKey, pack},
     log::Log,
     maintenance::Maintenance,
     state::Shared,
@@ -197,22 +197,6 @@ impl Store {
             is_wanted
         });
         records
-    }
-
-    /// Up to `limit` of an app's idempotency keys that end by this time, and whose answers are written off.
-    pub fn lost_keys(&self, app: AppId, time_ms: u64, limit: usize) -> Vec<Key> {
-        let (state, mut keys) = (self.shared.state.read(), Vec::new());
-        let start = pack_parts(app, Space::Idempotency, "");
-        if state.lost_values() > 0 {
-            state.index.scan_missing(&start, usize::MAX, |key, entry| {
-                let goes_on = key.starts_with(&start) && keys.len() < limit;
-                let is_lost = entry.placed_values().any(|it| it.is_missing());
-                let has_ended = entry.held.expires_ms.is_some_and(|it| it <= time_ms);
-                keys.extend((goes_on && is_lost && has_ended).then(|| unpack(key)));
-                goes_on
-            });
-        }
-        keys
     }
 
     pub fn usage(&self, app: AppId) -> Usage {

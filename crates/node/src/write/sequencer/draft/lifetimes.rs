@@ -332,8 +332,7 @@ impl Draft {
 
         // † A clock that hosts can't set must agree.
         let agreed_ms = leave.clock_ms.min(facts.time_ms);
-        // No app can delete these, so keeping them would keep the loss for good.
-        let mut keys = (facts.store).lost_keys(app, leave.keys_ms.min(agreed_ms), limit);
+        let mut keys = Vec::new();
         for (queue, most, excess, vouched_ms) in [
             (
                 Queue::IdempotencyKeys,
