@@ -230,7 +230,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A page of over 1,000 names was of several moments](bugs/long-page-of-two-moments.md)
 - [A client stayed on datagrams that could not carry its secrets](bugs/long-secrets-stuck-on-datagrams.md)
 - [`status` advised a loss on one node's word](bugs/loss-advised-on-one-word.md)
-- [A key whose stored answer was lost kept the cluster degraded](bugs/lost-key-answer-stays.md)
+- [A key whose stored answer was lost kept the cluster degraded (open)](bugs/lost-key-answer-stays.md)
 - [A lost value failed every read by prefix around it](bugs/lost-value-hides-its-neighbours.md)
 - [A value that no disk had could not be replaced or destroyed](bugs/lost-value-stops-its-own-cure.md)
 - [A lost value let its last holder be removed, and kept a survivor from going on](bugs/lost-values-and-removals.md)
