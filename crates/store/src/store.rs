@@ -128,6 +128,15 @@ impl Store {
         self.log.is_synced()
     }
 
+    /// Has the next sync cover the note that the applied block is anchored. Returns what to ask [`Self::is_durable`].
+    pub fn require_applied(&mut self) -> u64 {
+        self.log.require_all()
+    }
+
+    pub fn is_durable(&self, position: u64) -> bool {
+        self.log.is_durable(position)
+    }
+
     /// One that is stored but not applied.
     pub fn block(&self, hash: &Hash) -> Option<Block> {
         self.chain.get(hash)?.block.clone()
