@@ -24,6 +24,8 @@ const HISTORY_DIVISOR: u64 = 8;
 pub struct Chain {
     stored: BTreeMap<Hash, Stored>,
     heads: BTreeSet<Head>,
+    /// How many of them are not whole.
+    damaged: usize,
     pub history: History,
 }
 
@@ -34,7 +36,7 @@ pub struct Stored {
     /// Of each put's value.
     pub places: Vec<Place>,
     pub extent: Extent,
-    /// `None` only during a replay, which applies most blocks without needing them whole.
+    /// `None` during a replay, which applies most blocks without needing them whole, and after it if a value is damaged.
     pub block: Option<Block>,
 }
 
@@ -69,13 +71,21 @@ impl Chain {
             .block
             .as_ref()
             .map_or_else(|| stored.header.head(), Block::head);
+        self.remove(&head.hash);
+        self.damaged += usize::from(stored.block.is_none());
         self.heads.insert(head);
         self.stored.insert(head.hash, stored);
     }
 
-    pub fn take_all(&mut self) -> Vec<Stored> {
-        self.heads.clear();
-        std::mem::take(&mut self.stored).into_values().collect()
+    pub fn has_damaged(&self) -> bool {
+        self.damaged > 0
+    }
+
+    /// Takes out those that `is_taken` picks.
+    pub fn take(&mut self, is_taken: impl Fn(&Stored) -> bool) -> Vec<Stored> {
+        let taken = self.stored.iter().filter(|(_, it)| is_taken(it));
+        let hashes = Vec::from_iter(taken.map(|(hash, _)| *hash));
+        hashes.iter().filter_map(|it| self.remove(it)).collect()
     }
 
     /// Moves the state to an anchored header, applying whichever of its ancestors are stored.
@@ -85,7 +95,10 @@ impl Chain {
         let path = self.take_path(state.head, head, values, tuning);
         let mut before = (state.head.hash, state.applied.digest);
         for stored in &path {
-            let block = stored.block.as_ref().expect("an open store has its blocks");
+            let Some(block) = &stored.block else {
+                frame::apply_changes(&mut state.index, &stored.changes, &stored.places);
+                continue;
+            };
             let is_exact = before == (stored.header.parent, state.index.totals().digest);
             frame::apply_block(&mut state.index, block, &stored.places, is_exact);
             before = (block.head().hash, stored.header.digest);
@@ -136,6 +149,7 @@ impl Chain {
 
     fn remove(&mut self, hash: &Hash) -> Option<Stored> {
         let stored = self.stored.remove(hash)?;
+        self.damaged -= usize::from(stored.block.is_none());
         self.heads.remove(&Head {
             height: stored.header.height,
             hash: *hash,

@@ -101,7 +101,8 @@ pub struct Found {
 impl Found {
     /// The values that follow it, each with its offset.
     pub fn values(&self) -> impl Iterator<Item = (ValueRef, u64)> + use<> {
-        (self.frame.values().into_iter()).scan(self.values_start, |next, value| {
+        let values = (self.end > self.values_start).then(|| self.frame.values());
+        (values.into_iter().flatten()).scan(self.values_start, |next, value| {
             let end = *next + u64::from(value.len) + TAG_BYTES as u64;
             Some((value, std::mem::replace(next, end)))
         })

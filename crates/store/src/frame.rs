@@ -35,6 +35,7 @@ pub enum Frame {
     /// From a peer's state.
     Merged(Vec<Change>),
     /// Followed by these values, which came from a peer or from a segment that is being emptied.
+    /// If none follow, they were missing. Earlier releases take that for copies that are damaged.
     Values(Vec<(PackedKey, ValueRef)>),
     /// Opens a checkpoint.
     Start { applied: Header, history: History },

@@ -105,11 +105,9 @@ impl Store {
             damaged: Default::default(),
             snapshots: Default::default(),
         });
-        for mut stored in chain.take_all() {
+        for mut stored in chain.take(|_| true) {
             stored.block = shared.read_block(stored.extent.place);
-            if stored.block.is_some() {
-                chain.insert(stored);
-            }
+            chain.insert(stored);
         }
         let mut rng = ChaCha20Rng::from_seed(*seed.subkey("store", &[]).expose());
         let mut store = Self {
@@ -138,7 +136,6 @@ impl Store {
                 return Err(error);
             }
         }
-        store.doubt_all_segments();
         let is_small = store.stats().secrets <= CHECKED_AT_OPEN as u64;
         let room = Room {
             items: if is_small {
@@ -148,8 +145,11 @@ impl Store {
             },
             bytes: 32 << 20,
         };
+        store.retry_here(room.clone());
+        store.doubt_all_segments();
+        store.on_losses_saved();
         let checked = maintenance::sweep(&store.shared, Vec::new(), room, |_| true);
-        store.forget_values(checked.damaged);
+        store.doubt_values(checked.damaged);
         store.check_digest();
         Ok(store)
     }

@@ -102,7 +102,7 @@ impl Located {
 
     pub fn read_from(&self, source: Source) -> Option<Bytes> {
         self.segment.as_ref()?.read_value(
-            self.placed.place.offset.into(),
+            self.placed.place.undoubted().offset.into(),
             &self.placed.value,
             source,
         )

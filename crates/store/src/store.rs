@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kedge_core::{
     crypto::SecretKey,
     ids::{AppId, Hash},
-    log::{Block, DigestKey, Header, Key, Puts, Record, ValueRef},
+    log::{Block, DigestKey, Head, Header, Key, Puts, Record, ValueRef},
 };
 
 use crate::{
@@ -54,8 +54,10 @@ impl Store {
     ///
     /// False during a copy or a repair, and while lost files are being written again.
     pub fn is_whole(&self) -> bool {
+        let is_saved = !self.has_unsaved_losses();
         let state = self.shared.state.read();
-        state.is_verified()
+        is_saved
+            && state.is_verified()
             && state.index.totals().missing_values == state.lost_values()
             && self.maintenance.is_sound(state.index.totals())
             && self.shared.damaged.lock().is_empty()
@@ -81,6 +83,7 @@ impl Store {
     pub fn stored_headers(&self) -> Vec<Header> {
         self.chain
             .all()
+            .filter(|stored| stored.block.is_some())
             .map(|stored| stored.header.clone())
             .collect()
     }
@@ -94,7 +97,8 @@ impl Store {
     /// is stored already, or not above the applied height, changes nothing.
     pub fn append(&mut self, block: &Block) {
         let head = block.head();
-        if head.height <= self.applied.height || self.chain.get(&head.hash).is_some() {
+        let is_stored = (self.chain.get(&head.hash)).is_some_and(|it| it.block.is_some());
+        if head.height <= self.applied.height || is_stored {
             return;
         }
         let (extent, places) = self.log.append(Unsealed::Block(block.clone()));
@@ -163,6 +167,28 @@ impl Store {
         if !may_wait {
             self.log.require_all();
         }
+    }
+
+    /// If the stored blocks lead to `head` only through ones with damaged values, the lowest of those.
+    pub fn first_damaged_before(&self, head: Head) -> Option<Header> {
+        let last = self
+            .chain
+            .get(&head.hash)
+            .filter(|_| self.chain.has_damaged());
+        let path = std::iter::successors(last, |it| self.chain.get(&it.header.parent));
+        let is_joined = path.clone().last()?.header.parent == self.shared.state.read().head.hash;
+        let first = path.filter(|it| it.block.is_none()).last()?;
+        is_joined.then(|| first.header.clone())
+    }
+
+    /// Applies an anchored child that [`Self::first_damaged_before`] gave. Its damaged values are then missing.
+    pub fn apply_damaged(&mut self, header: &Header) {
+        self.end_echoes();
+        self.advance(header);
+        self.restart_copy();
+        // One that has begun could not write this block again.
+        self.start_checkpoint();
+        self.log.require_all();
     }
 
     /// Jumps to an anchored header, keeping all old data that matches its state. Later blocks are

@@ -94,6 +94,7 @@ impl Tuning {
 }
 
 /// What is left of a batch. The item that fills it may overshoot, so that each batch has at least one.
+#[derive(Clone)]
 pub struct Room {
     pub items: usize,
     pub bytes: usize,

@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use kedge_core::write::{Action, Condition, Write};
 use kedge_registry::admin::{self, Revocation};
-use kedge_store::Disk;
+use kedge_store::{Disk, Tuning};
 use kedge_testkit::{BadReads, MemDisk};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
 use crate::{
     clients::{Kind, PROBE_CLIENT, Served},
@@ -15,7 +17,7 @@ use crate::{
     progress::PATIENCE,
     regressions::cluster,
     violation::Checked,
-    world::{Ending, MachineId, World},
+    world::{Ending, Layout, MachineId, World},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -44,6 +46,10 @@ fn reads_that_fail_everywhere_for_a_while_lose_nothing() -> Checked {
 
 /// Stores the secret `junk`, and alters its value on every disk. Returns the disks as they were before that.
 fn lose_a_value(world: &mut World) -> Checked<Vec<(MachineId, MemDisk)>> {
+    lose_a_value_after(world, SECOND)
+}
+
+fn lose_a_value_after(world: &mut World, wait: Duration) -> Checked<Vec<(MachineId, MemDisk)>> {
     world.set_load(None);
     world.run_for(2 * SECOND)?;
     world.begin(
@@ -51,7 +57,7 @@ fn lose_a_value(world: &mut World) -> Checked<Vec<(MachineId, MemDisk)>> {
         Kind::Write(world.put("junk".into(), LARGE)),
         None,
     );
-    world.run_for(SECOND)?;
+    world.run_for(wait)?;
     let whole = copy_disks(world, world.nodes());
     for (machine, disk) in copy_disks(world, world.nodes()) {
         for (name, bytes) in disk.contents() {
@@ -110,6 +116,28 @@ fn a_lost_value_comes_back_with_a_disk_that_has_it() -> Checked {
     world.demand_progress(PATIENCE)?;
     world.p7_goes_quiet()?;
     assert!(reads_junk(&mut world)?);
+    Ok(())
+}
+
+#[test]
+fn a_value_that_is_lost_from_the_very_last_block_stops_only_its_own_reads() -> Checked {
+    for (seed, wait_ms) in (0..).zip([10, 20, 30, 40, 60, 80, 120]) {
+        // Across regions the registry would carry the block.
+        let layout = Layout {
+            replicas: 3,
+            regions: 1,
+            min_nodes: 3,
+            tuning: Tuning::tiny(),
+        };
+        let mut world = World::new(layout, ChaCha8Rng::seed_from_u64(seed));
+        world.start(3);
+        world.await_service(PATIENCE)?;
+        lose_a_value_after(&mut world, Duration::from_millis(wait_ms))?;
+        world.demand_progress(PATIENCE)?;
+        let delete = Write::new("junk", Action::Delete, Condition::Always);
+        world.begin(PROBE_CLIENT, Kind::Write(delete), None);
+        world.p7_goes_quiet()?;
+    }
     Ok(())
 }
 
@@ -187,25 +215,39 @@ fn disks_that_something_else_has_filled_take_deletes() -> Checked {
     assert!(takes_write(&mut world, first));
     // Each node must note its new keys before it stores more.
     let unused = Revocation::Release(crate::world::keys::measurement(99));
+    let keys = |world: &World| {
+        let of = |it: MachineId| world.machines[it].disk.contents().remove("keys");
+        Vec::from_iter(world.nodes().map(of))
+    };
+    let before = keys(&world);
     world.order(admin::Action::Revoke(unused));
     world.run_for(3 * SECOND)?;
+    assert!(std::iter::zip(before, keys(&world)).all(|(old, new)| old != new));
     assert!(takes_write(&mut world, second));
     Ok(())
 }
 
-/// A known issue: see the README. A write-off waits for a checkpoint, which takes no room from the ballast.
 #[test]
-#[should_panic(expected = "no delete is taken")]
-fn known_issue_a_lost_value_stops_disks_that_something_else_has_filled() {
-    let mut world = cluster(3, 0).unwrap();
-    lose_a_value(&mut world).unwrap();
-    for machine in world.nodes() {
-        let disk = &world.machines[machine].disk;
-        disk.set_size(1 << 30);
-        disk.set_ballast(1 << 20).unwrap();
-        disk.fill();
+fn a_lost_value_does_not_stop_disks_that_something_else_has_filled() -> Checked {
+    for restarts in [false, true] {
+        let mut world = cluster(3, 0)?;
+        lose_a_value(&mut world)?;
+        if restarts {
+            world.run_for(15 * SECOND)?;
+        }
+        for machine in world.nodes() {
+            let disk = &world.machines[machine].disk;
+            disk.set_size(1 << 30);
+            disk.set_ballast(1 << 20).unwrap();
+            disk.fill();
+            if restarts {
+                world.end_all(machine, Ending::Kill);
+                world.boot(machine);
+            }
+        }
+        world.run_for(15 * SECOND)?;
+        let delete = Write::new("junk", Action::Delete, Condition::Always);
+        assert!(takes_write(&mut world, delete), "no delete is taken");
     }
-    world.run_for(15 * SECOND).unwrap();
-    let delete = Write::new("junk", Action::Delete, Condition::Always);
-    assert!(takes_write(&mut world, delete), "no delete is taken");
+    Ok(())
 }

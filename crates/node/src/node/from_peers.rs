@@ -146,11 +146,25 @@ impl Node {
         let (unseal_key, ledger) = (&self.setup.unseal_key, self.ledger.as_mut());
         let holdings = Holdings { secret, ledger };
         if (self.catch_up).on_answer((from, id), answer, holdings, unseal_key, &mut self.cx) {
-            let applied = self.ledger.as_ref().map(Ledger::applied);
-            self.receipts = Receipts::starting_at(applied.map_or(0, |head| head.height));
-            self.forwards.on_skipped_blocks();
-            self.role.step_down();
+            self.on_jumped();
         }
+        self.pass_damaged_block();
+    }
+
+    pub(super) fn pass_damaged_block(&mut self) {
+        if let Some(ledger) = &mut self.ledger
+            && ledger.pass_damaged(&mut self.cx)
+        {
+            self.catch_up.reset(ledger);
+            self.on_jumped();
+        }
+    }
+
+    fn on_jumped(&mut self) {
+        let applied = self.ledger.as_ref().map(Ledger::applied);
+        self.receipts = Receipts::starting_at(applied.map_or(0, |head| head.height));
+        self.forwards.on_skipped_blocks();
+        self.role.step_down();
     }
 
     /// From a parent, or from this node's own sequencer.

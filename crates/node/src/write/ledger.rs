@@ -32,6 +32,8 @@ const REPORTED_TERMS: usize = 8;
 const MAX_MISSING_WHILE_SERVING: u64 = 256;
 const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
 const WARNING_PERIOD: Duration = Duration::from_secs(5);
+/// A whole block also brings its receipts and its audit records.
+const PEERS_FIRST_FOR: Duration = Duration::from_secs(2);
 const SYNC_RETRY: Duration = Duration::from_millis(500);
 
 pub(crate) struct Ledger {
@@ -58,6 +60,8 @@ pub(crate) struct Ledger {
     on_chain: bool,
     /// Whether the store was whole, and has had only a little damage since.
     is_readable: bool,
+    /// Since when a damaged block has stood before an anchored one.
+    damaged_since: Option<Duration>,
     /// What the running sync will allow this node to say.
     syncing: Option<Ack>,
     synced_from: Duration,
@@ -101,6 +105,7 @@ impl Ledger {
             anchored: BTreeMap::new(),
             on_chain: false,
             is_readable: false,
+            damaged_since: None,
             syncing: None,
             synced_from: Duration::ZERO,
             usual_sync: Duration::ZERO,
@@ -334,8 +339,36 @@ impl Ledger {
     /// Jumps to an anchored block. The state is not whole again until it has been copied.
     pub fn begin_copy(&mut self, header: &Header) {
         self.asides.before_copy(&mut self.store);
-        self.asides.on_reached(header);
         self.store.begin_copy(header);
+        self.on_jumped(header);
+    }
+
+    /// Goes on through a stored block with a damaged value, if no peer has given it whole. Returns whether it did so now.
+    pub fn pass_damaged(&mut self, cx: &mut Context) -> bool {
+        let first = |head| self.store.first_damaged_before(head);
+        let damaged = self.anchored_heads().find_map(first);
+        let Some(header) = damaged.filter(|_| self.is_checked) else {
+            self.damaged_since = self.damaged_since.filter(|_| self.lacks_anchored());
+            return false;
+        };
+        if !cx.due(*self.damaged_since.get_or_insert(cx.now) + PEERS_FIRST_FOR) {
+            return false;
+        }
+        if header.parent != self.applied.hash {
+            self.anchored.insert(header.height - 1, header.parent);
+            return false;
+        }
+        tracing::warn!(
+            height = header.height,
+            "no peer has given a block that is damaged here, so the node takes what is left of it"
+        );
+        self.store.apply_damaged(&header);
+        self.on_jumped(&header);
+        true
+    }
+
+    fn on_jumped(&mut self, header: &Header) {
+        self.asides.on_reached(header);
         (self.first_height, self.is_readable) = (header.height, false);
         self.reach(header.head());
     }
@@ -410,7 +443,7 @@ impl Ledger {
         let is_due = std::mem::take(&mut self.has_just_maintained)
             || cx.every(&mut self.next_maintenance, MAINTENANCE_PERIOD);
         if self.on_chain && !self.lacks_anchored() {
-            self.store.on_caught_up();
+            self.store.on_caught_up(self.is_checked);
         }
         if is_due && let Some(job) = self.store.maintain() {
             cx.start(Work::Maintain(job));

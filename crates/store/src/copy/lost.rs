@@ -4,7 +4,10 @@
 
 use std::sync::Arc;
 
-use kedge_core::{log::ValueRef, status::Lost};
+use kedge_core::{
+    log::{Record, ValueRef},
+    status::Lost,
+};
 
 use super::{
     CopyReply, CopyRequest,
@@ -54,24 +57,18 @@ impl Inquest {
 
 impl Store {
     pub fn inquest(&self) -> Inquest {
-        let (state, mut values) = (self.shared.state.read(), Vec::new());
-        state.index.scan_missing(&[], usize::MAX, |key, entry| {
-            let missing = entry.placed_values().filter(|it| it.is_missing());
-            values.extend(missing.map(|it| (key.to_vec(), it.value)));
-            true
-        });
+        let state = self.shared.state.read();
         Inquest {
-            values: values.into(),
+            values: state.index.missing().into(),
             losses: state.losses,
             lacked: 0,
         }
     }
 
-    /// The store counts as whole without these values, once a checkpoint has them as missing, and until another goes missing.
+    /// The store counts as whole without these values, once its disk has them as missing, and until another goes missing.
     pub fn write_off(&mut self, inquest: &Inquest) {
         self.shared.state.write().written_off = Some(inquest.losses);
-        // † A start checks only a sample of the values, and would vouch for these without saying that it lacks them.
-        self.rewrite();
+        self.save_losses();
     }
 
     /// Whether it lacks values, and has written them all off.
@@ -83,6 +80,20 @@ impl Store {
     pub fn lost_digest(&self) -> Option<u64> {
         let state = self.shared.state.read();
         (state.lost_values() > 0).then_some(state.index.totals().missing_digest)
+    }
+
+    /// Some of the records from `start` on that have a lost value. Moves `start` past them, and round from the end.
+    pub fn lost_records(&self, start: &mut Vec<u8>, limit: usize) -> Vec<Record> {
+        let (state, mut records, mut next) = (self.shared.state.read(), Vec::new(), None);
+        if state.lost_values() > 0 {
+            let unseen = state.index.scan_missing(start, limit, |key, entry| {
+                next = (records.len() == limit).then(|| key.to_vec());
+                records.extend((next.is_none() && entry.missing() > 0).then(|| entry.record(key)));
+                next.is_none()
+            });
+            *start = next.or(unseen).unwrap_or_default();
+        }
+        records
     }
 
     pub fn lost(&self) -> Option<Lost> {

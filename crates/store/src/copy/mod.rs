@@ -248,7 +248,8 @@ impl Store {
     /// Whether values must wait for upkeep, which a disk that is quite full would stop. A repair's few need not.
     fn awaits_room(&self) -> bool {
         self.missing_values() > FEW_VALUES
-            && self.needs_room_to_copy()
+            && self.copy.is_fed
+            && self.is_short_of_room()
             && self.space().is_some_and(|it| it.used < it.capacity)
     }
 

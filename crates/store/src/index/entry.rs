@@ -59,6 +59,28 @@ impl Place {
         offset: 0,
     };
 
+    /// Beyond the end of any segment, so earlier releases take such a place for missing too.
+    const DOUBT: u32 = 1 << 31;
+
+    /// For after a failed read. The value counts as missing, but it may still be there.
+    pub(super) fn doubted(self) -> Self {
+        let offset = self.offset | Self::DOUBT;
+        Self { offset, ..self }
+    }
+
+    pub fn undoubted(self) -> Self {
+        let offset = self.offset & !Self::DOUBT;
+        Self { offset, ..self }
+    }
+
+    pub fn is_doubted(self) -> bool {
+        self.offset & Self::DOUBT != 0
+    }
+
+    pub fn is_missing(self) -> bool {
+        self == Self::MISSING || self.is_doubted()
+    }
+
     pub(super) fn to_bytes(self) -> [u8; 8] {
         (u64::from(self.offset) << 32 | u64::from(self.segment)).to_le_bytes()
     }
@@ -100,7 +122,12 @@ pub struct Placed {
 
 impl Placed {
     pub fn is_missing(&self) -> bool {
-        self.place == Place::MISSING
+        self.place.is_missing()
+    }
+
+    pub fn undoubted(self) -> Self {
+        let place = self.place.undoubted();
+        Self { place, ..self }
     }
 }
 
@@ -175,7 +202,7 @@ impl Entry {
     }
 
     pub fn missing(&self) -> u32 {
-        let missing = self.places.iter().filter(|it| **it == Place::MISSING);
+        let missing = self.places.iter().filter(|it| it.is_missing());
         missing.count() as u32
     }
 }

@@ -22,7 +22,7 @@ pub use ends::Queue;
 pub use entry::{
     END, Entry, NAME_START, PackedKey, Place, Placed, owner, pack, pack_bytes, pack_parts, unpack,
 };
-use kedge_core::log::{Digest, DigestKey, Key, Record};
+use kedge_core::log::{Digest, DigestKey, Key, Record, ValueRef};
 use leaf::Leaf;
 pub use leaf::SavedLeaf;
 pub use parts::Parts;
@@ -89,13 +89,24 @@ impl Index {
     /// Notes copies of values, if the key still has those. A long history is rewritten once for all of them.
     pub fn place(&mut self, key: &[u8], copies: &[Placed]) {
         self.move_slots(key, |placed| {
-            let mut copies = copies.iter().filter(|it| !it.is_missing());
+            let is_better = |it: &&Placed| {
+                !it.is_missing() || (it.place.is_doubted() && placed.place == Place::MISSING)
+            };
+            let mut copies = copies.iter().filter(is_better);
             Some(copies.rfind(|it| it.value == placed.value)?.place)
         });
     }
 
-    /// Notes that values can't be read, unless they have moved since.
-    pub fn forget(&mut self, key: &[u8], places: &[Place]) {
+    /// Notes that reads of some of a key's values have failed.
+    pub fn doubt(&mut self, key: &[u8], has_failed: impl Fn(&Placed) -> bool) {
+        // † A failed read says nothing about what is stored, and no frame may be left to say where.
+        self.move_slots(key, |it| {
+            (!it.is_missing() && has_failed(it)).then(|| it.place.doubted())
+        });
+    }
+
+    /// Notes that these places are gone.
+    fn forget(&mut self, key: &[u8], places: &[Place]) {
         self.move_slots(key, |it| {
             places.contains(&it.place).then_some(Place::MISSING)
         });
@@ -119,6 +130,16 @@ impl Index {
         let mut first = leaves.by_ref().take(most);
         let went_on = first.all(|(_, leaf)| leaf.missing == 0 || leaf.scan(start, &mut visit));
         Some(leaves.next().filter(|_| went_on)?.0.to_vec())
+    }
+
+    pub fn missing(&self) -> Vec<(PackedKey, ValueRef)> {
+        let mut values = Vec::new();
+        self.scan_missing(&[], usize::MAX, |key, entry| {
+            let missing = entry.placed_values().filter(|it| it.is_missing());
+            values.extend(missing.map(|it| (key.to_vec(), it.value)));
+            true
+        });
+        values
     }
 
     /// Where the range ends, or sooner if it has more than this many leaves.
@@ -225,7 +246,7 @@ impl Index {
             self.totals.count(key, entry, 1);
             let lost = entry
                 .placed_values()
-                .filter(|placed| !placed.is_missing() && !exists(*placed));
+                .filter(|placed| placed.place != Place::MISSING && !exists(placed.undoubted()));
             let places = Vec::from_iter(lost.map(|placed| placed.place));
             gone.extend((!places.is_empty()).then(|| (key.to_vec(), places)));
         });

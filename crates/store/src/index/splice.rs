@@ -4,9 +4,7 @@ use std::ops::Bound::{Excluded, Included};
 
 use kedge_core::log::{Digest, DigestKey};
 
-use super::{
-    Bound, Entry, Index, PackedKey, Place, Placed, SavedLeaf, Totals, cell, leaf, leaf::Leaf,
-};
+use super::{Bound, Entry, Index, PackedKey, Placed, SavedLeaf, Totals, cell, leaf, leaf::Leaf};
 
 /// Leaves room in a leaf for its keys' next writes.
 const FILL_BYTES: usize = leaf::MAX_BYTES * 7 / 8;
@@ -97,7 +95,7 @@ impl Index {
         self.update(key, None, |other| {
             for (value, place) in entry.held.values().zip(&mut entry.places) {
                 let placed = other.and_then(|it| it.placed(value));
-                if let Some(placed) = placed.filter(|_| *place == Place::MISSING) {
+                if let Some(placed) = placed.filter(|it| place.is_missing() && !it.is_missing()) {
                     *place = placed.place;
                 }
             }

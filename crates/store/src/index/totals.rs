@@ -28,6 +28,8 @@ pub struct Totals {
     pub by_app: FxHashMap<AppId, Usage>,
     /// The bytes in use, for each segment that has any.
     pub by_segment: FxHashMap<u32, u64>,
+    /// How many places are in doubt, for each segment that has any.
+    pub doubted: FxHashMap<u32, u64>,
 }
 
 impl Totals {
@@ -48,6 +50,8 @@ impl Totals {
                 add(&mut self.missing_values, 1);
                 let term = digest_term(placed.value).wrapping_mul(sign as u64);
                 self.missing_digest = self.missing_digest.wrapping_add(term);
+                let doubts = (placed.place.segment, placed.place.is_doubted().into());
+                tally(&mut self.doubted, doubts, sign);
                 continue;
             }
             if run.0 != placed.place.segment {
@@ -75,14 +79,8 @@ impl Totals {
         }
     }
 
-    fn use_segment(&mut self, (segment, bytes): (u32, u64), sign: i64) {
-        if bytes > 0 {
-            let used = self.by_segment.entry(segment).or_default();
-            *used = used.wrapping_add_signed(sign * bytes as i64);
-            if *used == 0 {
-                self.by_segment.remove(&segment);
-            }
-        }
+    fn use_segment(&mut self, bytes: (u32, u64), sign: i64) {
+        tally(&mut self.by_segment, bytes, sign);
     }
 
     pub(super) fn add(&mut self, other: Self) {
@@ -96,6 +94,7 @@ impl Totals {
             missing_digest,
             by_app,
             by_segment,
+            doubted,
         } = other;
         self.digest ^= digest;
         self.records += records;
@@ -107,8 +106,17 @@ impl Totals {
         for (app, usage) in by_app {
             self.by_app.entry(app).or_default().add(usage);
         }
-        for (segment, used) in by_segment {
-            *self.by_segment.entry(segment).or_default() += used;
+        (by_segment.into_iter()).for_each(|it| self.use_segment(it, 1));
+        (doubted.into_iter()).for_each(|it| tally(&mut self.doubted, it, 1));
+    }
+}
+
+fn tally(sums: &mut FxHashMap<u32, u64>, (segment, amount): (u32, u64), sign: i64) {
+    if amount > 0 {
+        let sum = sums.entry(segment).or_default();
+        *sum = sum.wrapping_add_signed(sign * amount as i64);
+        if *sum == 0 {
+            sums.remove(&segment);
         }
     }
 }

@@ -25,7 +25,7 @@ pub(crate) struct Checkpoints {
     pending: Option<Pending>,
     /// A checkpoint of lower order relies on files that are damaged or lost.
     sound_from: u64,
-    /// A new checkpoint would leave behind the damage that the open found, or a segment whose turn has come.
+    /// A new checkpoint would leave behind the damage that the open found, a doubt that has ended, or a segment whose turn has come.
     is_wanted: bool,
     /// Whether the newest has twins and sums, or soon will.
     has_twins: bool,
@@ -60,6 +60,10 @@ impl Checkpoints {
     /// Makes sure that a restart will soon not need the segment of this order.
     pub(super) fn want_past(&mut self, order: u64) {
         self.is_wanted |= self.order() <= order;
+    }
+
+    pub(super) fn want(&mut self) {
+        self.is_wanted = true;
     }
 
     pub(super) fn is_settled(&self) -> bool {
@@ -150,7 +154,7 @@ impl Store {
     }
 
     /// Starts a segment from which a replay needs no earlier frame, and returns its order.
-    fn start_checkpoint(&mut self) -> u64 {
+    pub(crate) fn start_checkpoint(&mut self) -> u64 {
         let order = self.log.roll();
         // A replay ends at the last such frame.
         if !self.may_hide_later_state() {
@@ -159,7 +163,7 @@ impl Store {
         // † The checkpoint does not cover the blocks that are not applied, so they are written again.
         for block in self
             .chain
-            .take_all()
+            .take(|stored| stored.block.is_some())
             .into_iter()
             .filter_map(|stored| stored.block)
         {

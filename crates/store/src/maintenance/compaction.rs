@@ -37,7 +37,7 @@ impl Store {
     }
 
     pub(super) fn compacted(&mut self, sweep: Sweep) {
-        self.forget_values(sweep.damaged);
+        self.doubt_values(sweep.damaged);
         if !sweep.read.is_empty() {
             self.maintenance.compaction.moved_bytes += self.write_values(sweep.read, &sweep.values);
         }
@@ -52,7 +52,9 @@ impl Store {
         }
         let retiring = &mut self.maintenance.compaction.retiring;
         if let Some((mut ids, _)) = retiring.take_if(|it| self.log.is_durable(it.1)) {
-            ids.retain(|id| !self.is_unsearched(*id));
+            let state = self.shared.state.read();
+            ids.retain(|id| used(&state, *id) == 0 && !self.may_have_missing(&state, *id));
+            drop(state);
             for id in ids {
                 self.maintenance.lost.remove(&id);
                 if let Some(segment) = self.shared.state.write().segments.remove(&id) {
@@ -138,7 +140,7 @@ impl Store {
             .segments
             .values()
             .filter(|segment| segment.order < replayed_from && !self.copy.is_filling(segment.id))
-            .filter(|segment| !self.is_unsearched(segment.id))
+            .filter(|segment| !self.may_have_missing(state, segment.id))
             .collect();
         if !old.is_empty() {
             let history = self.chain.history.segments();

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kedge_core::log::ValueRef;
 
-use super::salvage::{Search, Searched};
+use super::{
+    retry::{self, Retried},
+    salvage::{Search, Searched},
+};
 use crate::{
     file::{DataFile, FlushError},
     frame::Frame,
@@ -43,6 +46,7 @@ pub(super) enum Task {
         start: PackedKey,
         segments: Vec<u32>,
     },
+    Retry(PackedKey),
     Salvage(Search),
     ScrubValues(PackedKey),
     ScrubFrames(Arc<DataFile>, u64),
@@ -60,6 +64,7 @@ pub(super) enum Outcome {
     CheckpointCommitted(Arc<DataFile>, bool),
     Removed(bool),
     Compacted(Sweep),
+    Retried(Retried),
     Searched(Searched),
     /// With the bounds of the leaves whose records don't have their digests.
     ValuesScrubbed(Sweep, Vec<PackedKey>),
@@ -114,6 +119,9 @@ impl MaintenanceJob {
                 Outcome::Compacted(sweep(shared, start, shared.tuning.batch(), |place| {
                     segments.contains(&place.segment)
                 }))
+            }
+            Task::Retry(start) => {
+                Outcome::Retried(retry::run(shared, &start, shared.tuning.batch()))
             }
             Task::Salvage(search) => Outcome::Searched(search.run(shared)),
             Task::ScrubValues(start) => {

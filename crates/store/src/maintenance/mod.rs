@@ -4,6 +4,8 @@ mod checkpoint;
 mod compaction;
 mod echo;
 mod jobs;
+mod losses;
+mod retry;
 mod salvage;
 mod scrub;
 mod space;
@@ -18,6 +20,8 @@ pub(crate) use jobs::sweep;
 pub use jobs::{Maintained, MaintenanceJob};
 use jobs::{Outcome, Task};
 use kedge_core::log::Header;
+use losses::Losses;
+use retry::Retry;
 use salvage::Salvage;
 use scrub::Scrub;
 use turnover::Turnover;
@@ -37,6 +41,8 @@ pub(crate) struct Maintenance {
     checkpoints: Checkpoints,
     compaction: Compaction,
     echo: Echo,
+    losses: Losses,
+    retry: Retry,
     salvage: Salvage,
     scrub: Scrub,
     turnover: Turnover,
@@ -106,6 +112,7 @@ impl Store {
             self.echo();
         }
         self.take_damage_reports();
+        self.save_losses();
         // A file that is yet to be linked must not be removed.
         if self.maintenance.is_running || self.log.is_setting_aside() {
             return None;
@@ -149,6 +156,7 @@ impl Store {
             }
             Outcome::Removed(is_ok) => self.maintenance.note_outcome(is_ok),
             Outcome::Compacted(sweep) => self.compacted(sweep),
+            Outcome::Retried(retried) => self.retried(retried),
             Outcome::Searched(searched) => self.searched(searched),
             Outcome::ValuesScrubbed(sweep, misdigested) => {
                 self.digest_anew(&misdigested);
@@ -188,14 +196,18 @@ impl Store {
     }
 
     /// For when no later block is anchored. A store that must be saved anew to be whole can't wait for one, since that may need its ack.
-    pub fn on_caught_up(&mut self) {
-        if !self.maintenance.checkpoints.is_sound() {
+    pub fn on_caught_up(&mut self, is_confirmed: bool) {
+        let must_save = !self.maintenance.checkpoints.is_sound() || self.has_unsaved_losses();
+        if must_save {
             self.maintenance.doubted = None;
+        }
+        if (must_save || is_confirmed) && self.chain.has_damaged() {
+            self.chain.take(|stored| stored.block.is_none());
         }
     }
 
     fn may_hide_later_state(&self) -> bool {
-        self.maintenance.doubted.as_ref() == Some(&self.applied)
+        self.maintenance.doubted.as_ref() == Some(&self.applied) || self.chain.has_damaged()
     }
 
     /// Whether a peer is giving the state, and the disk can't hold that beside the old one.
@@ -216,10 +228,10 @@ impl Store {
 
     pub(crate) fn take_damage_reports(&mut self) {
         let damaged = mem::take(&mut *self.shared.damaged.lock());
-        self.forget_values(damaged);
+        self.doubt_values(damaged);
     }
 
-    pub(crate) fn forget_values(&mut self, damaged: Vec<(PackedKey, Place)>) {
+    pub(crate) fn doubt_values(&mut self, damaged: Vec<(PackedKey, Place)>) {
         if !damaged.is_empty() {
             // Damage seldom comes alone.
             self.maintenance.scrub.due = 0;
@@ -227,8 +239,8 @@ impl Store {
             let known = state.index.totals().missing_values;
             for of_key in damaged.chunk_by(|a, b| a.0 == b.0) {
                 let places = Vec::from_iter(of_key.iter().map(|(_, place)| *place));
-                state.index.forget(&of_key[0].0, &places);
-                (places.iter()).for_each(|it| self.maintenance.salvage.doubt(it.segment));
+                // Those that have moved since are spared.
+                (state.index).doubt(&of_key[0].0, |it| places.contains(&it.place));
             }
             // Several readers may have reported one value.
             let found = state.index.totals().missing_values - known;
@@ -256,6 +268,7 @@ impl Store {
         may_checkpoint
             .then(|| self.checkpoint_task())
             .flatten()
+            .or_else(|| self.next_retry().map(Task::Retry))
             .or_else(|| self.compaction_task())
             .or_else(|| self.next_search().map(Task::Salvage))
             .or_else(|| self.scrub_task())

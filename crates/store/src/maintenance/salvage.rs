@@ -1,6 +1,6 @@
 //! Looking on the store's own disk for the values that are missing, while no peer gives them.
 //!
-//! A read that failed may work later, and a record from a peer does not say where its value lies here. So a
+//! A record from a peer does not say where its value lies here, and a start may have failed to read it. So a
 //! segment that may have a missing value stays, however empty it looks, until all of it has been read without one.
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -12,8 +12,8 @@ use rustc_hash::FxHashMap;
 use crate::{
     Store,
     file::{DataFile, Source},
-    index::PackedKey,
-    state::Shared,
+    index::{PackedKey, Placed},
+    state::{Shared, State},
 };
 
 /// Peers go first, since they need no search.
@@ -22,7 +22,7 @@ const PEERS_TICKS: u64 = 10;
 const REST_TICKS: u64 = 30;
 
 /// By version.
-type Missing = FxHashMap<u64, (PackedKey, ValueRef)>;
+type Missing = FxHashMap<u64, (PackedKey, Placed)>;
 
 #[derive(Default)]
 pub(super) struct Salvage {
@@ -65,10 +65,14 @@ impl Search {
         let stretch = segment.read_stretch(self.offset..end, |frame| {
             let mut is_sound = frame.offset == self.sound_to;
             for (value, offset) in frame.values() {
-                if let Some(wanted) = missing.get(&value.version).filter(|it| it.1 == value) {
+                // A place that is in doubt keeps its segment, and is tried again without a copy.
+                let is_wanted = |it: &Placed| {
+                    it.value == value && it.place.undoubted() != segment.place(offset)
+                };
+                if let Some((key, _)) = missing.get(&value.version).filter(|it| is_wanted(&it.1)) {
                     let bytes = segment.read_value(offset, &value, Source::Disk);
                     is_sound &= bytes.is_some();
-                    found.extend(bytes.map(|bytes| (wanted.clone(), bytes)));
+                    found.extend(bytes.map(|bytes| ((key.clone(), value), bytes)));
                 }
             }
             if is_sound {
@@ -90,7 +94,7 @@ fn list_missing(shared: &Shared) -> Arc<Missing> {
         let index = &shared.state.read().index;
         next = index.scan_missing(&start, shared.tuning.batch_items, |key, entry| {
             for placed in entry.placed_values().filter(|it| it.is_missing()) {
-                missing.insert(placed.value.version, (key.to_vec(), placed.value));
+                missing.insert(placed.value.version, (key.to_vec(), placed));
             }
             true
         });
@@ -99,7 +103,7 @@ fn list_missing(shared: &Shared) -> Arc<Missing> {
 }
 
 impl Salvage {
-    pub fn doubt(&mut self, segment: u32) {
+    fn doubt(&mut self, segment: u32) {
         self.unsearched.insert(segment);
         (self.pass.iter_mut()).for_each(|pass| _ = pass.doubted.insert(segment));
     }
@@ -116,8 +120,9 @@ impl Store {
     }
 
     /// † It may have the last copy of a value that is missing, so it must stay.
-    pub(super) fn is_unsearched(&self, segment: u32) -> bool {
-        self.maintenance.salvage.unsearched.contains(&segment)
+    pub(super) fn may_have_missing(&self, state: &State, segment: u32) -> bool {
+        let is_unsearched = self.maintenance.salvage.unsearched.contains(&segment);
+        is_unsearched || state.index.totals().doubted.contains_key(&segment)
     }
 
     pub(crate) fn on_values_from_peer(&mut self) {

@@ -52,7 +52,7 @@ impl Store {
     }
 
     pub(super) fn values_scrubbed(&mut self, sweep: Sweep) {
-        self.forget_values(sweep.damaged);
+        self.doubt_values(sweep.damaged);
         let scrub = &mut self.maintenance.scrub;
         scrub.step = sweep.next.map(Step::Values).unwrap_or_else(|| {
             let (state, checkpoints) = (self.shared.state.read(), &self.maintenance.checkpoints);

@@ -40,12 +40,14 @@ pub(super) struct Recovered {
 enum Step {
     Changes(Vec<Change>, Vec<Place>),
     Values(Vec<(PackedKey, ValueRef)>, Vec<Place>),
+    Missing(Vec<(PackedKey, ValueRef)>),
 }
 
 /// What a step does to one key.
 enum Edit<'a> {
     Change(&'a Change, Place),
     Values(&'a [u8], SmallVec<[Placed; 2]>),
+    Missing(&'a [(PackedKey, ValueRef)]),
 }
 
 struct Recovery<'a> {
@@ -224,6 +226,7 @@ impl Recovery<'_> {
                 (self.applied, self.head, self.ends_unread) = (header, to, false);
             }
             Frame::Merged(changes) => self.steps.push(Step::Changes(changes, places)),
+            Frame::Values(values) if places.is_empty() => self.steps.push(Step::Missing(values)),
             Frame::Values(values) => self.steps.push(Step::Values(values, places)),
             // Its range may cross parts.
             Frame::Spliced { start, end, leaves } => {
@@ -252,6 +255,11 @@ impl Recovery<'_> {
                         edits[self.parts.of(key)].push(Edit::Values(key, copies));
                     }
                 }
+                Step::Missing(values) => {
+                    for of_key in values.chunk_by(|a, b| a.0 == b.0) {
+                        edits[self.parts.of(&of_key[0].0)].push(Edit::Missing(of_key));
+                    }
+                }
             }
         }
         let work = self.parts.iter_mut().zip(edits);
@@ -261,6 +269,9 @@ impl Recovery<'_> {
                 match edit {
                     Edit::Change(change, place) => change.apply(index, place),
                     Edit::Values(key, copies) => index.place(key, &copies),
+                    Edit::Missing(of_key) => index.doubt(&of_key[0].0, |placed| {
+                        of_key.iter().any(|(_, value)| *value == placed.value)
+                    }),
                 }
             }
         });

@@ -169,6 +169,20 @@ fn a_block_that_is_lost_from_the_log_costs_only_its_values() {
     }
 }
 
+#[test]
+fn a_burst_that_is_too_large_for_an_echo_is_soon_in_a_checkpoint() {
+    let (mut truth, mut node) = (Truth::default(), Node::tuned(1, Tuning::default()));
+    for writes in [puts(0..9000), Vec::new()] {
+        truth.block(&writes);
+        node.follow(&truth);
+        (0..10).for_each(|_| node.tick());
+    }
+    node.disk.corrupt(&node.files("log")[0], 20);
+    node.crash();
+    node.follow(&truth);
+    assert!(node.store.has_all_records());
+}
+
 fn outlasts_damage_to_its_checkpoint(truth: Truth, bytes: usize, step: usize) {
     let mut node = Node::new(1);
     node.store.allow_twin_frames();
@@ -358,4 +372,41 @@ fn a_value_that_is_written_off_is_still_missed_after_a_restart() {
     }
     node.crash();
     assert!(!node.store.is_whole());
+}
+
+#[test]
+fn a_stored_block_with_a_damaged_value_is_kept_and_costs_only_that_value() {
+    for (comes_whole, is_torn_later) in [(false, false), (false, true), (true, false)] {
+        let mut truth = history(100, 1);
+        let mut node = Node::with(1, &truth);
+        let writes = [Write::Put(1, 9), Write::Delete(2), Write::Put(500, 3000)];
+        let damaged = truth.block(&writes);
+        node.store.append(&damaged);
+        node.sync();
+        let name = node.files("log").pop().unwrap();
+        (node.disk).edit(&name, |log| *log.iter_mut().nth_back(1000).unwrap() ^= 1);
+        if is_torn_later {
+            node.disk.edit(&name, |log| log.extend([1; 9]));
+        }
+        // Neither upkeep nor restarts may drop it.
+        for _ in 0..40 {
+            node.crash();
+            node.store.append(truth.fork(&[]).last());
+            node.tick();
+        }
+        let child = truth.block(&puts([3]));
+        node.store.append(&child);
+        let first = node.store.first_damaged_before(child.head());
+        assert_eq!(first.as_ref(), Some(damaged.header()));
+        if !comes_whole {
+            node.store.apply_damaged(damaged.header());
+        }
+        for _ in 0..2 {
+            node.follow(&truth);
+            node.settle();
+            assert!(node.store.has_all_records());
+            assert_eq!(node.check(&truth), usize::from(!comes_whole));
+            node.crash();
+        }
+    }
 }

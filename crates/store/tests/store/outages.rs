@@ -1,6 +1,6 @@
 //! Disks that fail for a while, with no stored byte changed.
 
-use kedge_store::{Store, Tolerate, Tuning};
+use kedge_store::{Disk, Store, Tolerate, Tuning};
 use kedge_testkit::{BadReads, store::*};
 
 fn open(node: &Node, tolerate: Tolerate) -> Option<Store> {
@@ -124,4 +124,121 @@ fn a_span_that_lacks_a_value_does_not_cost_the_one_that_is_here() {
         node.store.merge(request, reply);
     }
     node.assert_holds(&truth);
+}
+
+/// Every value is read once while reads fail.
+fn outage(node: &mut Node, truth: &Truth) {
+    node.disk.set_bad_reads(Some(BadReads::Fail));
+    node.check(truth);
+    node.tick();
+}
+
+#[test]
+fn a_value_whose_frame_is_damaged_outlasts_an_outage() {
+    for (keys, restarts) in [(40, false), (40, true), (300, false), (300, true)] {
+        let truth = history(keys, 600 / keys);
+        let mut node = Node::with(1, &truth);
+        let (checkpoint, logs) = (node.files("index").remove(0), node.files("log"));
+        let is_old =
+            |it: &&String| it["log-v1-".len()..][..10] < checkpoint["index-v1-".len()..][..10];
+        assert!(logs.iter().any(|it| is_old(&it)));
+        for name in logs.iter().filter(is_old) {
+            node.disk.edit(name, |log| {
+                let mut at = 0;
+                while at < log.len() {
+                    log[at + 20] ^= 1;
+                    let field = |at| u32::from_le_bytes(log[at..][..4].try_into().unwrap());
+                    at += 16 + (field(at + 8) + field(at + 12)) as usize;
+                }
+            });
+        }
+        node.assert_holds(&truth);
+        outage(&mut node, &truth);
+        node.store.write_off(&node.store.inquest());
+        node.settle();
+        node.disk.set_bad_reads(None);
+        if restarts {
+            node.crash();
+            node.follow(&truth);
+        }
+        node.settle();
+        node.assert_holds(&truth);
+        node.crash();
+        node.assert_holds(&truth);
+    }
+}
+
+#[test]
+fn reads_that_fail_on_and_off_take_no_room() {
+    let mut truth = Truth::default();
+    (0..200).for_each(|n| drop(truth.block(&[Write::Put(n, 2000)])));
+    let mut node = Node::with(1, &truth);
+    let before = node.store.written_bytes();
+    for flap in 0..20 {
+        outage(&mut node, &truth);
+        node.disk.set_bad_reads(None);
+        (0..flap * 3).for_each(|_| node.tick());
+        assert!(node.store.written_bytes() < before * 11 / 10);
+    }
+    node.assert_holds(&truth);
+}
+
+#[test]
+fn what_peers_give_while_reads_fail_on_and_off_never_fills_the_disk() {
+    let mut truth = Truth::default();
+    (0..400).for_each(|n| drop(truth.block(&[Write::Put(n, 2000)])));
+    let (source, mut node) = (Node::with(1, &truth), Node::with(2, &truth));
+    let size = node.disk.used_bytes() * 8 / 5;
+    node.disk.set_size(size);
+    node.settle();
+    for _ in 0..10 {
+        outage(&mut node, &truth);
+        node.store.write_off(&node.store.inquest());
+        for _ in 0..200 {
+            if let Some(request) = node.store.next_copy_request() {
+                let (reply, _) = source.answer(&request).unwrap();
+                node.store.merge(request, reply);
+            }
+            node.tick();
+            assert!(node.disk.used_bytes() < size);
+        }
+        node.disk.set_bad_reads(None);
+        (0..10).for_each(|_| node.tick());
+    }
+    node.settle();
+    node.assert_holds(&truth);
+}
+
+#[test]
+fn a_full_disk_is_whole_again_after_an_outage_in_which_all_was_written_off() {
+    let truth = history(300, 1);
+    let mut node = Node::with(1, &truth);
+    node.disk.set_size(1 << 30);
+    node.disk.set_ballast(1 << 20).unwrap();
+    node.disk.fill();
+    outage(&mut node, &truth);
+    node.store.write_off(&node.store.inquest());
+    node.settle();
+    assert!(!node.store.is_whole(), "a start would not know of the loss");
+    node.disk.set_bad_reads(None);
+    node.settle();
+    node.assert_holds(&truth);
+    assert!(node.store.is_synced());
+}
+
+#[test]
+fn many_values_that_are_written_off_need_no_room_at_the_next_start() {
+    let truth = history(300, 1);
+    let mut node = Node::with(1, &truth);
+    for name in node.files("log").iter().take(3) {
+        node.disk.edit(name, |log| log[8..].fill(0));
+    }
+    node.settle();
+    assert!(node.store.missing_values() > 64);
+    node.store.write_off(&node.store.inquest());
+    node.settle();
+    node.disk.set_full(true);
+    node.crash();
+    node.store.write_off(&node.store.inquest());
+    assert!(node.store.is_whole() && node.store.is_synced());
 }
