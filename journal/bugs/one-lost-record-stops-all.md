@@ -23,8 +23,12 @@ wrote the new one before it knew the format, without sums. It now goes by the ol
 `a_checkpoint_gets_its_sums_at_the_raise_and_keeps_them_when_it_is_mended` show them.
 
 **What is left.** Damage that takes every copy, on every disk, still stops reads and writes until a backup is restored: `known_issue_damage_to_every_copy_of_a_record_on_every_disk_stops_all_writes`. Records of
-the last half second, and those of a flood of over about 25,000 keys a second or 8,192 at once, are in the log once until the next checkpoint. The very last block before a stop is lost whole
-if even one of its values is damaged on every disk, since no disk says yet that it was applied.
+the last half second are in the log once. So are those of a flood of over about 25,000 keys a second or 8,192 at once, until a checkpoint. A short flood used to bring none on, and now asks for one when it ends, at most
+once a minute: `a_burst_that_is_too_large_for_an_echo_is_soon_in_a_checkpoint`.
+
+**Why no fix ends that.** Take two histories that differ only in which key the lost frames changed. After the damage every disk of the one shows the same as every disk of the other, but for a digest that is a keyed hash
+of a record which nobody has. So for any key a node can't rule out that it was changed, and an answer or a conditional write could break P2. A table of each leaf's digest in the checkpoint would confine the doubt to one
+range of keys. But that is one more copy of a part of the record, which the same damage takes too. More copies make the case rarer, and only a backup ends it.
 
 **Cost,** not measured. Each written record takes its bytes in the log twice, or three times on a quiet cluster, and a lookup on the protocol's thread. Checkpoints are an eighth larger.
 

@@ -16,9 +16,18 @@ use crate::{
 
 /// A flood goes without, since its checkpoints follow within seconds.
 const BATCHES_WAITING: usize = 2;
+/// After this long, a flood has ended, and no checkpoint would follow.
+const EBB_TICKS: u64 = 10;
+/// Between the checkpoints that floods' ends ask for.
+const REST_TICKS: u64 = 600;
 
 #[derive(Default)]
-pub(super) struct Echo(BTreeMap<PackedKey, Written>);
+pub(super) struct Echo {
+    waiting: BTreeMap<PackedKey, Written>,
+    /// The tick at which a checkpoint must stand in for echoes that were left out.
+    checkpoint_at: Option<u64>,
+    rests_until: u64,
+}
 
 struct Written {
     /// In the log, after the frame that applied it.
@@ -30,10 +39,12 @@ struct Written {
 impl Store {
     /// For a block that has just been applied.
     pub(crate) fn echo_later(&mut self, block: &Block) {
-        let waiting = &mut self.maintenance.echo.0;
+        let waiting = &mut self.maintenance.echo.waiting;
         if waiting.len() + block.entries().len() > BATCHES_WAITING * self.shared.tuning.batch_items
         {
-            return waiting.clear();
+            waiting.clear();
+            let (now, echo) = (self.maintenance.ticks, &mut self.maintenance.echo);
+            return echo.checkpoint_at = Some(echo.rests_until.max(now + EBB_TICKS));
         }
         let (position, is_repeated) = (self.log.appended_bytes(), false);
         for (app, space, name) in block.entries().map(|it| it.key()) {
@@ -47,16 +58,21 @@ impl Store {
 
     /// For when records change by other means than a block.
     pub(crate) fn end_echoes(&mut self) {
-        self.maintenance.echo.0.clear();
+        self.maintenance.echo.waiting.clear();
     }
 
     pub(super) fn echo(&mut self) {
+        let (now, echo) = (self.maintenance.ticks, &mut self.maintenance.echo);
+        if echo.checkpoint_at.take_if(|at| now >= *at).is_some() {
+            echo.rests_until = now + REST_TICKS;
+            self.maintenance.checkpoints.want();
+        }
         if !self.has_all_records() {
             return self.end_echoes();
         }
         let (state, tuning, log) = (self.shared.state.read(), &self.shared.tuning, &self.log);
         let (mut changes, mut room) = (Vec::new(), tuning.batch());
-        self.maintenance.echo.0.retain(|key, written| {
+        self.maintenance.echo.waiting.retain(|key, written| {
             let is_far = log.appended_bytes() >= written.position + tuning.sector_bytes();
             // A power loss must not leave the record without the header that it belongs to.
             let is_due = log.is_durable(written.position) && (is_far || !written.is_repeated);
