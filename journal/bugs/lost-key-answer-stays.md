@@ -1,4 +1,4 @@
-# A key whose stored answer was lost kept the cluster degraded (open)
+# A key whose stored answer was lost kept the cluster degraded
 
 **Found by** a model tester of the store, in the fix for [held writes](held-write-without-a-date.md).
 
@@ -9,6 +9,11 @@
 **A fix that was undone.** Such keys were erased once they had ended. But a write-off is not final. The next model tester failed all reads for over 15 minutes while the app wrote: every kept key was erased,
 and a repeat without `Date` applied over a newer write. That is worse than a note that stays.
 
-**What a second try needs.** Keep the key, and drop only its answer, so that a repeat gets 504.
+**Fix.** Once such a key has ended, the sequencer writes its record again with no value. The key stays as long as any other, and a write that bears it gets 504, since nothing says any longer what the first one was.
+The same goes for an app's note of its erased keys, whose empty value could be lost too. A record with no value needs format 2. A sequencer of 0.3.0 finds no answer in it, and leaves the write undecided, which is a 504 too.
 
-**Test.** `lifetimes::known_issue_a_key_whose_answer_is_lost_is_kept_past_its_end`.
+**What was weighed.** An empty answer needs no format, but has a seal that can't be read in an outage, so it would be written again and again.
+
+**Cost.** After a long outage of reads, a repeat that is over 15 minutes late gets 504 instead of its first answer, and the key is not free for another write.
+
+**Test.** `lifetimes::a_key_whose_answer_is_lost_gives_up_only_that_answer_once_it_has_ended`.

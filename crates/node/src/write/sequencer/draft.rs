@@ -75,6 +75,8 @@ pub(super) struct Draft {
     steady: forgotten::Steady,
     /// Where the search for destroyed apps goes on.
     purged_through: Option<AppName>,
+    /// Where the walk over the records with lost values goes on.
+    next_lost: Vec<u8>,
     /// The apps whose shares all have their records.
     mounted: Option<Apps>,
     decided: Decided,
@@ -109,6 +111,7 @@ impl Draft {
             lifetimes,
             steady: Default::default(),
             purged_through: None,
+            next_lost: Vec::new(),
             mounted: None,
             decided: Decided::new(receipts.iter()),
         }
@@ -225,6 +228,10 @@ impl Draft {
         };
         let old = self.record(&key, facts);
         if let Some(record) = &old {
+            // Its answer was lost, so this may be a repeat.
+            if record.current().is_none() {
+                return Some(Outcome::IdTooOld);
+            }
             let (first_request, outcome): ([u8; 16], _) =
                 wire::decode(&self.answer(record, facts)?).ok()?;
             if job.hashed.repeats(first_request, &self.digest_key) {

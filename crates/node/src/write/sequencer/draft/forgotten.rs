@@ -39,7 +39,7 @@ pub(super) fn is_note(found: &Key) -> bool {
 
 /// In cluster time, for a key whose writer's clock was far ahead of that.
 pub(super) fn began_ms(key: &Record) -> Option<u64> {
-    Some(1000 * u64::from(key.current()?.created_s)).filter(|it| *it > 0)
+    Some(1000 * u64::from(key.revisions.last()?.created_s)).filter(|it| *it > 0)
 }
 
 /// The stretch of cluster time in which this sequencer knows that it was not set back.

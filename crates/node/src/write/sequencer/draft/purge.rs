@@ -1,6 +1,12 @@
-//! Erasing what a destroyed app had stored, a little at a time.
+//! Erasing what no app can erase, a little at a time: what a destroyed app had stored, and keys' lost answers.
 
-use kedge_core::policy::Fate;
+use bytes::Bytes;
+use kedge_core::{
+    format::Format,
+    limits::IDEMPOTENCY_WINDOW,
+    log::{Effect, Record, Revision, Space},
+    policy::Fate,
+};
 
 use super::{Draft, Facts};
 
@@ -20,6 +26,32 @@ impl Draft {
             if self.overlay.get(record.key.parts()).is_none() {
                 self.erase(record, facts);
             }
+        }
+        self.drop_lost_answers(facts);
+    }
+
+    /// No app can delete a key, so its lost answer would stay missing. The key itself stays, since it stops a repeat.
+    fn drop_lost_answers(&mut self, facts: &Facts<'_>) {
+        // While a repeat is timely, its answer may yet come back with a disk.
+        let timely = facts.time_ms..facts.time_ms + 2 * IDEMPOTENCY_WINDOW.as_millis() as u64;
+        for old in facts.store.lost_records(&mut self.next_lost, MAX_ERASED) {
+            let is_wanted = old.key.space != Space::Idempotency
+                || old.expires_ms.is_some_and(|it| timely.contains(&it));
+            if is_wanted || facts.format < Format::V2 || self.overlay.get(old.key.parts()).is_some()
+            {
+                continue;
+            }
+            let emptied = old
+                .revisions
+                .last()
+                .map(|it| Revision { value: None, ..*it });
+            let record = Record {
+                version: self.header.version + 1,
+                revisions: emptied.into_iter().collect(),
+                ..old.clone()
+            };
+            let value = Bytes::new();
+            self.push(Some(old), Effect::Put { record, value }, facts);
         }
     }
 }
