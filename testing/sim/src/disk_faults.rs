@@ -165,6 +165,10 @@ fn lose_frames(settles: Duration, is_hit: impl Fn(&str, usize, usize) -> bool) -
                 let [frame, values] = [8, 12].map(|it| field(at + it) as usize);
                 if is_hit(&name, number, values) {
                     hits += usize::from(disk.corrupt(&name, at as u64 + 20));
+                    // A checkpoint may have the records already, so the values must go too.
+                    if values > 0 {
+                        disk.corrupt(&name, (at + 16 + frame + values / 2) as u64);
+                    }
                 }
                 (at, number) = (at + 16 + frame + values, number + 1);
             }
