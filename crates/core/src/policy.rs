@@ -71,6 +71,9 @@ pub struct Policy {
     /// The admins' latest corrections of cluster time, from and to, in seconds. A date between those two may be wrong.
     #[serde(with = "crate::format::since_4")]
     pub time_corrections: Vec<(u32, u32)>,
+    /// The head's height at the last of them. What was written up to there came before it, whatever its date.
+    #[serde(with = "crate::format::since_4")]
+    pub corrected_at_height: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -283,6 +286,7 @@ pub enum PolicyChange {
     Custody(CustodyChange),
     Generations(GenerationChange),
     TimeCorrections(Vec<(u32, u32)>),
+    CorrectedAtHeight(u64),
 }
 
 impl Policy {
@@ -303,6 +307,7 @@ impl Policy {
             custody: Shared::default(),
             generations: Shared::default(),
             time_corrections: Vec::new(),
+            corrected_at_height: 0,
         };
         let ca = ClientCa::new(root.client_ca.clone(), UriScheme::Native);
         policy.apply(PolicyChange::AddClientCa(ca));
@@ -450,6 +455,7 @@ impl Policy {
             PolicyChange::Generations(change) => self.generations.edit().apply(change),
             PolicyChange::Custody(change) => self.custody.edit().apply(change),
             PolicyChange::TimeCorrections(all) => self.time_corrections = all,
+            PolicyChange::CorrectedAtHeight(height) => self.corrected_at_height = height,
             PolicyChange::Rates(name, rates) => self.app_mut(name).rates = rates,
         }
     }

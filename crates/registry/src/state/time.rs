@@ -67,5 +67,6 @@ impl State {
             all[0].0 = all[0].0.max(first.0);
         }
         self.set(PolicyChange::TimeCorrections(all));
+        self.set(PolicyChange::CorrectedAtHeight(self.head.height));
     }
 }
