@@ -5,6 +5,7 @@ import json
 from asyncio import gather, sleep
 from contextlib import suppress
 from dataclasses import replace
+from email.utils import formatdate
 from functools import partial
 from itertools import cycle
 from math import inf
@@ -112,6 +113,8 @@ async def post(
     """Tries each route in turn, until one gives an answer that is no 429 or 5xx."""
     deadline = monotonic() + PATIENCE
     headers = {"Idempotency-Key": repeat_key} if repeat_key else {}
+    if fields.get("action") == "confirm":
+        headers["Date"] = formatdate(usegmt=True)
     for route in cycle(routes):
         if monotonic() > deadline:
             break

@@ -317,7 +317,9 @@ fn a_destruction_waits_can_be_called_off_and_frees_the_name_for_another_seed() {
         curl.request("POST", "/v1/keys/k", &[early], confirm).status,
         412
     );
-    curl.request("POST", "/v1/keys/k", &[], confirm).ok();
+    assert_eq!(curl.request("POST", "/v1/keys/k", &[], confirm).status, 400);
+    let late = "Date: Fri, 01 Jan 2100 00:00:00 GMT";
+    curl.request("POST", "/v1/keys/k", &[late], confirm).ok();
     key("decrypt k", &sealed).fails(3, "no key");
     key("create k", "").ok();
     key("decrypt k", &sealed).fails(1, "another key's");

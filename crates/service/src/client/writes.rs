@@ -4,9 +4,10 @@ use kedge_audit::Event;
 use kedge_core::{
     audit::Verb,
     error::{Code, Error},
+    named::KeyChange,
     query::{Found, Query, Values},
     revise::copied_from,
-    write::{Outcome, Write, WriteId},
+    write::{Action, Outcome, Write, WriteId},
 };
 
 use super::{Client, Order};
@@ -82,6 +83,12 @@ impl Writing<'_> {
             self.client.order(Order::Close);
             let why = "this connection was silent for minutes, so the write may be a stale repeat; send it again on a new one";
             return Err(Error::new(Code::OutcomeUnknown, why));
+        }
+        if matches!(writer, Writer::Plain { clock_ms: None })
+            && write.action == Action::Key(KeyChange::Confirm)
+        {
+            let why = "send a `Date` header: the servers' clocks alone end no key's wait";
+            return Err(Error::new(Code::Invalid, why));
         }
         let mut write = self.client.gate().take_write(write)?;
         let id;

@@ -41,7 +41,8 @@ impl Draft {
             ),
             _ => now_s,
         };
-        let clock_s = (job.id.clock_ms()).map_or(now_s, |ms| (ms / 1000) as u32);
+        // † Hosts can push cluster time ahead, so a client that tells no time has seen no wait pass.
+        let clock_s = (job.id.clock_ms()).map_or(0, |ms| (ms / 1000) as u32);
         if matches!(change, KeyChange::Destroy(_)) {
             self.lifetimes.begin_wait();
         }
