@@ -6,6 +6,7 @@ use kedge_core::{
     clock::Span,
     error::Code,
     log::{Block, Effect},
+    named::KeyChange,
     policy::{Caller, PolicyChange, Quota},
     session::{Confirmed, ToNode, ToRegistry},
     view::{Change, Slot, SlotState},
@@ -760,14 +761,117 @@ fn long_histories_that_expire_together_make_no_large_block() {
     assert!(blocks.iter().all(|it| revisions(it) < 33_000));
 }
 
-/// A known issue: see docs/time.md. Nothing records which lifetimes counted from the wrong time.
+impl Scene {
+    /// The admins set the time back from `from_ms`, and the host's and the writer's clocks say the same.
+    fn correct(&mut self, from_ms: u64, to_ms: u64) {
+        let mut all = self.script.view.policy.time_corrections.clone();
+        all.push(((to_ms / 1000) as u32, (from_ms / 1000) as u32 + 2));
+        (self.script).change_policy(PolicyChange::TimeCorrections(all));
+        self.set_clocks(to_ms);
+        self.run();
+    }
+
+    fn set_clocks(&mut self, time_ms: u64) {
+        (self.script.unix_ms, self.clock_ms) = (time_ms, Some(time_ms));
+        self.set_time(time_ms);
+    }
+
+    fn has_at(&mut self, time_ms: u64, name: &str) -> bool {
+        self.set_clocks(time_ms);
+        self.run();
+        self.names(&[name]).iter().any(|it| it == name)
+    }
+}
+
 #[test]
-#[should_panic(expected = "it outlives its ttl")]
-fn known_issue_a_lifetime_that_began_while_time_was_ahead_ends_late() {
+fn a_lifetime_that_began_while_time_was_ahead_counts_from_the_correction() {
+    let mut scene = Scene::new();
+    scene.write(put("before", Some(7200)));
+    scene.set_time(START + DAY);
+    for batch in 0..3 {
+        scene.forward((0..1000).map(|n| put(&format!("z/{batch}/{n}"), None)));
+        scene.run();
+    }
+    scene.write(put("ended", Some(10)));
+    scene.write(put("zz", Some(3600)));
+    scene.set_time(START + DAY + 60_000);
+    scene.run();
+    scene.correct(START + DAY + 60_000, START + 60_000);
+    scene.forward([put("name", None)]);
+    assert_eq!(changes(&scene.run()), [("name", true)]);
+    assert!(!scene.has_at(START + 150_000, "ended"));
+    let has_zz = |scene: &mut Scene, time_ms| {
+        scene.set_clocks(time_ms);
+        scene.run();
+        (scene.permit().get(&caller(), "zz", Which::Current)).is_ok()
+    };
+    assert!(has_zz(&mut scene, START + 3_660_000));
+    assert!(!has_zz(&mut scene, START + 3_740_000));
+    assert!(scene.has_at(START + 7_200_000, "before"));
+}
+
+#[test]
+fn no_lifetime_is_shortened_twice() {
     let mut scene = Scene::new();
     scene.set_time(START + DAY);
-    scene.write(put("token", Some(60)));
-    scene.set_time(START + 120_000);
-    scene.run();
-    assert!(scene.names(&["token"]).is_empty(), "it outlives its ttl");
+    scene.write(put("token", Some(3 * 86_400)));
+    for _ in 0..2 {
+        scene.correct(START + DAY, START);
+        scene.write(put("name", None));
+    }
+    assert!(scene.has_at(START + 3 * DAY, "token"));
+    assert!(!scene.has_at(START + 3 * DAY + 80_000, "token"));
+}
+
+#[test]
+fn a_wrong_correction_shortens_no_lifetime() {
+    const BACK: u64 = 600_000;
+    let (right, wrong, name) = (START, START - BACK, || put("name", None));
+    // The writer is right; it is on the admins' machine; it repeats an old write, and the host lies.
+    for (clock_ms, host_ms, write) in [
+        (right, wrong, name()),
+        (wrong - DAY, wrong, name()),
+        (wrong, right, name()),
+        (wrong, wrong, keyed("once", name())),
+    ] {
+        let mut scene = Scene::new();
+        scene.write(put("token", Some(3600)));
+        scene.correct(START, wrong);
+        (scene.clock_ms, scene.script.unix_ms) = (Some(clock_ms), host_ms);
+        scene.write(write);
+        assert!(scene.has_at(START + 3_600_000, "token"));
+    }
+}
+
+/// A known issue: see docs/time.md. Nothing records since when the time had been wrong.
+#[test]
+#[should_panic(expected = "it outlives its ttl")]
+fn known_issue_a_lifetime_that_began_while_time_was_ahead_counts_anew() {
+    let mut scene = Scene::new();
+    scene.set_time(START + DAY);
+    scene.write(put("token", Some(600)));
+    scene.correct(START + DAY + 500_000, START + 500_000);
+    scene.write(put("name", None));
+    assert!(
+        !scene.has_at(START + 700_000, "token"),
+        "it outlives its ttl"
+    );
+}
+
+#[test]
+fn only_a_client_that_tells_the_time_ends_a_keys_wait() {
+    let mut scene = Scene::new();
+    let change = |it| Write::new("key", Action::Key(it), Condition::Always);
+    scene.write(change(KeyChange::Create(Default::default())));
+    scene.write(change(KeyChange::Destroy(3600)));
+    scene.set_time(START + DAY);
+    for (clock_ms, is_erased) in [
+        (None, false),
+        (Some(START), false),
+        (Some(START + DAY), true),
+    ] {
+        scene.clock_ms = clock_ms;
+        let outcome = scene.write(change(KeyChange::Confirm));
+        assert_eq!(outcome.into_result().is_ok(), is_erased);
+    }
 }

@@ -1,0 +1,19 @@
+# What is left under the limits of cluster time, and why
+
+A server sees only messages and its own host's clocks. Each limit is a pair of runs that look the same to every server, and need different answers.
+
+| Limit | One run | The other | Expected failure |
+|---|---|---|---|
+| Most clocks are ahead over a restart | Everything is off for a month. Secrets with a day to live must be gone | Everything restarts at once, with its clocks a month ahead. They must be there | `…a_restart_with_most_clocks_ahead_takes_time_along` |
+| A hypervisor stops the replicas unnoticed | Every machine stands still for a minute, and then its wall clock is stepped. What ended in that minute must be gone | Every wall clock is stepped a minute ahead by mistake. It must be there | `…a_stop_that_no_kernel_notices_leaves_time_behind` |
+| A lifetime from a wrong time ends late | Its writer told no time, and the error was a day from before the write until `time set` | The error was an hour at the write, and a day only after another restart. The lifetime began 23 hours later than in the first | `…a_lifetime_that_began_while_time_was_ahead_counts_anew` |
+| An app creates again what it finds expired | The secret has ended | It is hidden by a wrong time, as in the first row | |
+
+In the first two, 503 would be right for both runs. But it would then be the answer after every long outage and every step of the clocks, until the admins came.
+A cluster must restart unattended, so we go by the likelier run, and erase nothing by it. A read tells no time, and one client's clock must not decide for other apps.
+
+**Thought through, and not built.**
+- Where only the replicas were stopped, the key nodes' monotonic clocks have run on, and could bear out the step of the wall clocks. But all of their hosts may be hostile. With that rule,
+  they could turn any step of the replicas' clocks into a leap ahead. Nor would it help until the wall clocks were stepped.
+- A writer's `Date` would place its lifetime exactly, if each record kept a second end. That changes the records in every index and block, helps no writer without `Date`,
+  and lets a writer whose clock is behind end its own secret early.
