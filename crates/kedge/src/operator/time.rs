@@ -2,12 +2,13 @@
 
 use std::{
     io::{BufRead, IsTerminal, stderr, stdin},
-    time::{Duration, SystemTime},
+    thread,
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
-use kedge_registry::admin::{Action, SetTime, Status};
+use kedge_registry::admin::{Action, NodeStatus, SetTime, Status};
 use kedge_server::overview::{Finding, Health};
 use serde_json::json;
 
@@ -19,18 +20,24 @@ use crate::report::{Report, timestamp};
 
 /// A certificate may be used this early, so a smaller error bars nobody.
 const TOLERANCE_MS: u64 = 60_000;
+const REPORTED_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Subcommand)]
 pub enum Command {
     /// Compare cluster time with this machine's clock
     Show,
     /// Set cluster time by this machine's clock. Secrets that expired too early come back
-    Set,
+    Set {
+        /// Without asking, even if most key nodes' clocks disagree with this machine's
+        #[arg(long)]
+        yes: bool,
+    },
 }
 
 impl Command {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
-        let status = Registry::connect(operator)?.status(operator)?;
+        let registry = Registry::connect(operator)?;
+        let status = registry.status(operator)?;
         let times = compare(&status);
         ensure!(
             times.cluster_ms > 0,
@@ -49,10 +56,15 @@ impl Command {
                 ),
                 json!({"cluster_ms": times.cluster_ms, "clock_ms": times.clock_ms}),
             )),
-            Self::Set => {
-                if stdin().is_terminal() && stderr().is_terminal() {
-                    confirm(&times, stdin().lock())?;
-                }
+            Self::Set { yes } => {
+                let (status, times) = match yes {
+                    true => (status, times),
+                    false if stdin().is_terminal() && stderr().is_terminal() => {
+                        confirm(&times, nodes_clock_ms(&status), stdin().lock())?;
+                        (status, times)
+                    }
+                    false => once_borne_out(|| registry.status(operator))?,
+                };
                 let order = proposal::draft(Action::SetTime(times), &status);
                 proposal::propose(operator, Change::Order(order), None)
             }
@@ -60,16 +72,53 @@ impl Command {
     }
 }
 
-/// This machine's clock may be the wrong one.
-fn confirm(times: &SetTime, mut input: impl BufRead) -> Result<()> {
-    if times.cluster_ms.abs_diff(times.clock_ms) <= TOLERANCE_MS {
+/// The median of those that are live.
+fn nodes_clock_ms(status: &Status) -> Option<u64> {
+    let live = status.nodes.iter().filter(|it| it.live);
+    let clock = |it: &NodeStatus| Some(it.report.as_ref()?.clock_ms.saturating_add(it.age_ms?));
+    let mut clocks = Vec::from_iter(live.filter_map(clock));
+    clocks.sort_unstable();
+    clocks.get(clocks.len() / 2).copied()
+}
+
+fn is_near(times: &SetTime, other_ms: u64) -> bool {
+    times.clock_ms.abs_diff(other_ms) <= TOLERANCE_MS
+}
+
+fn three_times(times: &SetTime, nodes_ms: Option<u64>) -> String {
+    format!(
+        "cluster time is {}, the key nodes' clocks say {}, and this machine says {}",
+        timestamp(times.cluster_ms),
+        nodes_ms.map_or("nothing".into(), timestamp),
+        timestamp(times.clock_ms)
+    )
+}
+
+/// A script can't be asked. Clocks that were set just now take a moment to be reported.
+fn once_borne_out(mut ask: impl FnMut() -> Result<Status>) -> Result<(Status, SetTime)> {
+    let limit = Instant::now() + REPORTED_WITHIN;
+    loop {
+        let status = ask()?;
+        let (times, nodes_ms) = (compare(&status), nodes_clock_ms(&status));
+        // † This machine's clock may be the wrong one.
+        if is_near(&times, times.cluster_ms) || nodes_ms.is_some_and(|it| is_near(&times, it)) {
+            return Ok((status, times));
+        }
+        ensure!(
+            Instant::now() < limit,
+            "the time was not set: {}. Set the clocks that are wrong, or if this machine is right, add --yes",
+            three_times(&times, nodes_ms)
+        );
+        thread::sleep(Duration::from_millis(250));
+    }
+}
+
+fn confirm(times: &SetTime, nodes_ms: Option<u64>, mut input: impl BufRead) -> Result<()> {
+    if is_near(times, times.cluster_ms) {
         return Ok(());
     }
-    eprint!(
-        "Cluster time is {}, and this machine says {}. If this machine is right, type `yes`: ",
-        timestamp(times.cluster_ms),
-        timestamp(times.clock_ms)
-    );
+    let all = three_times(times, nodes_ms);
+    eprint!("Now {all}. If this machine is right, type `yes`: ");
     let mut typed = String::new();
     input.read_line(&mut typed)?;
     ensure!(typed.trim() == "yes", "the time was not set");
@@ -145,8 +194,8 @@ mod tests {
             cluster_ms: 1,
             clock_ms,
         };
-        assert!(confirm(&by(TOLERANCE_MS), &b""[..]).is_ok());
-        assert!(confirm(&by(2 * TOLERANCE_MS), &b"\n"[..]).is_err());
-        assert!(confirm(&by(2 * TOLERANCE_MS), &b"yes\n"[..]).is_ok());
+        assert!(confirm(&by(TOLERANCE_MS), None, &b""[..]).is_ok());
+        assert!(confirm(&by(2 * TOLERANCE_MS), None, &b"\n"[..]).is_err());
+        assert!(confirm(&by(2 * TOLERANCE_MS), None, &b"yes\n"[..]).is_ok());
     }
 }

@@ -100,3 +100,19 @@ fn replicas_that_boot_with_clocks_ahead_hide_nothing_and_status_says_so() -> Res
     put(&library, "name", "newer")?;
     expect(&library, "name", Some("newer"))
 }
+
+#[test]
+fn a_script_sets_no_time_that_the_key_nodes_clocks_dispute() -> Result<()> {
+    let mut cluster = Cluster::start(Spec::new(3))?;
+    let servers = [cluster.replicas(), cluster.nodes()].concat();
+    cluster.kill_servers(&servers);
+    // To the servers, it is this machine's clock that is wrong.
+    for &server in &servers {
+        (cluster[server].shim()).skew_wall_clock(f64::from(DAY / 2))?;
+    }
+    cluster.start_servers(&servers)?;
+    put(&cluster.library(&cluster.app(APP)?)?, "name", "")?;
+    let refusal = cluster.operator.run(&["time", "set"]).err();
+    ensure!(refusal.is_some_and(|it| format!("{it:#}").contains("add --yes")));
+    admin(&cluster, &["time", "set", "--yes"]).map(drop)
+}
