@@ -7,9 +7,10 @@
 **Cause.** The new group's number came from the admin's clock alone.
 
 **Fix.** It comes from the replica's clock if that is later, by at most a year, so that a host can't use the numbers up.
+That let one fast clock number a group so high that its disks outranked every recovery for a year. Now most of the replicas that are known must agree. Below format 4 they don't tell each other their wall clocks, so there it is still one.
 
 **What stays.** Both clocks can be behind, as when the earlier admin's was fast. Nobody who answers then knows the absent number. Nothing is lost, and one more `recover` mends it.
 
 **Cost.** None.
 
-**Test.** `an_admins_slow_clock_does_not_let_an_absent_slots_disk_win_a_cold_start` in `registry/tests/rules/branches.rs`.
+**Test.** `an_admins_slow_clock_does_not_let_an_absent_slots_disk_win_a_cold_start` in `registry/tests/rules/branches.rs`, and `one_fast_clock_at_a_recovery_does_not_let_its_disk_outrank_the_next`.

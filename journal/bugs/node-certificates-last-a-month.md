@@ -15,10 +15,13 @@ neither cluster time nor uptime had moved. A node now also asks, every 5 s, whil
 follow no step either. So the date is now what most of their wall clocks have reached. Below format 4 the 30 days stay, since 0.3.0's nodes renew by uptime alone.
 
 The next model tester set two replicas' clocks ten years ahead, and got a certificate for that long. So those clocks now count for at most 30 days past cluster time, which was the old lifetime.
+That still gave 32 days, and after a restart their votes gave ten years. Now the date passes cluster time only as far as the members' median clock has too, as for a leap of that time.
+Hosts that have both majorities can push cluster time itself. A node whose clock alone was ahead asked every 5 s for ever. Its pause now doubles, from half a second to five minutes.
 
 **Tried and dropped.** On paper: a few hours, which one wrong time zone would turn into a lockout.
 
 **Cost.** Format 4. A client whose clock is two days ahead of the cluster's can't connect. Nor can one reach a node that has been without the registry for two
-days: it gets a TLS error in place of 503.
+days: it gets a TLS error in place of 503. After an outage of that long, most key nodes' clocks must be right, or the admins must set the time.
 
 **Test.** `machines_are_replaced_and_the_cluster_restored_with_no_key_leaving_home` reads the certificate's end. `a_step_of_the_clock_asks_for_certificates_until_one_is_good` has the rule for a step, but not its place in the node's loop.
+`nodes_certificates_follow_a_step_of_most_replicas_and_most_members_clocks` has the date.

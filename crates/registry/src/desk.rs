@@ -232,8 +232,11 @@ impl Registry {
                 let by_clock = (recover.clock_ms / 1000)
                     .checked_sub(FIRST_GROUP_SECOND)
                     .ok_or("this machine's clock is before 2026: set it, and run this again")?;
-                // So may one from a recovery that is later than the admin's clock. A host adds a year at most.
-                let ahead_s = self.time_vote.wall_ms.saturating_sub(recover.clock_ms) / 1000;
+                // So may one from a recovery that is later than the admin's clock. Hosts add a year at most.
+                // A number that is too high would outrank later recoveries, so most of the replicas that run must agree.
+                let clocks = self.wall_clocks();
+                let ahead_s =
+                    clocks[(clocks.len() - 1) / 2].saturating_sub(recover.clock_ms) / 1000;
                 let by_clock = by_clock + ahead_s.min(365 * 86_400);
                 Authorisation {
                     dead: recover.dead.clone(),

@@ -48,6 +48,19 @@ impl Registry {
     pub fn was_suspended(&mut self, slept: Duration) {
         self.time_vote.slept += slept;
     }
+
+    /// One for each slot that has told it, this one among them, earliest first.
+    pub(crate) fn wall_clocks(&self) -> Vec<u64> {
+        let of_slot = |slot: u8| {
+            let fellows = self.fellows.iter().filter(|it| it.1.slot == slot);
+            fellows.filter_map(|it| it.1.wall).max_by_key(|it| it.1)
+        };
+        let slots = 0..self.state().view.policy.replicas.len() as u8;
+        let others = slots.filter(|it| *it != self.me.slot).filter_map(of_slot);
+        let mut clocks = Vec::from_iter(others.map(|it| it.0).chain([self.time_vote.wall_ms]));
+        clocks.sort_unstable();
+        clocks
+    }
 }
 
 impl TimeVote {

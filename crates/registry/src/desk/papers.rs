@@ -24,21 +24,20 @@ impl Registry {
         Answer::Receipt(key.signature(&self.trust.cluster(), &Listed(release)))
     }
 
-    /// What most replicas' wall clocks have reached, or 0. Unlike cluster time it follows a step, as clients' clocks do.
-    pub fn clocks_ms(&self) -> u64 {
-        let of_slot = |slot: u8| {
-            let fellows = self.fellows.iter().filter(|it| it.1.slot == slot);
-            let own = (slot == self.me.slot).then_some(self.time_vote.wall_ms);
-            own.or(fellows.filter_map(|it| Some(it.1.wall?.0)).min())
-                .unwrap_or(0)
-        };
-        let mut clocks =
-            Vec::from_iter((0..self.state().view.policy.replicas.len() as u8).map(of_slot));
-        clocks.sort_unstable();
-        let median = clocks.get(clocks.len().saturating_sub(1) / 2);
-        let cluster_ms = Some(self.state().time_ms).filter(|it| *it > 0);
-        let most_ms = cluster_ms.map_or(u64::MAX, |it| it.saturating_add(LONGEST_STEP_MS));
-        median.map_or(0, |it| most_ms.min(*it))
+    /// From when a node's certificate counts. `voted_ms` is the later of cluster time and the replicas' votes.
+    pub fn certificates_from_ms(&self, voted_ms: u64) -> u64 {
+        let (state, mut clocks) = (self.state(), self.wall_clocks());
+        let silent = (state.view.policy.replicas.len()).saturating_sub(clocks.len());
+        clocks.splice(..0, vec![0; silent]);
+        let replicas_ms = clocks[(clocks.len() - 1) / 2];
+        match state.time_ms {
+            // Release 0.3.0 asks for no new one when the time has caught up.
+            _ if state.view.format < Format::V4 => voted_ms,
+            0 => voted_ms.max(replicas_ms),
+            // † Clients' clocks follow a step, unlike cluster time. But as for a leap of that, the members must bear it out.
+            time_ms => (replicas_ms.min(self.time.members_ms()))
+                .clamp(time_ms, time_ms.saturating_add(LONGEST_STEP_MS)),
+        }
     }
 
     /// `format raise` names such admins again, in a second order. Until that has passed, no new node comes in.

@@ -131,21 +131,33 @@ fn a_withdrawn_recovery_does_not_begin() {
 }
 
 #[test]
-fn nodes_certificates_follow_a_step_of_most_replicas_clocks_and_not_of_one() {
-    const STEP_MS: u64 = 3 * 86_400_000;
-    let mut world = World::with_replicas(3);
-    for (slot, follows) in [(0, false), (1, true)] {
-        world.replicas[slot].shift = (0, STEP_MS as _);
+fn nodes_certificates_follow_a_step_of_most_replicas_and_most_members_clocks() {
+    const DAY_MS: i64 = 86_400_000;
+    for (replicas, members, days, restarts, followed) in [
+        (3, true, 3, false, 3),
+        (2, true, 3, false, 0),
+        (5, false, 3, false, 0),
+        (5, false, 3000, true, 0),
+        (5, true, 3000, false, 30),
+    ] {
+        let mut world = World::serving(3);
+        (world.replicas[..replicas].iter_mut()).for_each(|it| it.shift = (0, days * DAY_MS));
+        world.nodes_shift = days * DAY_MS * i64::from(members);
+        if restarts {
+            crate::time::restart(&mut world);
+        }
         world.run(2000);
-        let ahead_ms = world
-            .process(0)
-            .unwrap()
-            .clocks_ms()
-            .saturating_sub(world.unix_ms());
-        assert_eq!(ahead_ms > STEP_MS / 2, follows);
+        let voted_ms = world.unix_ms() + (days * DAY_MS * i64::from(restarts)) as u64;
+        let from_ms = world.process(0).unwrap().certificates_from_ms(voted_ms);
+        let error_ms = from_ms.abs_diff(world.unix_ms() + (followed * DAY_MS) as u64);
+        assert!(error_ms < 10_000, "{replicas} replicas, {days} days");
     }
-    let mut world = World::serving(3);
-    (world.replicas.iter_mut()).for_each(|it| it.shift = (0, 1000 * STEP_MS as i64));
-    world.run(2000);
-    assert!(world.process(0).unwrap().clocks_ms() <= world.unix_ms() + 10 * STEP_MS);
+}
+
+#[test]
+fn the_only_replica_is_not_replaced() {
+    let mut world = World::with_replicas(1).with_members(3);
+    let platform = kedge_core::ids::NodeId([1; 16]);
+    world.must_refuse(Action::ReplaceReplica { slot: 0, platform }, "only replica");
+    world.await_anchors(3000);
 }

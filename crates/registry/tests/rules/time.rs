@@ -6,7 +6,10 @@ use kedge_core::{
 };
 use kedge_registry::admin::{Action, Answer, SetTime};
 
-use crate::world::World;
+use crate::{
+    recovery::{await_done, disks, restart_from},
+    world::World,
+};
 
 const MINUTE: i64 = 60_000;
 const MONTH: i64 = 31 * 24 * 60 * MINUTE;
@@ -434,6 +437,7 @@ fn no_correction_is_forgotten_and_none_is_noted_before_the_raise() {
     let passed = Vec::from_iter(steps.map(|it| set_by(&mut world, it)));
     let noted = &world.view().policy.time_corrections;
     assert_eq!(noted.len(), 32);
+    assert!(world.view().policy.corrected_at_height > 0);
     for (early, late) in passed {
         assert!(noted.iter().any(|it| it.0 >= early && it.1 >= late));
     }
@@ -441,4 +445,50 @@ fn no_correction_is_forgotten_and_none_is_noted_before_the_raise() {
     let mut world = World::at_format(3, Format::V3).with_members(3);
     set_by(&mut world, -60_000);
     assert_eq!(world.view().policy.time_corrections, []);
+}
+
+fn recover(world: &mut World, dead: &[u8]) {
+    let order = world.recovery(|it| it.dead = dead.into());
+    await_done(world, &order);
+    world.run(3000);
+}
+
+#[test]
+fn one_fast_clock_at_a_recovery_does_not_let_its_disk_outrank_the_next() {
+    let mut world = World::serving(3);
+    let old = disks(&world);
+    world.replicas[4].shift.1 = MONTH;
+    recover(&mut world, &[]);
+    world.replicas[4].shift.1 = 0;
+    let absent = disks(&world)[4].clone();
+    world.run(10_000);
+    restart_from(&mut world, old);
+    world.kill_replica(4);
+    world.run(3000);
+    recover(&mut world, &[4]);
+
+    let (era, mut last) = (world.view().era, disks(&world));
+    last[4] = absent;
+    restart_from(&mut world, last);
+    assert_eq!(world.view().era, era);
+}
+
+#[test]
+fn a_recovery_takes_no_time_from_the_clocks_of_dead_processes() {
+    let mut world = World::serving(3);
+    set_clocks(&mut world, 0, MONTH);
+    restart(&mut world);
+    // Each slot has other processes for a moment, whose clocks are still ahead. Their links outlast them.
+    for slot in (0..5).cycle().take(20) {
+        let replica = &mut world.replicas[slot];
+        let kept = (replica.process.take(), replica.disk.clone());
+        world.start_replica(slot);
+        world.run(600);
+        (world.replicas[slot].process, world.replicas[slot].disk) = kept;
+        world.run(3000);
+    }
+    set_clocks(&mut world, 0, 0);
+    world.run(1000);
+    recover(&mut world, &[]);
+    stays_at(&mut world, 0, 1);
 }

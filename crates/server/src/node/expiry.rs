@@ -8,13 +8,15 @@ use kedge_core::clock::Clock;
 
 /// Half of a certificate's lifetime.
 const MARGIN_MS: u64 = 24 * 3_600_000;
-/// The replicas' clocks may step later than this one, or never.
-const RETRY: Duration = Duration::from_secs(5);
+/// The other servers' clocks may step later than this one, or never. So each pause is twice the last, within these.
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5 * 60);
 
 #[derive(Default)]
 pub(super) struct Expiry {
     ends_ms: Option<u64>,
     next_try: Duration,
+    pause: Duration,
 }
 
 impl Expiry {
@@ -29,7 +31,13 @@ impl Expiry {
             (self.ends_ms).is_some_and(|it| it <= clock.unix_ms.saturating_add(MARGIN_MS));
         let is_due = is_near && clock.since_boot >= self.next_try;
         if is_due {
-            self.next_try = clock.since_boot + RETRY;
+            self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+            self.next_try = clock.since_boot + self.pause;
+        } else if !is_near {
+            (self.pause, self.next_try) = (
+                Duration::ZERO,
+                self.next_try.min(clock.since_boot + FIRST_PAUSE),
+            );
         }
         is_due
     }
@@ -57,10 +65,13 @@ mod tests {
         expiry.note(&until(20_002));
         assert!(!expiry.is_due(at(20_000, 0)));
         assert_eq!(
-            [1, 2, 7].map(|it| expiry.is_due(at(20_003, it))),
+            [1, 1, 2].map(|it| expiry.is_due(at(20_003, it))),
             [true, false, true]
         );
+        let tries = (3..3600).filter(|it| expiry.is_due(at(20_003, *it)));
+        assert!((12..24).contains(&tries.count()));
         expiry.note(&until(20_005));
-        assert!(!expiry.is_due(at(20_003, 60)));
+        assert!(!expiry.is_due(at(20_003, 3600)));
+        assert!(expiry.is_due(at(20_006, 3601)));
     }
 }

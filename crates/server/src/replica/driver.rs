@@ -254,7 +254,7 @@ impl Driver {
             Format::V3 => Some(EARLIER_LIFETIME_MS),
             _ => (format >= Format::V4).then_some(CERTIFICATE_LIFETIME_MS),
         };
-        let from_ms = admit.time_ms.max(self.registry.clocks_ms());
+        let from_ms = self.registry.certificates_from_ms(admit.time_ms);
         let end_ms = lifetime_ms.map(|it| from_ms.saturating_add(it));
         let issue = |root: &Held| (root.nodes).issue_node(&admit.tls_key, &names, end_ms);
         let later = self.roots().later.iter();
