@@ -6,16 +6,12 @@
 
 **Cause.** An audience is all that a token says of its cluster, and the default was the same for all.
 
-**Fix.** The manual and the Kubernetes manifest give the cluster its own. `ca add-issuer` notes beside the keys which cluster has the default, and
-refuses it to another. Giving the order again without `--audience` keeps the present one.
+**Fix.** A new issuer's default is `kedge-` and 16 digits of the cluster's id, and the command prints it. Giving the order again without `--audience` keeps the present one, so no running client is locked out.
 
-That is partial, and no whole fix keeps working what works. A token for `kedge` must pass at a cluster that was set up with no `--audience`, or pods that follow the
-earlier manual are locked out. Two such clusters that are set up from different folders exchange no message, and share no file. So each does what it would do
-alone, and takes the token.
+**Tried and dropped.** The first fix kept the default, and noted in a file beside the issuer's keys which cluster had it. That missed clusters that are set up from different folders.
+No fix that keeps the default can catch those: they exchange no message and share no file, so each does what it would do alone, and takes the token.
 
-**Tried and dropped.** On paper: a default that names the cluster, for the reason above. A note in the admin's home folder would catch more, and would also
-refuse every new development cluster.
+**Cost.** A script that adds a new issuer with no `--audience`, for tokens that say `kedge`, must now say so. Until then each login is refused, with the audience that it needs.
+Issuers from earlier releases keep `kedge` until their admins move them.
 
-**Cost.** A small file beside the keys.
-
-**Test.** `a_second_cluster_with_the_same_keys_needs_an_audience_of_its_own`. What stays is `known_issue_clusters_that_are_set_up_apart_share_the_default_audience`.
+**Test.** `clusters_with_the_default_audience_take_none_of_each_others_tokens`, and `an_issuer_keeps_its_audience_when_its_keys_are_listed_again`.

@@ -62,9 +62,8 @@ async def log_in_and_renew_while_leaders_die(hosts: Hosts) -> None:
     keys.write_text(json.dumps({"keys": [new_key(key)]}))
     new_key(other_key)
     rules = "--map", f"oidc://{name}/*,app={APP},write", "--lifetime", f"{LIFETIME}s"
-    await cluster.admin(
-        "ca", "add-issuer", name, "--issuer", f"{ISSUER}/{name}", "--keys", keys, *rules
-    )
+    terms = ("--issuer", f"{ISSUER}/{name}", "--audience", "kedge")
+    await cluster.admin("ca", "add-issuer", name, *terms, "--keys", keys, *rules)
     profile = cluster.folder / f"{pod}.toml"
     await cluster.admin("ca", "profile", name, "--token-file", token, "--out", profile)
     await cluster.admin("ca", "renewals", "on")

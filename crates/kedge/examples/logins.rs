@@ -63,7 +63,7 @@ fn trust_an_issuer(kedge: &Path) -> Result<()> {
         jsonwebtoken::encode(&Header::new(Algorithm::RS256), &claims, &key)?,
     )?;
     for line in [
-        "ca add-issuer prod --kubernetes --issuer k8s --keys keys --map oidc://prod/shop/api/*,app=other",
+        "ca add-issuer prod --kubernetes --issuer k8s --audience kedge --keys keys --map oidc://prod/shop/api/*,app=other",
         "ca profile prod --token-file token",
     ] {
         let ran = Command::new(kedge)

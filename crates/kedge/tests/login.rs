@@ -50,7 +50,7 @@ fn write_token(cluster: &Cluster, key: &EncodingKey, edit: impl FnOnce(&mut Valu
 }
 
 fn trust(cluster: &Cluster, rest: &str) -> String {
-    let terms = "--issuer https://ci --keys keys.json --claim repo --claim run";
+    let terms = "--issuer https://ci --audience kedge --keys keys.json --claim repo --claim run";
     admin(cluster, &format!("ca add-issuer ci {terms} {rest}")).ok()
 }
 
@@ -431,37 +431,30 @@ fn logins_follow_the_root_and_a_retired_ones_certificates_end() {
 }
 
 #[test]
-fn a_second_cluster_with_the_same_keys_needs_an_audience_of_its_own() {
-    let ((first, key), second) = (with_issuer(MAP), Cluster::start());
-    let add = |rest: &str| {
-        let mut add = kedge(&second.manifest.admin);
-        let line = format!(
-            "ca add-issuer ci --issuer https://ci --keys keys.json --claim repo --claim run {MAP}{rest}"
-        );
-        add.current_dir(first.path("")).args(line.split(' ')).run()
+fn clusters_with_the_default_audience_take_none_of_each_others_tokens() {
+    let (clusters, key) = ([Cluster::start(), Cluster::start()], new_key());
+    let add = |cluster: &Cluster| {
+        let terms = "--issuer https://ci --keys keys.json --claim repo --claim run";
+        let line = format!("--json ca add-issuer ci {terms} {MAP}");
+        admin(cluster, &line).json()["audience"].clone()
     };
-    add("").fails(1, "its own --audience");
-    add(" --audience kedge-staging").ok();
-    // It stays when the order is given again.
-    add("").ok();
-    admin(&second, "ca profile ci --token-file token --out ci.toml").ok();
-    write_token(&second, &key, |_| {});
-    run(&second, "ci.toml", "derive k").fails(7, "audience is not");
-    write_token(&second, &key, |it| it["aud"] = "kedge-staging".into());
-    run(&second, "ci.toml", "derive k").ok();
+    let audiences = clusters.each_ref().map(|cluster| {
+        write_keys(cluster, &[&key]);
+        add(cluster)
+    });
+    let cluster = &clusters[0];
+    admin(cluster, "ca profile ci --token-file token --out ci.toml").ok();
+    write_token(cluster, &key, |it| it["aud"] = audiences[1].clone());
+    run(cluster, "ci.toml", "derive k").fails(7, "audience is not");
+    write_token(cluster, &key, |it| it["aud"] = audiences[0].clone());
+    run(cluster, "ci.toml", "derive k").ok();
 }
 
-/// Neither cluster, nor either command, can know of the other.
 #[test]
-#[should_panic(expected = "it takes the other's token")]
-fn known_issue_clusters_that_are_set_up_apart_share_the_default_audience() {
-    let ((first, key), second) = (with_issuer(MAP), Cluster::start());
-    write_keys(&second, &[&key]);
-    trust(&second, MAP);
-    admin(&second, "ca profile ci --token-file token --out ci.toml").ok();
-    fs::copy(first.path("token"), second.path("token")).unwrap();
-    assert!(
-        run(&second, "ci.toml", "derive k").code != Some(0),
-        "it takes the other's token"
-    );
+fn an_issuer_keeps_its_audience_when_its_keys_are_listed_again() {
+    let (cluster, key) = with_issuer(MAP);
+    write_keys(&cluster, &[&key, &new_key()]);
+    let terms = "--issuer https://ci --keys keys.json --claim repo --claim run";
+    admin(&cluster, &format!("ca add-issuer ci {terms} {MAP}")).ok();
+    run(&cluster, "ci.toml", "derive k").ok();
 }

@@ -37,7 +37,7 @@ impl Issuer {
         let keys = self.tokens.join("keys.json");
         fs::write(&keys, json!({"keys": [key]}).to_string())?;
         let terms = format!(
-            "ca add-issuer {NAME} --issuer {NAME} --claim app --claim sub --map oidc://{NAME}/{{app}}/*,write --keys"
+            "ca add-issuer {NAME} --issuer {NAME} --audience kedge --claim app --claim sub --map oidc://{NAME}/{{app}}/*,write --keys"
         );
         let keys = keys.to_string_lossy();
         operator.run(&Vec::from_iter(terms.split(' ').chain([&*keys])))?;

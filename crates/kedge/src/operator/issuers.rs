@@ -1,7 +1,5 @@
 //! `kedge ca add-issuer` and `ca profile`: clients that log in with a token. Also what bundles share with them.
 
-mod takers;
-
 use std::{
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
@@ -18,7 +16,6 @@ use kedge_server::{
 };
 use serde_json::json;
 
-use self::takers::Takers;
 use super::{Operator, Registry, issue, naming, proposal};
 use crate::report::{Report, quoted};
 
@@ -33,7 +30,7 @@ pub struct AddIssuer {
     /// Its tokens' `iss`
     #[arg(long, value_name = "URL", value_parser = parse_text)]
     issuer: String,
-    /// The `aud` that its tokens must have. Give each cluster its own [default: as it is, or else kedge]
+    /// The `aud` that its tokens must have. No other cluster may have it [default: as it is, or else kedge- and the start of this cluster's id]
     #[arg(long, value_parser = parse_text)]
     audience: Option<String>,
     /// Its JSON Web Key Set
@@ -103,20 +100,20 @@ impl AddIssuer {
         operator.check_genesis(&status.view)?;
         let listed = status.view.policy.ca_named(&self.name);
         let listed = listed.and_then(|it| Some(it.1.tokens()?.audience.clone()));
-        let takers = Takers::of(&self.keys, &self.issuer, &anchors, &status.view);
-        let audience = match self.audience.or(listed) {
-            Some(audience) => audience,
-            None => takers.default_audience()?,
-        };
-        takers.note(&audience);
+        // † With one default for all, whoever saw a token for one cluster could log in at another.
+        let own = || format!("kedge-{:.16}", operator.trust().cluster().to_string());
+        let audience = self.audience.or(listed).unwrap_or_else(own);
         let tokens = Tokens {
             issuer: self.issuer,
-            audience,
+            audience: audience.clone(),
             claims,
             lifetime_seconds: self.lifetime.as_secs() as u32,
         };
         let ca = named(self.name, anchors, self.keeper, Some(tokens), self.mappings)?;
-        order(operator, ca, &status)
+        let mut report = order(operator, ca, &status)?;
+        report.text += &format!("\nIts tokens need the audience {audience:?}.");
+        report.json["audience"] = audience.into();
+        Ok(report)
     }
 }
 
