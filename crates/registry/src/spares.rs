@@ -15,10 +15,6 @@ impl Registry {
             &self.state().view.policy.replicas,
             self.group.status().processes,
         );
-        // † Its successor starts empty, and nobody is left to give it the log or the later roots.
-        if pinned.len() == 1 && self.state().view.format >= Format::V3 {
-            return Err("the registry's only replica can't be replaced: move its folder and its key to the new machine, or restore a backup as a new cluster".into());
-        }
         signed.spared_among = (self.state().view.format >= Format::V4).then(|| pinned.clone());
         let votes = |slot: &u8| {
             let mut of_slot = processes.iter().filter(|it| it.peer.slot == *slot);
@@ -32,7 +28,7 @@ impl Registry {
             })
         };
         let absent = Vec::from_iter((0..pinned.len() as u8).filter(|it| !votes(it)));
-        // With none absent, waiting would change nothing.
+        // With none absent, only a lone replica is needed, and waiting would not change that.
         if absent.is_empty() || absent.contains(&slot) || 2 * (absent.len() + 1) < pinned.len() {
             return Ok(());
         }

@@ -5,6 +5,7 @@
 
 use kedge_core::{
     custody::CustodyChange,
+    format::Format,
     policy::{Scope, Subject},
     trust::Succession,
 };
@@ -40,6 +41,12 @@ impl State {
                 self.view.secret.is_anchored(),
                 "a certificate must name the master secret, and there is none yet: start the key nodes",
             ),
+            // † Its successor starts empty, and nobody is left to give it the log or the later roots.
+            Action::ReplaceReplica { .. }
+                if policy.replicas.len() == 1 && self.view.format >= Format::V3 =>
+            {
+                Err("the registry's only replica can't be replaced: move its folder and its key to the new machine, or restore a backup as a new cluster".into())
+            }
             // Folders remember either kind as a former replica, also after `node restore`.
             Action::ReplaceReplica { platform, .. } => require(
                 !policy.custody.roots.former_replicas.contains(platform)
