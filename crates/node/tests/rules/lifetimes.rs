@@ -634,10 +634,9 @@ fn a_held_repeat_of_one_of_the_newest_keys_is_known_whatever_its_date() {
     }
 }
 
-/// A known issue: see the README. A write-off may be of an outage, so it must not cost the key.
+/// A write-off may be of an outage, so it must not cost the key.
 #[test]
-#[should_panic(expected = "the loss stays")]
-fn known_issue_a_key_whose_answer_is_lost_is_kept_past_its_end() {
+fn a_key_whose_answer_is_lost_gives_up_only_that_answer_once_it_has_ended() {
     let mut scene = Scene::new();
     // As the only member, it needs nobody's word to write a value off.
     let joiner = Slot {
@@ -654,18 +653,22 @@ fn known_issue_a_key_whose_answer_is_lost_is_kept_past_its_end() {
         }
     }
     (0..15).for_each(|_| drop(scene.run()));
-    let mut erased_after = |minutes: u64| {
+    let mut changed_after = |minutes: u64| {
         scene.clock_ms = Some(START + minutes * 60_000);
         scene.set_time(START + minutes * 60_000);
         scene.script.begin_term(ME);
         scene.forward([put("other", None)]);
-        scene.run();
-        scene.clock_ms = Some(START + (minutes + 16) * 60_000);
-        scene.set_time(START + (minutes + 16) * 60_000);
-        scene.forward([put("other", None)]);
-        erased(&[scene.run(), scene.run()].concat()).join(" ")
+        let blocks = [scene.run(), scene.run()].concat();
+        let effects = blocks.iter().flat_map(Block::effects);
+        let of_key = effects.filter(|it| &*it.key().name == "once");
+        Vec::from_iter(of_key.map(|it| it.record().map(|it| it.values().count())))
     };
-    assert_eq!(erased_after(1), "once", "the loss stays");
+    assert_eq!(changed_after(1), []);
+    assert_eq!(changed_after(17), [Some(0)]);
+    assert_eq!(changed_after(40), []);
+    scene.clock_ms = None;
+    let repeat = keyed("once", put("name", None));
+    assert_eq!(scene.write(repeat), Outcome::IdTooOld);
 }
 
 /// Such a write can't be told from a new one. The node that a host held it at refuses it, but an agent does not.
