@@ -35,6 +35,8 @@ pub(crate) struct TimeVote {
     doubts_until: Option<Duration>,
     /// Cluster time, and when on that timer it last moved.
     moved: (Duration, Duration),
+    /// When it last began to move, after standing still.
+    moving_since: Duration,
     /// How many of the admins' corrections it has followed.
     corrections: u32,
     /// It has seen cluster time take a usual step. Before that it only replays its log.
@@ -82,12 +84,16 @@ impl TimeVote {
         let step = (self.read_at.replace(clock.since_boot))
             .map(|at| clock.since_boot.saturating_sub(at) + slept);
         let was_following = self.is_following;
+        let is_recent = |moved_at| timer < moved_at + AGREES_WITHIN / 2;
         if cluster != self.moved.0 {
+            if !is_recent(self.moved.1) {
+                self.moving_since = timer;
+            }
             self.is_following |= cluster.abs_diff(self.moved.0) < OUTAGE;
             self.moved = (cluster, timer);
         }
-        // Cluster time that stands still, as in an outage, bears out no step back.
-        let is_moving = timer < self.moved.1 + AGREES_WITHIN / 2;
+        // Cluster time that stands still, as in an outage, bears out no step back. Nor does one move, which may be from before that.
+        let is_moving = is_recent(self.moved.1) && timer >= self.moving_since + AGREES_WITHIN;
         let agrees =
             (cluster..=cluster + AGREES_WITHIN).contains(&wall) && (wall >= self.vote || is_moving);
         // A vote from a clock that has since been mended would keep the time in doubt for good.
@@ -119,5 +125,31 @@ impl TimeVote {
         // † Time that went back, or stood still, would keep certificates and secrets past their end.
         self.vote = self.vote.max(cluster);
         step >= Some(LEAP) || Duration::from_millis(before_ms.abs_diff(self.vote_ms())) >= LEAP
+    }
+}
+
+#[test]
+fn a_move_from_before_an_outage_bears_out_no_step_back() {
+    const START_MS: u64 = 1_800_000_000_000;
+    let keys = kedge_testkit::keys::Keys::new(
+        3,
+        &mut <rand_chacha::ChaCha20Rng as rand::SeedableRng>::seed_from_u64(0),
+    );
+    let (mut state, mut vote) = (State::first(&keys.trust), TimeVote::default());
+    for ms in (0..9000).step_by(100) {
+        // The log stands from 5 s, and applies its last entry at 8.5 s. The clock steps back at 8 s.
+        state.time_ms = START_MS
+            + if ms < 8500 {
+                ms.min(5000) / 500 * 500
+            } else {
+                5500
+            };
+        let timer = Duration::from_millis(ms);
+        let clock = Clock {
+            since_boot: timer,
+            unix_ms: START_MS + ms - if ms < 8000 { 0 } else { 2500 },
+        };
+        vote.read(clock, timer, &state);
+        assert!(vote.vote_ms() + 100 >= START_MS + ms, "at {ms} ms");
     }
 }
