@@ -12,11 +12,14 @@ use kedge_core::{
     log::{Effect, Key, Record},
 };
 
-use super::{
-    super::revisions::{MAX_SKEW_S, REVISION_BYTES},
-    Draft, Facts, REVISIONS_A_RECORD, SWEEP,
+use super::super::{
+    Draft, Facts,
+    revisions::{MAX_SKEW_S, REVISION_BYTES},
 };
 
+/// The most records that one step looks at, and the most revisions that it writes: about 1 MiB of a block.
+const STEP_RECORDS: usize = 2000;
+const STEP_REVISIONS: usize = 16_000;
 /// Clocks that are this close tell one time.
 const AGREE_WITHIN_MS: u64 = 60_000;
 /// Only a shortened end has this last millisecond of its second, so that none is shortened twice.
@@ -82,16 +85,18 @@ impl Draft {
             return;
         };
         let latest_ms = told_ms.max(now.latest_ms + AGREE_WITHIN_MS);
-        let mut used = 0;
-        for found in facts.store.reader().records_from(&from, SWEEP) {
-            if used >= SWEEP - 1 {
+        let (records, mut revisions) = (
+            facts.store.reader().records_from(&from, STEP_RECORDS + 1),
+            0,
+        );
+        for (done, found) in records.into_iter().enumerate() {
+            if done == STEP_RECORDS || revisions >= STEP_REVISIONS {
                 let rest = (found.key, told_ms);
                 self.lifetimes.redating.searches.insert(app, rest);
                 break;
             }
-            used += 1;
             if shortened(&found, latest_ms).is_some() {
-                used += 2 * self.shorten(&found.key, latest_ms, facts) / REVISIONS_A_RECORD;
+                revisions += self.shorten(&found.key, latest_ms, facts);
             }
         }
     }
