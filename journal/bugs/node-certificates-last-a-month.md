@@ -14,8 +14,8 @@ That caused a new bug, which a model tester found. When every machine's clock st
 neither cluster time nor uptime had moved. A node now also asks, every 5 s, while its own clock says that its certificate has under a day left. That alone changed nothing, as its script showed: the replicas' votes
 follow no step either. So the date is now what most of their wall clocks have reached. Below format 4 the 30 days stay, since 0.3.0's nodes renew by uptime alone.
 
-The next model tester set two replicas' clocks ten years ahead, and got a certificate for that long. So those clocks now count for at most 30 days past cluster time, which was the old lifetime.
-That still gave 32 days, and after a restart their votes gave ten years. Now the date passes cluster time only as far as the members' median clock has too, as for a leap of that time.
+The next model tester set two replicas' clocks ten years ahead, and got a certificate for that long. So those clocks were to count for at most 30 days past cluster time, which was the old lifetime.
+A model tester found that this still gave 32 days, ten years after a restart of those replicas, and no usable certificate after a true step of 40 days. So that bound went. Now the date passes cluster time only as far as most members' clocks have too.
 Hosts that have both majorities can push cluster time itself. A node whose clock alone was ahead asked every 5 s for ever. Its pause now doubles, from half a second to five minutes.
 
 **Tried and dropped.** On paper: a few hours, which one wrong time zone would turn into a lockout.

@@ -7,12 +7,10 @@ use kedge_core::{
     policy::ReleaseState,
     session::Registration,
     status::Refusal,
+    view::SlotState,
 };
 
 use crate::{Registry, admin::Answer};
-
-/// Hosts set those clocks, and must not get a node a certificate for years.
-const LONGEST_STEP_MS: u64 = 30 * 24 * 3_600_000;
 
 impl Registry {
     pub(super) fn receipt_for(&self, release: Hash) -> Answer {
@@ -35,9 +33,17 @@ impl Registry {
             _ if state.view.format < Format::V4 => voted_ms,
             0 => voted_ms.max(replicas_ms),
             // † Clients' clocks follow a step, unlike cluster time. But as for a leap of that, the members must bear it out.
-            time_ms => (replicas_ms.min(self.time.members_ms()))
-                .clamp(time_ms, time_ms.saturating_add(LONGEST_STEP_MS)),
+            time_ms => time_ms.max(replicas_ms.min(self.members_ms())),
         }
+    }
+
+    /// What a majority of all members' clocks have reached, or 0.
+    fn members_ms(&self) -> u64 {
+        let reports = (self.census.members()).filter_map(|it| it.1.live_report(self.now()));
+        let mut clocks = Vec::from_iter(reports.map(|it| it.clock_ms));
+        clocks.sort_unstable();
+        let members = self.state().count(|it| it.state == SlotState::Member);
+        clocks.into_iter().nth_back(members / 2).unwrap_or(0)
     }
 
     /// `format raise` names such admins again, in a second order. Until that has passed, no new node comes in.

@@ -138,7 +138,7 @@ fn nodes_certificates_follow_a_step_of_most_replicas_and_most_members_clocks() {
         (2, true, 3, false, 0),
         (5, false, 3, false, 0),
         (5, false, 3000, true, 0),
-        (5, true, 3000, false, 30),
+        (5, true, 400, false, 400),
     ] {
         let mut world = World::serving(3);
         (world.replicas[..replicas].iter_mut()).for_each(|it| it.shift = (0, days * DAY_MS));
