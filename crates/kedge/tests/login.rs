@@ -222,6 +222,7 @@ fn a_keeper_rotates_an_issuers_keys_and_a_withdrawn_keys_clients_log_in_again() 
     write().unwrap();
 
     let new = new_key();
+    fs::rename(cluster.path("keys.json"), cluster.path("first.json")).unwrap();
     write_keys(&cluster, &[&old, &new]);
     run(&cluster, "ci.toml", "publish ci keys.json").fails(7, "--keeper");
     let publish = || run(&cluster, "keeper.toml", "publish ci keys.json");
@@ -239,6 +240,9 @@ fn a_keeper_rotates_an_issuers_keys_and_a_withdrawn_keys_clients_log_in_again() 
             .ok()
             .contains("keeper \"kedge://other/keeper/read\"")
     );
+
+    let terms = "--issuer https://ci --keys first.json --claim repo --claim run";
+    admin(&cluster, &format!("ca add-issuer ci {terms} {MAP}")).fails(1, "newer than");
 
     admin(&cluster, "app revoke other --instance keeper").ok();
     write_keys(&cluster, &[&old]);

@@ -95,6 +95,7 @@ impl Command {
                 let mut ca = match name {
                     Some(name) => {
                         let roots = issuers::read(&certificate, anchors::of_bundle)?;
+                        issuers::check_not_outdated(&certificate, &name, &roots, &status)?;
                         issuers::named(name, roots, keeper, None, mappings)?
                     }
                     None => {

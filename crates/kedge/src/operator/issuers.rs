@@ -98,6 +98,7 @@ impl AddIssuer {
         let anchors = read(&self.keys, anchors::of_issuer)?;
         let status = Registry::connect(operator)?.status(operator)?;
         operator.check_genesis(&status.view)?;
+        check_not_outdated(&self.keys, &self.name, &anchors, &status)?;
         let listed = status.view.policy.ca_named(&self.name);
         let listed = listed.and_then(|it| Some(it.1.tokens()?.audience.clone()));
         // † With one default for all, whoever saw a token for one cluster could log in at another.
@@ -164,6 +165,30 @@ impl WriteProfile {
 
 pub fn read(path: &Path, parse: fn(&str) -> Result<Anchors>) -> Result<Anchors> {
     parse(&read_text(path)?).with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// An order for a new mapping replaces the keys too, and a keeper publishes again only when its own file changes.
+pub fn check_not_outdated(
+    path: &Path,
+    name: &CaName,
+    anchors: &Anchors,
+    status: &Status,
+) -> Result<()> {
+    let listed = status.view.policy.ca_named(name);
+    let Some(listed) = listed.and_then(|it| it.1.named.as_ref()) else {
+        return Ok(());
+    };
+    let listed_at = SystemTime::UNIX_EPOCH + Duration::from_millis(listed.as_of_ms);
+    // A pipe is as new as its command.
+    let file = path.metadata().ok().filter(|it| it.is_file());
+    let is_older = file.is_some_and(|it| it.modified().is_ok_and(|at| at < listed_at));
+    // † It would bring back keys that the keeper has withdrawn, and cut off the clients of its new ones.
+    ensure!(
+        listed.keeper.is_none() || listed.anchors == *anchors || !is_older,
+        "{name} has other keys, which are newer than {}: fetch that file again, or if it is right, `touch` it",
+        quoted(path)
+    );
+    Ok(())
 }
 
 pub fn named(
