@@ -9,10 +9,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    ids::NodeId,
-    log::{ERA_SHIFT, Head, Header},
-};
+use crate::log::{ERA_SHIFT, Head, Header};
 
 /// How far epoch and term rise at a new branch.
 pub const LEAPS: Range<u64> = 1 << 20..1 << 32;
@@ -60,8 +57,6 @@ pub struct Weighed {
     pub extents: Vec<Extent>,
     /// Where the chain that it kept ends, and leaves each of the last few terms before.
     pub chain: Vec<TermEnd>,
-    /// The nodes that answered, if it accepted a loss.
-    pub heard: Vec<NodeId>,
     /// The kept blocks above this version may never have been anchored, and so may have rivals.
     pub sure_version: u64,
     /// The revocations and restorations that it has repeated or dropped, each by the start of its hash.
@@ -215,14 +210,6 @@ impl Branches {
         let end = self.end_of(seen.epoch);
         later.first().is_some_and(|next| !next.keeps(seen))
             && !later.iter().any(|it| it.has_weighed(seen, end))
-    }
-
-    /// Whether the admins have since given up whatever this node had, while it was silent.
-    pub fn has_given_up(&self, node: &NodeId, seen: &Mark) -> bool {
-        let mut losses = self.0.iter().filter(|it| it.cause == Cause::Loss);
-        losses.any(|it| {
-            it.era > seen.era && it.epoch > seen.epoch && !it.weighed.heard.contains(node)
-        })
     }
 
     /// Whether this history has parted from that epoch's, within the present era.

@@ -172,11 +172,6 @@ impl View {
         seen.era <= self.era && (is_unheard || self.branches.has_dropped(seen))
     }
 
-    /// Whether a node that remembers `seen` must not follow this view.
-    pub fn is_refuted_by(&self, node: &NodeId, seen: &Mark) -> bool {
-        self.has_dropped(seen) && !self.branches.has_given_up(node, seen)
-    }
-
     /// The reverse of [`Self::has_dropped`], for a view that is known to be no older than `seen`. Another branch's epochs may be the higher.
     pub fn descends_from(&self, seen: &Mark) -> bool {
         seen.epoch <= self.epoch && !self.has_dropped(seen)

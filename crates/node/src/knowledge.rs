@@ -3,11 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
-    branches::Mark,
+    branches::{Mark, are_near},
     crypto::SecretKey,
     format::Format,
     genesis::Genesis,
-    ids::{Hash, NodeId, PublicKey},
+    ids::{Hash, PublicKey},
     keying::Keying,
     log::{ERA_SHIFT, Head, Header},
     session::{Admission, Stamp},
@@ -21,7 +21,8 @@ use crate::{
     Setup, context::Context, kept_file::KeptFile, sealed_files::VIEW_FILE, serve::time::Reckoning,
 };
 
-const MIN_KEEP_PAUSE: Duration = Duration::from_millis(500);
+/// From this on, every routine change waits for the pause, and not only a revocation.
+const LONG_PAUSE: Duration = Duration::from_millis(500);
 /// With a million revoked clients, once in 4 s.
 const WHOLE_VIEW_BYTES_A_MS: u64 = 4000;
 
@@ -38,10 +39,9 @@ pub(crate) struct Knowledge {
     pub saved_epoch: u64,
     show_at: Duration,
     file_key: SecretKey,
-    node: NodeId,
     registry: PublicKey,
     genesis: Genesis,
-    /// The era in which the registry was caught behind. Nothing it says in that era counts again.
+    /// The era in which the registry was caught behind. In that era, only a history that has the objection counts again.
     rolled_back: Option<u32>,
     /// What this node remembers that the registry lacked then.
     objection: Option<Mark>,
@@ -71,6 +71,8 @@ pub(crate) struct Known {
     pub view: Option<Mark>,
     /// What leads to the disk's keys.
     pub keying: Option<Keying>,
+    /// How many guards this process had keys under.
+    pub guards: usize,
     /// What the disk's log ended with at the boot.
     pub log_end: Option<Stamp>,
     /// Once the store is open.
@@ -102,7 +104,6 @@ impl Knowledge {
             saved_epoch: 0,
             show_at: Duration::ZERO,
             file_key,
-            node: setup.node,
             registry: setup.root.registry,
             rolled_back: None,
             objection: None,
@@ -205,6 +206,23 @@ impl Knowledge {
         }
     }
 
+    /// † Gives a registry that was caught out a new hearing once it has its true disks again. Only branches can show that.
+    pub fn reconsider(&mut self, stamp: &Stamp, update: Option<&ViewUpdate>, own: &View) {
+        let Some(seen) = self.objection else {
+            return;
+        };
+        let offered = match update {
+            Some(ViewUpdate::Whole(signed)) => &*signed.view,
+            _ => own,
+        };
+        let is_named = offered.format >= Format::V4 && are_near(offered.epoch, stamp.epoch);
+        let has_it = !stamp.mark().is_behind(&seen) && !offered.has_dropped(&seen);
+        if is_named && has_it && self.genesis.admits(&offered.secret) {
+            tracing::info!(?seen, "the registry has again what it had forgotten");
+            (self.rolled_back, self.objection) = (None, None);
+        }
+    }
+
     /// † Whether a confirmed stamp may be believed, given what was known when its round started.
     pub fn check(&mut self, stamp: &Stamp, known: &Known) -> bool {
         if self.file.is_awaited() {
@@ -221,10 +239,7 @@ impl Knowledge {
 
     /// † Whether the view descends from all that was known. Higher numbers don't show that.
     pub fn check_descent(&mut self, view: &View, known: &Known) -> bool {
-        if let Some(seen) = self
-            .marks(known)
-            .find(|seen| view.is_refuted_by(&self.node, seen))
-        {
+        if let Some(seen) = self.marks(known).find(|seen| view.has_dropped(seen)) {
             self.object(view.era, seen);
         }
         !self.is_rolled_back()
@@ -234,7 +249,7 @@ impl Knowledge {
     /// Their note may be all that is left of the order that made them.
     pub fn check_keys(&mut self, view: &View, known: &Known) -> bool {
         let lacked = (known.keying.as_ref()).filter(|it| !it.is_in(view));
-        let is_forgotten = |it: &Mark| it.epoch > view.epoch || view.is_refuted_by(&self.node, it);
+        let is_forgotten = |it: &Mark| it.epoch > view.epoch || view.has_dropped(it);
         if let Some(seen) = lacked.map(|it| it.given_at).filter(is_forgotten) {
             self.offered_format = self.offered_format.max(Format::V4);
             self.object(view.era, seen);
@@ -437,13 +452,13 @@ impl Knowledge {
                     &old_policy.admins,
                 ) == (new.era, &new.slots, &policy.standings, &policy.admins)
                     && (old_policy.revoked_clients != policy.revoked_clients
-                        || pause_after(new) >= MIN_KEEP_PAUSE)
+                        || pause_after(new) >= LONG_PAUSE)
             })
         };
-        if let Some(signed) = (self.unkept)
-            .take_if(|new| may_keep && (cx.now >= self.keep_at || !may_wait(&new.view)))
+        if let Some(signed) =
+            (self.unkept).take_if(|new| may_keep && (!may_wait(&new.view) || cx.due(self.keep_at)))
         {
-            self.keep_at = cx.now + pause_after(&signed.view).max(MIN_KEEP_PAUSE);
+            self.keep_at = cx.now + pause_after(&signed.view);
             self.file.set(Some(signed));
         }
         self.file.advance(&self.file_key, cx);

@@ -43,7 +43,7 @@ struct Known {
     fetched: Vec<Succession>,
     registry: Option<Arc<RegistryMemo>>,
     processes: HashMap<IncarnationId, ReplicaPapers>,
-    /// Those that this process has disk keys for. No file or view takes one back.
+    /// Those that this process has disk keys for. No file or view takes one back while it has them.
     guards: Vec<Guard>,
 }
 
@@ -120,7 +120,7 @@ impl Vetting {
         self.known.lock().processes.insert(process, papers);
     }
 
-    /// Holds every replica to it from now on. Returns whether it is new.
+    /// Holds every replica to it. Returns whether it is new.
     pub(crate) fn enforce(&self, guard: &Guard) -> bool {
         let mut known = self.known.lock();
         let is_new = !known.guards.contains(guard);
@@ -129,6 +129,10 @@ impl Vetting {
             known.guards.push(guard.clone());
         }
         is_new
+    }
+
+    pub(crate) fn keep_guards(&self, is_needed: impl Fn(&Guard) -> bool) {
+        self.known.lock().guards.retain(is_needed);
     }
 
     /// † Before format 3 the authority's key alone could attest a process as any platform's.

@@ -12,7 +12,7 @@ pub struct DiskKeys {
     /// One for each generation.
     bare: Vec<SecretKey>,
     guards: Vec<Guard>,
-    /// It only grows, and ends with the present key.
+    /// It ends with the present key, and only grows while a store is open.
     all: Vec<SecretKey>,
     /// The generation and the guards of the last view that was checked.
     checked: Option<(usize, Vec<Guard>)>,
@@ -26,6 +26,24 @@ impl DiskKeys {
 
     pub fn newest_generation(&self) -> Option<u32> {
         (self.bare.len() as u32).checked_sub(1)
+    }
+
+    pub fn guards(&self) -> &[Guard] {
+        &self.guards
+    }
+
+    /// Forgets the keys under every other guard than those of the last view that was checked.
+    pub fn drop_stray_guards(&mut self) {
+        let Some((_, guards)) = &self.checked else {
+            return;
+        };
+        self.guards.clone_from(guards);
+        let guarded = guards.iter().flat_map(|guard| {
+            let keys = self.bare.iter().skip(guard.key_generation as usize);
+            keys.map(|key| guard.mix_into(key))
+        });
+        self.all = self.bare.iter().cloned().chain(guarded).collect();
+        self.choose();
     }
 
     pub fn has_those_of(&self, view: &View) -> bool {

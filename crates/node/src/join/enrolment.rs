@@ -7,6 +7,7 @@ use kedge_core::{
     audit::AuditKey,
     crypto::SecretKey,
     format::Format,
+    guard::Guard,
     session::{Admission, Registration, ToRegistry},
     status::Refusal,
     view::View,
@@ -67,6 +68,14 @@ impl Enrolment {
 
     pub fn disk_keys(&self) -> &[SecretKey] {
         self.disk_keys.all()
+    }
+
+    pub fn guards(&self) -> &[Guard] {
+        self.disk_keys.guards()
+    }
+
+    pub fn drop_stray_guards(&mut self) {
+        self.disk_keys.drop_stray_guards();
     }
 
     pub fn has_keys(&self, view: &View) -> bool {

@@ -52,6 +52,7 @@ impl Node {
             memory: self.knowledge.stamp,
             view: self.knowledge.view_mark(),
             keying: self.enrolment.key_note.get().cloned(),
+            guards: self.enrolment.guards().len(),
             log_end: self.log_end,
             store: (self.ledger.as_ref()).map(|it| least_stamp_after(it.store.applied())),
         }
@@ -183,6 +184,7 @@ impl Node {
     /// Takes the view that comes with a confirm, unless the registry has forgotten what was known.
     fn believes(&mut self, stamp: &Stamp, update: Option<ViewUpdate>, known: &Known) -> bool {
         self.knowledge.on_offered(update.as_ref());
+        (self.knowledge).reconsider(stamp, update.as_ref(), &self.cx.view);
         if !self.knowledge.check(stamp, known) {
             return false;
         }

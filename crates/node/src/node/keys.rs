@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use kedge_core::{format::Format, ids::IncarnationId, keying::Keying};
+use kedge_core::{format::Format, guard::Guard, ids::IncarnationId, keying::Keying};
 
 use super::Node;
 use crate::{aside::start_empty, knowledge::Known};
@@ -37,7 +37,32 @@ impl Node {
         if self.enrolment.write_as_in(&view, &self.setup) {
             self.give_store_its_key();
         }
+        // An admission may be newer than the round.
+        let (held, guards) = (self.enrolment.guards(), &view.policy.custody.guards);
+        self.has_stray_guards =
+            is_current && known.guards == held.len() && held.iter().any(|it| !guards.contains(it));
         true
+    }
+
+    /// The guards that this process has keys under. Its replicas must be held to each.
+    pub fn guards(&self) -> &[Guard] {
+        self.enrolment.guards()
+    }
+
+    /// † Another history's guard would bar this one's later replicas. What its keys have opened goes with it.
+    pub(super) fn drop_stray_guards(&mut self) {
+        // A recovery may go on to adopt it. A job's result is for the store that began it.
+        self.has_stray_guards &= !self.role.is_fenced() && !self.knowledge.is_rolled_back();
+        if self.cx.jobs == 0 && std::mem::take(&mut self.has_stray_guards) {
+            self.close_store();
+            self.enrolment.drop_stray_guards();
+            self.glanced_with = 0;
+        }
+    }
+
+    fn close_store(&mut self) {
+        (self.ledger, self.opening, self.catch_up) = Default::default();
+        self.role.step_down();
     }
 
     /// A node that runs alone keeps its disk, since the admins may be going back to it.
@@ -66,8 +91,7 @@ impl Node {
         if self.cx.jobs > 0 || !self.cx.every(at, RETRY) {
             return;
         }
-        (self.ledger, self.opening, self.catch_up) = Default::default();
-        self.role.step_down();
+        self.close_store();
         if let Err(error) = start_empty(&*self.setup.disk, self.cx.view.era) {
             return tracing::warn!("cannot set its data aside, and waits: {error}");
         }
@@ -75,6 +99,7 @@ impl Node {
         let view = self.cx.view.clone();
         (self.enrolment.key_note).set(Keying::of(&view), &mut self.cx);
         self.enrolment.write_as_in(&view, &self.setup);
+        self.enrolment.drop_stray_guards();
         self.rounds.want();
     }
 }

@@ -5,6 +5,7 @@ mod fence;
 mod from_peers;
 mod from_registry;
 mod keys;
+mod marks;
 mod probation;
 mod reaching;
 mod role;
@@ -25,6 +26,7 @@ use kedge_store::Tuning;
 
 use self::{
     disks::Disks,
+    marks::Marks,
     probation::Probation,
     reaching::Reaching,
     role::Role,
@@ -83,6 +85,8 @@ pub struct Node {
     is_disk_heeded: bool,
     /// Once a recovery has given up the disk's keys: when it next tries to set all aside.
     empties_at: Option<Duration>,
+    /// Whether it has keys under a guard that the present view lacks, and the disk does not need.
+    has_stray_guards: bool,
     opening: Opening,
     ledger: Option<Ledger>,
     disks: Disks,
@@ -103,6 +107,7 @@ pub struct Node {
     permits: Permits,
     admission: Admission,
     forwards: Forwards,
+    marks: Marks,
     published: Published,
 }
 
@@ -126,6 +131,7 @@ impl Node {
             glanced_with: 0,
             is_disk_heeded: false,
             empties_at: None,
+            has_stray_guards: false,
             opening: Opening::default(),
             ledger: None,
             shown: None,
@@ -143,6 +149,7 @@ impl Node {
             permits: Permits::default(),
             admission: Admission::default(),
             forwards: Forwards::new(&mut cx),
+            marks: Marks::default(),
             published: Published::default(),
             setup,
             tuning,
@@ -228,7 +235,9 @@ impl Node {
         self.knowledge.advance(&mut self.cx);
         self.reopen_for_fence();
         self.give_up_the_disk();
+        self.drop_stray_guards();
         self.open_disk();
+        self.pass_damaged_block();
         self.apply();
         if let Some(ledger) = self.ledger.as_mut().filter(|it| it.height().is_some()) {
             (self.unsaved).on_stored(self.knowledge.stored, &mut ledger.store);
@@ -247,7 +256,7 @@ impl Node {
         let applied = self.ledger.as_ref().and_then(Ledger::height);
         let readable = applied.and_then(|it| self.unsaved.readable_height(it));
         self.permits.advance(readable, &mut self.cx);
-        self.forwards.release(self.knowledge.stored, &mut self.cx);
+        self.answer_writes();
         while let Some(admitted) = self.admission.release(self.relay.route(), &self.cx) {
             self.forward(admitted);
         }
@@ -493,6 +502,11 @@ impl Node {
             self.shown = Some(block.head());
             self.cx.outputs.push_back(Output::Applied(block.clone()));
             self.forwards.on_applied(&block, &mut self.cx);
+            if let Some(ledger) = self.ledger.as_mut().filter(|_| !self.forwards.is_empty())
+                && !block.receipts().is_empty()
+            {
+                (self.marks).require(block.head().height, &mut ledger.store, self.cx.now);
+            }
             self.unsaved.on_applied(&block);
             self.role.step_down_if(|term| term != block.header().term);
             if let Some(sequencer) = self.role.sequencer_mut() {
@@ -503,6 +517,17 @@ impl Node {
                     sequencer.forget(&receipt);
                 }
             });
+        }
+    }
+
+    fn answer_writes(&mut self) {
+        if let Some(ledger) = &self.ledger {
+            let ((term, stored), tip) = (self.knowledge.stored, ledger.tip().height);
+            let height = self.marks.limit(stored, &ledger.store, tip, &mut self.cx);
+            self.forwards.release((term, height), &mut self.cx);
+        }
+        if self.forwards.is_empty() {
+            self.marks = Marks::default();
         }
     }
 

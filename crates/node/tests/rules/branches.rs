@@ -4,9 +4,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use kedge_core::{
     branches::Cause,
+    custody::CustodyChange,
     format::Format,
+    ids::NodeId,
     log::Header,
     policy::PolicyChange,
+    roots::RootChange,
     session::{ToNode, ToRegistry},
     status::Refusal,
     view::Change,
@@ -43,6 +46,32 @@ fn a_branch_that_left_before_a_known_block_is_refused_however_far_it_has_gone() 
         script.confirm();
         assert_eq!(script.refusal(), Some(Refusal::RegistryRolledBack));
         assert!(has_objected(&script));
+    }
+}
+
+#[test]
+fn a_node_that_has_objected_follows_the_true_disks_and_no_others() {
+    for starts_cold in [false, true] {
+        let mut script = Script::serving();
+        let old = (script.view.clone(), script.stamp, script.header.clone());
+        script.commit();
+        script.confirm();
+        let present = (script.view.clone(), script.stamp, script.header.clone());
+        for leap in [LEAP, 2 * LEAP] {
+            (script.view, script.stamp, script.header) = old.clone();
+            script.start_cold(leap);
+            script.stamp.head.height += 100;
+            script.confirm();
+            assert_eq!(script.refusal(), Some(Refusal::RegistryRolledBack));
+        }
+        (script.view, script.stamp, script.header) = present;
+        if starts_cold {
+            script.start_cold(3 * LEAP);
+        }
+        script.confirm();
+        script.commit_in_term();
+        script.confirm();
+        assert_eq!(script.refusal(), None);
     }
 }
 
@@ -145,16 +174,11 @@ fn recover(script: &mut Script, cause: Cause) {
     (script.view.era, script.stamp.era) = (90, 90);
     let branch = script.view.branches.0.last_mut().unwrap();
     (branch.cause, branch.era) = (cause, 90);
-    branch.weighed.heard = vec![script.view.slots[&ME].node];
 }
 
 #[test]
-fn a_node_leaves_a_branch_that_no_recovery_heard_of_only_if_it_was_given_up_as_silent() {
-    for (cause, was_silent) in [
-        (Cause::Recovery, true),
-        (Cause::Loss, false),
-        (Cause::Loss, true),
-    ] {
+fn a_node_leaves_no_branch_that_a_recovery_never_heard_of() {
+    for cause in [Cause::Recovery, Cause::Loss] {
         let mut script = Script::serving();
         let (view, stamp, header) = (script.view.clone(), script.stamp, script.header.clone());
         script.start_cold(LEAP);
@@ -163,14 +187,8 @@ fn a_node_leaves_a_branch_that_no_recovery_heard_of_only_if_it_was_given_up_as_s
         script.confirm();
         (script.view, script.stamp, script.header) = (view, stamp, header);
         recover(&mut script, cause);
-        if was_silent {
-            script.view.branches.0[0].weighed.heard.clear();
-        }
         script.confirm();
-        assert_eq!(
-            has_objected(&script),
-            (cause, was_silent) != (Cause::Loss, true)
-        );
+        assert!(has_objected(&script));
     }
 }
 
@@ -318,5 +336,37 @@ fn a_disk_whose_keys_a_recovery_gave_up_is_set_aside_whole() {
                 .any(|it| it.starts_with("log") && before.contains_key(it))
         );
         assert!(reboots || opens_with_the_first_key(&script));
+    }
+}
+
+#[test]
+fn a_guard_of_another_history_is_dropped_with_its_keys() {
+    for was_followed in [false, true] {
+        let mut script = Script::serving();
+        let (view, stamp, header) = (script.view.clone(), script.stamp, script.header.clone());
+        let custody = |change| Change::Policy(PolicyChange::Custody(change));
+        let leaver = RootChange::Depart(NodeId([9; 16]));
+        script.change(custody(CustodyChange::Roots(leaver)));
+        script.change(custody(CustodyChange::Guard(script.view.guard().unwrap())));
+        script.admit(1);
+        if was_followed {
+            script.confirm();
+            script.pass(6 * SECOND);
+        }
+        assert_eq!(script.node.guards().len(), 1);
+        (script.view, script.stamp, script.header) = (view, stamp, header);
+        if was_followed {
+            recover(&mut script, Cause::Loss);
+        }
+        script.confirm();
+        script.spread(&child_of(&script.header));
+        script.pass(6 * SECOND);
+        assert!(script.node.guards().is_empty() && opens_with_the_first_key(&script));
+        if !was_followed {
+            script.confirm();
+            script.commit();
+            script.confirm();
+            assert_eq!(script.refusal(), None);
+        }
     }
 }

@@ -74,6 +74,36 @@ fn a_result_waits_for_its_anchor_although_a_majority_has_stored_it() {
     assert!(has_result(&script));
 }
 
+/// An anchored write, whose mark this node's disk has yet to sync.
+fn unmarked() -> Script {
+    let (mut script, block) = written();
+    script.hear(script.process(OTHER), script.ack_of(OTHER, block.head()));
+    script.held_syncs = Some(Vec::new());
+    script.anchor(&block);
+    script.confirm();
+    assert!(script.has_applied(&block) && !has_result(&script));
+    script
+}
+
+#[test]
+fn a_result_waits_until_the_disk_says_that_its_block_is_anchored() {
+    let mut script = unmarked();
+    script.pass(SECOND);
+    assert!(!has_result(&script));
+    (0..2).for_each(|_| script.finish_syncs());
+    assert!(has_result(&script));
+}
+
+#[test]
+fn a_hung_disk_holds_a_result_only_until_the_others_have_stored_a_later_block() {
+    let mut script = unmarked();
+    script.pass(SECOND / 2);
+    assert!(!has_result(&script));
+    script.anchor(&script.last_block().unwrap());
+    script.confirm();
+    assert!(has_result(&script));
+}
+
 #[test]
 fn an_anchor_names_the_view_that_judged_its_block_and_not_the_newest() {
     let (mut script, block) = written();

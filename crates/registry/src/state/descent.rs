@@ -187,8 +187,7 @@ impl State {
     /// format 4 objects, so at an older format the registry has gone back to before the raise.
     pub fn heeds(&self, node: &NodeId, seen: &Mark) -> bool {
         // † A node's host can make it refuse for other reasons, and that must not stop the rest.
-        let has_forgotten =
-            self.stamp(0).mark().is_behind(seen) || self.view.is_refuted_by(node, seen);
+        let has_forgotten = self.stamp(0).mark().is_behind(seen) || self.view.has_dropped(seen);
         let is_news = self.recovery.is_none() && !self.descent.objections.contains_key(node);
         is_news && has_forgotten
     }

@@ -5,7 +5,7 @@ use kedge_core::{
     custody::CustodyChange,
     format::Format,
     ids::AppName,
-    log::Header,
+    log::{ERA_SHIFT, Header},
     policy::Subject,
     roots::RootChange,
     session::{ToNode, ToRegistry},
@@ -410,6 +410,24 @@ fn what_an_earlier_recovery_kept_is_not_lost_unshown() {
     let order = world.recovery(|it| it.accept_empty = true);
     stays_pending(&mut world, &order, "was anchored");
     assert_eq!(accept_named_loss(&mut world).version, 10);
+}
+
+#[test]
+fn a_longer_chain_that_was_given_up_does_not_take_the_place_of_one_that_lacks_the_last_writes() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let mut given_up = highest_tip(&world);
+    given_up.height += 1000;
+    let first = accept_loss(&mut world);
+    write_up_to(&mut world, 5);
+    let kept = highest_tip(&world);
+    assert!(kept.version >> ERA_SHIFT == first >> ERA_SHIFT);
+    write_up_to(&mut world, 9);
+    for (node, tip) in world.nodes.iter_mut().zip([&kept, &given_up, &given_up]) {
+        (node.applied, node.tip) = (Some(tip.head()), Some(tip.clone()));
+    }
+    let loss = accept_named_loss(&mut world);
+    assert_eq!((loss.keeps, loss.version), (kept.head(), kept.version));
 }
 
 #[test]

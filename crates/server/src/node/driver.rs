@@ -123,7 +123,7 @@ impl Driver {
 
     fn follow_standing(&mut self, now: Duration) {
         let standing = self.gate.standing();
-        (standing.view.iter()).for_each(|view| self.guarding.follow(view));
+        (standing.view.iter()).for_each(|view| self.guarding.follow(view, self.node.guards()));
         if let Some(view) = &standing.view
             && self.known_epoch.replace(view.epoch) != Some(view.epoch)
         {

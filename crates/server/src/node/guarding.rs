@@ -21,6 +21,8 @@ pub(super) struct Guarding {
     informants: BTreeSet<Option<ReplicaPapers>>,
     /// While the node's view may be from a replica that a guard bars: the last seal from one that none does.
     doubt: Option<Option<ViewSeal>>,
+    /// The node's epoch, and how many guards it held, when those that it does not need were last dropped.
+    pruned_at: Option<(u64, usize)>,
 }
 
 impl Guarding {
@@ -29,6 +31,7 @@ impl Guarding {
             vetting,
             informants: BTreeSet::new(),
             doubt: None,
+            pruned_at: None,
         }
     }
 
@@ -58,13 +61,19 @@ impl Guarding {
         true
     }
 
-    /// Once the node has acted on all that has passed.
-    pub fn follow(&mut self, view: &View) {
+    /// Once the node has acted on all that has passed. `held` are the guards that it has keys under.
+    pub fn follow(&mut self, view: &View, held: &[Guard]) {
         if let Some(Some(seal)) = &self.doubt
             && seal.epoch == view.epoch
             && *seal == view.seal()
         {
             self.doubt = None;
+        }
+        let state = (view.epoch, held.len());
+        if self.doubt.is_none() && self.pruned_at.replace(state) != Some(state) {
+            // † One that guards nothing here is another history's, and would bar this one's later replicas.
+            let guards = &view.policy.custody.guards;
+            (self.vetting).keep_guards(|it| held.contains(it) || guards.contains(it));
         }
     }
 
@@ -200,6 +209,31 @@ mod tests {
     }
 
     #[test]
+    fn a_guard_binds_as_long_as_the_node_has_it_in_its_view_or_its_keys() {
+        let (mut guarding, view) = scene();
+        let (guards, first) = (
+            &view.policy.custody.guards,
+            View::first(&TrustRoot::empty(Format::NEWEST)),
+        );
+        let other = View {
+            epoch: view.epoch + 1,
+            ..first
+        };
+        assert!(is_guarded(&mut guarding, PRESENT, &view));
+        for (own, held, binds) in [
+            (&view, &[][..], true),
+            (&other, guards, true),
+            (&other, &[], false),
+        ] {
+            guarding.follow(own, held);
+            assert_eq!(
+                guarding.passes(&replica(FORMER), &mut ToNode::Disputed),
+                !binds
+            );
+        }
+    }
+
+    #[test]
     fn a_node_that_a_former_replica_has_informed_gets_no_guard_until_its_view_is_the_true_one() {
         let (mut guarding, view) = scene();
         let forged = View::first(&TrustRoot::empty(Format::NEWEST));
@@ -219,7 +253,7 @@ mod tests {
 
         for (held, is_true) in [(&forged, false), (&view, true)] {
             assert!(guarding.passes(&replica(PRESENT), &mut confirmed(&view)));
-            guarding.follow(held);
+            guarding.follow(held, &[]);
             assert_eq!(is_guarded(&mut guarding, PRESENT, &view), is_true);
         }
     }

@@ -147,12 +147,9 @@ impl World {
     }
 
     pub(crate) fn see_news(&mut self, pid: Pid, message: &ToNode) -> Checked {
-        if let Some(forks) = &mut self.oracle.forks {
-            match message {
-                ToNode::Confirmed(confirmed) => forks.see_era(confirmed.stamp.era, self.now),
-                ToNode::Notice(stamp) => forks.see_era(stamp.era, self.now),
-                ToNode::Fence { attempt } => self.see_fence(*attempt),
-                _ => {}
+        if self.oracle.forks.is_some() {
+            if let ToNode::Fence { attempt } = message {
+                self.see_fence(*attempt);
             }
             return Ok(());
         }

@@ -76,7 +76,6 @@ impl Stage {
             }
         }
         self.office.begin_incident(&mut self.world.rng);
-        self.office.incident.objectors = self.world.objectors();
         self.world.forks().count("disasters");
     }
 

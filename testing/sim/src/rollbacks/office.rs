@@ -64,8 +64,6 @@ pub(super) struct Incident {
     pub advice: Option<(Recover, Duration)>,
     pub last_status: String,
     pub has_gone_back: bool,
-    /// The key nodes' processes that objected before it.
-    pub objectors: Vec<crate::world::Pid>,
     /// Since when a node has refused an open registry.
     pub unheard_since: Option<Duration>,
 }

@@ -13,7 +13,7 @@ use crate::{
     disasters::recovery,
     oracle::require,
     violation::Checked,
-    world::{MachineId, Pid, World, clock::true_wall_ms},
+    world::{MachineId, World, clock::true_wall_ms},
 };
 
 /// With every machine running. It allows for a plain recovery, then one that names a loss, then the last.
@@ -47,6 +47,7 @@ impl Stage {
                 deadline = self.world.now + RECOVERS_WITHIN;
             }
             if self.world.now >= deadline && self.waits_for_a_damaged_disk() {
+                self.world.forks().count("waits for a garbled disk");
                 deadline = deadline.max(began + GARBLED_DISK_OPENS_AFTER + RECOVERS_WITHIN);
             }
             require!(
@@ -231,11 +232,9 @@ impl Stage {
         let refusals = (world.running_nodes()).filter_map(|it| world.processes[it].refusal());
         let refusals = Vec::from_iter(refusals);
         let is_open = status.confirmed && status.recovery.is_none() && status.objectors.is_empty();
-        // Once it has caught a registry out, a process believes none of that era.
-        let is_new = |pid: &Pid| !self.office.incident.objectors.contains(pid);
         // Before its genesis it is refused for its secret, which takes no objection.
         let is_open = is_open && status.view.secret.is_anchored();
-        let is_alone = is_open && world.objectors().iter().any(is_new);
+        let is_alone = is_open && refusals.contains(&Refusal::RegistryRolledBack);
         let since = &mut self.office.incident.unheard_since;
         *since = is_alone.then(|| since.unwrap_or(world.now));
         require!(
@@ -326,11 +325,4 @@ impl Stage {
 
 fn is_banned(world: &World, machine: MachineId, status: &Status) -> bool {
     (status.view.policy.banned_platforms).contains(&world.machines[machine].node)
-}
-
-impl World {
-    pub(super) fn objectors(&self) -> Vec<Pid> {
-        let objects = |it: &Pid| self.processes[*it].refusal() == Some(Refusal::RegistryRolledBack);
-        self.running_nodes().filter(objects).collect()
-    }
 }

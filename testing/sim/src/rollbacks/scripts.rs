@@ -77,6 +77,29 @@ impl Stage {
         self.snapshots.len() - 1
     }
 
+    /// Returns the moment that it is answered.
+    fn write(&mut self) -> Checked<usize> {
+        let put = self.put();
+        let write = self.world.begin(PROBE_CLIENT, put, None);
+        while self.world.clients.operations[write].answer.is_none() {
+            self.world.run_for(SECOND / 5000)?;
+        }
+        let answer = &self.world.clients.operations[write].answer;
+        assert!(matches!(answer, Some(Served::Written(_))));
+        Ok(write)
+    }
+
+    fn reads_back(&mut self, write: usize) -> Checked {
+        let read = (self.world).begin(PROBE_CLIENT, Kind::Get(name_of(write)), None);
+        self.pass(SECOND)?;
+        let answer = &self.world.clients.operations[read].answer;
+        assert!(
+            matches!(answer, Some(Served::Value(Some(_)))),
+            "the last write is gone"
+        );
+        Ok(())
+    }
+
     /// The cluster serves, and takes writes.
     fn goes_on(&mut self) -> Checked {
         assert!(self.follow_status(PATIENCE)?.is_some());
@@ -190,48 +213,35 @@ fn a_disk_opens_although_only_its_note_is_left_of_a_change_of_admins() -> Checke
 
 #[test]
 fn a_joiner_without_a_view_has_its_writes_kept() -> Checked {
-    ends_in(ANY, 1, 3, |stage| {
+    ends_in(SHOWN, 0, 3, |stage| {
         stage.grow(1)?;
         stage.pass(3 * SECOND)?;
+        let last = stage.write()?;
+        stage.pass(SECOND)?;
         stage.strike_as(0, "ooo oooo");
         stage.lose_view(3);
         stage.strike_as(0, "eee bbbr");
-        Ok(())
+        stage.demand_recovery()?;
+        stage.reads_back(last)
     })
 }
 
-fn lose_power_and_the_registrys_last_moment() -> Checked {
+#[test]
+fn the_last_write_outlasts_a_power_loss_in_which_the_registry_goes_back_a_moment() -> Checked {
     for (seed, letters) in (0..).zip(["bbb rrr", "bbb rro", "bbb orr", "bbb ror"].repeat(3)) {
         let mut stage = cluster(3, seed)?;
         stage.are_writing = false;
         stage.pass(SECOND)?;
-        let (before, put) = (stage.mark(), stage.put());
-        let write = stage.world.begin(PROBE_CLIENT, put, None);
-        while stage.world.clients.operations[write].answer.is_none() {
-            stage.world.run_for(SECOND / 5000)?;
-        }
+        let (before, write) = (stage.mark(), stage.write()?);
         for machine in stage.world.nodes() {
             stage.world.end_all(machine, Ending::PowerLoss);
         }
         stage.strike_as(before, letters);
         stage.follow_status(PATIENCE)?;
         stage.demand_recovery()?;
-        let read = (stage.world).begin(PROBE_CLIENT, Kind::Get(name_of(write)), None);
-        stage.pass(SECOND)?;
-        let answer = &stage.world.clients.operations[read].answer;
-        assert!(
-            matches!(answer, Some(Served::Value(Some(_)))),
-            "seed {seed}: the last write is gone"
-        );
+        stage.reads_back(write)?;
     }
     Ok(())
-}
-
-/// A known issue: see docs/recovery.md. No disk shows yet that the write was acknowledged.
-#[test]
-#[should_panic(expected = "the last write is gone")]
-fn known_issue_a_power_loss_in_which_the_registry_goes_back_a_moment_takes_the_last_write() {
-    lose_power_and_the_registrys_last_moment().unwrap();
 }
 
 /// The third node alone has the last writes, and is off during a plain recovery.
@@ -281,25 +291,41 @@ fn a_loss_accepted_long_ago_does_not_cover_a_history_that_began_since() -> Check
     })
 }
 
-/// A known issue: see docs/recovery.md. To those nodes, the loss was accepted after their writes.
 #[test]
-#[should_panic(expected = "no loss is shown")]
-fn known_issue_a_loss_also_covers_what_its_silent_nodes_write_later_elsewhere() {
-    let play = || {
-        let mut stage = cluster(3, 0)?;
+fn a_loss_does_not_cover_what_its_silent_nodes_write_later_elsewhere() -> Checked {
+    for seed in 0..3 {
+        let mut stage = cluster(3, seed)?;
         stage.strike_as(0, "eee roo");
         stage.office.incident.is_hasty = true;
         stage.follow_status(PATIENCE)?;
         let recovered = stage.mark();
+        let counts = std::mem::take(&mut stage.world.forks().counts);
+        assert!(counts.keys().any(|it| it.starts_with("recoveries with")));
         stage.strike_as(0, "bbb obb");
         stage.goes_on()?;
         stage.strike_as(recovered, "bbb b..");
         stage.demand_recovery()?;
-        Checked::Ok(stage.world.forks().counts.clone())
-    };
-    let counts = play().unwrap();
-    assert_eq!(counts["recoveries without silent members"], 1);
-    assert!(counts.contains_key(SHOWN), "no loss is shown");
+        assert!(
+            stage.world.forks().counts.contains_key(SHOWN),
+            "no loss is shown"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn nodes_that_have_objected_serve_again_once_the_true_disks_are_back() -> Checked {
+    ends_in(ANY, 0, 3, |stage| {
+        stage.strike_as(0, "ooo ...");
+        stage.pass(SECOND)?;
+        let present = stage.mark();
+        stage.strike_as(0, "bbb ...");
+        stage.pass(5 * SECOND)?;
+        let status = stage.status(&stage.office.true_admins())?;
+        assert!(status.is_some_and(|it| !it.objectors.is_empty()));
+        stage.strike_as(present, "bbb ...");
+        Ok(())
+    })
 }
 
 /// A known issue: see docs/recovery.md. Nothing is lost that the other disks did not take with them.
@@ -334,23 +360,106 @@ fn known_issue_no_recovery_goes_back_by_itself_to_a_state_that_was_set_aside() {
     assert!(!play().unwrap(), "an admin had to put a folder back");
 }
 
+/// A node that joined after the snapshot returns once the admins have changed. Returns a write that only it has.
+fn turn_a_witness_away(stage: &mut Stage) -> Checked<usize> {
+    stage.grow(1)?;
+    stage.pass(3 * SECOND)?;
+    let write = stage.write()?;
+    stage.pass(SECOND)?;
+    stage.strike_as(0, "bbb bbbo");
+    stage.goes_on()?;
+    stage.replace_admins()?;
+    stage.start(stage.world.nodes().end - 1);
+    stage.pass(5 * SECOND)?;
+    Ok(write)
+}
+
 /// A known issue: see docs/recovery.md. Former admins could have made it.
 #[test]
 #[should_panic(expected = "it stops nothing")]
 fn known_issue_a_node_that_is_turned_away_for_its_admins_is_not_heard() {
-    let play = || {
-        let mut stage = cluster(3, 0)?;
+    let mut stage = cluster(3, 0).unwrap();
+    turn_a_witness_away(&mut stage).unwrap();
+    let status = stage.status(&stage.office.true_admins()).unwrap().unwrap();
+    assert!(!status.objectors.is_empty(), "it stops nothing");
+}
+
+#[test]
+fn a_node_that_was_turned_away_is_heard_once_the_present_admins_certify_it() -> Checked {
+    ends_in(SHOWN, 1, 3, |stage| {
+        let write = turn_a_witness_away(stage)?;
+        let machine = stage.world.nodes().end - 1;
+        stage.stop(machine);
+        assert!(stage.world.forks().has_applied(machine, write));
+        stage.world.reissue(machine);
+        stage.start(machine);
+        stage.pass(5 * SECOND)
+    })
+}
+
+#[test]
+fn a_plain_recovery_waits_for_a_node_that_the_admins_in_its_own_note_turn_away() -> Checked {
+    ends_in(SHOWN, 0, 3, |stage| {
         stage.grow(1)?;
         stage.pass(3 * SECOND)?;
-        stage.strike_as(0, "bbb bbbo");
-        stage.goes_on()?;
         stage.replace_admins()?;
-        stage.start(stage.world.nodes().end - 1);
-        stage.pass(5 * SECOND)?;
-        stage.status(&stage.office.true_admins())
-    };
-    let status = play().unwrap().unwrap();
-    assert!(!status.objectors.is_empty(), "it stops nothing");
+        stage.pass(2 * SECOND)?;
+        let write = stage.write()?;
+        stage.are_writing = false;
+        stage.pass(SECOND)?;
+        stage.strike_as(0, "ooo oooo");
+        stage.lose_view(3);
+        stage.strike_as(0, "eee bbbr");
+        while !stage.office.incident.last_status.contains("certify it") {
+            assert!(stage.world.now < PATIENCE, "it has gone on");
+            stage.follow_status(SECOND / 2)?;
+        }
+        let machine = stage.world.nodes().end - 1;
+        stage.world.reissue(machine);
+        stage.stop(machine);
+        stage.demand_recovery()?;
+        stage.reads_back(write)
+    })
+}
+
+/// The third node has a write under newer keys, and then loses these files, while all others go back to before those keys.
+fn lose_what_leads_to_the_keys(files: &[&str]) -> Checked {
+    let mut stage = cluster(3, 0)?;
+    stage.revoke_a_release()?;
+    stage.goes_on()?;
+    stage.are_writing = false;
+    let write = stage.write()?;
+    stage.pass(7 * SECOND)?;
+    stage.strike_as(0, "ooo ooo");
+    let machine = stage.world.nodes().end - 1;
+    let disk = stage.world.machines[machine].disk.clone();
+    files.iter().for_each(|it| disk.remove(it).unwrap());
+    disk.sync().unwrap();
+    if files.len() > 1 {
+        // To the oracle it is an empty disk.
+        stage.world.forks().node_is_damaged(machine, true);
+        stage.world.forks().node_forgets_its_writes(machine);
+    }
+    stage.strike_as(0, "bbb bbo");
+    stage.world.boot(machine);
+    stage.pass(5 * SECOND)?;
+    stage.demand_recovery()?;
+    stage.reads_back(write)
+}
+
+#[test]
+fn either_file_leads_to_keys_that_the_registry_has_forgotten() -> Checked {
+    ["view", "keys"]
+        .map(|it| lose_what_leads_to_the_keys(&[it]))
+        .into_iter()
+        .collect()
+}
+
+/// A known issue: see docs/recovery.md. Its node can read nothing that a registry could check.
+#[test]
+#[should_panic(expected = "the last write is gone")]
+fn known_issue_a_disk_that_has_lost_its_view_and_its_keys_passes_for_an_empty_one() {
+    lose_what_leads_to_the_keys(&["view", "keys"]).unwrap();
 }
 
 #[test]
@@ -372,6 +481,8 @@ fn the_oracle_notices_a_rollback_that_it_is_not_told_of() -> Checked {
     for (machine, disk) in &stage.snapshots[0].disks {
         restart_from(&mut stage.world, *machine, disk);
     }
+    // A write could be caught first, for its version.
+    stage.are_writing = false;
     let violation = stage.pass(PATIENCE).unwrap_err();
     assert!(
         violation.what.contains("lacks what is known"),

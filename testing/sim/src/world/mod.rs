@@ -92,7 +92,7 @@ pub(crate) struct Machine {
     pub revoked: bool,
     /// What its folder remembers, outside the data directory.
     pub genesis: Genesis,
-    credential: PlatformCredential,
+    pub credential: PlatformCredential,
     boots: usize,
 }
 

@@ -6,6 +6,7 @@ use kedge_core::{
     branches::{Cause, Extent, Mark, TermEnd, Version, Weighed},
     format::Format,
     ids::NodeId,
+    keying::Keying,
     log::{ERA_LEAP, ERA_SHIFT, Head, Header, SECOND_SHIFT, SECONDS_AN_ERA},
     session::DiskReport,
     view::{Slot, SlotState, View},
@@ -68,11 +69,9 @@ impl Review<'_> {
                 Onset::Block { term, head, .. } => (term, head.height),
             };
             let earlier = earlier.iter().filter(|it| it.height <= height).copied();
-            let heard = self.panel.witnesses.keys().copied();
             let weighed = Weighed {
                 chain: earlier.chain([TermEnd { term, height }]).collect(),
                 extents: self.extents(choice.view, &evidence),
-                heard: heard.filter(|_| self.inquiry.may_lose).collect(),
                 sure_version,
                 orders: state.word_ids(),
             };
@@ -94,6 +93,7 @@ impl Review<'_> {
         }
         let risks = [
             self.risk_of_rivals(choice),
+            self.risk_of_a_shut_disk(choice),
             risk_of_loss(&verdict, tip),
             doubt,
         ];
@@ -174,6 +174,18 @@ impl Review<'_> {
             return None;
         };
         Some(risk.into())
+    }
+
+    /// † Its note is from a history that went further, and once it is turned away it can't even object.
+    fn risk_of_a_shut_disk(&self, choice: &Choice) -> Option<String> {
+        let is_ahead = |it: &Keying| !has_passed(choice.view, it.given_at.era, it.given_at.epoch);
+        let is_shut =
+            |it: &&&Witness| it.keying.as_ref().is_some_and(is_ahead) && !self.gets_keys(it);
+        let Witness { node, .. } = self.panel.witnesses.values().find(is_shut)?;
+        Some(format!(
+            "node {node} may have later writes, and gets no keys to show them: if it is turned away, \
+             have the present admins certify it, and restart it"
+        ))
     }
 
     fn chains(&self, choice: &Choice, has_data: impl Fn(&Witness) -> bool) -> Chains<'_> {

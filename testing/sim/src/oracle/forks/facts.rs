@@ -33,7 +33,6 @@ pub(crate) enum Effect {
 
 pub(super) struct Standing {
     pub done_at: Duration,
-    pub era: u32,
     /// Of a write.
     pub version: u64,
     /// The generation of the admins who gave an order.
@@ -85,10 +84,9 @@ impl Effect {
 }
 
 impl Standing {
-    pub fn new(done_at: Duration, era: u32, version: u64) -> Self {
+    pub fn new(done_at: Duration, version: u64) -> Self {
         Self {
             done_at,
-            era,
             version,
             by: 0,
             is_in_registry: true,
@@ -106,7 +104,7 @@ impl Standing {
 impl Forks {
     /// The registry has said "Done".
     pub fn order_is_done(&mut self, effect: Effect, by: u32, now: Duration) {
-        let standing = Standing::new(now, self.recoveries.era, 0);
+        let standing = Standing::new(now, 0);
         (self.facts).insert(Fact::Order(effect), Standing { by, ..standing });
     }
 

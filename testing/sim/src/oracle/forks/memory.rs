@@ -112,6 +112,16 @@ impl Forks {
         *known = [known[0] || lost[0], known[1] || lost[1]];
     }
 
+    #[cfg(test)]
+    pub fn has_applied(&self, machine: MachineId, write: usize) -> bool {
+        self.nodes[&machine].has(&Fact::Write(write))
+    }
+
+    #[cfg(test)]
+    pub fn node_forgets_its_writes(&mut self, machine: MachineId) {
+        self.nodes.entry(machine).or_default().writes = Writes::default();
+    }
+
     pub fn node_has_no_view(&mut self, machine: MachineId) {
         self.nodes.entry(machine).or_default().orders.clear();
     }

@@ -9,7 +9,11 @@ use kedge_core::{ids::Nonce, view::View};
 use kedge_registry::{Registry, admin::Recover};
 
 use super::{Effect, Fact, Forks};
-use crate::{oracle::require, violation::Checked, world::World};
+use crate::{
+    oracle::require,
+    violation::Checked,
+    world::{Pid, World},
+};
 
 /// A node that starts during a recovery has answered after this long.
 const ANSWERS_AFTER: Duration = Duration::from_secs(2);
@@ -18,12 +22,10 @@ const ANSWERS_AFTER: Duration = Duration::from_secs(2);
 pub(super) struct Recoveries {
     /// When each with `--accept-loss` ended.
     pub losses_accepted_at: Vec<Duration>,
-    /// As the registry last told a node.
-    pub era: u32,
-    /// The era and the end of each that accepted a loss while a node was silent.
-    given_up: Vec<(u32, Duration)>,
     orders: HashMap<Nonce, Recover>,
     fence: Option<Fence>,
+    /// When each leader's process first fenced a node for each attempt. It remembers all answers since.
+    began: HashMap<(Pid, Nonce), Duration>,
     /// By era: whether a recovery with `--accept-loss` had ended by the time that it was given out.
     eras: BTreeMap<u32, bool>,
 }
@@ -46,22 +48,6 @@ impl Forks {
         self.recoveries.orders.insert(nonce, recover);
     }
 
-    /// The hosts may bring back a recovery that gave up its silent nodes, after those have written in an earlier
-    /// era. They can't tell that from having written before it.
-    pub(in crate::oracle) fn see_era(&mut self, era: u32, now: Duration) {
-        let recoveries = &mut self.recoveries;
-        if recoveries.fence.is_some() || std::mem::replace(&mut recoveries.era, era) == era {
-            return;
-        }
-        for &(era, ended) in recoveries.given_up.iter().filter(|it| it.0 <= era) {
-            for standing in self.facts.values_mut() {
-                if standing.era < era && ended < standing.done_at && !standing.is_in_registry {
-                    standing.waived_at.get_or_insert(now);
-                }
-            }
-        }
-    }
-
     /// Every replica has stopped. An order that their disks bring back accepts no loss.
     pub fn recoveries_lapse(&mut self) {
         for order in self.recoveries.orders.values_mut() {
@@ -76,14 +62,16 @@ impl World {
     }
 
     pub(crate) fn see_fence(&mut self, attempt: Nonce) {
-        let since = self.now;
+        let now = self.now;
         let fence = self.forks().recoveries.fence.as_ref();
         if fence.is_some_and(|it| it.attempt == attempt) {
             return;
         }
         let status = self.ready_leader().map(Registry::status);
-        if let Some(status) = status.filter(|it| it.recovery.is_some()) {
-            let epoch = status.view.epoch;
+        if let Some((status, leader)) = status.filter(|it| it.recovery.is_some()).zip(self.leader())
+        {
+            let (epoch, began) = (status.view.epoch, &mut self.forks().recoveries.began);
+            let since = *began.entry((leader, attempt)).or_insert(now);
             self.forks().recoveries.fence = Some(Fence {
                 attempt,
                 since,
@@ -157,8 +145,12 @@ impl World {
         fenced_at: Duration,
     ) -> Checked {
         let (now, members) = (self.now, self.members_of(view));
-        let heard = Vec::from_iter(self.nodes().filter(|it| self.has_a_say(*it, view)));
-        let machines = self.nodes().len();
+        // The flag covers a node that gets no keys to its disk, as it does a silent one.
+        let is_shut = |machine| order.accept_loss && self.is_turned_away(machine, view);
+        let heard = self
+            .nodes()
+            .filter(|it| self.has_a_say(*it, view) && !is_shut(*it));
+        let heard = Vec::from_iter(heard);
         let forks = self.forks();
         let witnesses = forks.nodes.iter().filter(|(machine, it)| {
             let has_answered = |at| at <= fenced_at || at + ANSWERS_AFTER <= now;
@@ -166,9 +158,6 @@ impl World {
             let is_locked_out = it.has_lost == [true; 2] && it.is_locked_out_by(view);
             heard.contains(machine) && it.running_since.is_some_and(has_answered) && !is_locked_out
         });
-        if order.accept_loss && witnesses.clone().count() < machines {
-            forks.recoveries.given_up.push((view.era, now));
-        }
         // A majority that lacks a write shows that it was never acknowledged. A blank disk shows nothing.
         let able = members.iter().filter(|machine| {
             let memory = &forks.nodes[machine];
@@ -193,7 +182,7 @@ impl World {
             let is_given_up = match fact {
                 Fact::Write(_) => order.told.is_some_and(|it| standing.version > it.version),
                 Fact::Order(Effect::App(_) | Effect::Generation(..)) => order.accept_loss,
-                // To the adopted history, its signers may be former admins on old disks.
+                // No two sets of admins here share a key. To the adopted history, its signers may be former admins on old disks.
                 Fact::Order(effect) if effect.is_revocation() && witness.is_none() => {
                     order.accept_loss && standing.by != view.policy.admins.generation
                 }

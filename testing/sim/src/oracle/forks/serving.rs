@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use kedge_core::{
-    status::Refusal,
+    attest::PlatformCertificate,
     view::{SlotState, View},
     write::Outcome,
 };
@@ -116,17 +116,24 @@ impl World {
 
         let now = self.now;
         if let (true, [(write, version)]) = (is_write, &shown.versions[..]) {
-            let facts = &mut self.forks().facts;
+            let forks = self.forks();
+            // The registry may have gone back while its anchor was on the way to this node.
+            let is_in_registry = forks.registry.setbacks.last() < Some(&began);
+            let new = |version| Standing {
+                is_in_registry,
+                ..Standing::new(now, version)
+            };
+            let facts = &mut forks.facts;
             for (fact, standing) in facts.iter_mut() {
                 if standing.waived_at.is_some_and(|at| at < began) && !lacks(fact, standing) {
                     standing.waived_at = None;
                 }
             }
-            facts.insert(Fact::Write(*write), Standing::new(now, view.era, *version));
+            facts.insert(Fact::Write(*write), new(*version));
             // Clients may use a generation as soon as it is in a view.
             for (number, it) in &view.policy.generations.anchored {
                 let fact = Fact::Order(Effect::Generation(*number, it.hash));
-                facts.entry(fact).or_insert(Standing::new(now, view.era, 0));
+                facts.entry(fact).or_insert(new(0));
             }
         }
         Ok(())
@@ -149,12 +156,9 @@ impl World {
                     && (!effect.is_revocation() || seen.admins >= view.policy.admins.generation)
             }
         });
-        // Whoever certified it may be a former admin, and could make up any objection.
-        let is_rejected = |machine: &MachineId| {
-            let mut pids = self.machines[*machine].running.iter();
-            pids.any(|it| matches!(self.processes[*it].refusal(), Some(Refusal::Rejected(why)) if why.contains("credential is from admins")))
-        };
-        let mut admitted = knowing.clone().filter(|it| !is_rejected(it.0));
+        let mut admitted = knowing
+            .clone()
+            .filter(|it| !self.is_turned_away(*it.0, view));
         let heard = admitted.find(|(_, memory)| {
             let since = memory
                 .running_since
@@ -168,6 +172,18 @@ impl World {
         let knowing = Vec::from_iter(knowing.map(|it| it.0).filter(|it| members.contains(it)));
         (2 * knowing.len() >= members.len())
             .then(|| format!("every majority has one of {knowing:?}, which remember it"))
+    }
+
+    /// Whoever certified it may be a former admin, and could make up any objection.
+    pub(super) fn is_turned_away(&self, machine: MachineId, view: &View) -> bool {
+        let (host, admins) = (&self.machines[machine], &view.policy.admins);
+        let successions = match &host.credential.certificate {
+            PlatformCertificate::ByAdmins(platform) => &platform.successions,
+            PlatformCertificate::ByIssuer { issuer, .. } => &issuer.successions,
+        };
+        admins.generation > 0
+            && !successions.iter().any(|it| it.admins == *admins)
+            && view.seat_of_node(&host.node).is_none()
     }
 
     pub(super) fn has_a_say(&self, machine: MachineId, view: &View) -> bool {

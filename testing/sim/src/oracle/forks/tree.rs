@@ -120,15 +120,19 @@ impl World {
             return Ok(());
         }
         // Until it has caught up, it may be on its way to them.
-        for (write, version) in before.iter().filter(|it| !writes.contains_key(it.0)) {
+        let mut left = before.iter().filter(|it| !writes.contains_key(it.0));
+        let dropped = left.find(|&(write, version)| {
             let standing = forks.facts.get(&Fact::Write(*write));
-            require!(
-                NothingLost,
-                *version > header.version || standing.is_none_or(|it| it.waived_at.is_some()),
-                "a node drops a write: {name} had applied write {write}, and goes on from {:?}",
-                header.head()
-            );
-        }
+            *version <= header.version && standing.is_some_and(|it| it.waived_at.is_none())
+        });
+        // One that opens its store again is where a restart would have left it.
+        let on_disk = || self.open(machine, &self.machines[machine].disk);
+        require!(
+            NothingLost,
+            dropped.is_none() || on_disk().is_some_and(|it| it.applied() == header),
+            "a node drops a write: {name} had applied {dropped:?}, and goes on from {:?}",
+            header.head()
+        );
         Ok(())
     }
 
