@@ -44,13 +44,13 @@ With n members, a write on w, r heard and f rolled back, noticing needs r + w âˆ
 client that has seen the write is outside the premise. Such a client does notice.
 
 **A node returns to a higher era that never knew its branch.** I first listed this here: either the admins accepted the loss of silent nodes like this one, or the cluster went back and forth, and only time
-tells the two apart. That holds only for a node that was silent while they did. [Every other now objects](bugs/a-late-node-gave-up-unasked.md).
+tells the two apart. That holds only for a node that was silent while they did. [Every other now objects](bugs/a-late-node-gave-up-unasked.md), and [in the end so does that one](bugs/a-loss-covered-later-writes.md).
 
 **Everything goes back.** That is a restart at that moment.
 
 **Former admins, with hosts that go back to their time.** That is their never having left. A running client refuses their plain `recover` if it has seen later writes, but they can accept a loss.
 
-**A block that was stored, and marked as anchored on no surviving disk,** looks like one that a failover dropped. [A try to keep it](bugs/the-last-write-before-a-power-loss.md) was undone.
+**A block that was stored, and marked as anchored on no surviving disk,** looks like one that a failover dropped. So [no write is acknowledged before one disk has that mark](bugs/the-last-write-before-a-power-loss.md).
 
 ## Cost
 | What | Cost |

@@ -1,24 +1,25 @@
-# The last acknowledged write can go when the registry goes back a moment (open)
+# The last acknowledged write went when the registry went back a moment
 
 **Found by** a model tester of recoveries, twice in 55 power losses.
 
 **How it showed.** The power failed, every replica's disk lost its last moment, and no key node's did. The cluster restarted by itself without the last acknowledged write, and `status` asked for nothing.
 
-**Cause.** A node marks a block as anchored with its next sync. Until then its disk looks the same whether the block was acknowledged or never anchored, and a new term dropped it.
+**Cause.** The anchor was the last thing that a disk kept before the answer. A node marked the block as anchored only with its next sync. With the anchor undone, every disk was as it had been just before it, when the block might never have been anchored.
 
-**A fix that was undone** (1d6612a5). Nobody needs to know which it was, since a write whose outcome is unknown may always apply. After a cold start, each node looks for stored writes above the head, of the term that was running or a later one. It tells the registry, which names
-the node with the most as the sequencer. That one repeats them as the first blocks of its term, with the same bodies, and resigns. Meanwhile the holders acknowledge no chain that lacks theirs, and a majority has stored each acknowledged write.
+So there are only two kinds of fix: keep every block that *might* have been anchored, or put one more fact on a key node's disk between the anchor and the answer.
+
+**The first kind was tried, and undone** (1d6612a5). After a cold start, the node with the most stored writes above the head became the sequencer, and repeated them as the first blocks of its term. That gave wrong answers after an *ordinary* power loss.
+A model tester saw a lock with a lifetime get 404 and then come back, renewed, 8 times of 8, and two of 900 storms of disk faults in the simulator broke P2. "A write whose outcome is unknown may always apply" was the wrong guess. A stored block is a *decision*,
+made for one state, time and policy. A second try would need each block's time on disk. Even that is not enough: a read that saw the lock expire leaves its only trace in the registry's time, which has gone back too.
+
+**Fix.** The second kind, which only waits. A node syncs its mark before it answers a write. So each acknowledged write has a witness, which objects to a registry that lacks it, and `recover` keeps it.
+A hung disk must not hold its node's writes. After 100 ms the node also answers once a majority has stored a block that came later still, since they mark the anchor with that sync.
 
 **What I rejected.**
-- Syncing the mark before the answer. That adds a sync to every write, and still needs a recovery, and that one node.
-- Objecting to such a branch. Every power loss under load would need an admin.
-- Anchoring the old blocks as they are. They would lie past their branch's end, which is what a rollback looks like.
+- Waiting for a majority's marks. That is a second round trip across regions for every write. With one mark, the cluster stops when it hears that node, which is what is promised for any rollback of most replicas.
+- Objecting to every unmarked block. Each power loss under load would need an admin.
+- Holding reads for the mark too. Under a load of writes, every read would wait for a sync. So a write that was read, and never acknowledged, can still be undone in this way.
 
-**Why it was undone.** It gave wrong answers after an *ordinary* power loss, and the old bug needs most replicas' disks to lose what they had synced.
-A model tester saw a lock with a lifetime get 404 and then come back, renewed, 8 times of 8. Two of 900 storms of disk faults in the simulator broke P2, one in that way and one that was not traced.
+**Cost.** Every write waits for one more sync of the node that took it. Not yet timed. No format changes.
 
-"May always apply" was the wrong guess. A stored block is a *decision*, made for one state, time and policy. The repeated blocks were anchored one by one, the first let reads in, and none was checked against the time that it rested on.
-
-**What a second try needs.** No answer of any kind before the whole repeated chain is anchored, or given up for good. The blocks' `lifetimes_from_ms`, which no disk keeps today. And a trace of that second seed.
-
-**Test.** `known_issue_a_power_loss_in_which_the_registry_goes_back_a_moment_takes_the_last_write`, in the simulator's scripts.
+**Tests.** `the_last_write_outlasts_a_power_loss_in_which_the_registry_goes_back_a_moment` in the simulator's scripts. `a_result_waits_until_the_disk_says_…` and `a_hung_disk_holds_a_result_only_…` in `node/tests/rules/writes.rs`.
