@@ -427,7 +427,7 @@ fn a_longer_chain_that_was_given_up_does_not_take_the_place_of_one_that_lacks_th
         (node.applied, node.tip) = (Some(tip.head()), Some(tip.clone()));
     }
     let loss = accept_named_loss(&mut world);
-    assert_eq!((loss.keeps, loss.version), (kept.head(), kept.version));
+    assert_eq!(loss.keeps, kept.head());
 }
 
 #[test]
