@@ -158,3 +158,56 @@ impl Question {
         Ok(attestation)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kedge_core::{attest, ids::Hash};
+    use kedge_net::{Charge, Inbox, Network, Peer};
+    use kedge_testkit::keys::{Keys, seed};
+    use tokio::{net::TcpListener, runtime::Handle, sync::mpsc};
+
+    use super::*;
+
+    struct Askers(mpsc::Sender<Peer>);
+
+    impl Inbox for Askers {
+        const STRANGER_MESSAGE_BYTES: usize = MESSAGE_BYTES;
+
+        async fn deliver(&self, from: Peer, _: &Bytes, _: Charge) {
+            self.0.send(from).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn an_attestation_for_another_nonce_is_refused() {
+        let keys = Keys::new(3, &mut rand::rng());
+        let credential = keys.credential(seed("node", 0), "a", attest::Role::Node);
+        let boot = Boot {
+            root: Arc::new(keys.trust.clone()),
+            platform: credential.certificate.unverified().clone(),
+            enclave: keys.enclave(&credential, &keys.release(Hash::default())),
+            tls_key: BootKey::generate(),
+            unseal_key: UnsealKey::from_seed(&fresh_seed()),
+        };
+        let (first, second) = (Nonce([1; 16]), Nonce([2; 16]));
+        let recorded: Ruling = Ok(keys.attest(&boot.enclave, boot.tls_key.id(), first));
+
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let (cluster, registry) = (keys.trust.cluster(), keys.trust.registry);
+        let poser = Endpoint::new(&BootKey::generate(), Badge::Authority, cluster, registry);
+        let (askers, mut asked) = mpsc::channel(1);
+        let network = Network::start(poser, listener, 16, Askers(askers), Handle::current());
+        tokio::spawn(async move {
+            while let Some(from) = asked.recv().await {
+                network.reply(from.id, wire::encode(&recorded).into());
+            }
+        });
+
+        let endpoint = boot.endpoint(Badge::Node);
+        let ask = |nonce| boot.question(&endpoint, nonce).ask(address.clone());
+        let refusal = ask(second).await.unwrap_err();
+        assert_eq!(refusal.to_string(), "it answered another question");
+        ask(first).await.unwrap();
+    }
+}

@@ -276,7 +276,9 @@ fn a_certificate_is_worthless_without_its_key() {
 #[test]
 fn a_certificate_from_an_unknown_ca_or_with_two_uris_is_turned_away() {
     let mut port = Port::start();
-    for credential in [issue(&new_ca("unknown"), 1), issue(&port.ca, 2)] {
+    // The second has the listed CA's name, and another key.
+    let [unknown, namesake] = ["unknown", "known"].map(|name| issue(&new_ca(name), 1));
+    for credential in [unknown, namesake, issue(&port.ca, 2)] {
         port.credential = credential;
         assert_eq!(port.ask("GET /v1/status").next(), None);
     }
