@@ -38,6 +38,8 @@ pub(crate) enum Work {
         is_worn: bool,
         seed: SecretKey,
     },
+    /// Looks for a sealed file that was not found, and tells its keeper.
+    Reread(Box<dyn FnOnce() + Send>),
     Open {
         disk: Arc<dyn Disk>,
         keys: Vec<SecretKey>,
@@ -59,6 +61,7 @@ pub(crate) enum Finished {
         name: &'static str,
         result: Result<(), DiskError>,
     },
+    Reread,
     Opened(Result<Opened, DiskError>),
     Synced(SyncDone),
     Maintained(Maintained),
@@ -144,6 +147,10 @@ impl Job {
                         }
                     }),
             ),
+            Work::Reread(read) => {
+                read();
+                Finished::Reread
+            }
             Work::Sync(job) => Finished::Synced(job.run()),
             Work::Maintain(job) => Finished::Maintained(job.run()),
             Work::Recall(job) => Finished::Recalled(job.run()),

@@ -1,6 +1,9 @@
 //! A sealed file that is put back when the host changes it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, mpsc},
+    time::Duration,
+};
 
 use kedge_core::{crypto::SecretKey, wire};
 use kedge_store::{Disk, DiskError};
@@ -12,6 +15,9 @@ const CHECK_PERIOD: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(500);
 /// After this many failures in a row, the cause may be a bad sector, which waiting does not mend.
 const WORN_AFTER: u32 = 10;
+
+/// With the key that it is sealed under.
+type Found<T> = Result<Option<(T, Option<SecretKey>)>, DiskError>;
 
 pub(crate) struct KeptFile<T> {
     name: &'static str,
@@ -30,6 +36,8 @@ pub(crate) struct KeptFile<T> {
     /// Whether no read has told what the file holds, and nothing has taken its place.
     is_unread: bool,
     was_set: bool,
+    /// From the job that reads it again.
+    reread: Option<mpsc::Receiver<Found<T>>>,
     next_check: Duration,
 }
 
@@ -48,24 +56,27 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> KeptFile<T> {
             failures: 0,
             is_unread: true,
             was_set: false,
+            reread: None,
             next_check: Duration::ZERO,
         };
-        file.read();
+        file.take(Self::find(&**disk, name, keys));
         file
     }
 
-    fn read(&mut self) {
-        let found = read(&*self.disk, self.name, &self.keys);
+    fn find(disk: &dyn Disk, name: &str, keys: &[SecretKey]) -> Found<T> {
+        let opens = |key: &&SecretKey| {
+            let alone = || read::<T>(disk, name, std::slice::from_ref(key));
+            keys.len() == 1 || matches!(alone(), Ok(Some(_)))
+        };
+        Ok(read(disk, name, keys)?.map(|value| (value, keys.iter().rfind(opens).cloned())))
+    }
+
+    fn take(&mut self, found: Found<T>) {
         self.note(found.as_ref().err().cloned());
         self.is_unread = found.is_err();
-        self.value = found.ok().flatten().map(Arc::new);
-        if self.value.is_some() {
+        if let Ok(Some((value, key))) = found {
+            (self.value, self.sealed_with) = (Some(Arc::new(value)), key);
             self.next_check = Duration::ZERO;
-            let opens = |key: &&SecretKey| {
-                let alone = || read::<T>(&*self.disk, self.name, std::slice::from_ref(key));
-                self.keys.len() == 1 || matches!(alone(), Ok(Some(_)))
-            };
-            self.sealed_with = self.keys.iter().rfind(opens).cloned();
         }
     }
 
@@ -91,13 +102,25 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> KeptFile<T> {
 
     /// Reads it again until it has a value, since a disk can also give wrong bytes for a while. Returns whether it found it now.
     pub fn retry(&mut self, cx: &mut Context) -> bool {
-        let period = if self.is_unread { RETRY } else { CHECK_PERIOD };
-        let is_due =
-            self.value.is_none() && !self.was_set && cx.every(&mut self.next_check, period);
-        if is_due {
-            self.read();
+        if self.value.is_some() || self.was_set {
+            return false;
         }
-        is_due && self.value.is_some()
+        let period = if self.is_unread { RETRY } else { CHECK_PERIOD };
+        if let Some(reread) = &self.reread {
+            if let Ok(found) = reread.try_recv() {
+                self.reread = None;
+                self.take(found);
+            }
+        } else if cx.every(&mut self.next_check, period) {
+            // A mount that hangs must not stop the protocol's thread, which derives need.
+            let (sender, receiver) = mpsc::channel();
+            let (disk, name, keys) = (self.disk.clone(), self.name, self.keys.clone());
+            self.reread = Some(receiver);
+            cx.start(Work::Reread(Box::new(move || {
+                _ = sender.send(Self::find(&*disk, name, &keys))
+            })));
+        }
+        self.value.is_some()
     }
 
     /// Looks again, if it has found nothing and these are more keys. Returns whether it found it now.

@@ -434,7 +434,8 @@ impl Node {
                     sequencer.on_packed(*batch);
                 }
             }
-            (Finished::Synced(_) | Finished::Maintained(_), None) | (Finished::Tidied, _) => {}
+            (Finished::Synced(_) | Finished::Maintained(_), None)
+            | (Finished::Tidied | Finished::Reread, _) => {}
         }
     }
 

@@ -2,6 +2,11 @@
 
 mod losses;
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
 use kedge_core::{crypto::SecretKey, session::ToRegistry, status::Refusal};
 use kedge_node::Output;
 
@@ -35,6 +40,28 @@ fn an_outage_leaves_the_secret_and_the_view_under_their_names() {
         names.retain(|it| !it.ends_with(".new"));
         assert_eq!(names, ["secret", "view"]);
     }
+}
+
+#[test]
+fn a_file_that_was_not_found_is_looked_for_away_from_the_protocols_thread() {
+    let (mut script, reads) = (Script::serving(), Arc::new(AtomicUsize::new(0)));
+    script.disk.plant("keys", vec![0; 200]);
+    let counted = reads.clone();
+    (script.disk).make_cold(move || _ = counted.fetch_add(1, Relaxed));
+    script.now += 6 * SECOND;
+    let clock = script.clock();
+    let outputs = Vec::from_iter(std::iter::from_fn(|| script.node.poll(clock)));
+    assert_eq!(
+        reads.load(Relaxed),
+        0,
+        "a mount that hangs would stop derives"
+    );
+    for output in outputs {
+        if let Output::Job(job) = output {
+            job.run();
+        }
+    }
+    assert!(reads.load(Relaxed) > 0);
 }
 
 #[test]
