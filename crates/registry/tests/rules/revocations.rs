@@ -1,6 +1,7 @@
 //! One admin cuts off, the threshold restores, and only the threshold destroys.
 
 use kedge_core::{
+    format::Format,
     ids::{AppName, Hash},
     policy::{Caller, Expiry, Fate},
     session::{Confirm, ToNode, ToRegistry},
@@ -222,7 +223,14 @@ fn a_revocation_is_not_done_while_the_sequencer_judges_by_an_older_view() {
 
 #[test]
 fn a_recovery_undoes_no_restoration_and_takes_one_that_it_waits_for() {
-    let mut world = with_app(5);
+    [Format::V3, Format::V4]
+        .into_iter()
+        .for_each(restores_in_a_recovery);
+}
+
+fn restores_in_a_recovery(format: Format) {
+    let mut world = World::at_format(5, format).with_members(5);
+    world.must(create(&["pay"]));
     world.must(Action::Revoke(instance("restored")));
     world.must(Action::Revoke(instance("revoked-again")));
     world.must(Action::Revoke(instance("restored-meanwhile")));
