@@ -27,6 +27,8 @@ pub(super) struct Memory {
     pub is_damaged: bool,
     /// Whether that damage has left it without its view, and without the note of its keys.
     pub has_lost: [bool; 2],
+    /// How many branches had begun when it was given this disk.
+    pub swapped_after: usize,
     pub running_since: Option<Duration>,
     serving_since: Option<Duration>,
     /// The last that gave its disk keys.
@@ -95,7 +97,7 @@ impl Forks {
 
     pub fn node_goes_back(&mut self, machine: MachineId, past: &Past) {
         let mut then = past.nodes.get(&machine).cloned().unwrap_or_default();
-        then.running_since = None;
+        (then.running_since, then.swapped_after) = (None, self.branches.len());
         self.nodes.insert(machine, then);
     }
 

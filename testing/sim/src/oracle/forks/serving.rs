@@ -169,6 +169,9 @@ impl World {
             return Some(format!("machine {machine} runs, and remembers it"));
         }
         let members = self.members_of(view);
+        // A branch asks a majority when it begins. A disk that is put in later counts only once it is heard.
+        let branch = (forks.branches.iter()).position(|it| *it == view.branches.since_epoch());
+        let knowing = knowing.filter(|it| branch.is_none_or(|branch| it.1.swapped_after <= branch));
         let knowing = Vec::from_iter(knowing.map(|it| it.0).filter(|it| members.contains(it)));
         (2 * knowing.len() >= members.len())
             .then(|| format!("every majority has one of {knowing:?}, which remember it"))
