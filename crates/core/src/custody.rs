@@ -25,7 +25,7 @@ pub struct Custody {
     /// Keys that were admins or delegates, and have been told to go.
     pub dismissed: BTreeSet<PublicKey>,
     pub roots: Roots,
-    /// Dismissed keys that were certifiers of these apps again, in the cluster that this one was restored from.
+    /// The certifiers of the cluster that this one was restored from. What they certified counts until they are dismissed here.
     #[serde(with = "crate::format::since_4")]
     pub upheld: BTreeSet<(PublicKey, AppName)>,
     /// New data is stored under the last.
@@ -124,11 +124,7 @@ impl Custody {
         self.dismissed.clone_from(&old.dismissed);
         self.upheld.clone_from(&old.upheld);
         self.graces.clone_from(&old.graces);
-        for (key, duties) in old
-            .delegates
-            .iter()
-            .filter(|it| old.dismissed.contains(it.0))
-        {
+        for (key, duties) in &old.delegates {
             self.upheld
                 .extend(duties.iter().filter_map(|duty| match duty {
                     Duty::Certify(app) => Some((*key, app.clone())),

@@ -93,9 +93,16 @@ impl Command {
             }
             Self::List => {
                 let status = Registry::connect(operator)?.status(operator)?;
-                let delegates = status.view.policy.custody.delegates.iter();
-                let rows = Vec::from_iter(delegates.flat_map(|(key, duties)| {
-                    (duties.iter()).map(move |duty| [key.to_string(), duty.to_string()])
+                let custody = &status.view.policy.custody;
+                let mut rows =
+                    Vec::from_iter(custody.delegates.iter().flat_map(|(key, duties)| {
+                        (duties.iter()).map(move |duty| [key.to_string(), duty.to_string()])
+                    }));
+                rows.extend(custody.upheld.iter().map(|(key, app)| {
+                    let may = format!(
+                        "keep the clients of app {app} that it certified before the restore"
+                    );
+                    [key.to_string(), may]
                 }));
                 let json = rows.iter().map(|it| json!({"key": it[0], "may": it[1]}));
                 let json = json!({"delegates": Vec::from_iter(json)});

@@ -79,7 +79,7 @@ impl State {
         }
     }
 
-    /// Those from before format 4 have no end yet, nor have those that a recovery repeated.
+    /// Those from before format 4 have no end yet.
     pub(super) fn date_dismissals(&mut self) {
         let custody = self.view.policy.custody.clone();
         for key in custody
@@ -165,7 +165,8 @@ impl State {
             }
             CustodyChange::Dismiss(key) => {
                 require(
-                    custody.delegates.contains_key(key),
+                    custody.delegates.contains_key(key)
+                        || custody.upheld.iter().any(|it| it.0 == *key),
                     format!("key {key} has no duty: see `kedge delegate list`"),
                 )?;
                 if custody.has(key, &Duty::Audit) {
