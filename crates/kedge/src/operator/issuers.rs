@@ -8,7 +8,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use kedge_client::{Login, files::read_text};
-use kedge_core::policy::{Anchors, CaName, ClientCa, Named, Tokens, UriMapping, uri_prefix};
+use kedge_core::{
+    format::Format,
+    policy::{Anchors, CaName, ClientCa, Named, Tokens, UriMapping, uri_prefix},
+};
 use kedge_registry::admin::{Action, Status};
 use kedge_server::{
     files,
@@ -16,7 +19,7 @@ use kedge_server::{
 };
 use serde_json::json;
 
-use super::{Operator, Registry, issue, naming, proposal};
+use super::{Operator, Registry, issue, naming, proposal, root};
 use crate::report::{Report, quoted};
 
 const MAX_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
@@ -144,7 +147,12 @@ impl WriteProfile {
             "the cluster has no master secret yet; start its key nodes"
         );
         let mut profile = issue::blank_profile(operator)?;
-        profile.node_cas = issue::later_cas(operator, &Registry::roots(operator)?);
+        let roots = Registry::roots(operator)?;
+        // Its clients will trust no later root. An earlier move stands, since those clients have not followed.
+        if roots.newest() > 0 && roots.moved == 0 && view.format >= Format::V4 {
+            root::note_moved(operator, &roots)?;
+        }
+        profile.node_cas = issue::later_cas(operator, &roots);
         profile.login = Some(Login {
             issuer: name,
             token_file,
