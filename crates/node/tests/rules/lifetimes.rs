@@ -240,13 +240,20 @@ fn a_writers_clock_erases_what_has_ended_in_its_own_app_and_watchers_hear_nothin
 
 #[test]
 fn a_key_that_began_while_time_was_held_back_lasts_by_its_writers_clock() {
-    let mut scene = Scene::new();
-    scene.clock_ms = Some(START + 41 * DAY);
-    let first = scene.write(keyed("once", put("name", None)));
-    scene.set_time(START + 41 * DAY);
-    scene.write(put("name", None));
-    scene.write(put("name", None));
-    assert_eq!(scene.write(keyed("once", put("name", None))), first);
+    // Without a `Date` of its own, it has only those of its app's later writes.
+    for clock_ms in [Some(START + 41 * DAY), None] {
+        let mut scene = Scene::new();
+        scene.clock_ms = clock_ms;
+        let first = scene.write(keyed("once", put("name", None)));
+        scene.clock_ms = Some(START + 41 * DAY);
+        scene.set_time(START + 41 * DAY);
+        scene.forward(newer_keys());
+        scene.run();
+        scene.write(put("name", None));
+        scene.write(put("name", None));
+        scene.clock_ms = clock_ms;
+        assert_eq!(scene.write(keyed("once", put("name", None))), first);
+    }
 }
 
 #[test]
