@@ -12,11 +12,13 @@ Model testers read each limit against the code, to see whether it is a bug that 
 | A present replica's host can help former ones | See below | |
 | The first root opens copies of the audit trail | Not inherent, but a trade. A guard is public, and protects nothing outside an enclave, so the keys would have to come from a later root. A rollback of the registry can lose such a root, or make two of one number. The trail could then not be read, and a node would clear its files away as scrap. It has names and no values, so we keep it readable | `…the_first_root_opens_later_audit_records` |
 | What was sent before a revocation arrives after it | The receiver has no clock, and the sender has already sent | |
-| Hosts hold cluster time back, or push it ahead | See [cluster time](../../docs/time.md#limits). Every server's clock is its host's | In the registry's `time` |
+| Hosts hold cluster time back, or push it ahead | See [its limits](limits-of-time.md). Every server's clock is its host's | In the registry's `time` |
 | 4,096 derives at a frozen node | See its file | `…a_node_that_hears_no_news_derives_for_a_client_that_claims_a_lease` |
 | A plain client can't tell a revoked node for two days | It asks nobody but that node, which can repeat all that it showed before its revocation. Only the certificate's end stops that, and it must leave room for clocks | `…a_revoked_nodes_certificate_is_good_for_two_days` |
 | A root's former holders can vouch for a node to that root's clients | They have all that the registry had. A client can only learn of a later root from someone whom it trusts, which is `repoint`. Certificates from before format 3 have no near end, so for those only the move helps | |
 | A plain client of your own CA can get a second secret's keys | After every folder has gone back, the cluster is one that is starting for the first time. Only something outside it can remember, and such a client keeps nothing | `…a_plain_client_of_your_own_ca_gets_keys_of_a_second_secret` |
+| A dismissed certifier's certificates last 90 days | The key of a job is replaced, or that of a thief. The registry has seen the same orders in both runs, and the same certificates are in use. To end them in the second is to cut off every client in the first, on one admin's order. Only the admins know which it is, and `app revoke --serial` and `root retire` say so | `…a_dismissed_certifiers_certificates_last_for_90_days` |
+| A mistyped name passes where a key file certifies | A copy of that file certifies any name, and tells nobody. So an unknown name may be a slip, or the very client that is to go, and the command must succeed for that | `…a_mistyped_revocation_only_warns_where_a_key_file_certifies` |
 | Everything is rolled back at once | That is a restart at that moment | In the registry's `branches` |
 
 ## Can former admins read later data?
@@ -35,14 +37,20 @@ instead need a majority of the guard's replicas to agree on each view, which is 
 |---|---|
 | `init` without `--admin` makes every key, and `platform issue` without `--key` puts one in the folder | That is the documented way for one admin, whose folders must run as they are. A cluster with `--admin` and a threshold refuses to make a machine's key |
 | One `--registry` is taken | It is no default: three must be left out. Drills use it, and `init` says what it costs |
-| `keys destroy --wait 0s` is taken from any writer | It takes that option, and the same certificate can erase every secret of its app at once. A role without the right to manage keys can't |
+| `keys destroy --wait 0s` is taken from any writer | It takes that option, and the same certificate can erase every secret of its app at once. A role without the right to manage keys can't. The default is 7 days, and it takes a second request. A least wait that admins set would be a new setting |
 | `app revoke APP` asks only at a terminal | It loses nothing, and the threshold undoes it. In an emergency a script must be able to. An `--instance` that is empty is refused, and never means the whole app |
 | An issuer's node does not leave on SIGTERM unless asked | With that default a restart, as in an upgrade, would remove the node, and after an `admin set` it could not come back. The install guide asks for it where nodes are spare |
+| `delete` and `restore --app --prune` erase a history unasked | That is what they are documented to do, and scripts lean on it. Vault's delete hides |
+| No backup is taken, and nothing exports the audit trail | Only the operator has a place for either. `status` names a missing backup |
+| A derive uses generation 0 | Derived keys must never change |
+| A certificate without a role has all of its app's rights | So have those of earlier releases, and it gets nothing of another app's |
+| A put without `ttl` removes the lifetime, and a plain write has no `Idempotency-Key` | A put replaces the whole secret, and only a client knows that two requests are one |
+| Rendered files stay after a revocation | That host has had the values. Removing them would hide nothing, and would let one admin destroy something |
+| Metrics have no credential | They have no secret's name or value, and no key. An app's id confirms a guess at its name, which is in each of its clients' certificates. The install guide keeps those ports inside |
 | Keys can reach swap | A server locks its memory, which a test now shows, or warns. Refusing to start would stop only honest hosts: a hostile one turns swap on later |
 
 ## Smaller things
-- [A dismissed certifier's certificates](dismissed-certifiers-certificates.md) last up to 90 days, [clusters that are set up apart](default-audience.md) share the default audience,
-  [a mistyped name](mistyped-revocation.md) can pass where a key file certifies, and [a script's restore](old-cluster-after-a-restore.md) stops no old cluster. Each file says why.
+- [A script's restore](old-cluster-after-a-restore.md) stops no old cluster, and issuers from before 0.4.0 keep [the one default audience](default-audience.md). Each file says why.
 - A CA that was revoked at format 1 left only its hash, so an intermediate of that kind still comes in by a listed root, as it did before the raise. Add it and revoke it again.
 - A registry that has gone back to before an `admin set` takes no revocation from a new admin until `recover` has ended, and the command says so. It could, on the signed change of admins.
   But then any signed change that was never carried out would let one of its keys give orders, so we left that to recoveries, which need the threshold.

@@ -76,11 +76,34 @@ fn the_guide_makes_a_cluster_that_survives_the_loss_of_a_region() {
         command.args(["status", "--json"]).run().json()
     };
     for who in ["ann", "bob", "eve"] {
-        let mut command = kedge(&admin);
-        command
-            .current_dir(&folder)
-            .env("HOME", folder.path().join(who));
-        (command.args(["app", "issue", "payments"]).run()).fails(1, "may not certify");
+        let alone = |line: &str| {
+            let mut command = kedge(&admin);
+            (command.current_dir(&folder)).env("HOME", folder.path().join(who));
+            command.args(line.split(' ')).run()
+        };
+        alone("app issue payments").fails(1, "may not certify");
+        let own = alone(&format!("key show {who}/.kedge/admin.key")).ok();
+        let (own, made) = (own.trim(), alone(&format!("key new {who}/node.key")).ok());
+        for line in [
+            format!("delegate add {own} --certify payments"),
+            format!("backup escrow {own} --threshold 1"),
+            format!("admin set {own} --threshold 1"),
+            "ca add prod/ca.pem --map spiffe://own/*,app=payments".into(),
+            format!("platform delegate --cap 1 --key {} --out own", made.trim()),
+            format!(
+                "platform issue --region eu --address own:7443 --key {} --out own",
+                made.trim()
+            ),
+            format!(
+                "registry replace 0 --region east --key {} --out own",
+                made.trim()
+            ),
+        ] {
+            let ran = alone(&line);
+            assert_eq!(ran.code, Some(8), "{line}: {}", ran.text());
+        }
+        alone(&format!("backup share first.backup --out {who}/share")).ok();
+        alone(&format!("backup verify first.backup --share {who}/share")).fails(1, "share");
     }
     wait_until("the autoscaled node", || {
         status()["margin"]["members_storing"] == 7

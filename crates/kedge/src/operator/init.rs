@@ -50,7 +50,7 @@ pub struct Shape {
     /// Where a copy of the authority will run; repeat for each
     #[arg(long = "authority", required = true, value_name = "HOST:PORT")]
     pub authorities: Vec<Address>,
-    /// Where a registry replica will run; repeat for each of 3 or 5
+    /// Where a registry replica will run; repeat for each of 3 or 5. A lone one is only for drills
     #[arg(long = "registry", required = true, value_name = "REGION=HOST:PORT")]
     #[arg(value_parser = parse_placed)]
     pub replicas: Vec<(String, Address)>,
