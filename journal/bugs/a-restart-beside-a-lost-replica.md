@@ -20,10 +20,12 @@ Doing that for a follower's crash was not built. While C is down, the one voter 
 
 Key nodes can't settle it either, unless every confirm waits for a majority of them: the same entry has that model. The same argument holds for a crash of a third of five, in the 10 s before two silent ones are demoted.
 
-**Two gaps are still open.** A model tester found both on real processes. In each, the planned restart ends the quorum as it did before the fix. No fix was tried, and neither has a test yet.
-- If the survivor's links to both others have just broken, it is unfit to lead for 10 s. A stopping leader then hands over to nobody, and demotes nobody. It should hand over to an unfit voter if there is no other.
-- A replica that was paused while the others restarted seems to promise itself a later group when it resumes. The promise stays on its disk, so it is never a guest. Emptying that disk helps.
+**The first fix had three gaps.** In each, the planned restart ended the quorum as before. A model tester found the first two on real processes.
+- If the survivor's links to both others had just broken, it was unfit to lead for 10 s, so a stopping leader handed over to nobody. It now hands over to an unfit voter if there is no other.
+- [A promise from a cold start that was called off](a-promise-that-was-called-off.md) kept the restarted replica from counting.
+- A replica that hung less than 500 ms before the stop still passed for running, so the stopping one went at once. It now waits until each other voter has answered a ping from after the signal, or has fallen silent.
+  That holds for five slots too. While it is needed it waits up to 6 s, not 2: one run of the tester's script on a machine at load 500 lost the quorum, probably to that limit. Each planned stop takes one more round trip.
 
 **Cost.** Format 4, for one message. A planned stop beside a silent slot waits for two more commits. On real processes on one busy machine, a write succeeded 0.1 to 0.2 s after each of 12 such restarts.
 
-**Test.** The last two in `consensus/src/tests/shrunk.rs`. The crash is `known_issue_a_replica_that_restarts_while_another_is_down…` in `registry/tests/rules/confirms.rs`.
+**Test.** The last four in `consensus/src/tests/shrunk.rs`. The crash is `known_issue_a_replica_that_restarts_while_another_is_down…` in `registry/tests/rules/confirms.rs`.

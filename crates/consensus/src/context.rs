@@ -26,6 +26,7 @@ pub(crate) struct Context<M: StateMachine> {
     pub disk: Disk,
     pub peers: Peers,
     pub retiring: bool,
+    pub retired_at: Duration,
     pub is_format_2: bool,
     pub is_format_4: bool,
     /// The last process of each slot that has said that it is about to stop.
@@ -48,6 +49,12 @@ impl<M: StateMachine> Context<M> {
             && !self.has_bad_links
             && !self.clock.is_frozen()
             && !self.disk.is_stalled(self.now())
+    }
+
+    /// Whether it has answered a ping from after this process began to retire. One that has just hung is not yet silent.
+    pub fn outlasts_me(&self, id: NodeId) -> bool {
+        let peer = self.peers.with_id(id).filter(|_| self.retiring);
+        peer.is_some_and(|(peer, _)| self.peers.asked_at(peer) >= Some(self.retired_at))
     }
 
     pub fn is_leaving(&self, id: NodeId) -> bool {

@@ -1,7 +1,7 @@
 //! The stored log and promise, kept apart from Raft's own log, which truncations and snapshots can shorten.
 //!
-//! Invariants: the promised group never falls, nor does the log's rank while only a minority of slots goes back; one
-//! write is outstanding at most, and whatever changes meanwhile goes into the next one.
+//! Invariants: a promise stays until its attempt is known to be off; the log's rank never falls while only a minority of
+//! slots goes back; one write is outstanding at most, and whatever changes meanwhile goes into the next one.
 
 use std::{borrow::Cow, time::Duration};
 
@@ -136,6 +136,15 @@ impl Disk {
         self.needs_rewrite = true;
     }
 
+    /// Forgets any promise of a group above this one.
+    pub fn release_promise_above(&mut self, group: u64) {
+        if self.promised > group {
+            (self.promised, self.needs_rewrite) = (group, true);
+            // † Or the next promise would pass for stored while this write erases it.
+            self.known().for_each(|it| it.promised = it.promised.min(group));
+        }
+    }
+
     pub fn rewrite(&mut self) {
         self.needs_rewrite = true;
     }
@@ -164,9 +173,14 @@ impl Disk {
         if self.rank().is_some_and(|rank| rank.term > term) {
             (self.promised, self.log, self.needs_rewrite) = (self.promised(), None, false);
             // † Or it would acknowledge entries that it has not stored.
-            let outstanding = self.outstanding.iter_mut().map(|(_, durable)| durable);
-            (outstanding.chain([&mut self.durable])).for_each(|it| it.rank = Position::default());
+            self.known().for_each(|it| it.rank = Position::default());
         }
+    }
+
+    /// What is durable, and what the outstanding write will make so.
+    fn known(&mut self) -> impl Iterator<Item = &mut Durable> {
+        let outstanding = self.outstanding.iter_mut().map(|(_, durable)| durable);
+        outstanding.chain([&mut self.durable])
     }
 
     pub fn next_write(&mut self, now: Duration) -> Option<Write> {

@@ -34,6 +34,8 @@ pub struct Replica<M: StateMachine> {
     id: NodeId,
     group: Option<Group>,
     promise: Option<Promise>,
+    /// The attempts that it has promised, but for those below the last that formed a group with it.
+    promised: Vec<Attempt>,
     coordinator: Coordinator,
     confirms: Confirms,
     refused: VecDeque<Incarnation>,
@@ -74,6 +76,7 @@ impl<M: StateMachine> Replica<M> {
                 disk,
                 peers: Peers::default(),
                 retiring: false,
+                retired_at: Duration::ZERO,
                 is_format_2: false,
                 is_format_4: false,
                 leavers: Default::default(),
@@ -84,6 +87,7 @@ impl<M: StateMachine> Replica<M> {
             },
             group: None,
             promise: None,
+            promised: Vec::new(),
             coordinator: Coordinator::default(),
             refused: VecDeque::new(),
             proposals: 0,
@@ -186,7 +190,9 @@ impl<M: StateMachine> Replica<M> {
 
     /// Gives up leading, for good. Stop the process once `leader` names another, or after a second.
     pub fn hand_over(&mut self) {
-        self.cx.retiring = true;
+        if !std::mem::replace(&mut self.cx.retiring, true) {
+            (self.cx.retired_at, self.ping_at) = (self.cx.now(), Duration::ZERO);
+        }
     }
 
     /// A process can now be sent to. Only a hint, which saves waiting for the next ping.
@@ -256,8 +262,8 @@ impl<M: StateMachine> Replica<M> {
         self.group.as_ref().is_some_and(Group::has_settled_vote)
     }
 
-    /// Whether the group would lose its quorum with this process, and will not once it has demoted the silent voters.
-    /// After `hand_over` it does that at once.
+    /// Whether the group may lose its quorum with this process. After `hand_over` it finds out who still answers, and
+    /// at once demotes those who don't, if that helps.
     pub fn is_needed(&self) -> bool {
         (self.group.as_ref()).is_some_and(|group| group.is_needed(&self.cx))
     }
@@ -340,6 +346,11 @@ impl<M: StateMachine> Replica<M> {
         }
         if let Some(group) = &mut self.group {
             group.poll(&mut self.cx);
+            // † Its vote was committed after it had dropped its last promise, so those were never all held at once.
+            // Before format 4, the number must still not be used again, in case most slots have gone back from it.
+            if self.cx.is_format_4 && group.membership().votes(self.id) {
+                self.cx.disk.release_promise_above(group.number());
+            }
         }
         let settled = self
             .confirms
@@ -458,6 +469,9 @@ impl<M: StateMachine> Replica<M> {
         // † Only a higher number.
         if let Request::Promise { forced } = request
             && attempt.group > self.cx.disk.promised()
+            && !self.coordinator.outbids(attempt)
+            // † Its coordinator may still count the first answer, whose log is out of date.
+            && !self.promised.contains(&attempt)
         {
             // The coordinator's host chooses what its probe sees. If the probe was right, the request comes again.
             if !forced && self.group.is_some() && self.coordinator.expects_quorum(self.cx.now()) {
@@ -466,6 +480,7 @@ impl<M: StateMachine> Replica<M> {
             // † It leaves before it answers, so the old group commits nothing more with its help.
             self.leave_group();
             self.promise = Some(Promise::make(&mut self.cx, attempt));
+            self.promised.push(attempt);
         }
         let Some(promise) = self
             .promise
@@ -493,6 +508,7 @@ impl<M: StateMachine> Replica<M> {
                     .and_then(|log| Group::found(&mut self.cx, term, voter, voters, &log));
                 if let Some(group) = &mut self.group {
                     self.id = voter;
+                    self.promised.retain(|it| it.group >= attempt.group);
                     if coordinator == self.cx.me {
                         group.lead_first_term();
                     }

@@ -85,6 +85,11 @@ impl Coordinator {
         self.sees_quorum || now < self.busy_until
     }
 
+    /// Its own promise comes last, but must already keep this process from sending its log to a lower attempt.
+    pub fn outbids(&self, attempt: Attempt) -> bool {
+        (self.running.as_ref()).is_some_and(|own| own.attempt.group > attempt.group)
+    }
+
     pub fn blocked(&self) -> Option<Blocked> {
         self.blocked.clone()
     }
@@ -295,7 +300,14 @@ impl Running {
     }
 
     fn send<M: StateMachine>(&mut self, cx: &mut Context<M>) {
+        // After a pause its own reports are stale. So it leaves its group only once another has seen reason to.
+        let is_seconded = self.step != Step::Promise
+            || self.participants.len() == 1
+            || self.participants.iter().any(|each| each.done);
         for each in self.participants.iter_mut().filter(|each| !each.done) {
+            if each.peer == cx.me && !is_seconded {
+                continue;
+            }
             // Links keep their order, so only a later ping's answer shows that no log is on its way.
             let clear_at = match each.peer == cx.me {
                 true => Some(cx.now()),

@@ -26,10 +26,14 @@ impl Group {
     pub fn is_needed<M: StateMachine>(&self, cx: &Context<M>) -> bool {
         let (membership, me) = (&self.membership, self.raft.id);
         let is_left = |id: &&NodeId| **id == me || cx.peers.with_id(**id).is_some();
+        let both = || (membership.voters.iter()).chain(&membership.outgoing);
+        let is_in_doubt = |id: &NodeId| *id != me && is_left(&id) && !cx.outlasts_me(*id);
+        if membership.votes(me) && both().any(is_in_doubt) {
+            return true;
+        }
         let voters = membership.voters.len().max(membership.outgoing.len());
         if cx.slots == 3 {
-            let both = (membership.voters.iter()).chain(&membership.outgoing);
-            let others = BTreeSet::from_iter(both.filter(is_left).filter(|&&id| id != me));
+            let others = BTreeSet::from_iter(both().filter(is_left).filter(|&&id| id != me));
             let has_heir = others.len() == 1 && others.iter().all(|&&id| !cx.is_leaving(id));
             return cx.is_format_4 && membership.votes(me) && has_heir;
         }

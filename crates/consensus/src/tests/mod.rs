@@ -1,5 +1,6 @@
 //! Whole groups of replicas on a simulated network. The `checker` watches every test.
 
+mod called_off;
 mod checker;
 mod early;
 mod rules;

@@ -155,7 +155,7 @@ fn a_survivor_of_a_cut_can_stop_in_good_order_at_once_and_crash_ten_seconds_in()
         let group = world.replica(2).group();
         world.isolate(&LOST);
         world.run(ms(if is_planned { 1000 } else { 11_000 }));
-        assert_eq!(world.replica(host).is_needed(), is_planned);
+        assert_eq!(voters(&mut world), if is_planned { 5 } else { 3 });
         if is_planned {
             world.replica(host).hand_over();
             let took = world.until(|world| !world.replica(host).is_needed());
@@ -179,7 +179,7 @@ fn alone(lost: usize, stopping: usize, is_cut: bool) -> (World, usize) {
     (world, 3 - lost - stopping)
 }
 
-fn stop(world: &mut World, host: usize) {
+pub fn stop(world: &mut World, host: usize) {
     world.replica(host).hand_over();
     let took = world.until(|world| !world.replica(host).is_needed());
     assert!(took < ms(1500), "{took:?}");
@@ -233,4 +233,22 @@ fn a_lone_voter_commits_confirms_and_stands_for_nothing_until_a_second_slot_is_t
     assert!(world.replica(last).stand().is_none());
     world.weather.cuts.clear();
     world.settle();
+}
+
+#[test]
+fn a_stop_in_good_order_just_after_others_hang_is_survived() {
+    let three = (0..6).map(|it| (3, vec![it % 3], (it % 3 + 1 + it / 3) % 3));
+    let five = (0..15).map(|it| (5, vec![it % 5, (it + 1) % 5], (it + 2 + it / 5) % 5));
+    for (slots, hung, stopping) in three.chain(five) {
+        for gap in [0, 200, 450] {
+            let mut world = World::running(slots, 0);
+            hung.iter().for_each(|&host| world.kill(host));
+            world.run(ms(gap));
+            world.replica(stopping).hand_over();
+            let took = world.until(|world| !world.replica(stopping).is_needed());
+            assert!(took < ms(2000), "{hung:?}, then {stopping}: {took:?}");
+            world.restart(stopping);
+            world.commit();
+        }
+    }
 }

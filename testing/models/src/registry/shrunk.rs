@@ -15,6 +15,7 @@ const ENDED: &str = "the old group can't confirm once a new one has formed";
 const ONE_SIDE: &str = "any two quorums share a process";
 const SURVIVED: &str = "with two slots never heard, a restart is survived";
 const COLD_STARTED: &str = "a cold start follows a demotion";
+const RELEASED: &str = "a cold start follows one that was called off";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Rule {
@@ -24,6 +25,8 @@ pub enum Rule {
     ConfirmOnMostSlots,
     /// A learner counts as its slot only if it has promised no later group.
     OnlyUnpledgedLearners,
+    /// A process erases the promise on its disk only once it votes again.
+    OnlyVotersRelease,
     /// Off, a majority of slots may start cold if the key nodes vouch for their log. At its best:
     /// every commit has reached the nodes, and they then refuse the old group's.
     NodesDoNotVouch,
@@ -38,6 +41,8 @@ struct Shrunk {
     slots: u8,
     voters: u8,
     boots: u8,
+    /// Whether one attempt may come to nothing, before another under the same number.
+    calls_off: bool,
     rules: Rules<Rule>,
 }
 
@@ -56,6 +61,7 @@ struct State {
     answered: Set,
     /// Whether an answer to the cold start had the command.
     found: bool,
+    called_off: bool,
     formed: bool,
 }
 
@@ -82,8 +88,10 @@ enum Action {
     Invite(u8),
     Join(u8),
     GiveVote(u8),
+    Release(u8),
     Write(Set),
     Answer(u8),
+    CallOff,
     Form,
 }
 
@@ -119,6 +127,9 @@ impl Model for Shrunk {
         if enough && !state.formed {
             actions.push(Action::Form);
         }
+        if self.calls_off && !state.called_off && slots != Set::default() {
+            actions.push(Action::CallOff);
+        }
         for (at, process) in (0..).zip(&state.processes) {
             // The last two slots are alike.
             if process.slot < self.slots - 1 && state.boots < self.boots {
@@ -144,6 +155,12 @@ impl Model for Shrunk {
                 (
                     may_commit && process.in_group && !process.votes,
                     Action::GiveVote(at),
+                ),
+                (
+                    process.in_group
+                        && process.promised
+                        && (process.votes || !self.rules.on(Rule::OnlyVotersRelease)),
+                    Action::Release(at),
                 ),
                 (
                     !state.formed && !slots.has(process.slot) && !process.promised,
@@ -177,6 +194,8 @@ impl Model for Shrunk {
                 state.process(at).votes = true;
                 state.process(at).stored |= before.committed;
             }
+            Action::Release(at) => state.process(at).promised = false,
+            Action::CallOff => state.call_off(),
             Action::Write(storers) => {
                 state.committed = true;
                 storers
@@ -220,6 +239,7 @@ impl Model for Shrunk {
                 near.intersection(state.those(|it| it.votes)).len() == model.slots / 2
                     && model.is_quorum(state, near, Rule::CommitOnMostSlots)
             }),
+            Property::<Self>::sometimes(RELEASED, |_, state| state.formed && state.called_off),
             Property::<Self>::sometimes(COLD_STARTED, |model, state| {
                 state.formed && state.voters.len() < model.slots
             }),
@@ -261,6 +281,11 @@ impl State {
             .collect()
     }
 
+    fn call_off(&mut self) {
+        (self.called_off, self.answered, self.found) = (true, Set::default(), false);
+        (self.processes.iter_mut()).for_each(|it| it.pledged = false);
+    }
+
     fn boot(&mut self, from: u8, rolled_back: bool, cloned: bool) {
         let old = *self.process(from);
         self.boots += 1;
@@ -284,14 +309,16 @@ pub fn cases() -> Vec<Case> {
         slots,
         voters,
         boots,
+        calls_off: slots == 3,
         rules,
     };
     let safe = |name, size, boots| {
-        Case::safe(
-            name,
-            model(size, boots, Rules::all()),
-            &[SURVIVED, COLD_STARTED],
-        )
+        let model = model(size, boots, Rules::all());
+        let reached: &[_] = match model.calls_off {
+            true => &[SURVIVED, COLD_STARTED, RELEASED],
+            false => &[SURVIVED, COLD_STARTED],
+        };
+        Case::safe(name, model, reached)
     };
     let needs_at = |size, rule, invariant, boots| {
         Case::needs("shrunk", rule, invariant, |rules| model(size, boots, rules))
@@ -304,6 +331,7 @@ pub fn cases() -> Vec<Case> {
         needs(Rule::CommitOnMostSlots, KEPT, 2).depth_first(),
         needs(Rule::ConfirmOnMostSlots, ENDED, 2).depth_first(),
         needs(Rule::OnlyUnpledgedLearners, ENDED, 2).depth_first(),
+        needs_at((3, 1), Rule::OnlyVotersRelease, ENDED, 3),
         needs(Rule::NodesDoNotVouch, ENDED, 1),
         needs(Rule::DemotedHaveNoSay, ONE_SIDE, 1),
         needs_at((3, 3), Rule::RestartedHaveNoSay, ONE_SIDE, 1),
