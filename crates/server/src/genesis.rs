@@ -5,7 +5,8 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, mpsc},
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -21,6 +22,9 @@ use kedge_registry::admin::Lineup;
 use serde::{Deserialize, Serialize};
 
 use crate::files::Stored;
+
+/// How long a server's protocol waits for its folder, which is enough for a disk that works.
+const SAVE_PATIENCE: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Memo {
@@ -56,6 +60,8 @@ pub struct Memory {
     first: Format,
     first_replicas: Vec<NodeId>,
     memo: Option<Memo>,
+    /// Takes copies to save, each with a channel that it closes once that or a later one is done.
+    writer: Option<mpsc::Sender<(Self, mpsc::Sender<()>)>>,
 }
 
 impl Memory {
@@ -73,7 +79,28 @@ impl Memory {
             first: root.charter.format,
             first_replicas: root.replicas.clone(),
             memo,
+            writer: None,
         })
+    }
+
+    /// For a server, which must go on while its disk hangs.
+    pub(crate) fn saving_aside(self) -> Result<Self> {
+        self.saving_by(Self::save_now)
+    }
+
+    fn saving_by(mut self, save: impl Fn(&Self) + Send + 'static) -> Result<Self> {
+        let (writer, copies) = mpsc::channel();
+        self.writer = Some(writer);
+        let write = move || {
+            while let Ok(first) = copies.recv() {
+                let waiting = Vec::from_iter([first].into_iter().chain(copies.try_iter()));
+                waiting.last().into_iter().for_each(|(it, _)| save(it));
+            }
+        };
+        std::thread::Builder::new()
+            .name("memory".into())
+            .spawn(write)?;
+        Ok(self)
     }
 
     pub fn memo(&self) -> Option<Memo> {
@@ -111,13 +138,14 @@ impl Memory {
     /// For a replica. Until format 3 it keeps who the registry is under a name that does not stand for that format.
     pub(crate) fn before_format_3(&self) -> Result<Self> {
         let registry_name = format!("early-{}", self.registry_name);
-        Ok(Self {
+        let early = Self {
             registry: read_if_there(&self.folder.join(&registry_name))?.map(Arc::new),
             registry_name,
             // It must not write an old copy of that.
             memo: None,
             ..self.clone()
-        })
+        };
+        early.saving_aside()
     }
 
     /// For the result of [`Self::before_format_3`].
@@ -134,8 +162,17 @@ impl Memory {
         }
     }
 
-    /// A folder that can't be written goes without.
     fn save(&self) {
+        let Some(writer) = &self.writer else {
+            return self.save_now();
+        };
+        let (done, is_done) = mpsc::channel();
+        let _ = writer.send((self.clone(), done));
+        let _ = is_done.recv_timeout(SAVE_PATIENCE);
+    }
+
+    /// A folder that can't be written goes without.
+    fn save_now(&self) {
         if let Err(error) = self.copy_to(&self.folder) {
             tracing::warn!(
                 "cannot note the master secret's hash, and who the registry is: {error:#}"
@@ -205,6 +242,29 @@ mod tests {
     use kedge_core::view::SecretState;
 
     use super::*;
+
+    #[test]
+    fn a_server_goes_on_while_its_folder_hangs_and_saves_the_newest_afterwards() {
+        let (root, folder) = (TrustRoot::empty(Format::V2), tempfile::tempdir().unwrap());
+        let ((mend, mended), (saved, was_saved)) = (mpsc::channel::<()>(), mpsc::channel());
+        let slowly = move |memory: &Memory| {
+            let _ = mended.recv();
+            memory.save_now();
+            saved.send(memory.format()).unwrap();
+        };
+        let recall = || Memory::of(folder.path(), &root).unwrap();
+        let (mut memory, mut view) = (recall().saving_by(slowly).unwrap(), View::first(&root));
+        let (generation, hash) = (0, Hash([1; 32]));
+        view.secret = SecretState::Anchored { generation, hash };
+        for format in [Format::V2, Format::V3, Format::V4] {
+            view.format = format;
+            memory.note(&view);
+        }
+        assert_eq!(recall().genesis(), Genesis::Unknown);
+        drop(mend);
+        assert!(was_saved.iter().any(|it| it == Format::V4));
+        assert_eq!(recall().memo(), memory.memo());
+    }
 
     #[test]
     fn a_folder_remembers_the_first_secret_and_an_old_root_allows_none() {

@@ -77,7 +77,7 @@ async fn serve(config: NodeConfig) -> Result<()> {
     let clients = process::listen("client.listen", config.client.listen).await?;
     let monitor = metrics::listen(config.metrics).await?;
 
-    let memory = Memory::of(files::folder_of(&config.trust_root), &boot.root)?;
+    let memory = Memory::of(files::folder_of(&config.trust_root), &boot.root)?.saving_aside()?;
     let node = new_node(&config, &boot, peers.local_addr()?, clients.local_addr()?)?;
     let node = node.knowing(memory.genesis());
     let (id, gate) = (node.gate().node, node.gate());

@@ -42,6 +42,8 @@ pub(crate) use input::STRANGER_MESSAGE_BYTES;
 
 /// A hand-over takes a few round trips, unless the other replicas are stopping too.
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(2);
+/// To go while the group needs this replica would end its quorum, so that is waited for longer.
+const NEEDED_LIMIT: Duration = Duration::from_secs(6);
 const HAND_OVER_CHECK: Duration = Duration::from_millis(10);
 /// Lets a replica that has just stepped down vote for its successor, and answer what it was asked.
 const AFTER_HAND_OVER: Duration = Duration::from_millis(300);
@@ -102,7 +104,7 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
     };
     let memory = Memory::of(crate::files::folder_of(&config.trust_root), &boot.root)?;
     let mut registry = Registry::new(setup, &stored)?.knowing(memory.genesis());
-    let early = memory.before_format_3()?;
+    let (early, memory) = (memory.before_format_3()?, memory.saving_aside()?);
     if let Some(memo) = memory.registry().or(early.registry()) {
         registry = registry.remembering(&memo.successions, &memo.replicas, &memo.roots);
     }
@@ -150,16 +152,18 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
         let hand_over = async {
             let led = health.leading.get() == 1;
             let _ = inputs.send(Input::HandOver).await;
-            while health.leading.get() == 1 || health.needed.get() == 1 {
+            let until = tokio::time::Instant::now() + HAND_OVER_LIMIT;
+            let hands_over = || health.leading.get() == 1 && tokio::time::Instant::now() < until;
+            while hands_over() || health.needed.get() == 1 {
                 sleep(HAND_OVER_CHECK).await;
             }
-            if led {
+            if led && health.leading.get() == 0 {
                 tracing::info!("handed over the lead");
                 sleep(AFTER_HAND_OVER).await;
             }
             network.flush().await;
         };
-        signals.allow(HAND_OVER_LIMIT, hand_over).await;
+        signals.allow(NEEDED_LIMIT, hand_over).await;
         tracing::info!("stopped");
     };
     tokio::select! {
