@@ -8,7 +8,7 @@ use std::{borrow::Cow, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Position, StartError, StateMachine, Ticket, Write,
+    Incarnation, Position, StartError, StateMachine, Ticket, Write,
     log::{Entry, Log},
 };
 
@@ -123,11 +123,13 @@ impl Disk {
         (self.outstanding).map_or(Duration::ZERO, |(since, _)| now.saturating_sub(since))
     }
 
-    pub fn wants_snapshot(&self) -> bool {
+    /// Every slot appends the same, so each draws a lot. Or all would write a large snapshot at once, and no commit pass.
+    pub fn wants_snapshot(&self, lots: &Incarnation) -> bool {
         self.log.as_ref().is_none_or(|log| {
             let worth = (SNAPSHOTS_WORTH * log.snapshot.len())
                 .clamp(REWRITE_AFTER_BYTES, MAX_APPENDED_BYTES);
-            self.appended_bytes > worth.max(log.snapshot.len())
+            let lot = usize::from(lots[log.base.index as usize % lots.len()]);
+            self.appended_bytes > worth.max(log.snapshot.len()) + log.snapshot.len() / 256 * lot
         })
     }
 
@@ -141,7 +143,8 @@ impl Disk {
         if self.promised > group {
             (self.promised, self.needs_rewrite) = (group, true);
             // † Or the next promise would pass for stored while this write erases it.
-            self.known().for_each(|it| it.promised = it.promised.min(group));
+            self.known()
+                .for_each(|it| it.promised = it.promised.min(group));
         }
     }
 
@@ -242,6 +245,11 @@ impl Record<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
     use super::*;
 
     fn entry(term: u64) -> Entry {
@@ -312,6 +320,33 @@ mod tests {
         assert!(write.replace && disk.durable() == Durable::default());
         disk.stored(write.ticket);
         assert_eq!((disk.durable().rank.index, disk.durable().promised), (3, 4));
+    }
+
+    #[test]
+    fn slots_that_append_the_same_seldom_write_a_large_snapshot_at_once() {
+        const COMMAND_BYTES: usize = 256 << 10;
+        let (snapshot, command) = (Log::first(vec![0; 16 << 20]), vec![0; COMMAND_BYTES]);
+        let command = Some(bytes::Bytes::from(command));
+        let mut rng = ChaCha8Rng::seed_from_u64(0);
+        let mut rewrites = BTreeMap::<u64, u8>::new();
+        for lots in [(); 3].map(|()| rng.random()) {
+            let (mut disk, mut log) = (Disk::default(), snapshot.clone());
+            for index in 2..20_000 {
+                if disk.wants_snapshot(&lots) {
+                    log.base.index = index;
+                    disk.replace(log.clone());
+                    *rewrites.entry(index).or_default() += 1;
+                } else {
+                    let command = command.clone();
+                    disk.extend(vec![Entry { term: 1, command }], 0);
+                }
+            }
+        }
+        let shared = rewrites.values().filter(|&&slots| slots > 1).count();
+        assert!(
+            rewrites.len() > 100 && 20 * shared < rewrites.len(),
+            "{shared}"
+        );
     }
 
     #[test]

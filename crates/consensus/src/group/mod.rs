@@ -364,7 +364,9 @@ impl Group {
             entries.collect()
         };
         let committed = cx.applied.index;
-        if memory.term(stored.index) == Ok(stored.term) && !cx.disk.wants_snapshot() {
+        if memory.term(stored.index) == Ok(stored.term)
+            && !cx.disk.wants_snapshot(&cx.me.incarnation)
+        {
             cx.disk.extend(entries_after(stored.index), committed);
         } else {
             let snapshot = cx.machine.snapshot().into();
