@@ -12,7 +12,7 @@ The client keeps its version, and the node excuses it only for an accepted loss.
 
 **What I rejected.** A new field, which older clients can't read, and a new lease for each miss, which a fleet's misses would turn into load on the registry.
 
-**What stays.** Over datagrams, the page can be lost while its answer arrives, if the two fall into different datagrams.
+**A gap in the first fix.** Over datagrams, the page could be lost while its answer arrived, if the two fell into different datagrams. They now go in one message, which arrives whole or not at all. `an_answer_never_arrives_without_the_version…` in `core/src/frames/datagram/tests.rs` shows it.
 
 **Cost.** About 15 bytes for each such answer, among them each batch of uses of named keys. Not timed.
 

@@ -17,7 +17,7 @@ use std::{borrow::Cow, time::Duration};
 
 use crate::{
     crypto::{Cipher, SecretKey},
-    frames::{self, Request, RequestFrame},
+    frames::{self, Reply, ReplyFrame, Request, RequestFrame},
 };
 
 /// Crosses any path that QUIC does.
@@ -284,10 +284,30 @@ pub fn stale_derives(mut frames: &[u8], waited: Duration) -> Option<usize> {
 
 /// Packs encoded frames into messages. A frame is cut into pieces only if no datagram holds it,
 /// so that a lost datagram costs few. One that no message holds becomes [`Message::TooLong`].
-pub fn pack(mut frames: &[u8]) -> impl Iterator<Item = Message<'_>> {
+pub fn pack(frames: &[u8]) -> impl Iterator<Item = Message<'_>> {
+    pack_by(frames, frames::outline)
+}
+
+/// Likewise for a node's frames. [`Reply::reached`] stays with the answer that it dates, so that it is never lost alone.
+pub fn pack_replies(frames: &[u8]) -> impl Iterator<Item = Message<'_>> {
+    pack_by(frames, |frames| {
+        let (id, length) = frames::outline(frames)?;
+        let is_page = || {
+            let decoded = frames::decode::<ReplyFrame<'_>>(frames);
+            matches!(decoded, Ok(Some((it, _))) if matches!(it.reply, Reply::Page(_)))
+        };
+        let dated = frames::outline(&frames[length..]).filter(|_| id == 0 && is_page());
+        Some(dated.map_or((id, length), |(id, more)| (id, length + more)))
+    })
+}
+
+fn pack_by(
+    mut frames: &[u8],
+    outline: fn(&[u8]) -> Option<(u64, usize)>,
+) -> impl Iterator<Item = Message<'_>> {
     std::iter::from_fn(move || {
-        let (id, mut length) = frames::outline(frames)?;
-        while let Some((_, next)) = frames::outline(&frames[length..])
+        let (id, mut length) = outline(frames)?;
+        while let Some((_, next)) = outline(&frames[length..])
             && length + next <= BODY_BYTES
         {
             length += next;

@@ -10,6 +10,7 @@ mod beat;
 mod reader;
 mod sessions;
 mod socket;
+mod survey;
 
 use std::{
     io,
@@ -22,7 +23,13 @@ use futures_util::StreamExt as _;
 use kedge_core::{
     crypto::SecretKey,
     error::{Code, Error},
-    frames::datagram::{self, Message, SessionId, Unopened, sieve::Sieve},
+    frames::datagram::{
+        self, Message, SessionId, Unopened,
+        sieve::{
+            Sieve,
+            spared::{Pace, Spared},
+        },
+    },
     frames::{self, Reply, ReplyFrame},
 };
 use kedge_service::{Call, Client, Held, Lane, Op, Order, turns};
@@ -47,6 +54,10 @@ pub struct Port {
     /// The first reader's. All replies leave through it.
     socket: Arc<Socket>,
     is_behind: Notify,
+    is_sifting: Notify,
+    spared: Mutex<Arc<Spared>>,
+    /// Of the datagrams that belong to no session.
+    junk: Mutex<Pace>,
     token_key: SecretKey,
 }
 
@@ -65,6 +76,9 @@ impl Port {
             sessions: Sessions::new(),
             socket: Socket::bind(address)?.into(),
             is_behind: Notify::new(),
+            is_sifting: Notify::new(),
+            spared: Mutex::default(),
+            junk: Mutex::default(),
             token_key: SecretKey::random(&mut rand::rng()),
         }))
     }
@@ -95,6 +109,10 @@ impl Datagrams {
             }
         };
         line.spawn(read).detach();
+        if index + 1 == lanes {
+            let surveyor = datagrams.clone();
+            line.spawn(async move { surveyor.survey().await }).detach();
+        }
         line.spawn(async move { sweeper.keep().await }).detach();
         Ok(datagrams)
     }
@@ -139,6 +157,7 @@ impl Datagrams {
             from: arrival.dst_ip,
         };
         let Some(shared) = self.port.sessions.get(id) else {
+            self.port.junk.lock().note(self.lane.seconds());
             // Anyone can send these, so they get no time that clients are waiting for.
             if waited < reader::BEHIND {
                 route.send(&datagram::reset(id));
@@ -146,6 +165,7 @@ impl Datagrams {
             return None;
         };
         let mut remote = shared.lock();
+        remote.pace.note(self.lane.seconds());
         if !sieve.passes_for_app(datagram, remote.client.line_wait()) {
             return None;
         }

@@ -103,7 +103,15 @@ impl Datagrams {
             return;
         }
         self.lane.strangers.turns().set_backlog(sieve.backlog());
-        if sieve.limit() != traffic.kernels_limit && socket.sift(sieve).is_ok() {
+        let spared = match sieve.is_open() {
+            true => sieve.spared.clone(),
+            false => {
+                self.port.is_sifting.notify_one();
+                self.port.spared.lock().clone()
+            }
+        };
+        let has_new_list = std::mem::replace(&mut sieve.spared, spared) != sieve.spared;
+        if (has_new_list || sieve.limit() != traffic.kernels_limit) && socket.sift(sieve).is_ok() {
             traffic.kernels_limit = sieve.limit();
             let ignored = (100.0 * (1.0 - sieve.share())).ceil() as u64;
             self.lane.meters.ignored_percent.store(ignored, Relaxed);

@@ -4,7 +4,9 @@
 
 use std::sync::Arc;
 
-use kedge_core::frames::datagram::{self, EXPORTER_LABEL, Message, Session, SessionId, Side};
+use kedge_core::frames::datagram::{
+    self, EXPORTER_LABEL, Message, Session, SessionId, Side, sieve::spared::Pace,
+};
 use kedge_service::{Client, Held};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -31,6 +33,7 @@ pub struct Remote {
     pub has_connection: bool,
     /// What it was last told of the queue.
     pub stated_ms: u16,
+    pub pace: Pace,
 }
 
 /// Lasts as long as the session's connection.
@@ -59,6 +62,7 @@ impl Sessions {
             unfinished: None,
             has_connection: true,
             stated_ms: 0,
+            pace: Pace::default(),
         };
         shard.insert(id, Arc::new(remote.into()));
         Some(Offer(self.clone(), id))
@@ -91,7 +95,7 @@ impl Remote {
     }
 
     pub fn send_frames(&mut self, frames: &[u8]) {
-        datagram::pack(frames).for_each(|message| self.send(&message));
+        datagram::pack_replies(frames).for_each(|message| self.send(&message));
     }
 }
 

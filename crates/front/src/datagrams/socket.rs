@@ -65,21 +65,9 @@ impl Socket {
 
     /// Has the kernel drop what [`Sieve::passes`] would, since even reading those could take all the thread's time.
     pub fn sift(&self, sieve: &Sieve) -> io::Result<()> {
-        // Classic BPF, as in the kernel's `networking/filter.rst`.
-        const LOAD_WORD: u16 = 0x20;
-        const XOR: u16 = 0xa4;
-        const MULTIPLY: u16 = 0x24;
-        const JUMP_IF_ABOVE: u16 = 0x25;
-        const KEEP_BYTES: u16 = 0x06;
-        const UDP_HEADER_BYTES: u32 = 8;
-        SockRef::from(&self.udp).attach_filter(&[
-            SockFilter::new(LOAD_WORD, 0, 0, UDP_HEADER_BYTES),
-            SockFilter::new(XOR, 0, 0, sieve.key.0),
-            SockFilter::new(MULTIPLY, 0, 0, sieve.key.1),
-            SockFilter::new(JUMP_IF_ABOVE, 1, 0, sieve.limit()),
-            SockFilter::new(KEEP_BYTES, 0, 0, u32::MAX),
-            SockFilter::new(KEEP_BYTES, 0, 0, 0),
-        ])
+        let attach = |spared| SockRef::from(&self.udp).attach_filter(&filter(sieve, spared));
+        // A kernel may allow less than the list needs.
+        attach(sieve.spared.marks()).or_else(|_| attach(&[]))
     }
 
     /// Another on the same port, which takes its share of the senders for as long as it is open.
@@ -105,6 +93,39 @@ impl Socket {
             |count| count < BATCH_SIZE,
         )
     }
+}
+
+/// Classic BPF, as in the kernel's `networking/filter.rst`.
+fn filter(sieve: &Sieve, spared: &[u32]) -> Vec<SockFilter> {
+    const LOAD_WORD: u16 = 0x20;
+    const XOR: u16 = 0xa4;
+    const MULTIPLY: u16 = 0x24;
+    const SHIFT_RIGHT: u16 = 0x74;
+    const JUMP_IF_ABOVE: u16 = 0x25;
+    const JUMP_IF_EQUAL: u16 = 0x15;
+    const KEEP_BYTES: u16 = 0x06;
+    const UDP_HEADER_BYTES: u32 = 8;
+    /// A datagram is compared with each run's last mark, and then with those of one run.
+    const RUN: usize = 32;
+    let plain = |code, value| SockFilter::new(code, 0, 0, value);
+    let mut program = vec![
+        plain(LOAD_WORD, UDP_HEADER_BYTES),
+        plain(XOR, sieve.key.0),
+        plain(MULTIPLY, sieve.key.1),
+        SockFilter::new(JUMP_IF_ABOVE, 1, 0, sieve.limit()),
+        plain(KEEP_BYTES, u32::MAX),
+        plain(LOAD_WORD, UDP_HEADER_BYTES),
+        plain(SHIFT_RIGHT, 1),
+    ];
+    for run in spared.chunks(RUN) {
+        let (length, last) = (run.len() as u8, run[run.len() - 1]);
+        program.push(SockFilter::new(JUMP_IF_ABOVE, length + 2, 0, last));
+        let marks = (1..=length).rev().zip(run);
+        program.extend(marks.map(|(skip, &it)| SockFilter::new(JUMP_IF_EQUAL, skip, 0, it)));
+        program.extend([plain(KEEP_BYTES, 0), plain(KEEP_BYTES, u32::MAX)]);
+    }
+    program.push(plain(KEEP_BYTES, 0));
+    program
 }
 
 impl Route {
@@ -171,6 +192,8 @@ fn waited(arrival: &RecvMeta, read_us: i64) -> Duration {
 
 #[cfg(test)]
 mod tests {
+    use kedge_core::frames::datagram::sieve::spared::{MOST_SPARED, Pace, Survey};
+
     use super::*;
 
     #[test]
@@ -182,16 +205,23 @@ mod tests {
                 break;
             }
         }
+        let sessions = Vec::from_iter((0..4 * MOST_SPARED).map(|_| rand::random::<u64>()));
+        let mut survey = Survey::default();
+        for (place, &session) in sessions.iter().enumerate() {
+            survey.add(place % 4 == 0, session, Pace::default(), 0);
+        }
+        sieve.spared = survey.spared().into();
+        assert_eq!(sieve.spared.marks().len(), MOST_SPARED);
         let socket = Socket::bind(([127, 0, 0, 1], 0).into()).unwrap();
-        socket.sift(&sieve).unwrap();
+        (0..2).for_each(|_| socket.sift(&sieve).unwrap());
         let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
         sender.connect(socket.udp.local_addr().unwrap()).unwrap();
         socket.udp.set_nonblocking(false).unwrap();
         socket.udp.set_read_timeout(Some(20 * second)).unwrap();
-        for datagram in (0..500).map(|_| rand::random::<[u8; 30]>()) {
+        for datagram in sessions.into_iter().map(u64::to_le_bytes) {
             sender.send(&datagram).unwrap();
             if sieve.passes(&datagram) {
-                let mut received = [0; 30];
+                let mut received = [0; 8];
                 socket.udp.recv(&mut received).unwrap();
                 assert_eq!(received, datagram);
             }

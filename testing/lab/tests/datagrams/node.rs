@@ -1,6 +1,7 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -139,6 +140,48 @@ fn an_address_gets_answers_only_once_it_has_sent_back_its_own_token() -> Result<
     let other_port = socket(1)?;
     raw.ask(&other_port, READ)?;
     raw.expect(&other_port, is_secret)
+}
+
+#[test]
+#[ignore = "needs three cores to spare, with which to send more than the node can read"]
+fn a_modest_app_is_heard_through_a_flood() -> Result<()> {
+    let (mut cluster, raw) = start()?;
+    let mut modest = Vec::new();
+    for _ in 0..20 {
+        let (mut raw, own) = (Raw::connect(&cluster)?, socket(1)?);
+        raw.prove(&own)?;
+        own.set_read_timeout(Some(Duration::from_secs(2)))?;
+        modest.push((raw, own));
+    }
+    let node = cluster.nodes()[0];
+    cluster[node].slow(4);
+    let (is_over, junk) = (AtomicBool::new(false), socket(1)?);
+    let flood = || {
+        while !is_over.load(Relaxed) {
+            let _ = junk.send_to(&rand::random::<[u8; 32]>(), raw.node);
+        }
+    };
+    let mut heard = || {
+        let ignored = || total(&cluster, "kedge_sessions_ignored_percent");
+        wait::until("the node sifts", || ignored().is_ok_and(|it| it >= 30))?;
+        std::thread::sleep(Duration::from_secs(3));
+        let is_heard = |(raw, own): &mut (Raw, UdpSocket)| {
+            raw.ask(own, READ).is_ok() && raw.expect(own, is_secret).is_ok()
+        };
+        anyhow::Ok((
+            modest.iter_mut().map(is_heard).filter(|&it| it).count(),
+            ignored()?,
+        ))
+    };
+    let (heard, ignored) = std::thread::scope(|scope| {
+        (0..3).for_each(|_| _ = scope.spawn(flood));
+        let heard = heard();
+        is_over.store(true, Relaxed);
+        heard
+    })?;
+    println!("{heard} of 20 are heard, while {ignored}% of all else is ignored");
+    assert!(heard == 20 && ignored > 0);
+    Ok(())
 }
 
 #[test]

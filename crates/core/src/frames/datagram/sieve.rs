@@ -1,11 +1,16 @@
 //! Which sessions a node hears, when more datagrams come than it can read.
 //!
 //! Spread over all, the shortage would leave every client late, and the node busy with their leases. So
-//! the node ranks sessions at random, and hears only as many of the first as keep its queue short.
+//! the node ranks sessions at random, and hears only as many of the first as keep its queue short, besides
+//! those that are [`spared`].
 //!
 //! Invariant: a session that passes would pass at any larger share, so only those at the edge come and go.
 
-use std::time::Duration;
+pub mod spared;
+
+use std::{sync::Arc, time::Duration};
+
+use self::spared::{Spared, first_word};
 
 /// The queue that it aims at: long enough for requests to gather, and too short to be stale.
 pub const QUEUE: Duration = Duration::from_millis(40);
@@ -24,6 +29,7 @@ pub struct Sieve {
     /// A session's rank is the first four bytes of its id, XOR the first and times the second. They are secret,
     /// so that junk can't be aimed at the ranks that pass.
     pub key: (u32, u32),
+    pub spared: Arc<Spared>,
     share: f32,
     looked: Duration,
     resumed: Duration,
@@ -39,6 +45,7 @@ impl Sieve {
     pub fn new((mask, factor): (u32, u32)) -> Self {
         Self {
             key: (mask, factor | 1),
+            spared: Arc::default(),
             share: 1.0,
             looked: Duration::ZERO,
             resumed: Duration::ZERO,
@@ -62,7 +69,7 @@ impl Sieve {
     }
 
     pub fn passes(&self, datagram: &[u8]) -> bool {
-        self.rank(datagram) <= self.limit()
+        self.rank(datagram) <= self.limit() || self.spared.has(first_word(datagram))
     }
 
     /// An app that makes most of the load has its queue in its own line, and not in the kernel. The longer
@@ -75,10 +82,7 @@ impl Sieve {
     }
 
     fn rank(&self, datagram: &[u8]) -> u32 {
-        let word = datagram
-            .first_chunk()
-            .map_or(0, |it| u32::from_be_bytes(*it));
-        (word ^ self.key.0).wrapping_mul(self.key.1)
+        (first_word(datagram) ^ self.key.0).wrapping_mul(self.key.1)
     }
 
     /// How long datagrams wait, or would if none were kept out.
@@ -128,7 +132,10 @@ impl Sieve {
 mod tests {
     use std::collections::VecDeque;
 
-    use super::*;
+    use super::{
+        spared::{MOST_SPARED, Pace, Survey},
+        *,
+    };
 
     const MS: Duration = Duration::from_millis(1);
     /// Datagrams a millisecond.
@@ -201,17 +208,32 @@ mod tests {
         }
     }
 
-    /// A session's id says nothing of its app, and the kernel sees no more.
+    /// Beside a crowd of five times the node's capacity, whose sessions each send one datagram a second.
+    fn hears_all_of_a_modest_apps(sessions: u64) -> bool {
+        let (mut node, mut survey) = (Node::new(200), Survey::default());
+        node.run(3000, 5.0);
+        for session in 0..u64::from(5000 * CAPACITY) + sessions {
+            let mut pace = Pace::default();
+            if node.sieve.passes(&session.to_le_bytes()) {
+                pace.note(3);
+            }
+            survey.add(session < sessions, session, pace, 3);
+        }
+        node.sieve.spared = survey.spared().into();
+        (0..sessions).all(|session| node.sieve.passes(&session.to_le_bytes()))
+    }
+
+    #[test]
+    fn past_capacity_a_modest_apps_sessions_are_all_heard() {
+        assert!(hears_all_of_a_modest_apps(MOST_SPARED as u64));
+    }
+
+    /// The kernel's filter holds no more.
     #[test]
     #[should_panic(expected = "a modest app's sessions are ignored")]
-    fn known_issue_past_capacity_the_sieve_ignores_sessions_of_every_app() {
-        let mut node = Node::new(200);
-        node.run(3000, 5.0);
-        let mut modest = (0..20_u32).map(|it| (u32::MAX - it).to_be_bytes());
-        assert!(
-            modest.all(|id| node.sieve.passes(&id)),
-            "a modest app's sessions are ignored"
-        );
+    fn known_issue_past_capacity_a_modest_app_with_over_960_sessions_at_one_node_loses_some() {
+        let is_heard = hears_all_of_a_modest_apps(MOST_SPARED as u64 + 1);
+        assert!(is_heard, "a modest app's sessions are ignored");
     }
 
     #[test]

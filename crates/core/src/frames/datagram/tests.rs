@@ -3,7 +3,6 @@ use std::collections::BTreeSet;
 use proptest::prelude::*;
 
 use super::*;
-use crate::frames::{Reply, ReplyFrame};
 
 fn ends() -> (Session, Session) {
     let exported = std::array::from_fn(|index| index as u8);
@@ -106,6 +105,27 @@ proptest! {
             }
         }
         prop_assert!(expected.is_empty() && client.unfinished_bytes() == 0);
+    }
+}
+
+#[test]
+fn an_answer_never_arrives_without_the_version_that_goes_ahead_of_it() {
+    let long = vec![0; MAX_MESSAGE_BYTES];
+    let answers = [20, BODY_BYTES - 12, 5000, MAX_MESSAGE_BYTES - 12];
+    for (before, answer) in (BODY_BYTES - 60..BODY_BYTES).flat_map(|it| answers.map(|to| (it, to)))
+    {
+        let (mut all, first) = (Vec::new(), Reply::Keys(&long[..before]));
+        let mut add = |id, reply| {
+            frames::encode(&ReplyFrame { id, reply }, &mut all);
+            all.len()
+        };
+        let start = add(1, first);
+        add(0, Reply::reached(7));
+        add(2, Reply::Keys(&long[..answer]));
+        match pack_replies(&all).last().unwrap() {
+            Message::Frames(last) => assert!(last.ends_with(&all[start..]), "{before}, {answer}"),
+            last => assert!(last == Message::TooLong(2) && all.len() - start > MAX_MESSAGE_BYTES),
+        }
     }
 }
 

@@ -1,0 +1,42 @@
+//! While any reader sifts, keeps the list of the sessions that it spares.
+
+use std::time::Duration;
+
+use kedge_core::frames::datagram::sieve::spared::Survey;
+use kedge_service::turns;
+use tokio::time::sleep;
+
+use super::{Datagrams, sessions::SHARDS};
+
+const PERIOD: Duration = Duration::from_millis(500);
+/// The reader takes a turn between any two steps, so they must be few.
+const SHARDS_A_STEP: usize = 16;
+
+impl Datagrams {
+    pub(super) async fn survey(&self) {
+        loop {
+            self.port.is_sifting.notified().await;
+            let mut survey = Survey::default();
+            // It counts as one more app, so that a flood of it leaves room for the real ones.
+            survey.add(None, 0, *self.port.junk.lock(), self.lane.seconds());
+            for shard in 0..SHARDS {
+                self.port.sessions.retain(shard, |it| {
+                    if it.client.is_a_sessions() {
+                        survey.add(
+                            Some(it.client.caller.app.clone()),
+                            it.session.id,
+                            it.pace,
+                            it.client.lane.seconds(),
+                        );
+                    }
+                    true
+                });
+                if shard % SHARDS_A_STEP == 0 {
+                    turns::pause().await;
+                }
+            }
+            *self.port.spared.lock() = survey.spared().into();
+            sleep(PERIOD).await;
+        }
+    }
+}
