@@ -11,4 +11,10 @@
 
 Only somebody who knows that the machines are gone can say so. That is the admins, or each node itself with `leave_on_stop`.
 
+**As a proof.** Take nodes M, a minority, and the rest R. In one run R is dead. In the other R runs, and the network holds all that it sends. The registry and M see the same in both, for as long as the network likes, so they act alike.
+If M ever acknowledges a write in the first run without an admin, it does so in the second. There R is registered, running and a majority, and has stored nothing, which the promise of a saved write forbids.
+
+**Why `leave_on_stop` is not the default for an issuer's nodes.** It would not help here, since a killed node runs no code. Issuers also certify machines that stay. With it, every upgrade or reboot of those gives up the slot, a reboot of all shrinks the cluster to `min_nodes`, and after `admin set` a node that has left can't return.
+The command that `platform delegate` prints for an autoscaler has the flag, and so has the installation guide's.
+
 **Test.** `known_issue_when_most_nodes_are_killed_outright…` in `registry/tests/rules/joining.rs`.

@@ -89,7 +89,7 @@ impl Registry {
             && self.group.status().writing_for >= HUNG_AFTER
     }
 
-    fn stalled(&self, processes: &[ProcessStatus]) -> Vec<u8> {
+    pub(crate) fn stalled(&self, processes: &[ProcessStatus]) -> Vec<u8> {
         let is_hung = |it: &&ProcessStatus| match IncarnationId(it.peer.incarnation) {
             id if id == self.id => self.has_hung_disk(),
             id => self.census.hung.contains_key(&id),
@@ -226,7 +226,7 @@ impl Registry {
     }
 }
 
-fn cut_pairs(processes: &[ProcessStatus]) -> Vec<(u8, u8)> {
+pub(crate) fn cut_pairs(processes: &[ProcessStatus]) -> Vec<(u8, u8)> {
     let pairs = (processes.iter()).flat_map(|one| processes.iter().map(move |other| (one, other)));
     let cut = pairs.filter_map(|(one, other)| {
         let (low, high) = (one.peer.slot, other.peer.slot);

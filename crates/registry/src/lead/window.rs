@@ -1,6 +1,7 @@
 //! The join window: who becomes a joiner, and which joiners go back to waiting.
 //!
 //! From format 4, one whose ack the anchors would need begins on trial, so it can't hold them up.
+//! After a crowd has held them up, joiners are fewer than members for a while, so that it can't do so again.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -39,6 +40,8 @@ pub(super) struct Window {
     sent_back: BTreeMap<NodeId, (u32, Duration)>,
     /// When each joiner got its slot, whichever boot has it now.
     joined_at: BTreeMap<NodeId, Duration>,
+    /// When a crowd was last sent back, which the members alone could not outvote.
+    swamped_at: Option<Duration>,
 }
 
 impl Window {
@@ -49,6 +52,7 @@ impl Window {
             empty_at: now,
             sent_back: BTreeMap::new(),
             joined_at: BTreeMap::new(),
+            swamped_at: None,
         }
     }
 
@@ -61,7 +65,10 @@ impl Window {
             let sent_back = self.sent_back.get(&it.node);
             sent_back.is_none_or(|&(_, at)| cx.since(at) >= self.patience(&it.node))
         });
-        let room = room(cx);
+        let room = match self.swamped_at {
+            Some(at) if cx.since(at) < FORGIVEN_AFTER => room(cx).min(room_among_members(cx)),
+            _ => room(cx),
+        };
         if newcomers.len() > room && cx.since(self.empty_at) < GATHER_FOR {
             return Vec::new();
         }
@@ -96,7 +103,8 @@ impl Window {
         let members = state.count(|slot| slot.state == SlotState::Member && !slot.leaving);
         let storing = census.members().map(|(_, node)| node);
         let storing = storing.filter(|node| !node.slot.leaving && node.is_storing(cx.now));
-        if 2 * storing.count() <= members {
+        let storing = storing.count();
+        if 2 * storing <= members {
             self.members_down_at = cx.now;
         }
         let anchored_at = census.anchored_at.unwrap_or_default();
@@ -131,6 +139,9 @@ impl Window {
                 || (is_joining_open && others_wait && is_idle && age >= IDLE_FOR)
         };
         let evicted: Vec<_> = joiners.filter(|(_, node)| must_go(node)).collect();
+        if evicted.len() > 1 && stall >= STALL && 2 * storing <= state.view.slots.len() {
+            self.swamped_at = Some(cx.now);
+        }
         for (_, node) in &evicted {
             tracing::warn!(node = %node.slot.node, "sending a joiner back to waiting");
             let (count, at) = self.sent_back.entry(node.slot.node).or_default();
@@ -154,6 +165,15 @@ fn needs_the_next_ack(cx: &Context) -> bool {
     let seated = cx.census.seated.values();
     let storing = seated.filter(|it| it.slot.state != SlotState::Trial && it.is_storing(cx.now));
     2 * storing.count() <= cx.state().count(|slot| slot.state != SlotState::Trial) + 1
+}
+
+/// How many more slots leave the members a majority by themselves, and half of that margin. One joiner always fits.
+fn room_among_members(cx: &Context) -> usize {
+    let members = cx.census.members();
+    let storing = members.filter(|(_, it)| it.is_storing(cx.now)).count();
+    let (slots, members) = (cx.state().view.slots.len(), cx.census.members().count());
+    let most_joiners = ((2 * storing).saturating_sub(members) / 2).max(1);
+    most_joiners.saturating_sub(slots - members)
 }
 
 /// How many more slots leave those that store blocks a majority, also after the worst likely loss.

@@ -1,9 +1,11 @@
+use std::sync::Arc;
+
 use kedge_core::{
     format::Format,
     ids::Hash,
     session::ToRegistry,
     status::Refusal,
-    view::{SecretState, SlotState},
+    view::{SecretState, SlotState, Storers, View},
 };
 
 use crate::world::World;
@@ -62,6 +64,25 @@ fn a_crowd_joins_quickly_and_never_costs_the_majority_even_without_a_region() {
     world.until(20_000, |it| it.members() == 200);
     println!("longest gap between anchors: {} ms", world.longest_gap);
     assert!(world.longest_gap < 500);
+}
+
+/// As when all share a few cores: while many copy, none of those acknowledges in time.
+#[test]
+fn a_crowd_that_has_held_up_anchors_comes_back_in_parts_that_cannot() {
+    let mut world = World::serving(6);
+    world.add_nodes(60);
+    world.script(6..66, |it| it.copy_ms = 6000);
+    let mut times_held_up = 0;
+    let mut was_starved = false;
+    for _ in 0..1200 {
+        let joiners = world.view().slots.len() - world.members();
+        let is_starved = joiners > world.members() + 10;
+        times_held_up += usize::from(is_starved && !was_starved);
+        world.script(6..66, |it| it.acks = !is_starved);
+        was_starved = is_starved;
+        world.run(50);
+    }
+    assert_eq!((world.members(), times_held_up), (66, 1));
 }
 
 #[test]
@@ -234,6 +255,24 @@ fn a_needed_joiner_counts_once_it_stores_blocks_and_goes_at_once_if_it_stops() {
         world.until(2000, |it| it.slot(joiner).is_none());
         world.await_anchors(2000);
         assert!(world.longest_gap < 1500, "{}", world.longest_gap);
+    }
+}
+
+#[test]
+fn the_ack_of_a_slot_on_trial_makes_no_majority() {
+    let mut view = View::clone(&World::serving(5).view());
+    let seats = Vec::from_iter(view.slots.keys().copied());
+    Arc::make_mut(view.slots.get_mut(&seats[3]).unwrap()).state = SlotState::Joining;
+    let mut storers = Storers {
+        epoch: view.epoch,
+        whole: seats[..2].iter().copied().collect(),
+        ..Storers::default()
+    };
+    storers.tail.insert(seats[4]);
+    for (state, is_quorum) in [(SlotState::Joining, true), (SlotState::Trial, false)] {
+        Arc::make_mut(view.slots.get_mut(&seats[4]).unwrap()).state = state;
+        (view.slots.values_mut()).for_each(|it| Arc::make_mut(it).region = "one".into());
+        assert_eq!(view.is_quorum(&storers), is_quorum);
     }
 }
 
