@@ -6,7 +6,7 @@
 
 **Cause.** While no node served, one node's `DataMissing` was enough, even a joiner's. That means only that it got no data for 3 s. Each node's own remedy gave the same advice.
 
-**Fix.** The finding takes the word of every running member, but for those whose disks fail. A node's own remedy now points to its links and load.
+**Fix.** The finding takes the word of every running member, but for those whose disks fail. The simulator later showed that a joiner can be the only one with all the data, after a recovery that went on from its disk, so one that has caught up counts too. A node's own remedy now points to its links and load.
 
 **Cost.** None. No new format.
 

@@ -228,8 +228,8 @@ fn of_lost_state(status: &Status, nodes: &[Node]) -> Option<Finding> {
         let seat = status.view.seat_of_node(node);
         seat.is_some_and(|it| status.view.slots[&it].state == SlotState::Member)
     };
-    let of_members = reports.filter(|(node, _)| is_member(node));
-    is_data_lost(of_members.map(|(_, it): (_, &Report)| it.refusal.as_ref())).then(|| {
+    let refusals = reports.map(|(node, it): (_, &Report)| (is_member(&node), it.refusal.as_ref()));
+    is_data_lost(refusals).then(|| {
         finding(
             Health::Down,
             "no running key node has the anchored data",
@@ -238,8 +238,11 @@ fn of_lost_state(status: &Status, nodes: &[Node]) -> Option<Finding> {
     })
 }
 
-/// From the running members' refusals. One that can't get the data may be starved or cut off, so it takes the word of all.
-fn is_data_lost<'a>(mut refusals: impl Iterator<Item = Option<&'a Refusal>> + Clone) -> bool {
+/// From the running nodes' refusals, each with whether it is a member. One that can't get the data may be starved
+/// or cut off, so it takes the word of all members. A joiner that has caught up has the data too.
+fn is_data_lost<'a>(nodes: impl Iterator<Item = (bool, Option<&'a Refusal>)> + Clone) -> bool {
+    let counted = nodes.filter(|&(is_member, it)| is_member || it == Some(&Refusal::NoMajority));
+    let mut refusals = counted.map(|(_, it)| it);
     let lacks_it = |it| matches!(it, Some(&Refusal::DataMissing | &Refusal::Disk(_)));
     refusals.clone().all(lacks_it) && refusals.any(|it| it == Some(&Refusal::DataMissing))
 }
@@ -387,7 +390,15 @@ mod tests {
 
     #[test]
     fn no_loss_is_advised_while_a_running_member_may_have_the_data() {
-        let is_lost = |other| is_data_lost([Some(&Refusal::DataMissing), Some(&other)].into_iter());
+        let beside = |is_member, other| {
+            let nodes = [
+                (true, Some(&Refusal::DataMissing)),
+                (is_member, Some(&other)),
+            ];
+            is_data_lost(nodes.into_iter())
+        };
+        assert!(beside(false, Refusal::Copying) && !beside(false, Refusal::NoMajority));
+        let is_lost = |other| beside(true, other);
         assert!(is_lost(Refusal::DataMissing));
         assert!(!is_lost(Refusal::NoMajority) && !is_lost(Refusal::Opening));
         assert!(!is_data_lost([].into_iter()));
