@@ -9,6 +9,9 @@ accept a connection at once.
 
 **Fix.** The `backup` lines have `inter 500ms`, and the file says why. The lab takes those options from the file.
 
+**Two more from the same reading.** HAProxy did not start while any one name failed, and now leaves that node out. `haproxy -c` shows both. It still looks names up only at its start, which the file now says: with a `resolvers` section, an outage of the name server takes every node out.
+And systemd takes a death by SIGHUP for a clean exit, so the unit did not restart such a server. It now names that signal. That follows systemd's manual, and was not run.
+
 **Cost.** A far node's failure is noticed in 0.5 s, where a home node's takes 50 ms.
 
 **Test.** `the_checks_of_other_regions_have_time_to_connect` in `testing/lab/src/load/balancers.rs`. It checks the file. The lab still does not delay a TCP handshake.

@@ -104,6 +104,13 @@ impl Balancer {
 mod tests {
     use super::CONFIG;
 
+    /// Without `none`, HAProxy does not start while one region's names fail.
+    #[test]
+    fn a_name_that_fails_leaves_out_only_its_node() {
+        let mut defaults = CONFIG.lines().filter(|it| it.contains("default-server"));
+        assert!(defaults.all(|it| it.contains("init-addr libc,none")));
+    }
+
     /// HAProxy gives a check only `inter` to connect, and the farthest regions are 140 ms apart.
     #[test]
     fn the_checks_of_other_regions_have_time_to_connect() {
