@@ -204,7 +204,7 @@ impl CatchUp {
                 return false;
             }
         }
-        self.peers.on_success();
+        self.peers.on_success(from);
         if !is_repeat {
             self.fetcher.ask_by(Duration::ZERO);
         }

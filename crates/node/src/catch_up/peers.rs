@@ -51,6 +51,8 @@ pub(super) struct Peers {
     /// Likewise for bulk questions, those who were busy, slow or lacked something.
     resting: BTreeMap<IncarnationId, Duration>,
     pub failures: u32,
+    /// Who last gave what others had lacked. It may be the only one, whatever it is and wherever.
+    giver: Option<IncarnationId>,
     /// Since when peers have only said that they lack the data, and when to try those again.
     lacking: Option<(Duration, Duration)>,
 }
@@ -75,6 +77,7 @@ impl Default for Peers {
             silent: BTreeMap::new(),
             resting: BTreeMap::new(),
             failures: 0,
+            giver: None,
             lacking: None,
         }
     }
@@ -184,13 +187,17 @@ impl Peers {
         lost.into_iter().map(|(_, asked)| asked).collect()
     }
 
-    pub fn on_success(&mut self) {
+    pub fn on_success(&mut self, from: IncarnationId) {
+        if self.failures > 0 {
+            self.giver = Some(from);
+        }
         (self.failures, self.lacking) = (0, None);
     }
 
     /// This node has all that is known to be anchored.
     pub fn on_sated(&mut self, has_gap: bool) {
         (self.lacking, self.window, self.slowness) = (None, FIRST_WINDOW, Duration::ZERO);
+        self.giver = None;
         if !has_gap {
             self.failures = 0;
         }
@@ -269,7 +276,8 @@ impl Peers {
         let load = |id: &IncarnationId| loads.get(id).copied().unwrap_or(0);
         let is_fit = |slot: &Slot, id: &IncarnationId, is_far: bool| {
             let is_passed_over = self.resting.contains_key(id) || self.silent.contains_key(id);
-            (slot.state == SlotState::Member || (is_shared && !is_far)) && !is_passed_over
+            let may_have = slot.state == SlotState::Member || self.giver == Some(*id);
+            (may_have || (is_shared && !is_far)) && !is_passed_over
         };
         let best = choose(cx, |seat, slot, id, is_far| {
             is_fit(slot, id, is_far).then(|| (!self.prompt.contains(seat), is_far, load(id)))

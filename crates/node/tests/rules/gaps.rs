@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use kedge_core::{
     ids::IncarnationId,
-    log::{Block, Notes},
+    log::{Block, Header, Notes},
     status::Refusal,
+    view::{Change, Slot, SlotState},
 };
 use kedge_node::{Answer, Ask, Message, Output};
 
-use kedge_testkit::script::*;
+use kedge_testkit::{script::*, store};
 
 #[test]
 fn a_peer_that_is_further_behind_is_not_asked_for_ever() {
@@ -171,4 +172,55 @@ fn one_late_answer_does_not_leave_a_node_waiting_for_a_source_that_has_died() {
     tell_prompt(&mut script, &[]);
     script.confirm();
     script.await_question();
+}
+
+#[test]
+fn a_far_joiner_that_alone_has_the_state_gets_the_next_questions_too() {
+    let mut script = Script::serving();
+    let joiner = Slot {
+        state: SlotState::Joining,
+        region: "far".parse().unwrap(),
+        ..Slot::clone(&script.view.slots[&OTHER])
+    };
+    script.change(Change::Slot(OTHER, joiner.into()));
+    let truth = store::history(3000, 1);
+    let source = store::Node::with(1, &truth);
+    let anchored = block(Header {
+        height: 1000,
+        digest: truth.header.digest,
+        ..child_of(&script.header).header().clone()
+    });
+    script.anchor(&anchored);
+    script.confirm();
+    let (mut given, mut refused) = (0, 0);
+    while given < 10 {
+        assert!(script.now < 60 * SECOND, "the copy crawls");
+        let Some(output) = script.outputs.pop() else {
+            script.pass(MOMENT);
+            continue;
+        };
+        let Output::Peer {
+            to: peer, envelope, ..
+        } = output
+        else {
+            continue;
+        };
+        let Message::Ask { id, ask } = envelope.message else {
+            continue;
+        };
+        let answer = match ask {
+            Ask::Piece { request, .. } if request.is_pooling() => Answer::Lacking,
+            Ask::Piece { request, .. } if peer == script.process(OTHER) => {
+                given += 1;
+                Answer::Piece(source.answer(&request).unwrap().0)
+            }
+            Ask::Blocks { .. } => Answer::CopyFrom(anchored.header().clone()),
+            _ => {
+                refused += usize::from(given > 0);
+                Answer::Lacking
+            }
+        };
+        script.hear(peer, Message::Answer { id, answer });
+    }
+    assert!(refused < 5, "{refused}");
 }
