@@ -6,6 +6,7 @@ use kedge_core::{
     ids::{Hash, Nonce},
     limits::MIN_IDEMPOTENCY_KEYS,
     log::{Effect, Entry},
+    named::{KeyChange, Kind},
     policy::{Caller, PolicyChange, Quota},
     revise::{Revise, SettingsChange},
     seats::Seat,
@@ -199,6 +200,23 @@ fn previous_values_count_in_an_apps_share_of_the_disks() {
         decide(&mut script, caller(), vec![put("d", 1)]),
         [Outcome::DisksFull]
     );
+}
+
+#[test]
+fn a_keyed_rotation_that_found_no_room_applies_once_versions_are_retired() {
+    let mut script = Script::sequencing();
+    let change = |change| Write::new("k", Action::Key(change), Condition::Always);
+    let mut writes = vec![change(KeyChange::Create(Kind::Aes256))];
+    writes.resize(1000, change(KeyChange::Rotate));
+    decide(&mut script, caller(), writes);
+    let keyed = Write {
+        idempotency_key: Some("once".into()),
+        ..change(KeyChange::Rotate)
+    };
+    let writes = vec![keyed.clone(), change(KeyChange::Retire(500)), keyed];
+    let outcomes = decide(&mut script, caller(), writes);
+    let results = outcomes.into_iter().map(|it| it.into_result().is_ok());
+    assert_eq!(Vec::from_iter(results), [false, true, true]);
 }
 
 /// One delete under each key.

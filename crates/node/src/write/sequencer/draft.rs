@@ -24,6 +24,7 @@ use kedge_core::{
     ids::{AppId, AppName, Hash, Nonce},
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
     log::{Block, DigestKey, Effect, Header, Key, Record, Settings, Space, ValueRef},
+    named::KeyRefusal,
     policy::{App, Apps, Policy},
     wire,
     write::{Outcome, Receipt},
@@ -255,7 +256,10 @@ impl Draft {
         // Remembering this refusal would take the room that is lacking, and bar a retry.
         if matches!(
             outcome,
-            Outcome::DisksFull | Outcome::QuotaExceeded | Outcome::TimeInDoubt
+            Outcome::DisksFull
+                | Outcome::QuotaExceeded
+                | Outcome::TimeInDoubt
+                | Outcome::KeyRefused(KeyRefusal::TooManyVersions)
         ) {
             return Some(outcome);
         }
