@@ -138,3 +138,29 @@ fn a_sole_survivor_goes_on_once_the_removal_accepts_a_loss() {
         assert_eq!(is_whole_beside(&mut script, &[]), is_whole);
     }
 }
+
+#[test]
+fn a_node_asks_the_registry_again_for_a_carried_block_whose_value_no_peer_has() {
+    let mut script = with_a_lost_value(false);
+    let stored = script.stamp.stored;
+    for _ in 0..100 {
+        script.pass(10 * MOMENT);
+        script.tell(ToNode::Notice(script.stamp));
+        for output in std::mem::take(&mut script.outputs) {
+            match output {
+                Output::Registry {
+                    message: ToRegistry::FetchCarriedAbove(height),
+                    ..
+                } => return assert_eq!(height, stored),
+                Output::Peer { to, envelope, .. } => {
+                    if let Message::Ask { id, .. } = envelope.message {
+                        let answer = Answer::Lacking;
+                        script.hear(to, Message::Answer { id, answer });
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+    panic!("it never asked");
+}
