@@ -3,13 +3,11 @@
 //! Every frame that verifies is used and the rest are skipped. Whether the outcome is the applied
 //! block's state is for the digest alone to say. A read that fails is no damage, and fails the open.
 
-mod glance;
 mod replay;
 mod threads;
 
 use std::{io, sync::Arc};
 
-pub use glance::last_applied;
 use kedge_core::{crypto::SecretKey, log::DigestKey};
 use parking_lot::RwLock;
 use rand::{Rng, SeedableRng};
@@ -79,7 +77,8 @@ impl Store {
         tuning: Tuning,
         tolerate: Tolerate,
     ) -> Result<Self, DiskError> {
-        let files = open_files(&*disk, keys)?;
+        let names = disk.list()?;
+        let files = open_files(&*disk, &names, keys)?;
         let next_order = files.last().map_or(0, |file| file.order + 1);
         let (segments, mut checkpoints): (Vec<_>, Vec<_>) = files
             .into_iter()
@@ -116,6 +115,7 @@ impl Store {
             maintenance: Maintenance::new(
                 Checkpoints::new(checkpoint, !is_clean, has_sums),
                 ends_unread.then(|| applied.clone()),
+                names,
             ),
             shared,
             digest_key,
@@ -156,10 +156,13 @@ impl Store {
 }
 
 /// Ours, in order. They are synced, since the last process may have died before it could do so.
-fn open_files(disk: &dyn Disk, keys: &[SecretKey]) -> io::Result<Vec<Arc<DataFile>>> {
+fn open_files(
+    disk: &dyn Disk,
+    names: &[String],
+    keys: &[SecretKey],
+) -> io::Result<Vec<Arc<DataFile>>> {
     let mut files = Vec::new();
-    for file in disk
-        .list()?
+    for file in names
         .iter()
         .filter_map(|name| DataFile::recognize(name, keys))
     {

@@ -121,8 +121,8 @@ impl Store {
     pub fn synced(&mut self, done: SyncDone) -> Result<(), DiskError> {
         let lost = done.lost_segment();
         let outcome = self.log.synced(done);
-        if lost.is_some() {
-            self.segments_lost(lost);
+        if let Some(id) = lost {
+            self.segment_lost_in_sync(id);
         }
         outcome
     }

@@ -312,6 +312,7 @@ impl Node {
                 self.store.merge(request, reply);
                 sent += bytes;
             }
+            self.store.on_caught_up(true);
             self.tick();
             if self.store.is_whole() {
                 return sent;

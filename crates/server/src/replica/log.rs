@@ -3,7 +3,7 @@
 use std::{
     fs::File,
     io::{self, Read, Write},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     thread,
 };
@@ -68,8 +68,9 @@ impl Writer {
 struct Log {
     data: PathBuf,
     file: Option<File>,
-    /// Where the records end, and where the zeros after them do.
-    end: u64,
+    /// All that the file is to hold, in case it is replaced.
+    records: Vec<u8>,
+    /// Where the zeros after them end.
     size: u64,
     /// The first bytes of the last file that this process opened or began.
     start: Vec<u8>,
@@ -91,7 +92,7 @@ impl Log {
         Self {
             data,
             file: None,
-            end: 0,
+            records: Vec::new(),
             size: 0,
             start,
         }
@@ -99,23 +100,52 @@ impl Log {
 
     fn write(&mut self, replace: bool, bytes: &[u8]) -> io::Result<()> {
         if replace {
-            self.file = Some(self.replace(bytes)?);
-            self.start = start_of(bytes);
-            (self.end, self.size) = (bytes.len() as u64, 0);
-            return Ok(());
+            self.records = bytes.to_vec();
+        } else {
+            let before = self.records.len();
+            self.append(bytes)?;
+            // † A volume that is mounted late hides the file, and a start would find none of this.
+            if self.is_in_place(before) {
+                return Ok(());
+            }
+            tracing::warn!("its log was removed or replaced, so it writes it again");
         }
+        self.file = Some(self.replace(&self.records)?);
+        (self.start, self.size) = (start_of(&self.records), 0);
+        Ok(())
+    }
+
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         let file = self
             .file
-            .as_mut()
+            .as_ref()
             .expect("a process's first write replaces");
-        file.write_all_at(bytes, self.end)?;
-        self.end += bytes.len() as u64;
-        if self.end > self.size && bytes.len() <= SMALL_BYTES {
+        file.write_all_at(bytes, self.records.len() as u64)?;
+        self.records.extend_from_slice(bytes);
+        let end = self.records.len() as u64;
+        if end > self.size && bytes.len() <= SMALL_BYTES {
             // A disk that is too full for these may still have room for records.
-            let _ = file.write_all_at(&vec![0; SPARE_BYTES], self.end);
-            self.size = self.end + SPARE_BYTES as u64;
+            let _ = file.write_all_at(&vec![0; SPARE_BYTES], end);
+            self.size = end + SPARE_BYTES as u64;
         }
         file.sync_data()
+    }
+
+    /// False if the log's name is gone or is another file's, or an older copy was written over what ends at `end`.
+    fn is_in_place(&self, end: usize) -> bool {
+        let check = |ours: &File| -> io::Result<bool> {
+            let named = Folder::open(&self.data)?.file(LOG)?;
+            let identity = |file: &File| file.metadata().map(|it| (it.dev(), it.ino()));
+            if identity(&named)? != identity(ours)? {
+                return Ok(false);
+            }
+            let last = &self.records[end.saturating_sub(START_BYTES)..end];
+            let mut found = vec![0; last.len()];
+            named.read_exact_at(&mut found, (end - last.len()) as u64)?;
+            Ok(found == last)
+        };
+        // Other errors, such as too many open files, say nothing about it.
+        (self.file.iter()).all(|it| if_found(check(it)).map_or(true, |it| it == Some(true)))
     }
 
     fn replace(&self, bytes: &[u8]) -> io::Result<File> {
@@ -183,6 +213,31 @@ mod tests {
         log.write(false, b"+2").unwrap();
         assert_eq!(read(&data).unwrap(), padded(b"second+2", SPARE_BYTES));
         assert_eq!(fs::read_dir(&data).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_log_that_is_hidden_removed_or_overwritten_is_written_again() {
+        let harms: [fn(&Path, &[u8]); 3] = [
+            |data, old| {
+                fs::rename(data, data.with_file_name("hidden")).unwrap();
+                fs::create_dir(data).unwrap();
+                fs::write(log_path(data), old).unwrap();
+            },
+            |data, _| fs::remove_dir_all(data).unwrap(),
+            |data, old| fs::write(log_path(data), old).unwrap(),
+        ];
+        for harm in harms {
+            let folder = tempfile::tempdir().unwrap();
+            let data = folder.path().join("data");
+            let mut log = Log::new(data.clone(), Vec::new());
+            log.write(true, b"first").unwrap();
+            let old = read(&data).unwrap();
+            log.write(false, b"+1").unwrap();
+            harm(&data, &old);
+            log.write(false, b"+2").unwrap();
+            log.write(false, b"+3").unwrap();
+            assert!(read(&data).unwrap().starts_with(b"first+1+2+3"));
+        }
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kedge_core::log::ValueRef;
+use kedge_core::log::{Header, ValueRef};
 
 use super::{
     retry::{self, Retried},
@@ -12,6 +12,7 @@ use super::{
 use crate::{
     file::{DataFile, FlushError},
     frame::Frame,
+    glance,
     index::{END, PackedKey, Place},
     parity::Parity,
     state::Shared,
@@ -46,6 +47,7 @@ pub(super) enum Task {
         start: PackedKey,
         segments: Vec<u32>,
     },
+    Glance(Vec<DataFile>),
     Retry(PackedKey),
     Salvage(Search),
     ScrubValues(PackedKey),
@@ -64,6 +66,8 @@ pub(super) enum Outcome {
     CheckpointCommitted(Arc<DataFile>, bool),
     Removed(bool),
     Compacted(Sweep),
+    /// How many files it was, and their last header, if that could be read.
+    Glanced(usize, Option<Header>),
     Retried(Retried),
     Searched(Searched),
     /// With the bounds of the leaves whose records don't have their digests.
@@ -119,6 +123,9 @@ impl MaintenanceJob {
                 Outcome::Compacted(sweep(shared, start, shared.tuning.batch(), |place| {
                     segments.contains(&place.segment)
                 }))
+            }
+            Task::Glance(files) => {
+                Outcome::Glanced(files.len(), glance::last_among(disk, files).ok())
             }
             Task::Retry(start) => {
                 Outcome::Retried(retry::run(shared, &start, shared.tuning.batch()))

@@ -9,6 +9,7 @@ mod retry;
 mod salvage;
 mod scrub;
 mod space;
+mod strangers;
 mod turnover;
 
 use std::{collections::BTreeSet, mem, sync::Arc};
@@ -24,6 +25,7 @@ use losses::Losses;
 use retry::Retry;
 use salvage::Salvage;
 use scrub::Scrub;
+use strangers::Strangers;
 use turnover::Turnover;
 
 use crate::{
@@ -45,6 +47,7 @@ pub(crate) struct Maintenance {
     retry: Retry,
     salvage: Salvage,
     scrub: Scrub,
+    strangers: Strangers,
     turnover: Turnover,
     /// Segments that are no longer on disk as they were written. What can still be read is moved.
     lost: BTreeSet<u32>,
@@ -64,10 +67,11 @@ pub(crate) struct Maintenance {
 }
 
 impl Maintenance {
-    pub fn new(checkpoints: Checkpoints, doubted: Option<Header>) -> Self {
+    pub fn new(checkpoints: Checkpoints, doubted: Option<Header>, names: Vec<String>) -> Self {
         Self {
             checkpoints,
             doubted,
+            strangers: Strangers::besides(names),
             ..Self::default()
         }
     }
@@ -75,7 +79,9 @@ impl Maintenance {
     /// Whether the files on disk, once the log is synced, bring the state back.
     pub fn is_sound(&self, totals: &Totals) -> bool {
         let is_emptied = |id| !totals.by_segment.contains_key(id);
-        self.checkpoints.is_sound() && self.lost.iter().all(is_emptied)
+        self.checkpoints.is_sound()
+            && self.strangers.are_absent()
+            && self.lost.iter().all(is_emptied)
     }
 
     pub fn stats(&self) -> Stats {
@@ -152,10 +158,13 @@ impl Store {
             }
             Outcome::CheckpointCommitted(file, is_ok) => {
                 self.maintenance.note_outcome(is_ok);
+                // It may have its name although the sync has failed.
+                (self.maintenance.strangers.known).extend((!is_ok).then(|| file.name.clone()));
                 self.checkpoint_committed(file, is_ok);
             }
             Outcome::Removed(is_ok) => self.maintenance.note_outcome(is_ok),
             Outcome::Compacted(sweep) => self.compacted(sweep),
+            Outcome::Glanced(count, header) => self.maintenance.strangers.glanced(count, header),
             Outcome::Retried(retried) => self.retried(retried),
             Outcome::Searched(searched) => self.searched(searched),
             Outcome::ValuesScrubbed(sweep, misdigested) => {
@@ -192,11 +201,14 @@ impl Store {
 
     /// † While records are missing, the index does not say which files are in use, and they may be the last copy.
     pub(crate) fn may_remove_files(&self) -> bool {
-        (self.has_all_records() && !self.may_hide_later_state()) || self.needs_room_to_copy()
+        self.maintenance.strangers.are_absent()
+            && ((self.has_all_records() && !self.may_hide_later_state())
+                || self.needs_room_to_copy())
     }
 
     /// For when no later block is anchored. A store that must be saved anew to be whole can't wait for one, since that may need its ack.
     pub fn on_caught_up(&mut self, is_confirmed: bool) {
+        self.pass_strangers(is_confirmed);
         let must_save = !self.maintenance.checkpoints.is_sound() || self.has_unsaved_losses();
         if must_save {
             self.maintenance.doubted = None;
@@ -215,7 +227,14 @@ impl Store {
         self.copy.is_fed && self.is_short_of_room() && !self.has_lost_values()
     }
 
-    pub(crate) fn segments_lost(&mut self, ids: impl IntoIterator<Item = u32>) {
+    /// Other files may have come in its place, so the next audit goes before the checkpoint.
+    pub(crate) fn segment_lost_in_sync(&mut self, id: u32) {
+        let it = &mut self.maintenance;
+        it.checkpoint_due = it.checkpoint_due.max(it.audit_due);
+        self.segments_lost([id]);
+    }
+
+    fn segments_lost(&mut self, ids: impl IntoIterator<Item = u32>) {
         for id in ids {
             // A sync can report a segment that an audit reported first, and that is gone by now.
             if self.shared.state.read().segments.contains_key(&id) {
@@ -264,6 +283,9 @@ impl Store {
             });
             return Some(Task::Audit(files));
         }
+        if let Some(files) = self.strangers_to_glance_at() {
+            return Some(Task::Glance(files));
+        }
         let may_checkpoint = now >= self.maintenance.checkpoint_due && self.may_remove_files();
         may_checkpoint
             .then(|| self.checkpoint_task())
@@ -274,7 +296,7 @@ impl Store {
             .or_else(|| self.scrub_task())
     }
 
-    fn audited(&mut self, lost: &[Arc<DataFile>], names: Vec<String>) {
+    fn audited(&mut self, lost: &[Arc<DataFile>], mut names: Vec<String>) {
         if !lost.is_empty() {
             let checkpoints = lost.iter().filter(|file| file.kind == Kind::Checkpoint);
             self.maintenance.damage_found += checkpoints.count() as u64;
@@ -284,14 +306,15 @@ impl Store {
                     .map(|file| file.id),
             );
         }
+        let mut ours = BTreeSet::from_iter(self.files().iter().map(|file| file.name.clone()));
+        ours.extend(self.maintenance.checkpoints.draft_name());
+        names.retain(|name| !ours.contains(name));
+        self.look_for_strangers(&names);
         // Files that we can't use are kept until we have a state of our own.
         let is_complete = self.is_whole() && self.missing_values() == 0;
         if is_complete && self.may_remove_files() && self.applied.height > 0 {
-            let mut ours: BTreeSet<String> =
-                self.files().iter().map(|file| file.name.clone()).collect();
-            ours.extend(self.maintenance.checkpoints.draft_name());
             for name in names {
-                if !ours.contains(&name) && self.is_superseded(&name) {
+                if self.is_superseded(&name) {
                     self.maintenance.discard(name, None);
                 }
             }

@@ -410,3 +410,56 @@ fn a_stored_block_with_a_damaged_value_is_kept_and_costs_only_that_value() {
         }
     }
 }
+
+/// The store has begun on an empty folder, and now finds the files of `volume` there instead of its own.
+fn mounted_late(volume: &Node, truth: &Truth) -> Node {
+    let mut node = Node::new(1);
+    node.reopen();
+    node.reopen();
+    node.store.begin_copy(&truth.header);
+    node.copy_from(&Node::with(2, truth));
+    node.disk.restore(&volume.disk);
+    node.settle();
+    assert!(!node.store.is_whole());
+    node
+}
+
+#[test]
+fn a_volume_that_is_mounted_late_does_not_bring_its_old_state_back() {
+    let mut truth = history(20, 100);
+    let volume = Node::with(1, &truth);
+    truth.block(&puts([1]));
+    let mut node = mounted_late(&volume, &truth);
+    node.store.on_caught_up(true);
+    node.settle();
+    truth.block(&puts([2]));
+    node.follow(&truth);
+    node.assert_holds(&truth);
+    node.settle();
+    assert_eq!(node.disk.used_bytes(), node.store.stats().disk_bytes);
+    node.crash();
+    node.assert_holds(&truth);
+}
+
+#[test]
+fn a_volume_with_a_later_state_opens_at_a_start_or_is_set_aside() {
+    let early = history(20, 100);
+    let mut late = early.clone();
+    late.block(&puts([1]));
+    let volume = Node::with(1, &late);
+    let mut node = mounted_late(&volume, &early);
+    node.store.on_caught_up(false);
+    node.settle();
+    node.crash();
+    node.assert_holds(&late);
+
+    let mut node = mounted_late(&volume, &early);
+    node.store.on_caught_up(true);
+    node.settle();
+    node.crash();
+    node.assert_holds(&early);
+    let label = node.disk.list_aside().unwrap().remove(0);
+    node.disk.restore(&node.disk.aside(&label).unwrap());
+    node.reopen();
+    node.assert_holds(&late);
+}

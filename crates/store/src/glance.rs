@@ -16,7 +16,11 @@ const FIRST_LOOK_BYTES: u64 = 16 << 10;
 /// What [`Store::applied`](crate::Store::applied) will be, in a time that does not grow with the store.
 pub fn last_applied(disk: &dyn Disk, keys: &[SecretKey]) -> Result<Header, DiskError> {
     let names = disk.list()?;
-    let mut files = Vec::from_iter(names.iter().filter_map(|it| DataFile::recognize(it, keys)));
+    let files = names.iter().filter_map(|it| DataFile::recognize(it, keys));
+    last_among(disk, files.collect())
+}
+
+pub(crate) fn last_among(disk: &dyn Disk, mut files: Vec<DataFile>) -> Result<Header, DiskError> {
     files.sort_by_key(|file| (file.order, file.kind == Kind::Segment));
     for file in files.iter().rev() {
         match disk.open(&file.name) {
