@@ -231,10 +231,23 @@ impl Operator {
         if successions.len() <= self.successions()?.len() {
             return Ok(());
         }
+        self.note_successions(successions);
+        Ok(())
+    }
+
+    /// As [`Self::learn`], for those that are known to hold. They also replace a rival `admin set` that was lost.
+    pub fn follow(&mut self, successions: &[Succession]) -> Result<()> {
+        let known = self.successions()?;
+        if (known.iter().zip(successions)).any(|(old, new)| old.admins != new.admins) {
+            self.note_successions(successions);
+        }
+        self.learn(successions)
+    }
+
+    fn note_successions(&mut self, successions: &[Succession]) {
         let text = Successions(successions.to_vec()).to_text();
         self.rewrite("successions", &text, "note the new admins in");
         self.settings.successions = Some(text);
-        Ok(())
     }
 
     fn rewrite(&self, setting: &str, text: &str, purpose: &str) {

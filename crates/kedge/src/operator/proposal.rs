@@ -153,8 +153,9 @@ impl Command {
             Self::Withdraw { .. } => proposal.withdraw(operator),
             Self::Sign { out, .. } => {
                 if let Change::Admins(admins) = &proposal.change
-                    && (operator.present_successions()?.last())
-                        .is_some_and(|it| it.admins == admins.statement)
+                    // Only the registry can say so: the profile also knows of orders that were lost.
+                    && (operator.confirmed_status()?)
+                        .is_some_and(|it| it.view.policy.admins == admins.statement)
                 {
                     let text = "Nothing changed, since these are the admins already.";
                     return Ok(Report::new(text, json!({"changed": false})));

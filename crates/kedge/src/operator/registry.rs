@@ -51,14 +51,36 @@ pub struct Registry {
     folder: PathBuf,
 }
 
+/// Whether most key nodes go along with this registry, as they would not with one that had gone back.
+pub fn is_serving(status: &Status) -> bool {
+    let is_disputed = status.recovery.is_some() || !status.objectors.is_empty();
+    status.confirmed && !is_disputed && status.anchor_age_ms.is_some_and(|age| age < 3000)
+}
+
 impl Operator {
     /// Asks the registry once, and else goes by the profile. Only the present admins' papers admit a new server.
     pub fn present_successions(&mut self) -> Result<Vec<Succession>> {
-        let status = Registry::connect(self)?.any_status();
-        if let Some(status) = status.ok().filter(|it| it.confirmed) {
-            self.learn_view(&status.view)?;
+        match self.confirmed_status()? {
+            // The profile may know of an `admin set` that a recovery has lost.
+            Some(status) if is_serving(&status) => Ok(status.view.policy.successions.clone()),
+            _ => self.successions(),
         }
-        self.successions()
+    }
+
+    /// Asks the registry once.
+    pub fn confirmed_status(&mut self) -> Result<Option<Status>> {
+        let status = Registry::connect(self)?.any_status();
+        let status = status.ok().filter(|it| it.confirmed);
+        status.iter().try_for_each(|it| self.learn_status(it))?;
+        Ok(status)
+    }
+
+    fn learn_status(&mut self, status: &Status) -> Result<()> {
+        self.learn_view(&status.view)?;
+        if is_serving(status) {
+            self.follow(&status.view.policy.successions)?;
+        }
+        Ok(())
     }
 
     /// As [`Self::client_ca_key`], but asks the registry if that file is gone, since the folder may not know of a new root.
@@ -118,7 +140,7 @@ impl Registry {
         loop {
             let failure = match self.any_status() {
                 Ok(status) if status.confirmed => {
-                    operator.learn_view(&status.view)?;
+                    operator.learn_status(&status)?;
                     return Ok(status);
                 }
                 Ok(_) => unavailable("the registry has no quorum; `kedge status` says what to do"),

@@ -163,8 +163,7 @@ fn error(status: &Status) -> Option<Finding> {
         clock_ms,
     } = compare(status);
     let error_ms = cluster_ms.abs_diff(clock_ms);
-    let is_moving = status.confirmed && status.anchor_age_ms.is_some_and(|age| age < 3000);
-    (is_moving && error_ms > TOLERANCE_MS).then(|| Finding {
+    (super::registry::is_serving(status) && error_ms > TOLERANCE_MS).then(|| Finding {
         health: Health::Degraded,
         problem: format!(
             "cluster time is {} {} this machine's clock, so certificates and lifetimes end at the wrong time",

@@ -124,7 +124,7 @@ fn finish_admins(operator: &mut Operator, admins: &Endorsed<AdminSet>) -> Result
         .signed_by(&operator.key()?.signer(), &operator.trust().cluster());
     let mut report = submit(operator, &order)?;
     report.text += "\nThe nodes in the cluster stay. Issuers, and folders of nodes that have not yet joined, must be made again.";
-    operator.learn(&[&admins.successions[..], &[succession]].concat())?;
+    operator.follow(&[&admins.successions[..], &[succession]].concat())?;
     Ok(report)
 }
 
