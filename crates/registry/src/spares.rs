@@ -27,14 +27,29 @@ impl Registry {
                     && fellow.map(|it| &it.node) == pinned.get(usize::from(*slot))
             })
         };
-        let absent = Vec::from_iter((0..pinned.len() as u8).filter(|it| !votes(it)));
-        // With none absent, only a lone replica is needed, and waiting would not change that.
-        if absent.is_empty() || absent.contains(&slot) || 2 * (absent.len() + 1) < pinned.len() {
+        let (slots, hung) = (pinned.len(), self.stalled(&processes));
+        let (sound, absent): (Vec<_>, Vec<_>) =
+            (0..slots as u8).partition(|it| votes(it) && !hung.contains(it));
+        let cuts = crate::status::cut_pairs(&processes);
+        let rest = || sound.iter().copied().filter(|&it| it != slot);
+        let can_lead = |one: u8| {
+            2 * rest()
+                .filter(|&it| !cuts.contains(&(one.min(it), one.max(it))))
+                .count()
+                > slots
+        };
+        // A lone replica is always needed, and waiting would not change that.
+        if slots == 1 || absent.contains(&slot) || rest().any(can_lead) {
             return Ok(());
         }
+        let why = match absent.is_empty() {
+            true => format!("the slots {cuts:?} do not hear each other: mend those links"),
+            false => {
+                format!("slots {absent:?} do not vote, or their disks hang: start or replace those")
+            }
+        };
         Err(format!(
-            "without slot {slot} the registry would have no quorum, since slots {absent:?} \
-             do not vote: start or replace those first, and wait for `kedge status`"
+            "without slot {slot} the registry would have no quorum, since {why} first, and wait for `kedge status`"
         ))
     }
 }
