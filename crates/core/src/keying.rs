@@ -63,9 +63,8 @@ impl Keying {
             view.key_generation = view.key_generation.max(self.generation);
         }
         let known = &view.policy.successions;
-        let mut pairs = known.iter().zip(&self.successions);
         let is_ahead = self.successions.len() > known.len()
-            && pairs.all(|(known, own)| known.admins == own.admins)
+            && !are_rivals(known, &self.successions)
             && trust.admins_after(&self.successions).is_ok();
         // † What a guard opens must not be left to the admins whom it shuts out.
         for next in self
@@ -85,6 +84,11 @@ impl Keying {
             }
         }
     }
+}
+
+/// Whether two histories have each made an `admin set` in the place of the other's.
+pub fn are_rivals(one: &[Succession], other: &[Succession]) -> bool {
+    (one.iter().zip(other)).any(|(one, other)| one.admins != other.admins)
 }
 
 /// Repeats an `admin set` that the view has forgotten.

@@ -14,6 +14,7 @@ use kedge_core::{
     view::SignedView,
 };
 use kedge_registry::admin::*;
+use kedge_testkit::keys::key;
 
 use crate::{
     losses::send_to_carry,
@@ -532,10 +533,31 @@ fn no_recovery_goes_on_from_a_disk_whose_keys_it_gives_up() {
     let mut world = rival_admins(2);
     world.stop_nodes(0..2);
     bring_back(&mut world, 2);
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "--accept-loss");
+    // The admins of that disk's history have not signed.
     let order = world.recovery(|it| it.accept_loss = true);
-    stays_pending(&mut world, &order, "another history's `admin set`");
+    stays_pending(&mut world, &order, "have more sign");
     world.reboot(0);
     accept_named_loss(&mut world);
+}
+
+#[test]
+fn a_loss_goes_on_with_the_only_history_whose_disks_open() {
+    for was_given_up in [false, true] {
+        let mut world = rival_admins(2);
+        if was_given_up {
+            accept_loss(&mut world);
+        }
+        world.stop_nodes(0..2);
+        world.nodes[2].is_up = true;
+        let (own, tip) = (world.nodes[2].view.clone(), world.nodes[2].tip.clone());
+        // The admins of both histories sign.
+        world.keys.admins.push(key("heir", 0));
+        let loss = accept_named_loss(&mut world);
+        assert_eq!((loss.version, loss.keeps), (10, tip.unwrap().head()));
+        assert_eq!(world.view().policy.admins, own.unwrap().view.policy.admins);
+    }
 }
 
 #[test]

@@ -259,8 +259,8 @@ impl Review<'_> {
         if let Some(it) = (self.panel.witnesses.values()).find(|it| self.loses_its_keys(it)) {
             return Err(format!(
                 "node {} has its data under the keys of another history's `admin set`, and no member \
-                 that answers has this history's: bring one back, or the registry's disks of the \
-                 other history (see docs/recovery.md)",
+                 that answers has this history's: bring one back, or run `kedge recover --accept-loss` \
+                 to go on with the other",
                 it.node
             ));
         }
