@@ -21,7 +21,7 @@ got no confirm, and so never objected. It now sends what it remembers, and the r
 
 **What no design removes.** A node was silent while the admins accepted a loss, and returns from a branch that their recovery never heard of. In one run that branch is older, and the node must follow: that is what the flag is for. In the other, the hosts took the cluster
 back afterwards, let the silent nodes write, and then brought the recovered disks again. The node and the registry have the same states in both. Only the order in time differs, and no server's clock may decide. I first made the node object in both, but then a mended
-machine stopped a healthy cluster, and no plain recovery could end that. [That choice was later reversed](a-loss-covered-later-writes.md).
+machine stopped a healthy cluster, and no plain recovery could end that. [Clocks now tell most such runs apart](a-loss-covered-later-writes.md).
 
 **Cost.** A node that returns with more than a plain recovery heard of stops the cluster until another recovery, even if its block was never acknowledged or its order only moved a slot. The view grows by about 20 bytes
 for each branch that a recovery heard of, and with `--accept-loss` for each node. Format 4. Not timed.

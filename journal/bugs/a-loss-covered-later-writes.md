@@ -6,15 +6,16 @@
 
 **Cause.** A loss covered whatever a silent node had, also on a branch that its recovery had never heard of.
 
-**Why it can't be told.** Take two runs. In one, the node's unknown branch came before the loss, and the admins meant to give it up. In the other it came after. The node and the registry have the same disks in both, and only the hosts' clocks
-could date a cold start. So the node follows in both, or objects in both. The first loses writes, and the second stops a cluster that needed no stop.
+**Only time tells.** Take two runs. In one, the node's unknown branch came before the loss, and the admins meant to give it up. In the other it came after. But for their clocks, the node and the registry are the same in both.
 
-**Fix.** It objects in both. The rule for silent nodes is gone, with the list of nodes that a recovery had heard. A loss covers the branches that it knew of, whose groups were dead by then, and no others.
-An [earlier fix](a-late-node-gave-up-unasked.md) chose the other way, for the sake of the first run. But a stop can be mended, and a loss that nobody is told of can't.
+**What failed.** I made the node object in both, since a stop can be mended and a silent loss can't. A known case then failed, in which no disk goes back: a site is lost, the admins accept the loss, and one of its machines is mended. It stopped the healthy cluster.
 
-**What stays.** A running client follows any accepted loss. It has no way to stop the cluster, and would otherwise refuse until its restart after every `kedge restore`.
+**Fix.** Each branch notes when it began: a recovery by the admin's clock, and a cold start by the latest clock of a replica. A node dates what it remembers by its own view, and a loss covers only what is older than its order. A node that can't date it objects.
+So a clock can only add an objection, or leave things as they were.
 
-**Cost.** A silent node stops the cluster when it returns, if it alone has been through a cold start or a recovery. That takes a registry, and all nodes that answered, from before that moment. The admins then choose again, with the loss shown.
-This is why `known_issue_a_node_of_an_unheard_loss_stops_the_cluster` can't be mended. The view is a little smaller.
+**What no design removes.** If every replica's clock is set back as well, the two runs are the same again. `known_issue_a_loss_covers_later_writes_of_its_silent_nodes_if_every_replicas_clock_was_behind` shows it.
+A running client follows any accepted loss. It can't stop the cluster, and would otherwise refuse until its restart after every `kedge restore`.
 
-**Tests.** `a_loss_does_not_cover_what_its_silent_nodes_write_later_elsewhere` in the simulator's scripts, and `a_node_leaves_no_branch_that_a_recovery_never_heard_of` in `node/tests/rules/branches.rs`.
+**Cost.** Format 4. A few bytes for each branch. A silent node of an unknown branch stops the cluster if it has lost its view, or if a replica's clock was ahead of the loss when that branch began.
+
+**Tests.** `a_loss_does_not_cover_what_its_silent_nodes_write_later_elsewhere` in the simulator's scripts, and `a_node_leaves_an_unknown_branch_only_for_a_later_loss_in_which_it_was_silent` in `node/tests/rules/branches.rs`.

@@ -9,7 +9,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::{ERA_SHIFT, Head, Header};
+use crate::{
+    ids::NodeId,
+    log::{ERA_SHIFT, Head, Header},
+};
 
 /// How far epoch and term rise at a new branch.
 pub const LEAPS: Range<u64> = 1 << 20..1 << 32;
@@ -21,6 +24,8 @@ pub struct Mark {
     pub epoch: u64,
     pub term: u64,
     pub head: Head,
+    /// When its branch began, if a node's view has [said so](crate::view::View::date).
+    pub began_ms: Option<u64>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +41,8 @@ pub enum Cause {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Branch {
     pub cause: Cause,
+    /// By the admin's clock for a recovery, and else by the latest replica's. A late one can only make a node object.
+    pub began_ms: u64,
     /// Its first of each.
     pub era: u32,
     pub epoch: u64,
@@ -57,6 +64,8 @@ pub struct Weighed {
     pub extents: Vec<Extent>,
     /// Where the chain that it kept ends, and leaves each of the last few terms before.
     pub chain: Vec<TermEnd>,
+    /// The nodes that answered, if it accepted a loss.
+    pub heard: Vec<NodeId>,
     /// The kept blocks above this version may never have been anchored, and so may have rivals.
     pub sure_version: u64,
     /// The revocations and restorations that it has repeated or dropped, each by the start of its hash.
@@ -108,6 +117,7 @@ impl Mark {
             epoch,
             term: 0,
             head: Header::genesis().head(),
+            began_ms: None,
         }
     }
 
@@ -118,6 +128,7 @@ impl Mark {
             epoch: header.floor,
             term: header.term,
             head: header.head(),
+            began_ms: None,
         }
     }
 
@@ -210,6 +221,19 @@ impl Branches {
         let end = self.end_of(seen.epoch);
         later.first().is_some_and(|next| !next.keeps(seen))
             && !later.iter().any(|it| it.has_weighed(seen, end))
+    }
+
+    /// Whether the admins have since given up what this node had, while it was silent.
+    pub fn has_given_up(&self, node: &NodeId, seen: &Mark) -> bool {
+        self.losses_after(seen).any(|it| {
+            // † The hosts may have let it write on older disks after that loss.
+            seen.began_ms.is_some_and(|at| at < it.began_ms) && !it.weighed.heard.contains(node)
+        })
+    }
+
+    pub(crate) fn losses_after(&self, seen: &Mark) -> impl Iterator<Item = &Branch> {
+        let losses = self.0.iter().filter(|it| it.cause == Cause::Loss);
+        losses.filter(|it| it.era > seen.era && it.epoch > seen.epoch)
     }
 
     /// Whether this history has parted from that epoch's, within the present era.

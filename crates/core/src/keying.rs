@@ -33,7 +33,7 @@ pub struct Keying {
 impl Keying {
     pub fn of(view: &View) -> Self {
         Self {
-            given_at: Mark::of_epoch(view.era, view.epoch),
+            given_at: view.date(Mark::of_epoch(view.era, view.epoch)),
             generation: view.key_generation,
             guards: view.policy.custody.guards.clone(),
             successions: view.policy.successions.clone(),

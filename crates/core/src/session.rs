@@ -273,6 +273,7 @@ impl Stamp {
             epoch: self.epoch,
             term: self.term,
             head: self.head,
+            began_ms: None,
         }
     }
 

@@ -172,6 +172,21 @@ impl View {
         seen.era <= self.era && (is_unheard || self.branches.has_dropped(seen))
     }
 
+    /// Whether a node that remembers `seen` must not follow this view.
+    pub fn is_refuted_by(&self, node: &NodeId, seen: &Mark) -> bool {
+        self.has_dropped(seen) && !self.branches.has_given_up(node, seen)
+    }
+
+    /// For a node whose own view this is. What it still has from before a loss that it has followed counts as the oldest.
+    pub fn date(&self, seen: Mark) -> Mark {
+        let branch = (self.branches.0.iter()).rfind(|it| it.epoch <= seen.epoch);
+        let began_ms = match self.has_been_on(seen.epoch) {
+            true => Some(branch.map_or(0, |it| it.began_ms)),
+            false => self.branches.losses_after(&seen).next().map(|_| 0),
+        };
+        Mark { began_ms, ..seen }
+    }
+
     /// The reverse of [`Self::has_dropped`], for a view that is known to be no older than `seen`. Another branch's epochs may be the higher.
     pub fn descends_from(&self, seen: &Mark) -> bool {
         seen.epoch <= self.epoch && !self.has_dropped(seen)

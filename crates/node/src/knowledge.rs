@@ -7,7 +7,7 @@ use kedge_core::{
     crypto::SecretKey,
     format::Format,
     genesis::Genesis,
-    ids::{Hash, PublicKey},
+    ids::{Hash, NodeId, PublicKey},
     keying::Keying,
     log::{ERA_SHIFT, Head, Header},
     session::{Admission, Stamp},
@@ -39,6 +39,7 @@ pub(crate) struct Knowledge {
     pub saved_epoch: u64,
     show_at: Duration,
     file_key: SecretKey,
+    node: NodeId,
     registry: PublicKey,
     genesis: Genesis,
     /// The era in which the registry was caught behind. In that era, only a history that has the objection counts again.
@@ -104,6 +105,7 @@ impl Knowledge {
             saved_epoch: 0,
             show_at: Duration::ZERO,
             file_key,
+            node: setup.node,
             registry: setup.root.registry,
             rolled_back: None,
             objection: None,
@@ -216,7 +218,7 @@ impl Knowledge {
             _ => own,
         };
         let is_named = offered.format >= Format::V4 && are_near(offered.epoch, stamp.epoch);
-        let has_it = !stamp.mark().is_behind(&seen) && !offered.has_dropped(&seen);
+        let has_it = !stamp.mark().is_behind(&seen) && !offered.is_refuted_by(&self.node, &seen);
         if is_named && has_it && self.genesis.admits(&offered.secret) {
             tracing::info!(?seen, "the registry has again what it had forgotten");
             (self.rolled_back, self.objection) = (None, None);
@@ -239,7 +241,10 @@ impl Knowledge {
 
     /// † Whether the view descends from all that was known. Higher numbers don't show that.
     pub fn check_descent(&mut self, view: &View, known: &Known) -> bool {
-        if let Some(seen) = self.marks(known).find(|seen| view.has_dropped(seen)) {
+        if let Some(seen) = self
+            .marks(known)
+            .find(|seen| view.is_refuted_by(&self.node, seen))
+        {
             self.object(view.era, seen);
         }
         !self.is_rolled_back()
@@ -249,7 +254,7 @@ impl Knowledge {
     /// Their note may be all that is left of the order that made them.
     pub fn check_keys(&mut self, view: &View, known: &Known) -> bool {
         let lacked = (known.keying.as_ref()).filter(|it| !it.is_in(view));
-        let is_forgotten = |it: &Mark| it.epoch > view.epoch || view.has_dropped(it);
+        let is_forgotten = |it: &Mark| it.epoch > view.epoch || view.is_refuted_by(&self.node, it);
         if let Some(seen) = lacked.map(|it| it.given_at).filter(is_forgotten) {
             self.offered_format = self.offered_format.max(Format::V4);
             self.object(view.era, seen);
@@ -261,7 +266,11 @@ impl Knowledge {
         // The saved view may have been read since.
         let saved = self.file.get().filter(|_| self.first_height.is_none());
         let stamps = [Some(known.memory), known.log_end, known.store];
-        let stamps = stamps.into_iter().flatten().map(|it| it.mark());
+        let date = |it: Stamp| {
+            self.newest_view()
+                .map_or(it.mark(), |own| own.view.date(it.mark()))
+        };
+        let stamps = stamps.map(|it| it.map(date)).into_iter().flatten();
         stamps.chain(known.view).chain(saved.map(mark_of))
     }
 
@@ -475,7 +484,8 @@ pub(crate) fn least_stamp_after(header: &Header) -> Stamp {
 }
 
 fn mark_of(signed: &SignedView) -> Mark {
-    Mark::of_epoch(signed.view.era, signed.view.epoch)
+    let view = &signed.view;
+    view.date(Mark::of_epoch(view.era, view.epoch))
 }
 
 fn pause_after(view: &View) -> Duration {

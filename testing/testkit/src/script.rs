@@ -248,6 +248,7 @@ impl Script {
         (self.stamp.epoch, self.stamp.term) = (self.view.epoch, self.stamp.term + leap);
         self.view.branches.0.push(Branch {
             cause: Cause::ColdStart,
+            began_ms: self.unix_ms,
             era: self.view.era,
             epoch: self.view.epoch,
             term: self.stamp.term,

@@ -174,21 +174,42 @@ fn recover(script: &mut Script, cause: Cause) {
     (script.view.era, script.stamp.era) = (90, 90);
     let branch = script.view.branches.0.last_mut().unwrap();
     (branch.cause, branch.era) = (cause, 90);
+    branch.weighed.heard = vec![script.view.slots[&ME].node];
 }
 
 #[test]
-fn a_node_leaves_no_branch_that_a_recovery_never_heard_of() {
-    for cause in [Cause::Recovery, Cause::Loss] {
-        let mut script = Script::serving();
-        let (view, stamp, header) = (script.view.clone(), script.stamp, script.header.clone());
-        script.start_cold(LEAP);
-        script.confirm();
-        script.commit_in_term();
-        script.confirm();
-        (script.view, script.stamp, script.header) = (view, stamp, header);
-        recover(&mut script, cause);
-        script.confirm();
-        assert!(has_objected(&script));
+fn a_node_leaves_an_unknown_branch_only_for_a_later_loss_in_which_it_was_silent() {
+    for (cause, was_silent, ordered_ms) in [
+        (Cause::Recovery, true, 2000),
+        (Cause::Loss, false, 2000),
+        (Cause::Loss, true, 500),
+        (Cause::Loss, true, 2000),
+    ] {
+        for reboots in [false, true] {
+            let mut script = Script::serving();
+            let (view, stamp, header) = (script.view.clone(), script.stamp, script.header.clone());
+            script.unix_ms = 1000;
+            script.start_cold(LEAP);
+            for _ in 0..3 {
+                script.confirm();
+                script.commit_in_term();
+            }
+            script.pass(SECOND);
+            (script.view, script.stamp, script.header) = (view, stamp, header);
+            script.unix_ms = ordered_ms;
+            recover(&mut script, cause);
+            if was_silent {
+                script.view.branches.0[0].weighed.heard.clear();
+            }
+            if reboots {
+                script.reboot();
+            }
+            // Its store still has that branch's blocks once it has taken the new view.
+            script.confirm();
+            script.confirm();
+            let follows = (cause, was_silent, ordered_ms) == (Cause::Loss, true, 2000);
+            assert_eq!(has_objected(&script), !follows);
+        }
     }
 }
 

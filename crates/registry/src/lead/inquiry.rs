@@ -224,7 +224,8 @@ impl Review<'_> {
             let saved = saved.filter(|_| is_going_back).map(Keying::of);
             let keying = it.keying.clone().or(saved.filter(|it| !it.is_first()))?;
             // † Keys that an earlier recovery gave up stay so, and so does the `admin set` behind them.
-            let is_given_up = view.has_left(&keying.given_at);
+            let seen = &keying.given_at;
+            let is_given_up = view.has_left(seen) || view.branches.has_given_up(&it.node, seen);
             (!is_given_up || is_going_back).then_some(keying)
         });
         let is_format_4 = view.format >= Format::V4;

@@ -52,14 +52,16 @@ pub(crate) struct Descent {
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Leap {
     group: u64,
+    at_ms: u64,
     epochs: u64,
     terms: u64,
 }
 
 impl Leap {
-    pub fn new(group: u64, rng: &mut impl Rng) -> Self {
+    pub fn new(group: u64, at_ms: u64, rng: &mut impl Rng) -> Self {
         Self {
             group,
+            at_ms,
             epochs: rng.random_range(LEAPS),
             terms: rng.random_range(LEAPS),
         }
@@ -137,6 +139,7 @@ impl State {
         }
         view.branches.0.push(Branch {
             cause,
+            began_ms: leap.at_ms,
             era: view.era,
             epoch: view.epoch,
             term: self.term,
@@ -187,7 +190,8 @@ impl State {
     /// format 4 objects, so at an older format the registry has gone back to before the raise.
     pub fn heeds(&self, node: &NodeId, seen: &Mark) -> bool {
         // † A node's host can make it refuse for other reasons, and that must not stop the rest.
-        let has_forgotten = self.stamp(0).mark().is_behind(seen) || self.view.has_dropped(seen);
+        let has_forgotten =
+            self.stamp(0).mark().is_behind(seen) || self.view.is_refuted_by(node, seen);
         let is_news = self.recovery.is_none() && !self.descent.objections.contains_key(node);
         is_news && has_forgotten
     }

@@ -268,6 +268,7 @@ impl State {
             epoch: branch.source.1,
             term: self.head_term,
             head: self.head,
+            began_ms: None,
         };
         self.branch(after, branch.leap, branch.cause);
         if let Some(new) = Arc::make_mut(&mut self.view).branches.0.last_mut() {

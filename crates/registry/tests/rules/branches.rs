@@ -552,8 +552,13 @@ fn a_loss_goes_on_with_the_only_history_whose_disks_open() {
         world.stop_nodes(0..2);
         world.nodes[2].is_up = true;
         let (own, tip) = (world.nodes[2].view.clone(), world.nodes[2].tip.clone());
-        // The admins of both histories sign.
+        // The admins of both histories sign, and either may ask.
         world.keys.admins.push(key("heir", 0));
+        let order = world.recovery(|it| it.accept_loss = true);
+        world.submit(&order, 3);
+        world.until(40_000, |it| it.view().policy.admins.threshold == 1);
+        world.run(1000);
+        world.keys.admins.reverse();
         let loss = accept_named_loss(&mut world);
         assert_eq!((loss.version, loss.keeps), (10, tip.unwrap().head()));
         assert_eq!(world.view().policy.admins, own.unwrap().view.policy.admins);
@@ -843,6 +848,43 @@ fn a_recovery_keeps_its_admins_when_the_one_node_that_showed_them_is_revoked() {
         (&view.policy.admins, view.epoch),
         (&admins, world.view().epoch)
     );
+}
+
+/// Node 2 alone has seen a cold start with writes, before or after the others accept a loss without it.
+fn meets_a_loss(is_later: bool, clocks_ms: i64) -> World {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let (old, mut recovered) = (snapshot(&world), None);
+    for accepts_loss in [is_later, !is_later] {
+        let shift = if accepts_loss { 0 } else { clocks_ms };
+        world.replicas.iter_mut().for_each(|it| it.shift.1 = shift);
+        go_back(&mut world, &old, if accepts_loss { 0..2 } else { 0..3 });
+        write_up_to(&mut world, 20);
+        if accepts_loss {
+            accept_loss(&mut world);
+            recovered = Some(snapshot(&world));
+        }
+    }
+    go_back(&mut world, &recovered.unwrap(), 0..2);
+    world.reboot(2);
+    world.run(5000);
+    world
+}
+
+#[test]
+fn a_loss_covers_a_silent_nodes_unknown_branch_only_if_that_began_before_it() {
+    for is_later in [false, true] {
+        let objectors = meets_a_loss(is_later, 0).status().objectors;
+        assert_eq!(objectors.len(), usize::from(is_later));
+    }
+}
+
+/// A known issue: see docs/recovery.md. Nothing but the hosts' clocks dates a cold start.
+#[test]
+#[should_panic(expected = "later writes are given up")]
+fn known_issue_a_loss_covers_later_writes_of_its_silent_nodes_if_every_replicas_clock_was_behind() {
+    let objectors = meets_a_loss(true, -3_600_000).status().objectors;
+    assert!(!objectors.is_empty(), "later writes are given up");
 }
 
 /// A known issue: see docs/recovery.md. It can follow only a higher era than its own.

@@ -69,9 +69,11 @@ impl Review<'_> {
                 Onset::Block { term, head, .. } => (term, head.height),
             };
             let earlier = earlier.iter().filter(|it| it.height <= height).copied();
+            let heard = self.panel.witnesses.keys().copied();
             let weighed = Weighed {
                 chain: earlier.chain([TermEnd { term, height }]).collect(),
                 extents: self.extents(choice.view, &evidence),
+                heard: heard.filter(|_| self.inquiry.may_lose).collect(),
                 sure_version,
                 orders: state.word_ids(),
             };
@@ -392,7 +394,7 @@ impl Review<'_> {
             time_ms: self.least_time(),
             corrected_ms: self.corrected_time(),
             branch: group.map(|it| NewBranch {
-                leap: Leap::new(it, &mut self.chance("leap")),
+                leap: Leap::new(it, self.clock_ms(), &mut self.chance("leap")),
                 cause: match self.inquiry.may_lose {
                     true => Cause::Loss,
                     false => Cause::Recovery,
@@ -453,10 +455,14 @@ impl Review<'_> {
     }
 
     /// The admin's, unless old disks may have brought the order back. Its time has been used then.
-    fn clock_s(&self) -> u64 {
+    fn clock_ms(&self) -> u64 {
         let ordered_ms = self.terms().map_or(0, |it| it.clock_ms);
         let now_ms = (!self.inquiry.is_fresh).then_some(self.cx.wall_ms);
-        ordered_ms.max(now_ms.unwrap_or(0)) / 1000
+        ordered_ms.max(now_ms.unwrap_or(0))
+    }
+
+    fn clock_s(&self) -> u64 {
+        self.clock_ms() / 1000
     }
 }
 

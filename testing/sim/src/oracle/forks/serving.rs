@@ -142,7 +142,8 @@ impl World {
     /// Why the cluster should have stopped, rather than serve without the fact.
     fn who_could_tell(&self, fact: &Fact, view: &View, began: Duration) -> Option<String> {
         let forks = self.oracle.forks.as_ref()?;
-        if forks.facts[fact].is_in_registry {
+        // A request that was under way may have had its confirm before the replicas got these disks.
+        if forks.facts[fact].is_in_registry && forks.registry.setbacks.last() < Some(&began) {
             return Some("the registry has not lost it".to_owned());
         }
         let knowing = forks.nodes.iter().filter(|(machine, memory)| {
