@@ -550,12 +550,14 @@ fn a_loss_goes_on_with_the_only_history_whose_disks_open() {
             accept_loss(&mut world);
         }
         world.stop_nodes(0..2);
-        world.nodes[2].is_up = true;
+        // One that has only followed this registry, and has no data, is no reason to wait.
+        (world.nodes[0].tip, world.nodes[0].applied) = (None, None);
         let (own, tip) = (world.nodes[2].view.clone(), world.nodes[2].tip.clone());
         // The admins of both histories sign, and either may ask.
         world.keys.admins.push(key("heir", 0));
         let order = world.recovery(|it| it.accept_loss = true);
         world.submit(&order, 3);
+        [0, 2].into_iter().for_each(|node| drop(world.reboot(node)));
         world.until(40_000, |it| it.view().policy.admins.threshold == 1);
         world.run(1000);
         world.keys.admins.reverse();

@@ -4,6 +4,7 @@ use kedge_core::{
     branches::Mark,
     format::Format,
     keying::are_rivals,
+    session::DiskReport,
     view::{View, ViewSeal},
 };
 
@@ -62,10 +63,17 @@ impl<'a> Histories<'a> {
     /// † False if a loss is accepted, and every disk is under an `admin set` that this history has others in the place of.
     /// That gives former admins nothing: those who can make one such set can make the newest too.
     fn is_open_to_a_disk(&self, view: &View) -> bool {
-        let lines = self.panel.witnesses.values().filter_map(|it| {
-            let saved = || Some(&self.panel.view(&it.view?)?.policy.successions);
-            (it.keying.as_ref().map(|it| &it.successions)).or_else(saved)
-        });
+        let is_empty = |disk: &DiskReport| {
+            let tip = disk.tip.as_ref().or(disk.damaged_tip.as_ref());
+            tip.is_none_or(|it| it.height == 0)
+        };
+        let witnesses = self.panel.witnesses.values();
+        let lines = witnesses
+            .filter(|it| !it.disk.as_ref().is_some_and(is_empty))
+            .filter_map(|it| {
+                let saved = || Some(&self.panel.view(&it.view?)?.policy.successions);
+                (it.keying.as_ref().map(|it| &it.successions)).or_else(saved)
+            });
         let is_shut =
             (lines.map(|it| are_rivals(it, &view.policy.successions))).min() == Some(true);
         !(is_shut && self.recovery.accept_loss && view.format >= Format::V4)
