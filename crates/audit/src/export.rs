@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{File, OpenOptions},
-    io::{self, BufReader, Read, Seek, Write},
+    io::{self, Read, Seek, SeekFrom, Write},
     path::Path,
 };
 
@@ -11,15 +11,9 @@ use kedge_core::{audit::AuditHead, ids::Nonce, wire};
 use kedge_folder::{Folder, if_found};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    batch::{Header, PREFIX_BYTES},
-    files::Name,
-    log,
-};
+use crate::{files::Name, pieces::Pieces};
 
 const PIECE_BYTES: u64 = 4 << 20;
-/// More than a batch's length and header take.
-const HEADER_BYTES: u64 = 256;
 
 /// What a reader has of one node's trail.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -36,7 +30,7 @@ pub struct Unseen {
     /// These bytes leave the node unchecked, so they must come from its own files.
     folder: Option<Folder>,
     files: std::vec::IntoIter<Name>,
-    current: Option<(Name, BufReader<File>)>,
+    current: Option<(Name, File)>,
 }
 
 impl Unseen {
@@ -60,24 +54,18 @@ impl Unseen {
         })
     }
 
-    fn open(&self, name: Name, folder: &Folder) -> io::Result<BufReader<File>> {
-        let mut file = BufReader::new(folder.file(&name.to_string())?);
+    fn open(&self, name: Name, folder: &Folder) -> io::Result<File> {
+        let mut file = folder.file(&name.to_string())?;
         // † A hard link looks like any file, and may lead to the platform's key.
         let is_own = begins_a_trail(&mut file, name)?;
-        if !is_own || (name.is_kept && self.seen.kept.contains(&name.chain)) {
-            file.seek(io::SeekFrom::End(0))?;
-        }
-        while let Some(head) = self.seen.chains.get(&name.chain) {
-            let start = peek(&mut file)?;
-            let is_seen = |it: Header| it.number < head.batches || it.first_record < head.records;
-            let Some(length) = start
-                .first_chunk()
-                .filter(|_| Header::of(&start).is_some_and(is_seen))
-            else {
-                break;
-            };
-            file.seek_relative(PREFIX_BYTES as i64 + i64::from(u32::from_le_bytes(*length)))?;
-        }
+        let from = match self.seen.chains.get(&name.chain) {
+            _ if !is_own || (name.is_kept && self.seen.kept.contains(&name.chain)) => {
+                SeekFrom::End(0)
+            }
+            Some(head) => SeekFrom::Start(seen_bytes(&mut file, name, head)?),
+            None => SeekFrom::Start(0),
+        };
+        file.seek(from)?;
         Ok(file)
     }
 
@@ -89,41 +77,49 @@ impl Unseen {
             self.current = match self.open(name, folder) {
                 // It was thinned since. What that took shows as missing.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-                file => Some((name, file?)),
+                file => Some((name, file.map_err(|it| naming(name, it))?)),
             };
         }
         let (name, file) = self.current.as_mut().expect("the loop has found one");
         let mut piece = wire::encode(&name.to_string());
-        if (file.take(PIECE_BYTES).read_to_end(&mut piece)? as u64) < PIECE_BYTES {
+        let read = file.take(PIECE_BYTES).read_to_end(&mut piece);
+        if (read.map_err(|it| naming(*name, it))? as u64) < PIECE_BYTES {
             self.current = None;
         }
         Ok(Some(piece))
     }
 }
 
-/// Whoever plants a file picks its name, and can guess how a text begins. But no text begins with so small a length.
-fn begins_a_trail(file: &mut BufReader<File>, name: Name) -> io::Result<bool> {
-    let is_named = |start: &[u8]| {
-        Header::of(start).is_some_and(|it| (it.node, it.chain) == (name.node, name.chain))
-    };
-    let first = peek(file)?;
-    let length = first.first_chunk().map(|it| u32::from_le_bytes(*it));
-    let Some(length) = length.filter(|it| (*it as usize) < 2 * log::CAPACITY) else {
-        return Ok(false);
-    };
-    // The first header may be damaged.
-    file.seek_relative(PREFIX_BYTES as i64 + i64::from(length))?;
-    let second = peek(file)?;
-    file.rewind()?;
-    Ok(is_named(&first) || is_named(&second))
+/// Whoever plants a file picks its name, and can guess a text. But no text has a batch's start in it.
+fn begins_a_trail(file: &mut File, name: Name) -> io::Result<bool> {
+    let start = pieces(file, name)?.find(|it| !it.as_ref().is_ok_and(|it| it.header.is_none()));
+    Ok(start.transpose()?.is_some())
 }
 
-/// Enough for the header of the batch that comes next.
-fn peek(file: &mut BufReader<File>) -> io::Result<Vec<u8>> {
-    let mut start = Vec::new();
-    let read = file.take(HEADER_BYTES).read_to_end(&mut start)? as i64;
-    file.seek_relative(-read)?;
-    Ok(start)
+/// Up to the end of the last batch that the reader has. Damage before that is no news.
+fn seen_bytes(file: &mut File, name: Name, head: &AuditHead) -> io::Result<u64> {
+    let mut seen = 0;
+    for piece in pieces(file, name)? {
+        let piece = piece?;
+        match piece.header {
+            Some(it) if it.number < head.batches || it.first_record < head.records => {
+                seen = piece.offset + piece.bytes.len() as u64
+            }
+            // Any other number may be a damaged one.
+            Some(it) if it.number == head.batches => break,
+            _ => {}
+        }
+    }
+    Ok(seen)
+}
+
+fn pieces(file: &mut File, name: Name) -> io::Result<Pieces> {
+    file.rewind()?;
+    Ok(Pieces::new(file.try_clone()?, name.node, name.chain))
+}
+
+fn naming(name: Name, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{name}: {error}"))
 }
 
 impl Iterator for Unseen {

@@ -1,9 +1,7 @@
 //! The trail's files: their names, and the authentic batches in them.
 
 use std::{
-    fmt,
-    fs::{self, File},
-    io::{self, BufReader, Read as _},
+    fmt, fs, io,
     ops::Range,
     path::{Path, PathBuf},
 };
@@ -19,7 +17,7 @@ use kedge_folder::{if_found, open_file};
 use crate::{
     Record,
     batch::{Header, PREFIX_BYTES},
-    log,
+    pieces::Pieces,
 };
 
 /// A chain's files sort in order.
@@ -37,10 +35,10 @@ pub struct Name {
 /// Half a batch at the end is no damage in itself, since it may be being written. If it was whole
 /// once, the next file or the registry's head shows the gap.
 pub struct Batches {
-    file: Option<BufReader<File>>,
-    name: Name,
+    pieces: Pieces,
     keys: Vec<AuditKey>,
-    offset: u64,
+    /// A stretch of damage is told once.
+    is_in_damage: bool,
 }
 
 pub struct Batch {
@@ -97,43 +95,32 @@ impl fmt::Display for Name {
 impl Batches {
     pub fn open(path: &Path, name: Name, keys: &[AuditKey]) -> io::Result<Self> {
         Ok(Self {
-            file: Some(BufReader::new(open_file(path)?)),
+            pieces: Pieces::new(open_file(path)?, name.node, name.chain),
             keys: match name.is_kept {
                 true => keys.iter().map(kept_key).collect(),
                 false => keys.to_vec(),
             },
-            name,
-            offset: 0,
+            is_in_damage: false,
         })
     }
 
     fn read(&mut self) -> io::Result<Option<(u64, Option<Batch>)>> {
-        let Some(mut file) = self.file.take() else {
-            return Ok(None);
-        };
-        let mut bytes = Vec::new();
-        let mut read = |count, bytes: &mut _| file.by_ref().take(count as u64).read_to_end(bytes);
-        read(PREFIX_BYTES, &mut bytes)?;
-        let Some(length) = bytes
-            .first_chunk()
-            .map(|it| u32::from_le_bytes(*it) as usize)
-        else {
-            return Ok(None);
-        };
-        if (1..2 * log::CAPACITY).contains(&length) && read(length, &mut bytes)? < length {
-            return Ok(None);
+        while let Some(piece) = self.pieces.next().transpose()? {
+            let goes_on = self.is_in_damage && piece.header.is_none();
+            if !piece.is_unfinished && !goes_on {
+                let batch = piece.header.and_then(|it| self.authentic(it, &piece.bytes));
+                self.is_in_damage = batch.is_none();
+                return Ok(Some((piece.offset, batch)));
+            }
         }
-        let (offset, header) = (self.offset, Header::of(&bytes));
-        self.offset += bytes.len() as u64;
-        self.file = header.is_some().then_some(file);
-        let batch = header.and_then(|header| self.authentic(header, &bytes));
-        Ok(Some((offset, batch)))
+        Ok(None)
     }
 
     fn authentic(&self, header: Header, bytes: &[u8]) -> Option<Batch> {
-        let is_named = (header.node, header.chain) == (self.name.node, self.name.chain);
+        let length = u32::try_from(bytes.len() - PREFIX_BYTES).ok()?;
+        let is_whole = bytes.starts_with(&length.to_le_bytes());
         let mut keys = self.keys.iter();
-        let key = keys.find(|key| is_named && key.generation == header.generation)?;
+        let key = keys.find(|key| is_whole && key.generation == header.generation)?;
         Some(Batch {
             plain: header.open(bytes, key)?,
             head: header.head(bytes),

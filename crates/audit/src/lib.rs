@@ -13,6 +13,7 @@ mod files;
 mod kept;
 mod log;
 mod owner;
+mod pieces;
 mod record;
 mod sink;
 mod thin;

@@ -1,0 +1,130 @@
+//! Damage to a trail's file costs only the batches that it touches, in a check and in an export.
+
+use std::{fs, ops::Range, path::Path};
+
+use kedge_audit::{Chain, Event, Folder, Name, Problem, Record, Sealer, Seen, Unseen, spool};
+use kedge_core::{
+    audit::{AuditHead, AuditKey},
+    crypto::SecretKey,
+    ids::{NodeId, Nonce},
+    wire,
+};
+
+const NODE: NodeId = NodeId([7; 16]);
+
+fn key() -> AuditKey {
+    AuditKey {
+        generation: 0,
+        key: SecretKey::from_bytes([2; 32]),
+    }
+}
+
+/// One record in each batch.
+struct Trail {
+    name: Name,
+    bytes: Vec<u8>,
+    places: Vec<Range<usize>>,
+    heads: Vec<AuditHead>,
+}
+
+impl Trail {
+    fn of(batches: usize) -> Self {
+        let mut sealer = Sealer::new(NODE, &key(), Nonce([3; 16]));
+        let (mut bytes, mut places, mut heads, mut names) = (vec![], vec![], vec![], vec![]);
+        for number in 0..batches {
+            let record = Record {
+                time_ms: 5,
+                app: "pay",
+                instance: "web",
+                event: Event::List {
+                    prefix: &"x".repeat(number),
+                },
+            };
+            let (header, batch) = sealer.seal(&wire::encode(&record), 1, 0);
+            places.push(bytes.len()..bytes.len() + batch.len());
+            bytes.extend(batch);
+            heads.push(sealer.head());
+            names.push(Name::of(&header));
+        }
+        let name = names[0];
+        Self {
+            name,
+            bytes,
+            places,
+            heads,
+        }
+    }
+
+    fn damaged(&self, place: Range<usize>, harm: fn(u8) -> u8) -> tempfile::TempDir {
+        let (node, mut bytes) = (tempfile::tempdir().unwrap(), self.bytes.clone());
+        bytes[place].iter_mut().for_each(|it| *it = harm(*it));
+        fs::write(node.path().join(self.name.to_string()), bytes).unwrap();
+        node
+    }
+
+    /// The numbers of the records after so many, in batches that the damage spares.
+    fn spared(&self, after: usize, damage: &Range<usize>) -> Vec<u64> {
+        let numbered = (1..).zip(&self.places).skip(after);
+        let spared = numbered.filter(|(_, it)| it.end <= damage.start || damage.end <= it.start);
+        spared.map(|it| it.0).collect()
+    }
+
+    fn read(&self, folder: &Path, from: Option<AuditHead>) -> (Vec<u64>, Chain) {
+        let (mut files, mut numbers) = (Folder::default(), Vec::new());
+        files.add(folder).unwrap();
+        let head = [*self.heads.last().unwrap()];
+        let chains = files.read_after(from, NODE, &[key()], &head, |it| numbers.push(it.number));
+        (numbers, chains.unwrap().remove(0))
+    }
+
+    fn export(&self, node: &Path, from: Option<AuditHead>) -> (Vec<u64>, Chain) {
+        let seen = Seen {
+            chains: from.iter().map(|it| (it.chain, *it)).collect(),
+            ..Seen::default()
+        };
+        let copy = tempfile::tempdir().unwrap();
+        for piece in Unseen::new(node, seen).unwrap() {
+            spool(copy.path(), &piece.unwrap()).unwrap();
+        }
+        self.read(copy.path(), from)
+    }
+}
+
+#[test]
+fn a_bad_byte_costs_only_its_batch() {
+    let trail = Trail::of(5);
+    for at in 0..trail.places[3].end {
+        let node = trail.damaged(at..at + 1, |it| it ^ 0x41);
+        let (spared, later) = (
+            trail.spared(0, &(at..at + 1)),
+            trail.spared(2, &(at..at + 1)),
+        );
+        for (numbers, chain) in [
+            trail.read(node.path(), None),
+            trail.export(node.path(), None),
+        ] {
+            assert_eq!(numbers, spared, "byte {at}");
+            let is_damage = |it: &Problem| matches!(it, Problem::Damaged { .. });
+            assert!(chain.problems.iter().any(is_damage), "byte {at}");
+        }
+        let (numbers, chain) = trail.export(node.path(), Some(trail.heads[1]));
+        assert_eq!(numbers, later, "byte {at}");
+        let (numbers, chain) = trail.export(node.path(), Some(chain.end));
+        assert_eq!((numbers, chain.problems), (vec![], vec![]), "byte {at}");
+    }
+}
+
+#[test]
+fn a_bad_stretch_costs_only_its_batches_and_is_told_once() {
+    let trail = Trail::of(700);
+    for place in [0..512, 4096..8192, 0..150_000] {
+        for harm in [|_| 0, |it: u8| !it] {
+            let node = trail.damaged(place.clone(), harm);
+            let (numbers, chain) = trail.export(node.path(), None);
+            assert_eq!(numbers, trail.spared(0, &place));
+            assert_eq!(chain.problems.len(), 2, "{:?}", chain.problems);
+            let (numbers, _) = trail.export(node.path(), Some(trail.heads[9]));
+            assert_eq!(numbers, trail.spared(10, &place));
+        }
+    }
+}
