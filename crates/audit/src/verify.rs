@@ -37,6 +37,8 @@ pub struct Chain {
     pub anchored: u64,
     /// If not, the node still runs, or it was killed and its last records may never have been sealed.
     pub closed: bool,
+    /// If not 0, it is no chain, and stands for so many old ones of which the registry has only a sum.
+    pub summed: u64,
     pub problems: Vec<Problem>,
     /// How far it was read.
     #[serde(skip)]
@@ -51,6 +53,8 @@ pub enum Problem {
     Missing { first: u64, last: u64 },
     #[error("its end is cut off: the registry knows of records {first} to {last}")]
     Cut { first: u64, last: u64 },
+    #[error("its oldest chains have {found} records, and the registry knows of {last}")]
+    Short { found: u64, last: u64 },
     #[error("the node dropped records {first} to {last}, which came too fast")]
     Dropped { first: u64, last: u64 },
     #[error("{file:?} is altered or damaged at byte {offset}")]
@@ -110,7 +114,8 @@ impl Folder {
             reader.at = end;
             reader.accounted.insert(1..end.records + 1);
         }
-        for head in heads {
+        let is_sum = |it: &&AuditHead| it.chain == AuditHead::chain_of_sum(node);
+        for head in heads.iter().filter(|it| !is_sum(it)) {
             readers.of(head.chain).anchor = Some(*head);
         }
         // Whole files sort before kept ones, which then only fill the gaps.
@@ -135,7 +140,9 @@ impl Folder {
                 }
             }
         }
-        Ok(readers.readers.into_iter().map(Reader::finish).collect())
+        let sum = heads.iter().find(is_sum).map(|it| readers.check_sum(it));
+        let chains = readers.readers.into_iter().map(Reader::finish);
+        Ok(chains.chain(sum).collect())
     }
 }
 
@@ -164,6 +171,19 @@ impl Readers {
         }
         &mut self.readers[place]
     }
+
+    /// Its `end` is empty, so that no later read goes on from it.
+    fn check_sum(&self, sum: &AuditHead) -> Chain {
+        let headless = self.readers.iter().filter(|it| it.anchor.is_none());
+        let (found, last) = (headless.map(|it| it.at.records).sum(), sum.records);
+        Chain {
+            anchored: last,
+            closed: true,
+            summed: sum.batches,
+            problems: Vec::from_iter((found < last).then_some(Problem::Short { found, last })),
+            ..Reader::new(self.node, sum.chain).found
+        }
+    }
 }
 
 impl Reader {
@@ -185,6 +205,7 @@ impl Reader {
                 records: 0,
                 anchored: 0,
                 closed: false,
+                summed: 0,
                 problems: Vec::new(),
                 end: at,
             },
@@ -359,6 +380,27 @@ mod tests {
                 vec![Problem::Dropped { first: 5, last: 7 }]
             )
         );
+    }
+
+    #[test]
+    fn a_cut_shows_in_a_chain_of_which_the_registry_has_only_a_sum() {
+        let (name, batches, head) = chain("db/password", 0);
+        let sum = [AuditHead {
+            chain: AuditHead::chain_of_sum(NODE),
+            batches: 1,
+            ..head
+        }];
+        let problems = |kept: usize, ends: Option<AuditHead>| {
+            let (scratch, mut folder) = (tempfile::tempdir().unwrap(), Folder::default());
+            fs::write(scratch.path().join(&name), batches[..kept].concat()).unwrap();
+            folder.add(scratch.path()).unwrap();
+            let chains = folder.read_after(ends, NODE, &[key()], &sum, |_| {});
+            Vec::from_iter(chains.unwrap().into_iter().flat_map(|it| it.problems))
+        };
+        assert_eq!(problems(3, None), []);
+        assert_eq!(problems(0, Some(head)), []);
+        assert_eq!(problems(2, None), [Problem::Short { found: 4, last: 6 }]);
+        assert_eq!(problems(0, None), [Problem::Short { found: 0, last: 6 }]);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     crypto::SecretKey,
-    ids::{Hash, Nonce},
+    ids::{Hash, NodeId, Nonce},
     named::KeyChange,
     policy::Right,
     wire,
@@ -20,6 +20,14 @@ pub struct AuditHead {
     pub records: u64,
     /// Of the last batch.
     pub hash: Hash,
+}
+
+impl AuditHead {
+    /// From format 4, one head stands for all of a node's that the registry has no room for. It has this chain,
+    /// the sum of their records, and their count as its batches.
+    pub fn chain_of_sum(node: NodeId) -> Nonce {
+        Nonce(node.0)
+    }
 }
 
 /// Opens one node's trail, and nothing else that its per-node key protects.

@@ -185,7 +185,7 @@ fn verdict(Checked { chains, writes }: &Checked) -> Report {
     let mut text = format!(
         "Read {} in {}; the registry vouches for {anchored}.\n",
         count(records, "record"),
-        count(chains.len(), "chain")
+        count(chains.iter().filter(|it| it.summed == 0).count(), "chain")
     );
     for Chain {
         node,
@@ -203,6 +203,11 @@ fn verdict(Checked { chains, writes }: &Checked) -> Report {
     for Chain { node, chain, .. } in chains.iter().filter(|chain| !chain.closed) {
         text += &format!(
             "Node {node}, chain {chain}: not closed. Unless that boot still runs, it was killed, and its last records may be lost.\n"
+        );
+    }
+    for Chain { node, summed, .. } in chains.iter().filter(|chain| chain.summed > 0) {
+        text += &format!(
+            "Node {node}: of its {summed} oldest chains the registry has only the sum of their records.\n"
         );
     }
     let gaps: Vec<_> = writes.iter().flat_map(Writes::gaps).collect();

@@ -2,7 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use kedge_core::{audit::AuditHead, format::Format, ids::NodeId};
+use kedge_core::{
+    audit::AuditHead,
+    format::Format,
+    ids::{Hash, NodeId},
+};
 
 use super::State;
 
@@ -26,21 +30,42 @@ impl State {
                 None => self.audit_heads.push_back((node, head)),
             }
         }
-        let excess = self.audit_heads.len().saturating_sub(MAX_CHAINS);
         if self.view.format < Format::V4 {
+            let excess = self.audit_heads.len().saturating_sub(MAX_CHAINS);
             self.audit_heads.drain(..excess);
-        } else {
-            (0..excess).for_each(|_| self.forget_an_audit_head());
+        }
+        while self.audit_heads.len() > MAX_CHAINS {
+            self.make_room_for_an_audit_head();
         }
     }
 
-    /// The oldest of a node that has the most, or one host's reboots could push out everyone's.
-    fn forget_an_audit_head(&mut self) {
+    /// Sums up the oldest of a node that has the most, or one host's reboots could push out everyone's.
+    /// A node's newest may still grow, so it goes only with the rest, once the node has left.
+    fn make_room_for_an_audit_head(&mut self) {
+        let is_sum = |(node, head): &(_, AuditHead)| head.chain == AuditHead::chain_of_sum(*node);
         let mut counts = BTreeMap::<NodeId, usize>::new();
-        (self.audit_heads.iter()).for_each(|it| *counts.entry(it.0).or_default() += 1);
-        let most = counts.values().max();
-        let oldest = (self.audit_heads.iter()).position(|it| counts.get(&it.0) == most);
-        self.audit_heads.remove(oldest.unwrap_or(0));
+        for head in self.audit_heads.iter().filter(|it| !is_sum(it)) {
+            *counts.entry(head.0).or_default() += 1;
+        }
+        let (heads, most) = (&mut self.audit_heads, counts.values().max().max(Some(&2)));
+        let oldest = (heads.iter()).position(|it| !is_sum(it) && counts.get(&it.0) == most);
+        let Some((node, head)) = oldest.and_then(|it| heads.remove(it)) else {
+            let has_left = |it: &&(NodeId, _)| self.view.seat_of_node(&it.0).is_none();
+            let node = heads.iter().find(has_left).unwrap_or(&heads[0]).0;
+            return heads.retain(|it| it.0 != node);
+        };
+        let mut sum = AuditHead {
+            chain: AuditHead::chain_of_sum(node),
+            batches: 1,
+            records: head.records,
+            hash: Hash::default(),
+        };
+        if let Some(at) = heads.iter().position(|it| it.0 == node && is_sum(it)) {
+            let (_, earlier) = heads.remove(at).expect("it was found");
+            sum.batches = sum.batches.saturating_add(earlier.batches);
+            sum.records = sum.records.saturating_add(earlier.records);
+        }
+        heads.push_front((node, sum));
     }
 
     fn audit_chain(&self, node: NodeId, head: &AuditHead) -> Option<usize> {
@@ -51,37 +76,43 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use kedge_core::{
-        ids::{Hash, Nonce},
-        trust::TrustRoot,
-    };
+    use kedge_core::{ids::Nonce, trust::TrustRoot};
 
     use super::*;
 
-    #[test]
-    fn one_nodes_reboots_push_out_only_its_own_heads() {
-        let mut state = State::first(&TrustRoot::empty(Format::NEWEST));
-        let boot = |node, number: usize| {
-            let (chain, hash) = (Nonce((number as u128).to_be_bytes()), Hash::default());
-            (
-                NodeId([node; 16]),
-                AuditHead {
-                    chain,
-                    batches: 1,
-                    records: 1,
-                    hash,
-                },
-            )
+    fn boot(node: usize, number: usize) -> (NodeId, AuditHead) {
+        let head = AuditHead {
+            chain: Nonce((number as u128).to_be_bytes()),
+            batches: 1,
+            records: 5,
+            hash: Hash::default(),
         };
+        (NodeId((1 + node as u128).to_le_bytes()), head)
+    }
+
+    #[test]
+    fn one_nodes_reboots_push_out_only_its_own_heads_and_leave_their_sum() {
+        let mut state = State::first(&TrustRoot::empty(Format::NEWEST));
         state.anchor_audit_heads(vec![boot(1, 0), boot(1, 1)]);
         state.anchor_audit_heads((0..MAX_CHAINS).map(|it| boot(2, it)).collect());
-        assert_eq!(state.audit_heads.len(), MAX_CHAINS);
+        let heads = Vec::from_iter(state.audit_heads);
+        assert_eq!(heads.len(), MAX_CHAINS);
+        let (node, sum) = heads[0];
+        assert_eq!((sum.batches, sum.records), (3, 15));
+        assert_eq!(sum.chain, AuditHead::chain_of_sum(node));
+        assert_eq!(heads[1..4], [boot(1, 0), boot(1, 1), boot(2, 3)]);
+    }
+
+    #[test]
+    fn a_nodes_newest_head_is_never_summed() {
+        let mut state = State::first(&TrustRoot::empty(Format::NEWEST));
+        state.anchor_audit_heads(vec![boot(0, 0)]);
+        state.anchor_audit_heads((0..MAX_CHAINS).map(|it| boot(it, 1)).collect());
         assert!(
             state
                 .audit_heads
-                .iter()
-                .take(3)
-                .eq(&[boot(1, 0), boot(1, 1), boot(2, 2)])
+                .into_iter()
+                .eq((1..MAX_CHAINS).map(|it| boot(it, 1)))
         );
     }
 }

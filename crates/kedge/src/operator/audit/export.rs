@@ -268,7 +268,7 @@ impl Run {
             seen.chains.insert(chain, end);
             for problem in problems {
                 // It may yet be found, so the chain's place stays before it.
-                if let Problem::Cut { last, .. } = problem {
+                if let Problem::Cut { last, .. } | Problem::Short { last, .. } = problem {
                     let is_new = self.cursor.cut.get(&chain) != Some(&last);
                     is_settled &= !(is_new && may_wait);
                     if !is_new || may_wait {
