@@ -31,27 +31,53 @@ pub struct Unseen {
     folder: Option<Folder>,
     files: std::vec::IntoIter<Name>,
     current: Option<(Name, File)>,
+    /// How far each file that was listed has been sent.
+    sent: BTreeMap<Name, u64>,
 }
 
 impl Unseen {
     pub fn new(folder: &Path, seen: Seen) -> io::Result<Self> {
-        let folder = if_found(Folder::open_within(folder))?;
-        let names = folder.as_ref().map(Folder::names).transpose()?;
+        let mut unseen = Self {
+            seen,
+            folder: if_found(Folder::open_within(folder))?,
+            files: Default::default(),
+            current: None,
+            sent: BTreeMap::new(),
+        };
+        unseen.take_on(unseen.unread()?);
+        Ok(unseen)
+    }
+
+    fn unread(&self) -> io::Result<Vec<Name>> {
+        let names = self.folder.as_ref().map(Folder::names).transpose()?;
         let names = names.iter().flatten();
         let mut files = Vec::from_iter(names.filter_map(|it| Name::parse(it.as_ref())));
         files.sort();
         let is_passed = |name: &Name, next: Option<&Name>| {
-            let read = seen.chains.get(&name.chain).map_or(0, |head| head.batches);
+            let read = (self.seen.chains.get(&name.chain)).map_or(0, |head| head.batches);
             next.is_some_and(|next| next.chain == name.chain && next.first_batch <= read)
         };
         let unread = (0..files.len()).filter(|&at| !is_passed(&files[at], files.get(at + 1)));
-        let files = Vec::from_iter(unread.map(|at| files[at])).into_iter();
-        Ok(Self {
-            seen,
-            folder,
-            files,
-            current: None,
-        })
+        Ok(unread.map(|at| files[at]).collect())
+    }
+
+    fn take_on(&mut self, files: Vec<Name>) {
+        files
+            .iter()
+            .for_each(|it| _ = self.sent.entry(*it).or_default());
+        self.files = files.into_iter();
+    }
+
+    /// The node may have made room meanwhile, and moved what it kept of unsent files into new ones. Those can
+    /// reach past what was sent of any other, so all go on.
+    fn next_file(&mut self) -> io::Result<Option<Name>> {
+        if self.files.len() == 0 {
+            let files = self.unread()?;
+            if (files.iter()).any(|it| it.is_kept && !self.sent.contains_key(it)) {
+                self.take_on(files);
+            }
+        }
+        Ok(self.files.next())
     }
 
     fn open(&self, name: Name, folder: &Folder) -> io::Result<File> {
@@ -65,17 +91,18 @@ impl Unseen {
             Some(head) => SeekFrom::Start(seen_bytes(&mut file, name, head)?),
             None => SeekFrom::Start(0),
         };
-        file.seek(from)?;
+        let from = file.seek(from)?.max(self.sent[&name]);
+        file.seek(SeekFrom::Start(from))?;
         Ok(file)
     }
 
     fn piece(&mut self) -> io::Result<Option<Vec<u8>>> {
         while self.current.is_none() {
-            let Some((name, folder)) = self.files.next().zip(self.folder.as_ref()) else {
+            let Some((name, folder)) = self.next_file()?.zip(self.folder.as_ref()) else {
                 return Ok(None);
             };
             self.current = match self.open(name, folder) {
-                // It was thinned since. What that took shows as missing.
+                // It was thinned since.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => None,
                 file => Some((name, file.map_err(|it| naming(name, it))?)),
             };
@@ -83,6 +110,7 @@ impl Unseen {
         let (name, file) = self.current.as_mut().expect("the loop has found one");
         let mut piece = wire::encode(&name.to_string());
         let read = file.take(PIECE_BYTES).read_to_end(&mut piece);
+        self.sent.insert(*name, file.stream_position()?);
         if (read.map_err(|it| naming(*name, it))? as u64) < PIECE_BYTES {
             self.current = None;
         }
@@ -106,7 +134,7 @@ fn seen_bytes(file: &mut File, name: Name, head: &AuditHead) -> io::Result<u64> 
                 seen = piece.offset + piece.bytes.len() as u64
             }
             // Any other number may be a damaged one.
-            Some(it) if it.number == head.batches => break,
+            Some(it) if it.number == head.batches.max(name.first_batch) => break,
             _ => {}
         }
     }

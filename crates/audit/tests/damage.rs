@@ -1,4 +1,4 @@
-//! Damage to a trail's file costs only the batches that it touches, in a check and in an export.
+//! Damage to a trail's file costs only the batches that it touches, and making room costs an export nothing more.
 
 use std::{fs, ops::Range, path::Path};
 
@@ -29,7 +29,7 @@ struct Trail {
 
 impl Trail {
     fn of(batches: usize) -> Self {
-        let mut sealer = Sealer::new(NODE, &key(), Nonce([3; 16]));
+        let mut sealer = Sealer::new(NODE, &key(), Nonce([batches as u8; 16]));
         let (mut bytes, mut places, mut heads, mut names) = (vec![], vec![], vec![], vec![]);
         for number in 0..batches {
             let record = Record {
@@ -126,5 +126,40 @@ fn a_bad_stretch_costs_only_its_batches_and_is_told_once() {
             let (numbers, _) = trail.export(node.path(), Some(trail.heads[9]));
             assert_eq!(numbers, trail.spared(10, &place));
         }
+    }
+}
+
+#[test]
+fn an_export_takes_in_what_its_node_keeps_while_it_makes_room() {
+    let (trail, [node, copy]) = (Trail::of(4), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    let file = |first_batch| {
+        Name {
+            first_batch,
+            ..trail.name
+        }
+        .to_string()
+    };
+    let write = |name: String, bytes: &[u8]| fs::write(node.path().join(name), bytes).unwrap();
+    let batches =
+        |first: usize, last: usize| &trail.bytes[trail.places[first].start..trail.places[last].end];
+    write(file(0), batches(0, 0));
+    write(file(2), batches(2, 2));
+    let mut pieces = Unseen::new(node.path(), Seen::default()).unwrap();
+    spool(copy.path(), &pieces.next().unwrap().unwrap()).unwrap();
+
+    write(file(0), batches(0, 1));
+    let kept = Trail::of(1);
+    let kept_name = Name {
+        is_kept: true,
+        ..kept.name
+    }
+    .to_string();
+    write(kept_name.clone(), &kept.bytes);
+    fs::remove_file(node.path().join(file(2))).unwrap();
+    write(file(3), batches(3, 3));
+    pieces.for_each(|it| _ = spool(copy.path(), &it.unwrap()).unwrap());
+    for name in [file(0), kept_name, file(3)] {
+        let [sent, kept] = [&copy, &node].map(|it| fs::read(it.path().join(&name)).ok());
+        assert!(sent == kept, "{name}");
     }
 }
