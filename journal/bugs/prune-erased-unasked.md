@@ -7,7 +7,7 @@ rollback.
 
 **Cause.** It showed nothing before it acted.
 
-**Fix.** At a terminal it names them, and asks.
+**Fix.** At a terminal it names them, and asks, unless `--yes` is given. At first that flag was refused beside `--app`.
 
 **Not taken.** Hiding them, since a hidden secret keeps its part of the quota, and the prune must make room. Nor does `kedge
 delete` hide: it names one secret, and is how a value leaves the disks.

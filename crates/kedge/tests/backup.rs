@@ -241,6 +241,20 @@ fn a_development_clusters_admin_undoes_a_bad_deploy_and_clones_the_cluster() {
     dev.stop(Signal::TERM);
 }
 
+#[test]
+fn a_script_cannot_declare_a_cluster_dead_until_it_is_stopped() {
+    let (old, ip) = (Cluster::start(), own_ip());
+    admin(&old, "backup --out b").ok();
+    let shape = format!("--authority {ip}:7400 --registry a={ip}:7410 --node a={ip}:7443");
+    let restore = || admin(&old, &format!("restore b --out new --old-is-dead {shape}"));
+    restore().fails(1, "the old cluster still serves");
+    assert!(!old.path("new").exists());
+    old.admin(&["release", "revoke", common::KEDGE]).ok();
+    restore().ok();
+    let written = old.kedge("demo").args(["put", "late"]).feed(b"lost");
+    assert_ne!(written.code, Some(0));
+}
+
 /// The same command is a drill, which must not stop it, and a script can't be asked.
 #[test]
 #[should_panic(expected = "the old cluster takes a write")]

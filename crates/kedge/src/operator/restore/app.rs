@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io::{IsTerminal, stderr, stdin},
+    io::stdin,
     time::{Duration, SystemTime},
 };
 
@@ -53,6 +53,8 @@ pub struct Selection {
     /// Report what would happen, and write nothing
     #[arg(long, requires = "app")]
     dry_run: bool,
+    #[arg(skip)]
+    pub asks: bool,
 }
 
 struct Wanted {
@@ -164,7 +166,7 @@ impl Selection {
             .secrets;
         let others = (present.iter().map(|it| &it.name)).filter(|it| !wanted.contains_key(*it));
         let others = Vec::from_iter(others.filter(|it| !lacking.contains(*it)));
-        if self.prune && !self.dry_run && !others.is_empty() {
+        if self.prune && self.asks && !self.dry_run && !others.is_empty() {
             confirm_erasure(&others)?;
         }
         let patience = Patience::new();
@@ -238,9 +240,6 @@ impl Selection {
 
 /// A forgotten `--prefix` would erase what no backup has. A script has said `--prune`, and is not asked.
 fn confirm_erasure(names: &[&String]) -> Result<()> {
-    if !stdin().is_terminal() || !stderr().is_terminal() {
-        return Ok(());
-    }
     eprint!(
         "The backup lacks these:{}\nErase {} for good, with every version? Type yes: ",
         examples(&Vec::from_iter(names.iter().map(|it| format!("{it:?}")))),

@@ -30,6 +30,8 @@ use crate::{
 
 /// † The old cluster may have been recovered since the backup. One that accepts a loss leaps up to 128 eras.
 const ERA_LEAP: u32 = 512;
+/// Those whose versions are below 2^53, and so exact in JSON.
+const EXACT_ERAS: u64 = 1 << (53 - ERA_SHIFT);
 /// The start of 2026, in Unix time.
 const FIRST_SECOND: u64 = 1_767_225_600;
 /// Three days of the clock make an era, of whose versions they take the lower half: two million a second.
@@ -140,7 +142,9 @@ fn first_version(era: u32, backup_ms: u64, now_ms: u64) -> u64 {
     // A wild clock must leave eras for later.
     let by_date = ((now_ms / 1000).saturating_sub(FIRST_SECOND)).min(4096 * SECONDS_AN_ERA);
     let seconds = by_backup.max(by_date);
-    let era = seconds / SECONDS_AN_ERA + u64::from(ERA_LEAP);
+    // Restores of restored clusters would otherwise use up the exact numbers in 16 steps.
+    let era = seconds / SECONDS_AN_ERA;
+    let era = era + (EXACT_ERAS.saturating_sub(era) / 8).clamp(1, ERA_LEAP.into());
     (era << ERA_SHIFT) + ((seconds % SECONDS_AN_ERA) << 21)
 }
 
@@ -281,5 +285,16 @@ mod tests {
             assert!(starts.iter().all(|it| it & 1 << (ERA_SHIFT - 1) == 0));
         }
         assert!(first_version(0, monday_ms, u64::MAX) < 1 << 53);
+    }
+
+    #[test]
+    fn sixty_restores_of_restores_keep_versions_exact() {
+        let (monday_ms, mut era) = (1_800_000_000_000, 0);
+        for turn in 0..60 {
+            let next = (first_version(era, monday_ms, monday_ms) >> ERA_SHIFT) as u32;
+            assert!(next >= era + if turn < 8 { ERA_LEAP } else { 1 });
+            era = next;
+        }
+        assert!(u64::from(era) < EXACT_ERAS);
     }
 }

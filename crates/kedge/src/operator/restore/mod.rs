@@ -35,6 +35,10 @@ use crate::{dev, report::Report};
 pub struct Restore {
     #[command(flatten)]
     files: Files,
+    // Lets a script run under a terminal. Off, since both questions guard against a loss. No journal entry.
+    /// Don't ask at a terminal whether this is a drill, or before --prune erases
+    #[arg(long)]
+    yes: bool,
     /// Make a development cluster in this new folder, for `kedge dev --dir`
     #[arg(long, value_name = "FOLDER")]
     dev: Option<PathBuf>,
@@ -53,9 +57,12 @@ pub struct Restore {
     #[arg(long = "node", value_name = "REGION=HOST:PORT", requires = "out")]
     #[arg(value_parser = init::parse_placed, help_heading = "On new machines")]
     nodes: Vec<(String, Address)>,
-    /// Don't ask at a terminal whether the old cluster is dead
+    // Keeps a real restore from going on beside an old cluster that still takes writes. Off, since a drill is the same
+    // command and must leave that one running. Use it whenever clients are to move. See
+    // journal/bugs/old-cluster-after-a-restore.md.
+    /// Declare that the old cluster can never serve again. Refused if the profile finds it serving
     #[arg(long, requires = "out", help_heading = "On new machines")]
-    yes: bool,
+    old_is_dead: bool,
     /// With --admin: for each --node, the file on this machine that has its key
     #[arg(
         long = "node-key",
@@ -71,7 +78,9 @@ pub struct Restore {
 impl Restore {
     pub fn run(mut self, profile: Option<Profile>) -> Result<Report> {
         let opened = self.files.open(profile.as_ref())?;
+        let asks = !self.yes && stdin().is_terminal() && stderr().is_terminal();
         if let Some(app) = &self.app {
+            self.selection.asks = asks;
             return self
                 .selection
                 .restore(app, opened, crate::exit::required(profile)?);
@@ -108,7 +117,9 @@ impl Restore {
             shape: self.shape,
         };
         let serves = old::serves(profile, &opened.contents.label);
-        if !self.yes && stdin().is_terminal() && stderr().is_terminal() {
+        if self.old_is_dead {
+            old::check_dead(serves)?;
+        } else if asks {
             old::declare(serves, stdin().lock())?;
         }
         let nodes = self.nodes.into_iter().map(options).collect();

@@ -2,7 +2,7 @@
 
 use std::io::BufRead;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use kedge_backup::Label;
 use kedge_client::Profile;
 
@@ -28,13 +28,19 @@ pub fn declare(serves: Option<bool>, mut input: impl BufRead) -> Result<()> {
     );
     let mut typed = String::new();
     input.read_line(&mut typed)?;
-    match (typed.trim(), serves) {
-        ("dead", Some(true)) => {
-            bail!("nothing was restored, since the old cluster still serves. {FENCE}")
-        }
-        ("dead" | "drill", _) => Ok(()),
+    match typed.trim() {
+        "dead" => check_dead(serves),
+        "drill" => Ok(()),
         _ => bail!("nothing was restored. If the old cluster still runs: {FENCE}"),
     }
+}
+
+pub fn check_dead(serves: Option<bool>) -> Result<()> {
+    ensure!(
+        serves != Some(true),
+        "nothing was restored, since the old cluster still serves. {FENCE}"
+    );
+    Ok(())
 }
 
 #[cfg(test)]
