@@ -19,3 +19,15 @@ HTTP client that changes its app must list again by itself.
 
 **Test.** `a_folder_follows_a_certificate_into_another_app_and_a_subfolders_file_comes_back` in `crates/kedge/tests/truth.rs`, and
 `test_a_watch_does_not_go_on_in_another_app`.
+
+**The first fix asked the wrong node,** as a model tester showed. The status request went to the client's home, which needs no confirm and may be cut off
+with its old mappings, while the watch went on abroad in the new app. For an app that was new, that node's 403 ended a good watch. Now the connection that
+serves a watch names its app: over HTTP in `Kedge-App`, and to the library in a hint ahead of a stream's first reply, which only clients of this release ask for.
+The status request and its cost are gone. A node before 0.4.0 names none. `test_a_watch_goes_by_the_app_of_the_server_that_streams_it` and
+`a_watch_is_told_its_app_by_the_node_that_serves_it` show it.
+
+**The agent's caches had the same fault,** as that tester showed: they gave the former app's key beside a batch's from the new one. The library now counts each
+answer that is for another app than the last, leases included, and the caches' keys begin with that count. `an_agents_caches_and_watches_follow_its_certificate_into_another_app` shows it.
+
+**What no node can do** is end the watch of a plain client that ignores the header. Its request is byte for byte that of a rightful watcher of the new app, and gets
+every change of that app after its version, as promised. An app in the event's `id` would break programs that read that as a number, as the manual tells them to.

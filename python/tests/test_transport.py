@@ -13,7 +13,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import kedge
 import pytest
 from conftest import ROOT
-from kedge._transport import Transport
+from kedge._transport import App, Transport
 
 
 @contextmanager
@@ -25,9 +25,7 @@ def client_of(answer, tmp_path):
 
         def do_GET(self):
             self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            is_status = self.path == "/v1/status"
-            given = (200, {"app": "pay"}, {}) if is_status else answer(self)
-            if given is None:
+            if (given := answer(self)) is None:
                 self.close_connection = True
                 return
             status, body, headers = given
@@ -179,7 +177,7 @@ def test_a_watch_leaves_a_silent_node_as_soon_as_a_request_does(tmp_path):
             urls, lambda it: HTTPConnection(it.removeprefix("http://")), {}, 5.5
         )
         transport._servers._order.sort(key=lambda it: urls.index(it.url))
-        assert kedge.Client(transport)._now("") == 4
+        assert kedge.Client(transport)._now("", App()) == 4
 
 
 AFTER_MAIN = """
@@ -196,3 +194,19 @@ threading.Thread(target=work).start()
 def test_pages_go_one_by_one_once_python_starts_no_pool():
     command = [sys.executable, "-B", "-c", AFTER_MAIN]
     assert subprocess.check_output(command, cwd=ROOT / "python/src").strip() == b"[]"
+
+
+def test_a_watch_goes_by_the_app_of_the_server_that_streams_it(tmp_path):
+    streams = iter(enumerate([{"Kedge-App": "test"}, {}, {"Kedge-App": "prod"}], 1))
+
+    def answer(request):
+        if request.path == "/v1/status":
+            return 200, {"app": "test"}, {}
+        version, headers = next(streams, (9, {}))
+        return *events({"name": "a", "version": version, "deleted": False})[:2], headers
+
+    with client_of(answer, tmp_path) as client:
+        changes = client.watch(after=0)
+        assert [next(changes).version for _ in range(2)] == [1, 2]
+        with pytest.raises(kedge.TooOld, match="another app's"):
+            next(changes)

@@ -122,3 +122,9 @@ def test_a_client_outlives_the_nodes_of_its_first_login(cluster, issue, tmp_path
         )
         nodes.write_text(cluster["nodes"][0]["url"].removeprefix("https://"))
         assert len(client.derive("k")) == 32
+    # Logins that name no node still give their certificates.
+    nodes.write_text("")
+    login = client._transport._directory
+    for _ in range(2):
+        login._log_in()
+    assert login.urls == [cluster["nodes"][0]["url"]]

@@ -42,9 +42,10 @@ pub struct Caching {
 pub(crate) struct Backend {
     pub client: Client,
     pub copies: Copies,
-    keys: Option<Cache<Hash, Key>>,
-    secrets: Option<Cache<String, Secret>>,
-    histories: Option<Cache<String, Option<History>>>,
+    /// Each key begins with [`Client::app_changes`].
+    keys: Option<Cache<(u64, Hash), Key>>,
+    secrets: Option<Cache<(u64, String), Secret>>,
+    histories: Option<Cache<(u64, String), Option<History>>>,
     /// A cluster's format never falls, so only a "no" is asked again.
     keeps_histories: AtomicBool,
     turns: parking_lot::Mutex<HashMap<String, Weak<Mutex<()>>>>,
@@ -63,11 +64,16 @@ impl Backend {
         }
     }
 
+    /// What was cached for a former app is found no more, nor is what was on its way at the change.
+    fn for_app<K>(&self, key: K) -> (u64, K) {
+        (self.client.app_changes(), key)
+    }
+
     pub async fn derive(&self, request: &DeriveRequest<'_>) -> Result<Key, Error> {
         let fetch = self.client.derive_request(request);
         match &self.keys {
             Some(keys) if request.generation != kedge_client::NEWEST => {
-                keys.get_or(Hash::of("kedge cached key", request), fetch)
+                keys.get_or(self.for_app(Hash::of("kedge cached key", request)), fetch)
                     .await
             }
             _ => fetch.await,
@@ -77,7 +83,9 @@ impl Backend {
     pub async fn get(&self, name: &str, which: Which) -> Result<Secret, Error> {
         let fetch = self.client.get_version(name, which);
         match &self.secrets {
-            Some(secrets) if which == Which::Current => secrets.get_or(name.into(), fetch).await,
+            Some(secrets) if which == Which::Current => {
+                secrets.get_or(self.for_app(name.into()), fetch).await
+            }
             _ => fetch.await,
         }
     }
@@ -87,14 +95,14 @@ impl Backend {
         let Some(histories) = self.histories.as_ref().filter(|_| values == Values::Newest) else {
             return fetch.await;
         };
-        let history = histories.get_or(name.into(), fetch).await?;
+        let history = histories.get_or(self.for_app(name.into()), fetch).await?;
         // Like a plain read, it keeps no absence.
         if history
             .as_ref()
             .and_then(|it| it.revisions.last()?.value.as_ref())
             .is_none()
         {
-            histories.invalidate(&name.into());
+            histories.invalidate(&self.for_app(name.into()));
         }
         Ok(history)
     }
@@ -145,6 +153,7 @@ impl Backend {
             written => written,
         };
         if let Some(((secrets, histories), name)) = cached {
+            let name = self.for_app(name);
             secrets.invalidate(&name);
             histories.invalidate(&name);
         }

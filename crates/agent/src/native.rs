@@ -97,6 +97,10 @@ async fn follow(
         Route::Watch { prefix, after } => {
             let (chunks, stream) = mpsc::channel(1);
             let (watch, mut stopped) = (client.watch(&prefix, after).await?, stopped.clone());
+            let response = match (render::event_stream(stream), watch.app()) {
+                (response, Some(app)) => render::of_app(response, app),
+                (response, None) => response,
+            };
             tokio::spawn(async move {
                 tokio::select! {
                     _ = relay(watch, &chunks, end_s) => {}
@@ -104,7 +108,7 @@ async fn follow(
                     _ = stopped.changed() => {}
                 }
             });
-            render::event_stream(stream)
+            response
         }
         Route::Status => render::whole("application/json", client.status().await?.json),
     })

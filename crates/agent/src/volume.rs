@@ -28,6 +28,8 @@ const UNTOLD: &str = "-untold";
 /// The owner and the group, which is how a pod's containers share files.
 const FILE_MODE: u32 = 0o640;
 const FOLDER_MODE: u32 = 0o750;
+/// The longest name of a file.
+const NAME_MAX: usize = 255;
 
 pub(crate) type Files = BTreeMap<String, Bytes>;
 
@@ -259,6 +261,10 @@ fn check(files: &Files) -> Result<()> {
         ensure!(
             name.split('/').all(is_plain),
             "a part of a secret's name starts with two dots"
+        );
+        ensure!(
+            name.split('/').all(|it| it.len() <= NAME_MAX),
+            "a part of a secret's name has over {NAME_MAX} bytes, so it can't be a file"
         );
         let mut folders = name.match_indices('/').map(|(at, _)| &name[..at]);
         ensure!(

@@ -91,6 +91,14 @@ pub fn event_stream(chunks: mpsc::Receiver<Bytes>) -> Response {
     response
 }
 
+/// Says whose secrets a watch follows. Its version would be as good in any other app.
+pub fn of_app(mut response: Response, app: &str) -> Response {
+    if let Ok(app) = HeaderValue::from_str(app) {
+        response.headers_mut().insert("kedge-app", app);
+    }
+    response
+}
+
 /// An event for each change, then a heartbeat unless the last change is at `through`.
 pub fn events(changes: &[Change], through: u64) -> Bytes {
     let mut text = Vec::new();

@@ -2,7 +2,10 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+    atomic::{
+        AtomicU64,
+        Ordering::{Relaxed, SeqCst},
+    },
 };
 
 use bytes::Bytes;
@@ -37,6 +40,7 @@ pub struct Client {
     changed_keys: Arc<AtomicU64>,
     /// How many of its writes are not known to have been refused.
     writes: Arc<AtomicU64>,
+    app_changes: Arc<AtomicU64>,
 }
 
 impl Client {
@@ -69,7 +73,11 @@ impl Client {
     }
 
     fn over(commands: mpsc::Sender<Command>, session: Arc<Session>) -> Self {
+        let app_changes = Arc::<AtomicU64>::default();
+        // The channel is new, and so has room.
+        let _ = commands.try_send(Command::CountAppChanges(app_changes.clone()));
         Self {
+            app_changes,
             commands,
             session,
             changed_keys: Arc::default(),
@@ -89,6 +97,18 @@ impl Client {
             channel,
         ));
         Self::over(commands, session)
+    }
+
+    /// Rises before any answer that is for another app than the one before, so that a cache can tell.
+    #[doc(hidden)]
+    pub fn app_changes(&self) -> u64 {
+        self.app_changes.load(SeqCst)
+    }
+
+    /// A warning, for a program that shows no log.
+    #[doc(hidden)]
+    pub fn unsaved_renewal(&self) -> Option<String> {
+        self.session.unsaved.lock().clone()
     }
 
     /// When its certificate ends, in Unix time, if it has one.

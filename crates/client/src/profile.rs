@@ -165,7 +165,7 @@ impl Profile {
         if !self.read_credential()?.is_same_issue(renewed.certificate()) {
             return Ok(());
         }
-        files::rewrite(&path, text.as_bytes(), 0o777)
+        files::rewrite_or_overwrite(&path, text.as_bytes())
             .map_err(|error| ProfileError::Unwritable(path.clone(), error))
     }
 

@@ -45,23 +45,20 @@ pub(crate) struct Session {
     lapses_ms: AtomicU64,
     /// Until then, connections with a certificate that had ended may still answer.
     moves_until_ms: AtomicU64,
-    /// Whether the client follows a profile, or has another CA's certificate, whose mapping can change.
-    may_change_app: AtomicBool,
+    /// Says that a renewal could not be saved.
+    pub unsaved: Mutex<Option<String>>,
 }
 
 impl Session {
     pub fn of(credential: &Credential) -> Arc<Self> {
         let session = Arc::<Self>::default();
         session.note(credential);
-        let has = |text: &[u8]| (credential.certificate().windows(text.len())).any(|it| it == text);
-        (session.may_change_app).store(has(b"://") && !has(b"kedge://"), Relaxed);
         session
     }
 
     pub fn before_login() -> Arc<Self> {
         let session = Arc::<Self>::default();
         session.awaits_login.store(true, Relaxed);
-        session.may_change_app.store(true, Relaxed);
         session
     }
 
@@ -69,7 +66,6 @@ impl Session {
     pub fn first_renewal(&self, credential: &Credential) -> Option<u64> {
         let renew_at = renewal_of(credential);
         self.awaits_login.store(is_due(renew_at), Relaxed);
-        self.may_change_app.store(true, Relaxed);
         renew_at
     }
 
@@ -86,10 +82,6 @@ impl Session {
 
     pub fn logs_in(&self) -> bool {
         self.lapses_ms.load(Relaxed) > 0
-    }
-
-    pub fn may_change_app(&self) -> bool {
-        self.may_change_app.load(Relaxed)
     }
 
     /// Fails at once while the registry refuses the token.
@@ -275,7 +267,11 @@ pub(crate) async fn follow_files(
     );
     let (mut current, mut warned, mut backoff) = (on_disk.clone(), false, Backoff(FIRST_PAUSE));
     if session.awaits_login() {
-        let renewed = timeout(FIRST_RENEWAL_PATIENCE, renew(&notary, &profile, &current)).await;
+        let renewed = timeout(
+            FIRST_RENEWAL_PATIENCE,
+            renew(&notary, &profile, &current, &session),
+        )
+        .await;
         if let Ok(Ok(renewed)) = renewed {
             (renew_at, current) = (renewal_of(&renewed), renewed);
             take_up(&current, &session, &commands).await;
@@ -303,7 +299,7 @@ pub(crate) async fn follow_files(
                 tracing::warn!("keeping the old credential: {error}");
                 continue;
             }
-            _ if is_due(renew_at) => match renew(&notary, &profile, &current).await {
+            _ if is_due(renew_at) => match renew(&notary, &profile, &current, &session).await {
                 Ok(renewed) => renewed,
                 Err(error) => {
                     let pause = backoff.next(&error, &session);
@@ -334,6 +330,7 @@ async fn renew(
     notary: &Notary,
     profile: &Arc<Profile>,
     old: &Credential,
+    session: &Session,
 ) -> Result<Credential, Error> {
     let renewed = notary.renew(old).await.map_err(|mut error| {
         error
@@ -345,7 +342,10 @@ async fn renew(
     if let Ok(Err(error)) =
         tokio::task::spawn_blocking(move || profile.reloaded()?.save_renewed(&saved)).await
     {
-        tracing::warn!("the renewed certificate lasts only until this process ends: {error}");
+        let warning =
+            format!("the renewed certificate lasts only until this process ends: {error}");
+        tracing::warn!("{warning}");
+        *session.unsaved.lock() = Some(warning);
     }
     Ok(renewed)
 }

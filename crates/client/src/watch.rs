@@ -27,8 +27,7 @@ pub struct Watch {
     feed: mpsc::Receiver<Result<Changes, Error>>,
     /// A node has ended it, in a way that the next node might not notice.
     ended: Option<Error>,
-    /// Whose secrets it follows, if that can change.
-    app: Option<String>,
+    app: Option<Box<str>>,
     refused_at: Option<Instant>,
     /// It outlasts a call of [`Watch::next`], which may be dropped sooner. The lock only keeps the watch `Sync`.
     resuming: Mutex<Option<Resuming>>,
@@ -44,16 +43,6 @@ impl Client {
         let started = Watch::start(self.clone(), prefix, after).await;
         started.map_err(|it| self.session.explain(it))
     }
-
-    /// As the nodes take its certificate, if that can change.
-    async fn app(&self) -> Result<Option<String>, Error> {
-        if !self.session.may_change_app() {
-            return Ok(None);
-        }
-        let status = self.status().await?.json;
-        let rest = status.split_once(r#""app":""#).map(|it| it.1);
-        Ok(rest.and_then(|it| it.split('"').next()).map(String::from))
-    }
 }
 
 impl Watch {
@@ -62,7 +51,7 @@ impl Watch {
             prefix: prefix.into(),
             after,
         };
-        let Answer::Watch(first, feed) = client.call(operation).await? else {
+        let Answer::Watch(first, feed, app) = client.call(operation).await? else {
             unreachable!("the driver matches answers to operations")
         };
         let start = after.unwrap_or_else(|| match first.changes.first() {
@@ -70,7 +59,7 @@ impl Watch {
             None => first.through,
         });
         Ok(Self {
-            app: client.app().await?,
+            app,
             refused_at: None,
             resuming: Mutex::default(),
             client,
@@ -87,6 +76,12 @@ impl Watch {
     /// Every change up to this version has been returned.
     pub fn version(&self) -> u64 {
         self.through
+    }
+
+    /// Whose secrets it follows. A node before 0.4.0 does not say.
+    #[doc(hidden)]
+    pub fn app(&self) -> Option<&str> {
+        self.app.as_deref()
     }
 
     /// How often it has been started at a node.
@@ -151,13 +146,14 @@ impl Watch {
         .await;
         *self.resuming.get_mut() = None;
         match started {
-            Ok(new) if new.app != self.app => {
+            Ok(new) if new.app().zip(self.app()).is_some_and(|it| it.0 != it.1) => {
                 let why = "this client's certificate is now another app's; list the secrets, and watch again";
                 self.ended = Some(Error::new(Code::TooOld, why));
             }
-            Ok(new) => {
-                let starts = self.starts + 1;
-                *self = Self { starts, ..new };
+            Ok(mut new) => {
+                new.app = new.app.or(self.app.take());
+                new.starts += self.starts;
+                *self = new;
             }
             Err(error) if error.code == Code::Forbidden && self.client.session.logs_in() => {
                 if self.refused_at.get_or_insert_with(Instant::now).elapsed() > LOGIN_GRACE {

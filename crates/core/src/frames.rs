@@ -133,7 +133,8 @@ pub enum Reply<'a> {
         changes: Vec<Change>,
         through: u64,
     },
-    /// The JSON of `GET /v1/status`.
+    /// The JSON of `GET /v1/status`. Also unasked, with id 0, ahead of a stream's first reply: only the name of the app
+    /// that the node takes it for.
     Status(&'a str),
     Pong,
     /// Unasked, with id 0: the node will stop soon. It still answers, but the client should move.

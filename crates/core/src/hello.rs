@@ -29,7 +29,7 @@ pub struct Hello {
     pub nonce: Option<Nonce>,
     /// A client that states it can read [`frames::Reply::Queue`].
     pub need: Option<Need>,
-    /// Whether a [`frames::Reply::Page`] or [`frames::Reply::Directions`] may come ahead of its answer.
+    /// Whether a [`frames::Reply::Page`], [`frames::Reply::Directions`] or [`frames::Reply::Status`] may come ahead of its answer.
     pub reads_hints: bool,
 }
 

@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-pub use replace::{replace, rewrite};
+pub use replace::{replace, rewrite, rewrite_or_overwrite};
 use zeroize::Zeroizing;
 
 /// Far above any profile, key or token, and keeps a wrong path from filling memory.

@@ -31,6 +31,18 @@ pub fn rewrite(path: &Path, contents: &[u8], most: u32) -> io::Result<()> {
     }
 }
 
+/// Like [`rewrite`], also for a user who may write the file, but not its folder. It is then not atomic.
+pub fn rewrite_or_overwrite(path: &Path, contents: &[u8]) -> io::Result<()> {
+    use io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem, ResourceBusy};
+    rewrite(path, contents, 0o777).or_else(|error| match error.kind() {
+        // The last two are what a file gives that is mounted by itself.
+        PermissionDenied | ReadOnlyFilesystem | ResourceBusy => {
+            overwrite(path, contents, path.metadata()?.mode() & 0o777).map_err(|_| error)
+        }
+        _ => Err(error),
+    })
+}
+
 /// Says whether all who could read the old file can read this one.
 fn hand_over(file: &File, old: &Metadata, mode: u32) -> io::Result<bool> {
     let new = file.metadata()?;

@@ -201,7 +201,10 @@ impl<'a> Exchange<'a> {
                 let (chunks, stream) = mpsc::channel(1);
                 let events = send_events(client.clone(), watch, chunks);
                 client.spawn(events).detach();
-                Ok(render::event_stream(stream))
+                Ok(render::of_app(
+                    render::event_stream(stream),
+                    client.caller.app.as_str(),
+                ))
             }
             Route::Status => Ok(render::linked(
                 render::json(&client.status()?),

@@ -431,6 +431,39 @@ fn a_folder_follows_a_certificate_into_another_app_and_a_subfolders_file_comes_b
 }
 
 #[test]
+fn an_agents_caches_and_watches_follow_its_certificate_into_another_app() {
+    let cluster = Cluster::start();
+    admin(&cluster, "app create prod");
+    admin(&cluster, "app issue prod --out prod.toml");
+    admin(&cluster, "app issue demo --out job.toml");
+    put(&cluster, "demo", "password", "staging");
+    let too_long = shell(&cluster, r#"timeout 20 "$0" agent --cache-keys 86401"#).run();
+    assert!(too_long.stderr.contains("0..=86400"), "{}", too_long.stderr);
+    let _agent = agent(
+        &cluster,
+        "--profile job.toml --cache-keys 600 --cache-secrets 600",
+    );
+    let curl = Curl::through(&cluster.path("socket"));
+    let key = || {
+        curl.request("POST", "/v1/derive", &[], br#"{"path": "a"}"#)
+            .json()["key"]
+            .clone()
+    };
+    let watch = "curl -si --max-time 2 --unix-socket socket http://agent/v1/watch";
+    let is_watching =
+        |app: &str| (shell(&cluster, watch).run().text()).contains(&format!("kedge-app: {app}"));
+    wait_until("the agent", || is_watching("demo"));
+    let former = key();
+    assert_eq!(curl.get("password").status, 200);
+
+    fs::rename(cluster.path("prod.pem"), cluster.path("job.pem")).unwrap();
+    wait_until("the new app", || is_watching("prod"));
+    wait_until("its key, and none of the former's secrets", || {
+        key() != former && curl.get("password").status == 404
+    });
+}
+
+#[test]
 fn the_agent_makes_no_key_for_a_refused_encryption() {
     let cluster = Cluster::start();
     let (_agent, curl) = (agent(&cluster, ""), Curl::through(&cluster.path("socket")));
@@ -492,6 +525,10 @@ fn a_prune_at_a_terminal_asks_before_it_erases() {
         shell(&cluster, &line).run();
         assert_eq!(shell(&cluster, "k list").run().ok(), left);
     }
+    put(&cluster, "demo", "newer", "x");
+    let line = format!(r#"echo no | script -qec "'$0' {prune} --yes" /dev/null"#);
+    shell(&cluster, &line).run().ok();
+    assert_eq!(shell(&cluster, "k list").run().ok(), "");
 }
 
 #[test]
@@ -538,6 +575,38 @@ fn a_running_client_keeps_its_renewal_when_the_first_certificate_is_put_back() {
     wait_until("the next renewal", || {
         assert!(ends_after(first_end_ms));
         ends_after(end_ms)
+    });
+}
+
+#[test]
+fn a_command_saves_its_renewal_in_a_folder_that_it_may_not_write_or_says_that_it_cannot() {
+    let cluster = Cluster::start();
+    admin(&cluster, "ca renewals on");
+    fs::create_dir(cluster.path("etc")).unwrap();
+    admin(
+        &cluster,
+        "app issue demo --renewable --lifetime 40s --out etc/job.toml",
+    );
+    let pem = || fs::read(cluster.path("etc/job.pem")).unwrap();
+    // Root heeds modes only without this capability.
+    let drop = if rustix::process::geteuid().is_root() {
+        "setpriv --bounding-set=-dac_override"
+    } else {
+        ""
+    };
+    let derive = |mode: &str| {
+        let line = format!(
+            r#"chmod {mode} etc/job.pem; chmod 500 etc; {drop} "$0" --profile etc/job.toml derive a; chmod 700 etc"#
+        );
+        shell(&cluster, &line).run().stderr
+    };
+    let first = pem();
+    wait_until("a warning", || {
+        derive("400").contains("lasts only until this process ends")
+    });
+    assert_eq!(pem(), first);
+    wait_until("a saved renewal", || {
+        derive("600").is_empty() && pem() != first
     });
 }
 

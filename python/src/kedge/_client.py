@@ -3,24 +3,24 @@
 import base64
 import json
 import os
-import time
 import uuid
 from collections.abc import Generator, Iterable, Sequence
 from contextlib import closing
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from email.utils import formatdate
-from http.client import HTTPConnection, HTTPSConnection
+from functools import partial
+from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any, Literal, Self
 from urllib.parse import quote, urlencode, urlsplit
 
-from ._errors import Invalid, TooOld, Unavailable
+from ._errors import Invalid, TooOld
 from ._keys import Keys
 from ._login import Login
 from ._pages import ahead
-from ._tls import FilePath, tls_context
-from ._transport import Transport, UnixConnection
+from ._tls import Connection, FilePath, Files
+from ._transport import App, Transport, UnixConnection
 
 _MAX_BATCH = 1000
 _LONG_PAGE = 20_000
@@ -132,17 +132,13 @@ class Client:
     ) -> Self:
         """Straight to nearby key nodes, with a certificate. Its key is in the same PEM, or in `key`.
 
-        It holds no lease, so each derive waits for the registry, and it does not hedge.
+        It follows those files. It holds no lease, so each derive waits for the registry, and it does not hedge.
         It learns of nodes in other regions, and keeps a connection to one for when its own is cut off.
         """
         urls = [urls] if isinstance(urls, str) else urls
         if not urls or not all(url.startswith("https://") for url in urls):
             raise Invalid("give one or more nodes' https:// URLs")
-        tls = tls_context(ca, cert, key)
-
-        def dial(url: str) -> HTTPConnection:
-            return HTTPSConnection(urlsplit(url).netloc, context=tls)
-
+        dial = partial(Connection, current=Files(ca, cert, key).current)
         return cls(Transport([url.rstrip("/") for url in urls], dial, {}, timeout))
 
     @classmethod
@@ -280,7 +276,9 @@ class Client:
         self, prefix: str = "", after: int | None = None
     ) -> Generator[Change, None, None]:
         """Every change after version `after`, or after this call, once and in order. It waits out outages."""
-        return self._changes(prefix, self._now(prefix) if after is None else after)
+        app = App()
+        after = self._now(prefix, app) if after is None else after
+        return self._changes(prefix, after, app)
 
     def close(self) -> None:
         self._transport.close()
@@ -291,43 +289,27 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _now(self, prefix: str) -> int:
+    def _now(self, prefix: str, app: App) -> int:
         """From a watch's first event, since a role may allow watching and not listing."""
         target = "/v1/watch" + _query(prefix=prefix)
-        lines = self._transport.lines(lambda: target, waits_out_outages=False)
+        lines = self._transport.lines(lambda: target, app, waits_out_outages=False)
         with closing(lines):
             first = next(it for it in map(_event, lines) if "version" in it)
         return int(first["version"]) - ("name" in first)
 
-    def _changes(self, prefix: str, after: int) -> Generator[Change, None, None]:
-        app, is_new_stream = None, True
-
+    def _changes(
+        self, prefix: str, after: int, app: App
+    ) -> Generator[Change, None, None]:
         def resume() -> str:
-            nonlocal is_new_stream
-            is_new_stream = True
             return "/v1/watch" + _query(prefix=prefix, after=after)
 
-        for event in map(_event, self._transport.lines(resume)):
-            if is_new_stream and "version" in event:
-                is_new_stream, before, app = False, app, self._app()
-                if before not in (None, app):
-                    raise TooOld(
-                        "this client's certificate is now another app's; list the secrets, and watch again"
-                    )
+        for event in map(_event, self._transport.lines(resume, app)):
             # Opening the next stream would raise any other error again. This one it may not.
             if event.get("code") == "too_old":
                 raise TooOld(event["message"])
             after = event.get("version", after)
             if "name" in event:
                 yield Change(event["name"], event["version"], event["deleted"])
-
-    def _app(self) -> str:
-        """As the nodes take its certificate. It waits out outages."""
-        while True:
-            try:
-                return str(self._json("GET", "/v1/status")["app"])
-            except Unavailable:
-                time.sleep(1)
 
     def _change(self, target: str, request: object) -> Any:
         body, headers = json.dumps(request).encode(), _write_headers(None)

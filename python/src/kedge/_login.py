@@ -6,7 +6,6 @@ import json
 import logging
 import os
 import random
-import socket
 import ssl
 import subprocess
 import tempfile
@@ -14,15 +13,13 @@ import threading
 import time
 import weakref
 from collections.abc import Sequence
-from contextlib import suppress
 from datetime import datetime
 from http.client import HTTPSConnection
-from typing import Any
 from urllib.parse import urlsplit
 
 from ._errors import Forbidden, Invalid, KedgeError, Unavailable
 from ._forks import PerProcess
-from ._tls import FilePath, tls_context
+from ._tls import LOOK, Connection, FilePath, stamps, tls_context
 
 _ERRORS = {
     "forbidden": Forbidden,
@@ -35,8 +32,6 @@ _LONGEST_RUN = 30.0
 _LONGEST_PAUSE = 60.0
 # For requests on connections with the old certificate.
 _GRACE = 10.0
-# How often it looks whether the profile or the certificate's file has been replaced.
-_LOOK = 1.0
 # The least between two logins while the cluster does not serve this client.
 _URGENT_PAUSE = 8.0
 
@@ -47,7 +42,7 @@ class _Local:
     """A login's part in one process."""
 
     def __init__(self) -> None:
-        self.connections: weakref.WeakSet[_Connection] = weakref.WeakSet()
+        self.connections: weakref.WeakSet[Connection] = weakref.WeakSet()
         self.lock = threading.Lock()
         self.logging_in = threading.Lock()
         # Held for good by whoever starts the thread.
@@ -75,7 +70,7 @@ class Login:
     def dial(self, url: str) -> HTTPSConnection:
         node = urlsplit(url).netloc
         self._known = (node, *(it for it in self._known if it != node))[:_MOST_KNOWN]
-        connection, local = _Connection(url, self), self._local.get()
+        connection, local = Connection(url, self.current), self._local.get()
         with local.lock:
             local.connections.add(connection)
         return connection
@@ -105,7 +100,7 @@ class Login:
 
     def _log_in(self) -> None:
         # Before they are read, so that no change is missed.
-        self._stamps = _stamps(self._files)
+        self._stamps = stamps(self._files)
         self._urgent_at = time.time() + _URGENT_PAUSE * random.uniform(0.5, 1)
         try:
             ran = subprocess.run(
@@ -144,7 +139,7 @@ class Login:
                 self._tls, self._digest = _context_of(answer), digest
             except OSError as error:
                 raise Unavailable(f"cannot load the certificate: {error}") from None
-        self.urls = [f"https://{address}" for address in answer["nodes"]]
+        self.urls = [f"https://{address}" for address in answer["nodes"]] or self.urls
         self._files = answer.get("files", self._files)
         self._ends_at = datetime.fromisoformat(answer["expires"]).timestamp()
         self._period: float = answer["renew_in_seconds"]
@@ -153,14 +148,14 @@ class Login:
 
     def _log_in_if_due(self) -> None:
         with self._local.get().logging_in:
-            if time.time() < self._renew_at and _stamps(self._files) == self._stamps:
+            if time.time() < self._renew_at and stamps(self._files) == self._stamps:
                 return
             try:
                 self._log_in()
                 self._failure = None
             except KedgeError as error:
                 self._failure = error
-                pause = min(_LONGEST_PAUSE, max(self._period / 8, _LOOK / 4))
+                pause = min(_LONGEST_PAUSE, max(self._period / 8, LOOK / 4))
                 self._renew_at = time.time() + pause * random.uniform(0.5, 1)
 
     def _upkeep(self) -> float:
@@ -173,26 +168,7 @@ class Login:
             for connection in connections:
                 connection.end_if_older_than(self._tls)
         self._log_in_if_due()
-        return min(self._renew_at - time.time(), self._sweep_at - time.time(), _LOOK)
-
-
-class _Connection(HTTPSConnection):
-    def __init__(self, url: str, login: Login) -> None:
-        self._login, self._context = login, login.current()
-        super().__init__(urlsplit(url).netloc, context=self._context)
-
-    def putrequest(self, *arguments: Any, **options: Any) -> None:
-        if self._context is not self._login.current():
-            self._context = self._login.current()
-            self.timeout = self.sock.gettimeout() if self.sock else self.timeout
-            self.close()
-        super().putrequest(*arguments, **options)
-
-    def end_if_older_than(self, tls: ssl.SSLContext) -> None:
-        """A watch then goes on, on a new connection."""
-        if self._context is not tls and (sock := self.sock):
-            with suppress(OSError):
-                socket.socket.shutdown(sock, socket.SHUT_RDWR)
+        return min(self._renew_at - time.time(), self._sweep_at - time.time(), LOOK)
 
 
 def _context_of(answer: dict[str, str]) -> ssl.SSLContext:
@@ -218,16 +194,6 @@ def _keep_all_here() -> None:
 
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_keep_all_here)
-
-
-def _stamps(files: Sequence[str]) -> list[tuple[int, int] | None]:
-    def stamp(file: str) -> tuple[int, int] | None:
-        with suppress(OSError):
-            found = os.stat(file)
-            return found.st_ino, found.st_mtime_ns
-        return None
-
-    return [stamp(file) for file in files]
 
 
 def _memory() -> str | None:

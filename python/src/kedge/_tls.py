@@ -1,17 +1,80 @@
-"""The TLS settings of a direct client, from PEM files as people save them."""
+"""The TLS settings of a direct client, from PEM files as people save and replace them."""
 
 import codecs
 import os
 import re
+import socket
 import ssl
-from collections.abc import Iterator
-from contextlib import contextmanager
+import stat
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from http.client import HTTPSConnection
+from typing import Any
+from urllib.parse import urlsplit
 
 from ._errors import Invalid
 
 FilePath = str | os.PathLike[str]
 
 _MAX_BYTES = 1 << 20
+# How often a client looks whether its files have been replaced.
+LOOK = 1.0
+
+
+class Connection(HTTPSConnection):
+    """Each request goes out under the current certificate."""
+
+    def __init__(self, url: str, current: Callable[[], ssl.SSLContext]) -> None:
+        self._current, self._context = current, current()
+        super().__init__(urlsplit(url).netloc, context=self._context)
+
+    def is_outdated(self) -> bool:
+        return self._context is not self._current()
+
+    def putrequest(self, *arguments: Any, **options: Any) -> None:
+        if self.is_outdated():
+            self._context = self._current()
+            self.timeout = self.sock.gettimeout() if self.sock else self.timeout
+            self.close()
+        super().putrequest(*arguments, **options)
+
+    def end_if_older_than(self, tls: ssl.SSLContext) -> None:
+        """A watch then goes on, on a new connection."""
+        if self._context is not tls and (sock := self.sock):
+            with suppress(OSError):
+                socket.socket.shutdown(sock, socket.SHUT_RDWR)
+
+
+class Files:
+    """Follows a certificate's files. While they are unusable, perhaps only half written, the old one stays."""
+
+    def __init__(self, ca: FilePath, cert: FilePath, key: FilePath | None) -> None:
+        self._paths = [os.path.abspath(it) for it in (ca, cert, key or cert)]
+        self._stamps, self._looked = stamps(self._paths), time.monotonic()
+        self._tls = tls_context(ca, cert, key)
+
+    def current(self) -> ssl.SSLContext:
+        if time.monotonic() >= self._looked + LOOK:
+            self._looked = time.monotonic()
+            # Before they are read, so that no change is missed.
+            now = stamps(self._paths)
+            if now != self._stamps and all(now):
+                with suppress(Invalid, OSError):
+                    self._tls, self._stamps = tls_context(*self._paths), now
+        return self._tls
+
+
+def stamps(files: Sequence[str]) -> list[tuple[int, int, int] | None]:
+    """None for what can't be read again, such as a pipe."""
+
+    def stamp(file: str) -> tuple[int, int, int] | None:
+        with suppress(OSError):
+            if stat.S_ISREG((found := os.stat(file)).st_mode):
+                return found.st_ino, found.st_mtime_ns, found.st_size
+        return None
+
+    return [stamp(file) for file in files]
 
 
 def tls_context(ca: FilePath, cert: FilePath, key: FilePath | None) -> ssl.SSLContext:

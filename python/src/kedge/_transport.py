@@ -23,6 +23,7 @@ from ._errors import (
 )
 from ._forks import PerProcess, this_process
 from ._servers import IDLE_SECONDS, Dialer, Server, Servers
+from ._tls import Connection
 
 # A server answers within 5 s, if only with an error.
 SOCKET_TIMEOUT = 6.0
@@ -43,6 +44,11 @@ _LONGEST_PAUSE = 0.5
 _REFUSED_CERTIFICATE = (
     "ALERT_UNKNOWN_CA",
     "ALERT_DECRYPT_ERROR",
+    "ALERT_ACCESS_DENIED",
+    "ALERT_BAD_CERTIFICATE",
+    "ALERT_UNSUPPORTED_CERTIFICATE",
+    "ALERT_CERTIFICATE_REVOKED",
+    "ALERT_CERTIFICATE_UNKNOWN",
     "CERTIFICATE_EXPIRED",
 )
 
@@ -54,6 +60,18 @@ class Directory(Protocol):
 
     def doubt(self) -> None:
         """Those nodes do not serve, or they refuse that certificate."""
+
+
+class App:
+    """Whose secrets a watch follows. Its version would be as good in any other app."""
+
+    _name: str | None = None
+
+    def stays(self, response: HTTPResponse) -> bool:
+        """A server before 0.4.0 does not say."""
+        name = response.headers.get("Kedge-App", self._name)
+        self._name = self._name or name
+        return name == self._name
 
 
 class UnixConnection(HTTPConnection):
@@ -137,12 +155,14 @@ class Transport:
             pause = min(2 * pause, _LONGEST_PAUSE)
 
     def lines(
-        self, target: Callable[[], str], waits_out_outages: bool = True
+        self, target: Callable[[], str], app: App, waits_out_outages: bool = True
     ) -> Generator[bytes, None, None]:
         """The whole lines of a stream that is opened again, with a new `target`, whenever it ends."""
         too_old, failures, deadline = 0, 0, time.monotonic() + self._timeout
         turn, order, trouble = 0, self._servers.all(), "the watch did not start"
-        while waits_out_outages or time.monotonic() < deadline or turn == 0:
+        while True:
+            if turn and not waits_out_outages and time.monotonic() >= deadline:
+                raise Unavailable(trouble)
             self._begin()
             servers, process = self._servers.all(), this_process()
             rounds, place = divmod(turn, len(servers))
@@ -160,6 +180,8 @@ class Transport:
                     with connection.getresponse() as response:
                         if response.status != 200:
                             raise parse_error(response.read())
+                        if not app.stays(response):
+                            break
                         too_old = failures = 0
                         sock.settimeout(SOCKET_TIMEOUT)
                         # After a fork, each line would go to only one of the two.
@@ -167,6 +189,11 @@ class Transport:
                             if not (line := response.readline()).endswith(b"\n"):
                                 break
                             yield line
+                            if (
+                                isinstance(connection, Connection)
+                                and connection.is_outdated()
+                            ):
+                                break
             except TooOld:
                 # A node that has just restarted remembers less than the others.
                 too_old += 1
@@ -182,7 +209,9 @@ class Transport:
             if (failures := failures + 1) > len(servers):
                 self._doubt()
             time.sleep(random.uniform(0.1, 0.3))
-        raise Unavailable(trouble)
+        raise TooOld(
+            "this client's certificate is now another app's; list the secrets, and watch again"
+        )
 
     def close(self) -> None:
         self._servers.close()

@@ -116,6 +116,8 @@ pub(super) struct Link {
     pub tls: Arc<ClientConfig>,
     /// That has been replaced.
     pub outdated: bool,
+    /// Whom its node takes this client for. A release before 0.4.0 does not say.
+    pub app: Option<Arc<str>>,
     pub opened: Instant,
     pub used: Instant,
     pub heard: Instant,
@@ -164,6 +166,7 @@ impl Link {
             since: now,
             tls,
             outdated: false,
+            app: None,
             opened: now,
             used: now,
             quickest: Duration::MAX,

@@ -20,7 +20,7 @@ mod replies;
 use std::{
     future::poll_fn,
     pin::{Pin, pin},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU64},
     task::{Context, Poll},
     time::Duration,
 };
@@ -52,6 +52,8 @@ const BURST: usize = 512;
 pub(crate) enum Command {
     Call(Operation, Caller, Instant),
     Credential(Credential),
+    /// Where to count the answers that are for another app than the one before.
+    CountAppChanges(Arc<AtomicU64>),
 }
 
 impl Command {
@@ -79,6 +81,8 @@ pub(crate) fn start(config: Config, commands: mpsc::Receiver<Command>) {
         pool: Pool::new(config, now),
         calls: FxHashMap::default(),
         watches: FxHashMap::default(),
+        app: None,
+        app_changes: Arc::default(),
         last_id: 0,
         renewal: 0,
         next_call: None,
@@ -102,6 +106,9 @@ struct Driver {
     pool: Pool,
     calls: FxHashMap<u64, Call>,
     watches: FxHashMap<(LinkId, u64), mpsc::Sender<Result<Changes, Error>>>,
+    /// Of the last answer.
+    app: Option<Arc<str>>,
+    app_changes: Arc<AtomicU64>,
     last_id: u64,
     /// The id of the last call for a lease.
     renewal: u64,
@@ -145,6 +152,7 @@ impl Driver {
                     self.pool.set_credential(&credential, now);
                     self.lease.retry_now(now);
                 }
+                Command::CountAppChanges(count) => self.app_changes = count,
             }
         }
         if self.pool.held_back_at == now

@@ -56,7 +56,12 @@ pub(crate) enum Answer {
     Secret(Secret),
     Listing(Listing),
     Written(Written),
-    Watch(Changes, mpsc::Receiver<Result<Changes, Error>>),
+    /// With the app of the connection that serves it.
+    Watch(
+        Changes,
+        mpsc::Receiver<Result<Changes, Error>>,
+        Option<Box<str>>,
+    ),
     Status(Status),
     Found(Box<Found>),
     Nothing,

@@ -2,6 +2,7 @@
 
 use std::{
     collections::hash_map::Entry,
+    sync::atomic::Ordering::SeqCst,
     task::{Context, Poll},
     time::Duration,
 };
@@ -97,6 +98,17 @@ impl Driver {
         if let Reply::Queue { ms } = reply {
             return link.stated(Duration::from_millis(ms.into()), now);
         }
+        if let (0, Reply::Status(app)) = (id, &reply) {
+            link.app = Some((*app).into());
+            return;
+        }
+        if link.app != self.app
+            && link.app.is_some()
+            && !matches!(reply, Reply::Error(_) | Reply::Pong)
+        {
+            self.app.clone_from(&link.app);
+            self.app_changes.fetch_add(1, SeqCst);
+        }
         let refused = matches!(&reply, Reply::Error(error) if is_refusal(error.code));
         link.replied(id, !refused, now);
         if matches!(reply, Reply::Written(_)) {
@@ -174,7 +186,8 @@ impl Driver {
                     through,
                     node,
                 };
-                Ok(Answer::Watch(first, rest))
+                let app = self.pool.links[index].app.as_deref().map(Box::from);
+                Ok(Answer::Watch(first, rest, app))
             }
             (reply, operation) => match operation.answer(reply, node) {
                 Some(answer) => Ok(answer),

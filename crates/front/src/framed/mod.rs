@@ -40,6 +40,10 @@ pub async fn serve(
         usage,
         hears_queue: hello.is_some_and(|hello| hello.need.is_some()),
     };
+    if client.reads_hints {
+        let app = Reply::Status(client.caller.app.as_str());
+        connection.answers.reply(0, app);
+    }
     if connection.run().await.is_ok() {
         listen::linger(connection.stream).await;
     }

@@ -94,3 +94,46 @@ fn a_write_whose_body_has_no_clear_end_is_refused() {
         assert!(answer.unwrap().unwrap().contains(" 400 "), "{request}");
     }
 }
+
+#[test]
+fn a_node_without_news_sends_on_a_client_that_its_old_view_bars() {
+    let mut port = Port::start();
+    (port.script).change_policy(PolicyChange::RevokeApp(caller().app));
+    port.script.confirm();
+    let status = |port: &Port| {
+        let head = Vec::from_iter(port.ask("GET /v1/status").take_while(|it| !it.is_empty()));
+        (
+            head[0].clone(),
+            head.iter().any(|it| it.starts_with("link: ")),
+        )
+    };
+    assert_eq!(status(&port), ("HTTP/1.1 403 Forbidden".into(), false));
+    port.script.pass(10 * script::SECOND);
+    assert_eq!(
+        status(&port),
+        ("HTTP/1.1 503 Service Unavailable".into(), true)
+    );
+}
+
+#[test]
+fn a_watch_is_told_its_app_by_the_node_that_serves_it() {
+    let (mut port, app) = (Port::start(), caller().app);
+    let mut head = port.ask("GET /v1/watch").take_while(|it| !it.is_empty());
+    port.grant_confirm();
+    assert!(head.any(|it| it == format!("kedge-app: {app}")));
+
+    let hello = Hello {
+        nonce: None,
+        need: None,
+        reads_hints: true,
+    };
+    let (mut stream, mut ping) = (port.connect(hello.protocols()), Vec::new());
+    let (id, epoch, request) = (1, 0, frames::Request::Ping);
+    frames::encode(&frames::RequestFrame { id, epoch, request }, &mut ping);
+    stream.write_all(&ping).unwrap();
+    let (reply, mut expected) = (frames::Reply::Status(app.as_str()), Vec::new());
+    frames::encode(&frames::ReplyFrame { id: 0, reply }, &mut expected);
+    let mut first = vec![0; expected.len()];
+    stream.read_exact(&mut first).unwrap();
+    assert_eq!(first, expected);
+}

@@ -14,6 +14,9 @@ use tokio::{
 
 use crate::report::print_line;
 
+/// A slip of a few digits must not put a revocation off for years.
+const LONGEST_CACHE_S: i64 = 86_400;
+
 #[derive(Args)]
 pub struct Agent {
     /// The Unix socket, which only this user can use [default: ~/.kedge/agent.sock]
@@ -28,14 +31,16 @@ pub struct Agent {
     #[arg(long, value_name = "FILE", requires = "listen")]
     token_file: Option<PathBuf>,
     // Saves a request for each repeated derive; the gain was not measured. Off, since a revocation must bite in 10 s.
-    // Turn it on for a service that derives one key often, and can bear the delay. No journal entry.
-    /// Reuse derived keys for this long, which delays a revocation by as much
+    // Turn it on for a service that derives one key often, and can bear the delay. See journal/bugs/caches-without-a-bound.md.
+    /// Reuse derived keys for this long, up to a day, which delays a revocation by as much
     #[arg(long, value_name = "SECONDS")]
+    #[arg(value_parser = clap::value_parser!(u32).range(..=LONGEST_CACHE_S))]
     cache_keys: Option<u32>,
     // Saves a round trip for each repeated read; the gain was not measured. Off, since reads must be current. Turn it on
-    // for a service that reads one secret often, and can bear an old value. No journal entry.
-    /// Reuse secrets for this long, so reads can be as much out of date
+    // for a service that reads one secret often, and can bear an old value. See journal/bugs/caches-without-a-bound.md.
+    /// Reuse secrets for this long, up to a day, so reads can be as much out of date
     #[arg(long, value_name = "SECONDS")]
+    #[arg(value_parser = clap::value_parser!(u32).range(..=LONGEST_CACHE_S))]
     cache_secrets: Option<u32>,
     /// Keep each secret under PREFIX as a file in FOLDER. Repeat for several
     #[arg(long, value_name = "PREFIX=FOLDER")]

@@ -11,7 +11,7 @@ pub mod present;
 mod rollback;
 mod secrets;
 
-use std::process::ExitCode;
+use std::{io::Write as _, process::ExitCode};
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -89,6 +89,9 @@ pub fn with_client<T>(profile: &Profile, work: impl AsyncFnOnce(Client) -> Resul
     block_on(async {
         let client = Client::from_profile(profile)?;
         let done = work(client.clone()).await;
+        if let Some(warning) = client.unsaved_renewal() {
+            let _ = writeln!(std::io::stderr(), "kedge: {warning}");
+        }
         if client.may_have_written() {
             exit::note_change();
         }

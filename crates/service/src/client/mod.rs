@@ -201,10 +201,11 @@ impl Client {
     /// Needs no confirm, so that a node that refuses can say why.
     pub fn status(&self) -> Result<serde_json::Value, Error> {
         let (gate, refusal) = (self.gate(), self.lane.service.refusal());
-        let view = view_for(gate, &self.caller)?;
+        let view = view_for(gate, &self.caller)
+            .map_err(|barred| self.why_unsure().map_or(barred, Error::from))?;
         Ok(json!({
             "node": gate.node,
-        "app": self.caller.app,
+            "app": self.caller.app,
             "state": if refusal.is_none() { "serving" } else { "refusing" },
             "reason": refusal.as_ref().map(Refusal::to_string),
             "remedy": refusal.as_ref().map(Refusal::remedy),
@@ -227,8 +228,15 @@ impl Client {
     }
 
     fn others(&self) -> Vec<(bool, String)> {
-        let view = view_for(self.gate(), &self.caller).ok().flatten();
+        let may_know = view_for(self.gate(), &self.caller).is_ok() || self.why_unsure().is_some();
+        let view = self.gate().standing().view.clone().filter(|_| may_know);
         others_in(view.as_deref(), self.gate().node)
+    }
+
+    /// A node that is cut off may not have heard of this client's app, or of its restoration.
+    fn why_unsure(&self) -> Option<Refusal> {
+        let is_out_of_touch = self.gate().is_out_of_touch();
+        (self.lane.service.plain_refusal()).or(is_out_of_touch.then_some(Refusal::NoRegistry))
     }
 
     /// If not, its connection should end. One that was barred and no longer is must come in anew.

@@ -1,0 +1,13 @@
+# A renewal was dropped unless its folder could be written
+
+**Found by** a model tester of the clients.
+
+**How it showed.** A service owned its PEM, in a folder of root's. Each `kedge get` renewed, failed to save, and said nothing. At the first certificate's end the job was locked out.
+
+**Cause.** A file is replaced through a temporary one beside it. The failure went only to a log, which commands don't show.
+
+**Fix.** A renewal is then written in place. If that fails too, the command says so on standard error.
+
+**Cost.** In such a folder the write is not atomic. Other files, such as an admin's, are still replaced or left alone.
+
+**Test.** `a_command_saves_its_renewal_in_a_folder_that_it_may_not_write_or_says_that_it_cannot`.

@@ -1,0 +1,61 @@
+"""A direct client whose certificate is replaced, or refused."""
+
+import os
+import shutil
+import socket
+import ssl
+import subprocess
+import threading
+import time
+from contextlib import suppress
+
+import kedge
+import pytest
+from conftest import KEDGE, PATIENCE, wait_until
+
+
+def test_it_takes_up_a_replaced_file_but_no_broken_one(cluster, folder, tmp_path):
+    app, pem = f"app-{folder}", tmp_path / "own.pem"
+    for line in (f"app create {app}", f"app issue {app} --out {tmp_path}/new.toml"):
+        subprocess.run(
+            [KEDGE, "--profile", cluster["admin"], *line.split()], check=True
+        )
+    shutil.copy(cluster["apps"]["demo"]["pem"], pem)
+    urls = [node["url"] for node in cluster["nodes"]]
+    with kedge.Client.direct(
+        urls, ca=cluster["ca"], cert=pem, timeout=PATIENCE
+    ) as client:
+        former, changes = client.derive("a"), client.watch(folder)
+        client.put(folder, "x")
+        next(changes)
+        pem.write_text("half writ")
+        time.sleep(1.1)
+        assert client.derive("a") == former
+        os.replace(tmp_path / "new.pem", pem)
+        wait_until(lambda: client.derive("a") != former)
+        with pytest.raises(kedge.TooOld, match="another app's"):
+            next(changes)
+
+
+@pytest.mark.parametrize(
+    "alert", ["ACCESS_DENIED", "BAD_CERTIFICATE", "CERTIFICATE_REVOKED", "UNKNOWN_CA"]
+)
+def test_a_refusal_in_the_handshake_is_forbidden(cluster, alert):
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.sni_callback = lambda *_: getattr(ssl, f"ALERT_DESCRIPTION_{alert}")
+
+    def refuse(server):
+        with server.accept()[0] as caller, suppress(OSError):
+            tls.wrap_socket(caller, server_side=True)
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        threading.Thread(target=refuse, args=[server], daemon=True).start()
+        url, pem = (
+            f"https://127.0.0.1:{server.getsockname()[1]}",
+            cluster["apps"]["demo"]["pem"],
+        )
+        with (
+            kedge.Client.direct(url, ca=cluster["ca"], cert=pem, timeout=0) as client,
+            pytest.raises(kedge.Forbidden),
+        ):
+            client.get("a")
