@@ -140,6 +140,15 @@ def test_a_rollback_restores_the_very_bytes(agent, direct, folder, old, new):
         assert direct.get(folder).value == first
 
 
+def test_a_plain_secret_stays_plain_although_it_once_was_that_json(
+    agent, direct, folder
+):
+    assert put(agent, folder, {"value": "on"}).ok
+    direct.put(folder, "off")
+    assert put(agent, folder, {"value": "on"}, cas=2).ok
+    assert direct.get(folder).value == b"on"
+
+
 def test_a_plain_secret_stays_plain_or_is_left_alone(agent, direct, folder):
     direct.put(folder, "one")
     assert send(agent, "PATCH", f"data/{folder}", {"data": {"value": "two"}}).ok

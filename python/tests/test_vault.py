@@ -233,5 +233,10 @@ def test_an_import_from_vault_reads_back_through_the_agent(
     assert run_import("wrong").returncode == 7
     assert json.loads(run_import("root").stdout)["created"] == 3
     assert json.loads(run_import("root").stdout)["unchanged"] == 3
+    if version == 2:
+        assert b"is to delete" not in run_import("root").stderr
+        source.update_metadata(folder, delete_version_after="1h")
+        source.create_or_update_secret(folder, secret={"name": folder, "n": 2**53})
+        assert b"Vault is to delete 1 later" in run_import("root").stderr
     for name in names:
         assert read(agent.secrets.kv.v2, name)["data"] == {"name": name, "n": 2**53}

@@ -1,7 +1,7 @@
 //! Reading the current secrets of a Vault KV mount, version 1 or 2. Each keeps its path in the mount.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     env,
     net::IpAddr,
     time::{Duration, SystemTime},
@@ -36,6 +36,18 @@ struct Vault {
 #[derive(Deserialize)]
 struct Data<T> {
     data: T,
+}
+
+#[derive(Deserialize)]
+struct Version {
+    data: Option<Box<RawValue>>,
+    metadata: Option<Metadata>,
+}
+
+#[derive(Deserialize)]
+struct Metadata {
+    /// Empty, unless `delete_version_after` applies.
+    deletion_time: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -80,11 +92,18 @@ pub(super) async fn read(path: &str) -> Result<Vec<Entry>> {
     })?;
     let start = start.trim_end_matches('/');
 
-    let root = &under("data/");
+    let (root, ending) = (&under("data/"), RefCell::new(Vec::new()));
     let read = async |name: String| {
         let path = format!("{root}{name}");
         let value: Option<Box<RawValue>> = match versioned {
-            true => vault.get(&path, false).await?.map(|Data { data }| data),
+            true => vault.get(&path, false).await?.and_then(|it: Version| {
+                let end = it.metadata.and_then(|it| it.deletion_time);
+                let ends = it.data.is_some() && end.is_some_and(|it| !it.is_empty());
+                ending
+                    .borrow_mut()
+                    .extend(ends.then(|| format!("{name:?}")));
+                it.data
+            }),
             false => vault.get(&path, false).await?,
         };
         let value = value.map(|value| value.get().to_owned().into());
@@ -119,6 +138,11 @@ pub(super) async fn read(path: &str) -> Result<Vec<Entry>> {
     if !deleted.is_empty() {
         let (count, names) = (deleted.len(), examples(&deleted));
         eprintln!("Left out {count} whose newest version is deleted in Vault:{names}");
+    }
+    let ending = ending.take();
+    if !ending.is_empty() {
+        let (count, names) = (ending.len(), examples(&ending));
+        eprintln!("Vault is to delete {count} later. Here they stay until you delete them:{names}");
     }
     Ok(entries.into_iter().flatten().chain(itself).collect())
 }

@@ -1,0 +1,13 @@
+# A conditional write turned a plain secret into JSON
+
+**Found by** a model tester of the clients.
+
+**How it showed.** A secret had been `{"value":"on"}`, and was then made plain as `off`. Vault's write of `value=on` with `cas` stored the JSON, and so did all later writes.
+
+**Cause.** `vault kv rollback` sends just that request, so the agent stored the bytes of any kept version that was equal. This had been seen before, and judged no bug.
+
+**Fix.** A write of the one field to a plain secret stays plain first. Of the two meanings, that is the one which the secret's present readers can read.
+
+**Cost.** Vault's rollback from a plain value to JSON of that one field gives the plain value. `kedge rollback` gives the bytes. The other way round, such a write to a JSON secret still counts as a rollback to an equal plain version, since that is how a secret that turned JSON by mistake is mended.
+
+**Test.** `test_a_plain_secret_stays_plain_although_it_once_was_that_json`.
