@@ -27,3 +27,9 @@ nothing tells when the clocks had gone wrong. Now every time before a correction
 is over a week away. Sparing none would let one error of years keep every rollback from exiting with 0. It errs only if the cluster
 had run for over a week with its time over a week ahead. `dates_are_in_doubt_where_cluster_time_was_set_or_is_behind` shows it.
 The same tester's write from a time that had been 80 s behind had that cause too.
+
+**That last gap needed a place in the log.** After a week with the time over a week ahead, or after a small leap and then a large one, a write from before the correction has a
+date that is no longer in the future. No date tells it from a later write. The registry now notes the head's height at each correction. A node vouches for no timeline
+in which a change up to that height has such a date. For changes that the nodes have forgotten, the command checks that every version dated after the time is among those that they
+remember, where it had checked only the newest. It costs 8 bytes for each remembered change. Not taken: dropping the week's rule, after which one error of a month would keep every
+rollback from exiting with 0 for a month. `a_change_from_before_a_correction_is_not_taken_for_a_later_one` and `a_version_that_is_dated_after_the_time_must_be_among_the_changes` show it.

@@ -14,7 +14,7 @@ use kedge_core::{
     frames::Change,
     ids::{AppId, Hash},
     log::{Block, ERA_SHIFT, Header, Space},
-    query::{Period, Timeline, Turn},
+    query::{CLOCK_SLACK_S, Period, Timeline, Turn},
     status::Refusal,
 };
 use parking_lot::RwLock;
@@ -65,6 +65,8 @@ struct AppChanges {
 
 struct Noted {
     version: u64,
+    /// Of its block.
+    height: u64,
     /// Counts as `names_start` does.
     name_start: u32,
     name_len: u16,
@@ -178,6 +180,20 @@ impl History {
         later.map(|(mount, _)| mount.clone()).collect()
     }
 
+    /// For a period that begins after cluster time was last set, which was at this height. If the time had long been
+    /// ahead, what came before can bear a date that is no longer in the future.
+    pub fn check_order(&self, app: AppId, period: &Period, set_at: u64) -> Result<(), Error> {
+        let recent = self.0.read();
+        let changes = recent.apps.get(&app).into_iter().flat_map(|it| &it.changes);
+        let mut dates = (changes.take_while(|it| it.height <= set_at)).map(|it| it.turn.time_s);
+        let latest_s = period.clock_s.saturating_add(CLOCK_SLACK_S);
+        if dates.any(|it| period.after_s < it && it <= latest_s) {
+            let why = "a change from before cluster time was set is dated after that time";
+            return Err(Error::new(Code::TooOld, why));
+        }
+        Ok(())
+    }
+
     /// The period's prefix is as the app stores it.
     pub fn timeline(&self, app: AppId, period: &Period) -> Result<Timeline, Error> {
         let (recent, mut page) = (self.0.read(), Timeline::default());
@@ -281,6 +297,7 @@ impl Recent {
         let app = self.apps.entry(app).or_default();
         let change = Noted {
             version,
+            height: self.height,
             name_start: app.names_start.wrapping_add(app.names.len() as u32),
             name_len: name.len() as u16,
             deleted,
@@ -379,6 +396,31 @@ mod tests {
         assert_eq!(
             [99, 1000].map(|it| has_all(&history, BUSY, it)),
             [false, true]
+        );
+    }
+
+    #[test]
+    fn a_change_from_before_a_correction_is_not_taken_for_a_later_one() {
+        let (history, mut parent) = (History::default(), Header::genesis());
+        // Two while the time is ahead, and one after it was set back to 1,000.
+        for date_s in [1500, 9_000_000, 1600] {
+            let block = block_after(&parent, &[(BUSY, "a")]);
+            history.apply(&block, || Some(date_s));
+            parent = block.header().clone();
+        }
+        let is_sure = |app, after_s, clock_s| {
+            let period = Period {
+                prefix: String::new(),
+                after_s,
+                after: None,
+                needs_all: true,
+                clock_s,
+            };
+            history.check_order(app, &period, 2).is_ok()
+        };
+        assert!(!is_sure(BUSY, 1100, 1700));
+        assert!(
+            is_sure(BUSY, 1550, 1700) && is_sure(BUSY, 1100, 1200) && is_sure(QUIET, 1100, 1700)
         );
     }
 

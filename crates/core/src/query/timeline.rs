@@ -13,7 +13,7 @@ use crate::{
 pub const CLOCK_SLACK_S: u32 = 60;
 /// How far a write's date can be ahead of cluster time.
 const DATES_LEAD_S: u32 = 5;
-/// How long a cluster may run with its time over a week ahead, and `status` saying so, before the admins set it.
+/// A correction from further ahead casts doubt only on the changes that came before it.
 const LONGEST_AHEAD_S: u32 = 7 * 86_400;
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

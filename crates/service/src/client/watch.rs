@@ -58,6 +58,7 @@ impl Client {
             let now_s = (service.gate.time_ms() / 1000) as u32;
             // † A node dates its memory by cluster time, so one that began while that was set back claims too much.
             period.check_dates(&view.policy.time_corrections, now_s)?;
+            (service.history).check_order(app, period, view.policy.corrected_at_height)?;
         }
         turns::pause().await;
         let stored = Period {

@@ -157,6 +157,7 @@ fn inherit(view: &mut View, old: &Policy, registry_ca: &[u8], time_ms: u64) {
         replicas: new.replicas,
         min_nodes: new.min_nodes,
         custody: new.custody,
+        corrected_at_height: 0,
         ..old.clone()
     };
     let roots = &old.custody.roots;

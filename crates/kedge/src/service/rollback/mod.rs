@@ -22,7 +22,7 @@ use kedge_core::{
 };
 use serde_json::{Value, json};
 
-use self::plan::{Judge, Lifetime, Since, Step, current, has_changed_since};
+use self::plan::{Judge, Lifetime, Since, Step, current};
 use super::patience::Patience;
 use crate::{
     exit,
@@ -41,8 +41,8 @@ pub struct Rollback {
     /// Only show what it would do
     #[arg(long)]
     dry_run: bool,
-    // Lets a script roll back. Off, since a wrong time or prefix changes many secrets. Use it after --dry-run. No
-    // journal entry.
+    // Lets a script roll back. Off, since a wrong time or prefix changes many secrets. Use it after --dry-run.
+    // See journal/switches-that-stay-off.md.
     /// Don't ask first
     #[arg(long, conflicts_with = "dry_run")]
     yes: bool,
@@ -121,17 +121,18 @@ impl Asker<'_> {
         let unlisted = changes.keys().filter(|it| !histories.contains_key(*it));
         let mut unlisted = self.histories(Vec::from_iter(unlisted.cloned())).await?;
         histories.append(&mut unlisted);
-        // Below format 4, a node that started while the time was set back takes its memory for longer than it is.
-        let is_missed = |(name, it)| has_changed_since(it, time_s) && !changes.contains_key(name);
+        let mut judge = Judge {
+            time_s,
+            latest_s: now_s().saturating_add(CLOCK_SLACK_S),
+            sees_all: true,
+        };
+        // A node may have started while the time was set back, or since it was ahead.
+        let is_missed = |(name, it)| judge.is_missed(it, changes.get(name));
         if plan.blind.is_none() && histories.iter().any(is_missed) {
             let why = "the key nodes don't remember a change that a history shows";
             plan.blind = Some(Error::new(Code::TooOld, why));
         }
-        let judge = Judge {
-            time_s,
-            latest_s: now_s().saturating_add(CLOCK_SLACK_S),
-            sees_all: plan.blind.is_none(),
-        };
+        judge.sees_all = plan.blind.is_none();
         let needed = async |(name, mut history): (String, History)| {
             let since = changes.get(&name);
             let step = judge.step(&history, since);

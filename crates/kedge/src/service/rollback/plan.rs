@@ -43,6 +43,7 @@ pub enum Lifetime {
 #[derive(Clone, Copy)]
 pub struct Since {
     first: Turn,
+    first_version: u64,
     /// With its version.
     last: (u64, Turn),
     was_erased: bool,
@@ -63,6 +64,7 @@ impl Since {
     pub fn then(earlier: Option<Self>, last: (u64, Turn), time_s: u32) -> Option<Self> {
         (last.1.time_s > time_s).then(|| Self {
             first: earlier.map_or(last.1, |it| it.first),
+            first_version: earlier.map_or(last.0, |it| it.first_version),
             last,
             was_erased: last.1.erases || earlier.is_some_and(|it| it.was_erased),
         })
@@ -97,6 +99,16 @@ impl Judge {
         match self.sees_all {
             true => by_changes(history, then, since?),
             false => self.by_history(history, then, since),
+        }
+    }
+
+    /// Whether the history dates a change after the time, and the nodes don't remember it as such.
+    pub fn is_missed(&self, history: &History, since: Option<&Since>) -> bool {
+        let is_later = |it: &&Kept| self.time_s < it.created_s && it.created_s <= self.latest_s;
+        match since {
+            None => has_changed_since(history, self.time_s),
+            Some(since) => (history.revisions.iter().filter(is_later))
+                .any(|it| !it.is_destroyed && it.version < since.first_version),
         }
     }
 
@@ -179,7 +191,7 @@ pub fn current(history: &History) -> Option<&Kept> {
     history.revisions.last().filter(|it| is_live(it))
 }
 
-pub fn has_changed_since(history: &History, time_s: u32) -> bool {
+fn has_changed_since(history: &History, time_s: u32) -> bool {
     (history.revisions.last()).is_some_and(|it| {
         it.created_s > time_s || (!it.is_destroyed && it.deleted_s > Some(time_s))
     })
@@ -236,4 +248,33 @@ fn it_does_not_guess_at_a_version_whose_date_is_wrong_or_missing() {
         Some(Step::Restore(2))
     );
     assert_eq!(step(&[(0, Some(60))]), Some(hidden));
+}
+
+#[test]
+fn a_version_that_is_dated_after_the_time_must_be_among_the_changes() {
+    let kept = |(version, created_s)| Kept {
+        version,
+        number: version,
+        created_s,
+        ..Kept::default()
+    };
+    let history = History {
+        revisions: [(1, 10), (2, 60), (3, 70)].map(kept).into(),
+        ..History::default()
+    };
+    let turn = Turn {
+        time_s: 70,
+        before: None,
+        after: Shown::Value(0),
+        end: End::Never,
+        erases: false,
+    };
+    let judge = Judge {
+        time_s: 50,
+        latest_s: 100,
+        sees_all: true,
+    };
+    let is_missed =
+        |first| judge.is_missed(&history, Since::then(None, (first, turn), 50).as_ref());
+    assert_eq!([2, 3].map(is_missed), [false, true]);
 }
