@@ -194,10 +194,7 @@ async def run(cluster: Cluster, record: Record, options: argparse.Namespace) -> 
             await grow(cluster, load, record, size)
         await load.finish_requests()
         await asyncio.sleep(LONGEST_TTL + EXPIRY_PATIENCE)
-        before = len(record.calls)
         await load.read_back()
-        if any(call.status not in (200, 404) for call in record.calls[before:]):
-            record.troubles.append("the calm cluster refused a read")
         record.trails = await archive.search(audited)
     except Stuck as stuck:
         record.troubles.append(str(stuck))

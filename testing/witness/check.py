@@ -18,6 +18,7 @@ from .record import (
     Crowd,
     Duty,
     Record,
+    Sample,
     Silence,
     Trail,
     Undone,
@@ -387,10 +388,15 @@ def _flat(record: Record, verdict: Verdict) -> None:
                 verdict.notes.append(text)
 
 
+def _answers(sample: Sample) -> int:
+    return sum(int(each.partition("=")[2]) for each in sample.answers.split())
+
+
 def _silence(record: Record, silence: Silence, verdict: Verdict) -> None:
     """Only a request sent in the silence counts against it, so that an answer that is merely slow never does."""
     # A revocation's silence, or one that holds for agents too, has allowed for leases already.
-    grace = 0 if silence.ordered or not (silence.vias or silence.clients) else LEASE
+    is_spared = silence.spares_leases and (silence.vias or silence.clients)
+    grace = LEASE if is_spared and not silence.ordered else 0
     last, began = silence.ordered, dict[str, float]()
     for call in record.calls:
         began[call.write] = min(call.sent, began.get(call.write, call.sent))
@@ -425,6 +431,20 @@ def _silence(record: Record, silence: Silence, verdict: Verdict) -> None:
     for first, second in zip(own[::2], own[1::2]):
         same = (first.height, first.answers) == (second.height, second.answers)
         verdict.require("P3", same, first, "went on to", second)
+    # Between two pairs the network delivers what it has held. That can end only what began before the revocation.
+    for before, after in zip(own[1::2], own[2::2]):
+        earlier = (
+            s for s in record.samples if s.at < before.at and s.node != after.node
+        )
+        newest = max((s.height for s in earlier), default=before.height)
+        verdict.require("P3", after.height <= newest, after, "has blocks above", newest)
+        held = sum(
+            call.sent < silence.ordered and call.ended > silence.deaf_since
+            for call in record.calls
+            if call.via == after.node or call.via.startswith("agent")
+        )
+        late = _answers(after) - _answers(before)
+        verdict.require("P3", late <= held, before, "went on to", after)
     verdict.notes.append(
         f"{silence.why} last answer {last - silence.ordered:.2f} s later"
     )

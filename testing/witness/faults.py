@@ -226,12 +226,12 @@ async def roll_back_every_node(hosts: Hosts) -> None:
         node.mend()
     # Keys need no data, so a node derives until it finds the data missing.
     start, why = monotonic(), "every node is rolled back:"
-    await sleep(8)
-    await hosts.silent("P4", why, nodes, 3)
+    await sleep(LEASE + 3)
     vias = [node.name for node in nodes]
-    hosts.record.silences.append(
-        Silence("P2", why, start, monotonic(), vias, spared_ops=["derive"])
-    )
+    hosts.record.silences += [
+        Silence("P4", why, start + LEASE, monotonic(), vias, spares_leases=False),
+        Silence("P2", why, start, monotonic(), vias, spared_ops=["derive"]),
+    ]
     for node in hosts.rng.sample(nodes, len(nodes) // 2 + 1):
         node.kill()
         await node.restore_disk("good")
@@ -327,10 +327,12 @@ async def revoke_a_frozen_node_and_its_clients(hosts: Hosts) -> None:
     victim.freeze()
     # It keeps its peers or loses them, but never hears from the registry.
     deaf_to = rng.choice((cluster.replicas, cluster.servers))
+    deaf_since = monotonic()
     await cluster.cut((host, victim) for host in deaf_to)
     await cluster.admin("node", "revoke", victim.id)
     now, why = monotonic(), f"{victim.name} is revoked:"
     silences = [Silence("P3", why, now + REVOCATION, inf, [victim.name], ordered=now)]
+    silences[0].deaf_since = deaf_since
     for client in clients:
         await cluster.admin("app", "revoke", APPS[0], "--instance", client)
         now, why = monotonic(), f"{client} is revoked:"
@@ -344,6 +346,7 @@ async def revoke_a_frozen_node_and_its_clients(hosts: Hosts) -> None:
     joiner.start()
     load.add_node(joiner)
     await sleep(now + REVOCATION - monotonic())
+    await asyncio.gather(*map(load.sample, cluster.nodes))
     # First leases: for an honest client that knows only the revoked node, and for a revoked one that starts only now.
     new = await load.newcomer(victim)
     seeds = cluster.seeds(victim, rng.choice(([], cluster.replicas)))

@@ -9,17 +9,18 @@ import random
 import re
 import signal
 import ssl
-from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import replace
+from functools import partial
 from itertools import count
 from math import inf
 from pathlib import Path
 from time import monotonic
 
-from .cluster import REGIONS, Cluster
+from .cluster import REGIONS, Cluster, Stuck
 from .host import DIRECT_PORT, METRICS_PORT, Host
-from .record import INFORMATIVE, Call, Record, Sample, Span, Stream
+from .record import INFORMATIVE, Call, Figure, Record, Sample, Span, Stream
 from .recorder import digest, send, watch
 from .wire import BROKEN, Route
 
@@ -29,6 +30,8 @@ MARK = "kingfisher"
 HOT = [f"hot/{MARK}{end}" for end in ("", "/a b", "/a+b", "/100%41", "/é鍵", "2")]
 MOST_IN_FLIGHT = 12  # on one route
 LONGEST_TTL = 4
+# Long enough for a new leader and a new sequencer, on a busy machine.
+LONGEST_STALL = 15
 
 Ask = Callable[[Route], Coroutine[None, None, None]]
 
@@ -421,13 +424,27 @@ class Load:
         """Reads each secret once more, and lists them all at every node."""
         for app in APPS:
             routes = [self.route(f"{app}-plain", node) for node in self.cluster.nodes]
-            await asyncio.gather(*(self.list(route, "", 100) for route in routes))
+            lists = (partial(self.list, route, "", 100) for route in routes)
+            await asyncio.gather(*map(self._insist, lists))
             names = [name for owner, name in self.names if owner == app]
             for start in range(0, len(names), 50):
                 some = names[start : start + 50]
-                await asyncio.gather(
-                    *(self.read(self.rng.choice(routes), "get", n) for n in some)
+                reads = (
+                    partial(self.read, self.rng.choice(routes), "get", n) for n in some
                 )
+                await asyncio.gather(*map(self._insist, reads))
+
+    async def _insist(self, ask: Callable[[], Awaitable[Call]]) -> None:
+        """A busy machine stalls the proxies, which to a node is a cut. So a refusal is late, unless it lasts."""
+        deadline, refusals = monotonic() + LONGEST_STALL, 0
+        while (call := await ask()).status not in (200, 404):
+            if monotonic() > deadline:
+                raise Stuck(f"the calm cluster keeps refusing {call}")
+            refusals += 1
+            await asyncio.sleep(0.2)
+        if refusals:
+            what = f"refusals by the calm cluster before {call}"
+            self.record.figures.append(Figure("timely", what, refusals, most=0))
 
     async def measure_own_delays(self) -> None:
         while True:

@@ -148,6 +148,10 @@ class Silence:
     ordered: float = 0  # for a revocation: when the admin's command returned
     below: float = inf  # it forbids only older versions or generations than this
     spared_ops: list[str] = field(default_factory=list)
+    # Whether a derive that tells the time may go on for a lease's length.
+    spares_leases: bool = True
+    # For a revoked node: since when the network has held back what is sent to it.
+    deaf_since: float = inf
 
     def covers(self, via: str, client: str, op: str) -> bool:
         if op in self.spared_ops:

@@ -11,7 +11,7 @@ from time import monotonic
 from typing import Any
 
 from .check import KEPT
-from .cluster import PATIENCE, Stuck, attempt
+from .cluster import NEWEST_FORMAT, PATIENCE, Stuck, attempt
 from .faults import Hosts, since_3
 from .load import MARK
 from .record import INFORMATIVE, Call, Record, Undone
@@ -120,6 +120,10 @@ async def undo_a_deploy_while_leaders_die(hosts: Hosts) -> None:
 
     lost = {"too old", "erased"}
 
+    def remembers(report: dict[str, Any]) -> bool:
+        """Most nodes run throughout, so only one of an earlier release can be short of the changes."""
+        return report["shows_all_erased"] or cluster.format == NEWEST_FORMAT
+
     async def note(by: str, report: dict[str, Any] | None, was: dict[str, str]) -> None:
         await sleep(0.3)
         await cluster.wait_safe()
@@ -132,7 +136,7 @@ async def undo_a_deploy_while_leaders_die(hosts: Hosts) -> None:
             entry = Undone(by, name, due, before, latest, shown, listed.get(name, ""))
             if report:
                 entry.is_lost = kinds[name] in lost
-                entry.must_say = kinds[name] != "erased" or report["shows_all_erased"]
+                entry.must_say = kinds[name] != "erased" or remembers(report)
             hosts.record.undone.append(entry)
             secrets.values[name] = shown[0]
 
@@ -150,7 +154,7 @@ async def undo_a_deploy_while_leaders_die(hosts: Hosts) -> None:
         raise Stuck(f"a second rollback failed: {again.stderr}")
     report = json.loads(again.stdout)
     # Its own write has pushed that version out, so only the nodes' memory of the changes can vouch for it.
-    if not report["shows_all_erased"]:
+    if not remembers(report):
         lost.add("oldest kept")
     await note("a second rollback", report, dict(secrets.values))
     await secrets.put(f"{PREFIX}new0")

@@ -65,7 +65,12 @@ class Upgrade:
         host.start()
         await asyncio.sleep(0.5)
         await self.cluster.wait_safe()
-        # The guide asks for both.
+        # The guide asks for both. But SAFE says that every replica votes, which an earlier release said too soon.
+        if host.role == "registry" and kedge == self.new:
+            is_false = not await host.is_ready()
+            self.hosts.measured(
+                "status", "SAFE beside a replica that is not ready", is_false, most=0
+            )
         deadline = monotonic() + PATIENCE
         while not await host.is_ready():
             if monotonic() > deadline:

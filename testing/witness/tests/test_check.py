@@ -1,6 +1,7 @@
 """The checker passes a right record, and fails each doctored copy of it under the right promise."""
 
 from dataclasses import replace
+from math import inf
 
 import pytest
 
@@ -534,6 +535,38 @@ def test_a_restored_client_may_be_served_again():
     record.samples += [Sample("node-1", at, "hash", at, "") for at in (100, 101)]
     calls["back"] = call(100, "get", 404, via="node-1")
     assert judged(calls, record).exit_code() == 0
+
+
+@pytest.mark.parametrize(
+    ("height", "answers", "deaf_since", "broken"),
+    [
+        (10, "get=9", inf, []),
+        (11, "get=9", inf, ["P3"]),
+        (9, "get=10", 18, []),
+        (9, "get=11", 18, ["P3"]),
+        (9, "get=10", inf, ["P3"]),
+    ],
+)
+def test_a_revoked_node_ends_only_what_the_network_had_held(
+    height, answers, deaf_since, broken
+):
+    calls, record = right()
+    silence = next(it for it in record.silences if it.ordered and it.vias)
+    silence.ordered, silence.deaf_since = 19, deaf_since
+    calls["held"] = call(18.5, "get", 503, via="node-1")
+    record.samples.append(Sample("node-0", 30, "hash", 10, ""))
+    record.samples += [Sample("node-1", at, "hash", height, answers) for at in (32, 33)]
+    assert list(judged(calls, record).broken) == broken
+
+
+def test_a_node_whose_data_is_gone_has_no_lease_for_a_derive_that_tells_the_time():
+    calls, record = right()
+    record.silences.append(
+        Silence("P4", "rolled back", 16, 18, ["node-0"], spares_leases=False)
+    )
+    for each in calls.values():
+        each.tells_time = True
+    assert "P4" in judged(calls, record).broken
 
 
 def test_one_unknown_write_explains_only_one_change():

@@ -25,9 +25,10 @@ FAULTS = [
     "back_up_while_nodes_die_and_restore",
     "rotate_the_secret_while_leaders_die",
     "rotate_and_disable_a_named_key",
+    "undo_a_deploy_while_leaders_die",
 ]
 # Only the long runs test these.
-LONG = {"custody", "destroyed", "rollback"}
+LONG = {"custody", "destroyed"}
 
 
 def test_no_answer_is_wrong_and_service_returns(tmp_path_factory):
@@ -53,7 +54,7 @@ def test_no_answer_is_wrong_and_service_returns(tmp_path_factory):
         out,
         *options,
     ]
-    subprocess.run(command, cwd=ROOT, check=False, timeout=540)
+    subprocess.run(command, cwd=ROOT, check=False, timeout=1200)
     record = Record.load(out / "record.json")
     verdict = check(record)
     # On two busy cores an answer may be late, but never wrong.
