@@ -28,6 +28,17 @@ def test_a_client_of_one_node_learns_of_a_standby_and_outlives_that_node(cluster
             os.kill(home["pid"], signal.SIGCONT)
 
 
+def test_so_does_one_that_only_watches(cluster, folder, direct):
+    url, pem = cluster["nodes"][0]["url"], cluster["apps"]["demo"]["pem"]
+    with kedge.Client.direct(
+        url, ca=cluster["ca"], cert=pem, timeout=PATIENCE
+    ) as client:
+        changes, servers = client.watch(folder), client._transport._servers
+        wait_until(
+            lambda: direct.put(folder, "x") and next(changes) and servers._standby
+        )
+
+
 def test_a_long_job_waits_out_a_rate_for_longer_than_its_time_out(cluster, tmp_path):
     admin = [KEDGE, "--profile", cluster["admin"], "app"]
     for order in (

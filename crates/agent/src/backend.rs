@@ -20,7 +20,7 @@ use kedge_core::{
 };
 use tokio::{
     sync::{Mutex, OwnedMutexGuard},
-    time::timeout,
+    time::{Instant, timeout},
 };
 
 use crate::{cache::Cache, token};
@@ -29,7 +29,7 @@ use crate::{cache::Cache, token};
 const CACHED_KEYS: usize = 65_536;
 /// At most 256 MiB of the longest values.
 const CACHED_SECRETS: usize = 4096;
-/// In an outage each turn is long, so a patch then goes ahead without one.
+/// After this a patch goes ahead without one.
 const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_secs(30);
 
 /// How long answers may be reused. By default, none is.
@@ -38,6 +38,9 @@ pub struct Caching {
     pub keys: Option<Duration>,
     pub secrets: Option<Duration>,
 }
+
+/// When the patch whose turn it was last found the cluster unavailable.
+pub(crate) type Outage = Option<(Instant, Error)>;
 
 pub(crate) struct Backend {
     pub client: Client,
@@ -48,7 +51,7 @@ pub(crate) struct Backend {
     histories: Option<Cache<(u64, String), Option<History>>>,
     /// A cluster's format never falls, so only a "no" is asked again.
     keeps_histories: AtomicBool,
-    turns: parking_lot::Mutex<HashMap<String, Weak<Mutex<()>>>>,
+    turns: parking_lot::Mutex<HashMap<String, Weak<Mutex<Outage>>>>,
 }
 
 impl Backend {
@@ -107,8 +110,12 @@ impl Backend {
         Ok(history)
     }
 
-    /// Patches of one secret that run together would make each other start over.
-    pub async fn turn_to_patch(&self, name: &str) -> Option<OwnedMutexGuard<()>> {
+    /// Patches of one secret that run together would make each other start over. Those that wait share an outage's error.
+    pub async fn turn_to_patch(
+        &self,
+        name: &str,
+    ) -> Result<Option<OwnedMutexGuard<Outage>>, Error> {
+        let came = Instant::now();
         let line = {
             let mut turns = self.turns.lock();
             turns.retain(|_, it| it.strong_count() > 0);
@@ -116,7 +123,11 @@ impl Backend {
             turns.insert(name.into(), Arc::downgrade(&line));
             line
         };
-        timeout(LONGEST_WAIT_FOR_TURN, line.lock_owned()).await.ok()
+        let turn = timeout(LONGEST_WAIT_FOR_TURN, line.lock_owned()).await.ok();
+        match turn.as_deref() {
+            Some(Some((at, error))) if came < *at => Err(error.clone()),
+            _ => Ok(turn),
+        }
     }
 
     pub async fn keeps_histories(&self) -> Result<bool, Error> {

@@ -110,3 +110,20 @@ fn each_record_is_exported_once_and_each_gap_is_named() {
     );
     assert_eq!(export(&cluster, "--cursor place").0, Some(0));
 }
+
+#[test]
+fn a_member_whose_release_is_revoked_has_given_no_trail_and_lost_none() {
+    let cluster = Cluster::start();
+    cluster.curl("demo", 0).put("name", "value").ok();
+    let export = || cluster.admin(&["audit", "export"]);
+    wait_until("its record", || export().text().contains(r#""put""#));
+    cluster.admin(&["release", "revoke", common::KEDGE]).ok();
+    let exported = export();
+    assert!(!exported.text().contains(r#""gap""#));
+    assert!(
+        exported.stderr.contains("no process has its slot"),
+        "{}",
+        exported.stderr
+    );
+    assert_eq!(exported.code, Some(5));
+}

@@ -213,6 +213,60 @@ fn an_owner_renews_a_file_whose_group_it_is_not_in() {
 }
 
 #[test]
+fn a_restore_goes_on_past_a_name_that_a_share_has_taken() {
+    let cluster = Cluster::start();
+    admin(&cluster, "app create ops");
+    for name in ["@ops/db/copy", "later"] {
+        put(&cluster, "demo", name, "good");
+    }
+    admin(&cluster, "app share ops db/ --with demo");
+    admin(&cluster, "backup --out file");
+    put(&cluster, "demo", "later", "bad");
+    let restored = cluster.admin(&["restore", "file", "--app", "demo"]);
+    assert_eq!(restored.code, Some(3), "{}", restored.stderr);
+    assert!(restored.text().contains("@ops/db/copy"));
+    assert_eq!(shell(&cluster, "k get later").run().ok(), "good");
+}
+
+#[test]
+fn an_agent_whose_role_is_gone_is_not_healthy() {
+    let cluster = Cluster::start();
+    admin(&cluster, "app role demo api --read db/");
+    admin(&cluster, "app issue demo --role api --out job.toml");
+    let _agent = agent(&cluster, "--profile job.toml");
+    let curl = Curl::through(&cluster.path("socket"));
+    let is_healthy = || curl.request("GET", "/v1/sys/health", &[], b"").status == 200;
+    wait_until("health", is_healthy);
+    admin(&cluster, "app role demo api --delete");
+    wait_until("its end", || !is_healthy());
+    admin(&cluster, "app role demo api --read db/");
+    wait_until("its return", is_healthy);
+}
+
+#[test]
+fn patches_that_wait_for_each_other_share_an_outage() {
+    let cluster = Cluster::start();
+    let (_agent, curl) = (agent(&cluster, ""), Curl::through(&cluster.path("socket")));
+    let send = |method| {
+        curl.request(method, "/v1/secret/data/a", &[], br#"{"data": {"a": 1}}"#)
+            .status
+    };
+    wait_until("the agent", || send("POST") == 200);
+    (cluster.manifest.nodes.iter()).for_each(|it| signal(it.pid, Signal::STOP));
+    let began = std::time::Instant::now();
+    let statuses = thread::scope(|scope| {
+        [(); 6]
+            .map(|()| scope.spawn(|| send("PATCH")))
+            .map(|it| it.join().unwrap())
+    });
+    let took = began.elapsed();
+    (cluster.manifest.nodes.iter()).for_each(|it| signal(it.pid, Signal::CONT));
+    assert_eq!(statuses, [503; 6]);
+    // In turn they take 29 s.
+    assert!(took.as_secs() < 22, "{took:?}");
+}
+
+#[test]
 fn an_agent_is_not_ready_while_a_change_waits_for_the_rate() {
     let (cluster, metrics) = (Cluster::start(), format!("{}:9100", own_ip()));
     let _agent = agent(&cluster, &format!("--render db/=db --metrics {metrics}"));

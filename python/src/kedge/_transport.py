@@ -189,6 +189,8 @@ class Transport:
                             if not (line := response.readline()).endswith(b"\n"):
                                 break
                             yield line
+                            # A program that only watches needs a standby too.
+                            self._begin()
                             if (
                                 isinstance(connection, Connection)
                                 and connection.is_outdated()

@@ -33,7 +33,7 @@ pub enum Command {
         /// An executable or its measurement
         release: PathBuf,
         // Works with no registry. Off, since the registry then does not list the release. Use it when the registry is
-        // stopped. No journal entry.
+        // stopped. See journal/switches-that-stay-off.md.
         /// Don't tell the registry, as when it is stopped
         #[arg(long)]
         offline: bool,

@@ -23,7 +23,7 @@ pub struct Agent {
     #[arg(long, value_name = "PATH", conflicts_with = "listen")]
     socket: Option<PathBuf>,
     // Serves clients that can't use a Unix socket, as most of Vault's. Off, since any local process can reach a port,
-    // and only a token guards it. Turn it on for such a client. No journal entry.
+    // and only a token guards it. Turn it on for such a client. See journal/switches-that-stay-off.md.
     /// Serve plain HTTP on this loopback address instead
     #[arg(long, value_name = "127.0.0.1:PORT", requires = "token_file")]
     listen: Option<SocketAddr>,

@@ -45,8 +45,8 @@ pub struct Put {
     /// Only if the secret does not exist
     #[arg(long, conflicts_with = "if_version")]
     create: bool,
-    // Off, since a failed pipe would replace a secret with nothing. Use it when the value is meant to be empty. No
-    // journal entry.
+    // Off, since a failed pipe would replace a secret with nothing. Use it when the value is meant to be empty.
+    // See journal/switches-that-stay-off.md.
     /// Store an empty value, which otherwise is taken for a failed pipe
     #[arg(long)]
     allow_empty: bool,

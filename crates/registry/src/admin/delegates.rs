@@ -33,6 +33,9 @@ pub struct Members {
     pub branches: kedge_core::branches::Branches,
     #[serde(with = "kedge_core::format::since_4")]
     pub lineup: Option<Lineup>,
+    /// Those that may come back to a slot that has no process, as after their release was revoked.
+    #[serde(with = "kedge_core::format::since_4")]
+    pub absent: Vec<NodeId>,
 }
 
 /// What it takes to tell the present replicas from former ones.

@@ -91,7 +91,11 @@ impl Registry {
                 sequences: status.sequencer == Some(slot.node),
             })
         });
+        let absent = (view.slots.values())
+            .filter(|it| it.incarnation.is_none() && view.format >= Format::V4)
+            .filter(|it| !view.policy.banned_platforms.contains(&it.node));
         Members {
+            absent: absent.map(|it| it.node).collect(),
             format: view.format,
             era: view.era,
             epoch: view.epoch,

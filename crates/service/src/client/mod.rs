@@ -195,7 +195,14 @@ impl Client {
 
     /// Whether the node would answer all that this client may ask.
     pub fn ping(&self) -> Result<(), Error> {
-        self.gate().authorize(&self.caller).map(drop)
+        let gate = self.gate();
+        gate.authorize(&self.caller)?;
+        // A role that is missing allows nothing.
+        let standing = gate.standing();
+        standing.view.iter().try_for_each(|view| {
+            let app = view.authorize(&self.caller, gate.time_ms())?;
+            view.policy.role_of(app, &self.caller).map(drop)
+        })
     }
 
     /// Needs no confirm, so that a node that refuses can say why.

@@ -116,7 +116,9 @@ impl Export {
                 let spool = tempfile::tempdir()?;
                 let seen = run.cursor.trails.entry(trail.node).or_default();
                 let fetch = |it| fetch(operator, &registry, (&members, it), seen, spool.path());
-                if let Some(Err(why)) = member.map(fetch) {
+                let is_absent = members.absent.contains(&trail.node);
+                let absence = is_absent.then(|| Err("no process has its slot".to_owned()));
+                if let Some(Err(why)) = member.map(fetch).or(absence) {
                     eprintln!(
                         "kedge: node {} gave no trail: {}",
                         trail.node,

@@ -46,7 +46,7 @@ pub struct Selection {
     #[arg(long, requires = "app", default_value = "", hide_default_value = true)]
     prefix: String,
     // Makes the prefix equal to the backup. Off, since it deletes what was written since. Use it when those secrets are
-    // unwanted too. No journal entry.
+    // unwanted too. See journal/switches-that-stay-off.md.
     /// Also delete the secrets there that the backup does not have
     #[arg(long, requires = "app")]
     prune: bool,
@@ -72,6 +72,8 @@ enum Fate {
     Deleted,
     /// Made since the backup, and left alone.
     Newer,
+    /// A share has taken its name since it was written.
+    Shadowed,
 }
 
 impl Selection {
@@ -112,7 +114,7 @@ impl Selection {
         let ended = ended.count();
         let folder = tempfile::tempdir()?;
         let profile = writer_of(app, profile, folder.path())?;
-        let fates = with_client(&profile, async |client| {
+        let (fates, shadowed) = with_client(&profile, async |client| {
             check_target(app, opened.contents.label.secret, &client).await?;
             self.write(&client, &wanted, &lacking).await
         })?;
@@ -141,13 +143,20 @@ impl Selection {
                 examples(&names)
             );
         }
-        let exit = if lacking.is_empty() {
+        if !shadowed.is_empty() {
+            let names = Vec::from_iter(shadowed.iter().map(|it| format!("{it:?}")));
+            text += &format!(
+                "\nThese can't be written, since their names now lead into a share:{}",
+                examples(&names)
+            );
+        }
+        let exit = if lacking.is_empty() && shadowed.is_empty() {
             0
         } else {
             exit::NOT_FOUND
         };
         let json = json!({
-            "lacking": lacking,
+            "lacking": lacking, "shadowed": shadowed,
             "backup": backup_json, "dry_run": self.dry_run, "created": created, "replaced": replaced,
             "unchanged": unchanged, "deleted": deleted, "expired": expired, "newer": newer,
         });
@@ -159,7 +168,7 @@ impl Selection {
         client: &Client,
         wanted: &BTreeMap<String, Wanted>,
         lacking: &BTreeSet<String>,
-    ) -> Result<BTreeMap<Fate, usize>> {
+    ) -> Result<(BTreeMap<Fate, usize>, BTreeSet<String>)> {
         let present = Patience::new()
             .persist(|| client.list(&self.prefix))
             .await?
@@ -178,19 +187,27 @@ impl Selection {
                     Err(error) if error.code == Code::VersionMismatch && races < MAX_RACES => {
                         races += 1
                     }
+                    Err(error) if error.code == Code::Forbidden && name.starts_with('@') => {
+                        break Ok(Fate::Shadowed);
+                    }
                     settled => break settled,
                 }
             };
+            let settled =
+                settled.map(|fate| (fate, (fate == Fate::Shadowed).then(|| name.clone())));
             settled.map_err(|it| Error::new(it.code, format!("at {name:?}: {it}")))
         };
-        let mut fates = BTreeMap::new();
+        let (mut fates, mut shadowed) = (BTreeMap::new(), BTreeSet::new());
         // The others go first, since they may have taken the room.
         for names in [others, Vec::from_iter(wanted.keys())] {
             let settled = stream::iter(names).map(&settle).buffer_unordered(AT_ONCE);
-            let finished = patience.finish(settled, |fate| *fates.entry(fate).or_default() += 1);
+            let finished = patience.finish(settled, |(fate, name)| {
+                *fates.entry(fate).or_default() += 1;
+                shadowed.extend(name);
+            });
             (finished.await).context("stopped; the same command goes on from there")?;
         }
-        Ok(fates)
+        Ok((fates, shadowed))
     }
 
     /// Each write is conditional, so any can be repeated.

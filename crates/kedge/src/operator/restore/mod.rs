@@ -35,7 +35,7 @@ use crate::{dev, report::Report};
 pub struct Restore {
     #[command(flatten)]
     files: Files,
-    // Lets a script run under a terminal. Off, since both questions guard against a loss. No journal entry.
+    // Lets a script run under a terminal. Off, since both questions guard against a loss. See journal/switches-that-stay-off.md.
     /// Don't ask at a terminal whether this is a drill, or before --prune erases
     #[arg(long)]
     yes: bool,

@@ -45,7 +45,7 @@ pub struct Import {
     #[arg(long, default_value = "", hide_default_value = true)]
     prefix: String,
     // Lets an import update secrets. Off, since an old source would replace newer values. Use it while the source is
-    // still the one that is kept current. No journal entry.
+    // still the one that is kept current. See journal/switches-that-stay-off.md.
     /// Replace secrets that exist with other values
     #[arg(long)]
     overwrite: bool,
