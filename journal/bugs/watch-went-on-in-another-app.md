@@ -31,3 +31,6 @@ answer that is for another app than the last, leases included, and the caches' k
 
 **What no node can do** is end the watch of a plain client that ignores the header. Its request is byte for byte that of a rightful watcher of the new app, and gets
 every change of that app after its version, as promised. An app in the event's `id` would break programs that read that as a number, as the manual tells them to.
+
+**After a new mapping, a Rust watch often ended with `Forbidden`,** since it resumed on a spare connection that still stood for the former app. It now waits out that refusal
+as it does a lapsed login, and then ends with `TooOld`. `a_watch_waits_out_the_refusal_of_a_connection_from_before_a_new_mapping` shows it.

@@ -12,6 +12,7 @@ from contextlib import suppress
 import kedge
 import pytest
 from conftest import KEDGE, PATIENCE, wait_until
+from kedge._login import Login
 
 
 def test_it_takes_up_a_replaced_file_but_no_broken_one(cluster, folder, tmp_path):
@@ -59,3 +60,19 @@ def test_a_refusal_in_the_handshake_is_forbidden(cluster, alert):
             pytest.raises(kedge.Forbidden),
         ):
             client.get("a")
+
+
+def test_a_login_finds_its_executable_after_a_change_of_folder(
+    cluster, tmp_path, monkeypatch
+):
+    profile = tmp_path / "web.toml"
+    for line in ("ca renewals on", f"app issue demo --renewable --out {profile}"):
+        subprocess.run(
+            [KEDGE, "--profile", cluster["admin"], *line.split()], check=True
+        )
+    (tmp_path / "own").symlink_to(os.path.abspath(KEDGE))
+    monkeypatch.chdir(tmp_path)
+    login = Login(profile, "./own")
+    monkeypatch.chdir("/")
+    login._log_in()
+    assert login.urls

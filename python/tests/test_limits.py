@@ -180,3 +180,31 @@ def test_many_patches_of_one_secret_at_once_all_apply(agent, folder):
 
     with ThreadPoolExecutor(200) as pool:
         assert set(pool.map(patch, range(200))) == {200}
+
+
+def test_a_name_that_is_too_long_to_send_is_invalid(direct):
+    with pytest.raises(kedge.Invalid):
+        direct.put("n" * 40_000, "x")
+
+
+def test_labels_that_are_written_during_a_destroy_leave_a_secret_plain(
+    agent, direct, folder
+):
+    kv = agent.secrets.kv.v2
+
+    def send(path, body):
+        headers = {"X-Vault-Token": agent.token}
+        url = f"{agent.url}/v1/secret/{path}"
+        assert requests.post(url, json=body, headers=headers, timeout=PATIENCE).ok
+
+    with ThreadPoolExecutor(2) as pool:
+        for name in (f"{folder}/{number}" for number in range(30)):
+            direct.put(name, "old")
+            paths = f"destroy/{name}", f"metadata/{name}"
+            list(
+                pool.map(
+                    send, paths, ({"versions": [1]}, {"custom_metadata": {"a": "b"}})
+                )
+            )
+            kv.create_or_update_secret(name, {"value": "new"})
+            assert direct.get(name).text == "new"

@@ -40,7 +40,21 @@ pub struct Caching {
 }
 
 /// When the patch whose turn it was last found the cluster unavailable.
-pub(crate) type Outage = Option<(Instant, Error)>;
+type Outage = Option<(Instant, Error)>;
+
+pub(crate) struct Turn(Option<OwnedMutexGuard<Outage>>);
+
+impl Turn {
+    /// Passes an outage on to the patches that wait.
+    pub fn share<T>(&mut self, read: Result<T, Error>) -> Result<T, Error> {
+        if let (Err(error), Some(outage)) = (&read, &mut self.0)
+            && error.code == Code::Unavailable
+        {
+            **outage = Some((Instant::now(), error.clone()));
+        }
+        read
+    }
+}
 
 pub(crate) struct Backend {
     pub client: Client,
@@ -111,10 +125,7 @@ impl Backend {
     }
 
     /// Patches of one secret that run together would make each other start over. Those that wait share an outage's error.
-    pub async fn turn_to_patch(
-        &self,
-        name: &str,
-    ) -> Result<Option<OwnedMutexGuard<Outage>>, Error> {
+    pub async fn turn_to_patch(&self, name: &str) -> Result<Turn, Error> {
         let came = Instant::now();
         let line = {
             let mut turns = self.turns.lock();
@@ -126,7 +137,7 @@ impl Backend {
         let turn = timeout(LONGEST_WAIT_FOR_TURN, line.lock_owned()).await.ok();
         match turn.as_deref() {
             Some(Some((at, error))) if came < *at => Err(error.clone()),
-            _ => Ok(turn),
+            _ => Ok(Turn(turn)),
         }
     }
 

@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::{files::Name, pieces::Pieces};
 
 const PIECE_BYTES: u64 = 4 << 20;
+/// A node takes 128 KiB from an admin, and a chain takes up to 84 bytes.
+const MOST_NAMED_CHAINS: usize = 1024;
 
 /// What a reader has of one node's trail.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -22,6 +24,19 @@ pub struct Seen {
     pub chains: BTreeMap<Nonce, AuditHead>,
     /// Of the kept files that the node still has. Those never change.
     pub kept: BTreeSet<Nonce>,
+}
+
+impl Seen {
+    /// With the longest chains only. The node sends the others again, and the reader knows what it has of them.
+    pub fn for_request(&self) -> Self {
+        let mut heads = Vec::from_iter(self.chains.values());
+        heads.sort_by_key(|it| std::cmp::Reverse(it.records));
+        heads.truncate(MOST_NAMED_CHAINS);
+        Self {
+            chains: heads.into_iter().map(|it| (it.chain, *it)).collect(),
+            kept: self.kept.clone(),
+        }
+    }
 }
 
 /// The node's side. Each item is a file's name and its next bytes.

@@ -163,3 +163,27 @@ fn an_export_takes_in_what_its_node_keeps_while_it_makes_room() {
         assert!(sent == kept, "{name}");
     }
 }
+
+#[test]
+fn a_request_is_short_after_any_number_of_boots_and_no_record_comes_twice() {
+    let trail = Trail::of(3);
+    let boot = |number: u128| AuditHead {
+        chain: Nonce(number.to_le_bytes()),
+        batches: 1 << 40,
+        records: 1 << 40,
+        ..trail.heads[0]
+    };
+    let heads = (0..9000).map(boot).chain([trail.heads[1]]);
+    let seen = Seen {
+        chains: heads.map(|it| (it.chain, it)).collect(),
+        ..Seen::default()
+    };
+    let request = seen.for_request();
+    assert!(wire::encode(&request).len() < 100 << 10);
+    let (node, copy) = (trail.damaged(0..0, |it| it), tempfile::tempdir().unwrap());
+    for piece in Unseen::new(node.path(), request).unwrap() {
+        spool(copy.path(), &piece.unwrap()).unwrap();
+    }
+    let (numbers, chain) = trail.read(copy.path(), Some(trail.heads[1]));
+    assert_eq!((numbers, chain.problems), (vec![3], vec![]));
+}

@@ -14,8 +14,8 @@ use crate::{
 
 /// How many heartbeats a node may miss before the watch asks again.
 const MISSED_HEARTBEATS: u32 = 3;
-/// How long a client that logs in may be refused before it has a new certificate.
-const LOGIN_GRACE: Duration = Duration::from_secs(15);
+/// How long a client may be refused before it has a new certificate, or its connections stand for its new app.
+const GRACE: Duration = Duration::from_secs(15);
 
 type Resuming = Pin<Box<dyn Future<Output = Result<Watch, Error>> + Send>>;
 
@@ -130,6 +130,11 @@ impl Watch {
         }
     }
 
+    /// After a new mapping a node refuses the older connections, and says to make another.
+    fn may_pass(&self, refusal: &Error) -> bool {
+        self.client.session.logs_in() || refusal.message.contains("; connect again")
+    }
+
     async fn resume(&mut self) -> Result<(), Error> {
         let (client, prefix, after) = (self.client.clone(), self.prefix.clone(), self.through);
         let is_retry = self.refused_at.is_some();
@@ -155,8 +160,8 @@ impl Watch {
                 new.starts += self.starts;
                 *self = new;
             }
-            Err(error) if error.code == Code::Forbidden && self.client.session.logs_in() => {
-                if self.refused_at.get_or_insert_with(Instant::now).elapsed() > LOGIN_GRACE {
+            Err(error) if error.code == Code::Forbidden && self.may_pass(&error) => {
+                if self.refused_at.get_or_insert_with(Instant::now).elapsed() > GRACE {
                     return Err(error);
                 }
             }

@@ -57,3 +57,24 @@ async fn a_watch_that_is_too_old_for_its_own_nodes_asks_the_oldest() {
         assert_eq!(first().await.unwrap_err().code, Code::TooOld);
     }
 }
+
+#[tokio::test]
+async fn a_watch_waits_out_the_refusal_of_a_connection_from_before_a_new_mapping() {
+    let cluster = Cluster::start(&["a"]).await;
+    let (client, node) = (cluster.client(), &cluster.nodes[0]);
+    let mut watch = client.watch("", None).await.unwrap();
+    node.set(Mood::Remapped);
+    *node.watch_replies.lock() = 0;
+    let asked = node.seen.lock().requests;
+    let resumed = tokio::spawn(async move {
+        while watch.starts() == 1 {
+            watch.next().await?;
+        }
+        Ok::<_, kedge_client::Error>(())
+    });
+    until("it is refused", async || node.seen.lock().requests > asked).await;
+    sleep(Duration::from_millis(200)).await;
+    node.set(Mood::Well);
+    *node.watch_replies.lock() = usize::MAX;
+    resumed.await.unwrap().unwrap();
+}

@@ -246,12 +246,14 @@ fn an_agent_whose_role_is_gone_is_not_healthy() {
 #[test]
 fn patches_that_wait_for_each_other_share_an_outage() {
     let cluster = Cluster::start();
-    let (_agent, curl) = (agent(&cluster, ""), Curl::through(&cluster.path("socket")));
-    let send = |method| {
-        curl.request(method, "/v1/secret/data/a", &[], br#"{"data": {"a": 1}}"#)
-            .status
+    let _agent = agent(&cluster, "");
+    let send = |method: &str| {
+        let body = r#"-H 'Content-Type: application/merge-patch+json' -d '{"data": {"a": 1}}'"#;
+        let target = "--unix-socket socket http://agent/v1/secret/data/a";
+        let line = format!("curl -s -o /dev/null -w '%{{http_code}}' -X {method} {body} {target}");
+        shell(&cluster, &line).run().text()
     };
-    wait_until("the agent", || send("POST") == 200);
+    wait_until("the agent", || send("POST") == "200");
     (cluster.manifest.nodes.iter()).for_each(|it| signal(it.pid, Signal::STOP));
     let began = std::time::Instant::now();
     let statuses = thread::scope(|scope| {
@@ -261,7 +263,7 @@ fn patches_that_wait_for_each_other_share_an_outage() {
     });
     let took = began.elapsed();
     (cluster.manifest.nodes.iter()).for_each(|it| signal(it.pid, Signal::CONT));
-    assert_eq!(statuses, [503; 6]);
+    assert_eq!(statuses, ["503"; 6]);
     // In turn they take 29 s.
     assert!(took.as_secs() < 22, "{took:?}");
 }
@@ -528,6 +530,8 @@ fn the_agent_makes_no_key_for_a_refused_encryption() {
     let encrypted = curl.request("POST", "/v1/transit/encrypt/typo", &[], body);
     let key = curl.request("GET", "/v1/keys/typo", &[], b"");
     assert_eq!((encrypted.status, key.status), (400, 404));
+    let deleted = curl.request("POST", "/v1/transit/keys/typo/soft-delete", &[], b"{}");
+    assert_eq!(deleted.status, 400);
 }
 
 #[test]
@@ -662,6 +666,21 @@ fn a_command_saves_its_renewal_in_a_folder_that_it_may_not_write_or_says_that_it
     wait_until("a saved renewal", || {
         derive("600").is_empty() && pem() != first
     });
+}
+
+#[test]
+fn a_keeper_that_has_no_news_renews_its_certificate() {
+    let cluster = Cluster::start();
+    admin(&cluster, "ca renewals on");
+    admin(
+        &cluster,
+        "app issue demo --renewable --lifetime 40s --out job.toml",
+    );
+    let pem = || fs::read(cluster.path("job.pem")).unwrap();
+    let (first, mut command) = (pem(), kedge(cluster.path("job.toml")));
+    command.args(["publish", "spire", "missing.pem", "--follow"]);
+    let _keeper = Running::start(&mut command, &cluster.path("keeper.log"));
+    wait_until("a renewal", || pem() != first);
 }
 
 #[test]

@@ -55,6 +55,9 @@ class Login:
 
     def __init__(self, profile: FilePath, executable: FilePath) -> None:
         path = os.path.abspath(profile)
+        # A bare name is looked for in the PATH.
+        if os.path.dirname(executable):
+            executable = os.path.abspath(executable)
         self._command = [executable, "--profile", path, "--json", "login"]
         self._local = PerProcess(_Local)
         self._digest, self._files = b"", [path]

@@ -14,6 +14,7 @@ from ._budget import Budget
 from ._errors import (
     Conflict,
     Forbidden,
+    Invalid,
     KedgeError,
     NotFound,
     OutcomeUnknown,
@@ -41,6 +42,8 @@ _URGENT_UPKEEP = 10.0
 # Before all are asked again. It doubles each time.
 _PAUSE = 0.01
 _LONGEST_PAUSE = 0.5
+# Far more than any names take. A server hangs up on a head of over 16 KiB.
+_LONGEST_TARGET = 8192
 _REFUSED_CERTIFICATE = (
     "ALERT_UNKNOWN_CA",
     "ALERT_DECRYPT_ERROR",
@@ -112,6 +115,8 @@ class Transport:
         is_later_page: bool = False,
     ) -> tuple[HTTPResponse, bytes]:
         """A write must carry an idempotency key, since it may be sent more than once."""
+        if len(target) > _LONGEST_TARGET:
+            raise Invalid("a name or a prefix is too long")
         self._begin()
         deadline, waits = time.monotonic() + self._timeout, _PAGE_WAITS * is_later_page
         pause, patience, in_doubt = _PAUSE, _ATTEMPT_TIMEOUT, False

@@ -83,13 +83,8 @@ pub(super) async fn patch(backend: &Backend, name: &str, fields: Fields) -> Answ
     let patch = Put::parse(fields)?;
     let mut turn = backend.turn_to_patch(name).await?;
     for attempt in 1..=PATCH_ATTEMPTS {
-        let history = backend.client.history(name, Values::Newest).await;
-        if let (Err(error), Some(turn)) = (&history, &mut turn)
-            && error.code == Code::Unavailable
-        {
-            **turn = Some((tokio::time::Instant::now(), error.clone()));
-        }
-        let history = history?.ok_or_else(missing)?;
+        let history = turn.share(backend.client.history(name, Values::Newest).await)?;
+        let history = history.ok_or_else(missing)?;
         let newest = history.revisions.last();
         if (patch.cas).is_some_and(|cas| cas != newest.map_or(0, |it| it.number)) {
             return Err(mismatch());

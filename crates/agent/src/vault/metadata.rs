@@ -53,32 +53,40 @@ pub(super) async fn read(backend: &Backend, name: &str) -> Answer {
 }
 
 pub(super) async fn write(backend: &Backend, name: &str, mut fields: Fields) -> Answer {
-    let mut labels = given_labels(&mut fields)?
+    let labels = given_labels(&mut fields)?
         .map(|given| merge(Labels::new(), &given.unwrap_or_default()))
         .transpose()?;
     let change = settings(fields)?;
-    if let Some(labels) = &mut labels
-        && let Some(history) = backend.client.history(name, Values::None).await?
-    {
-        *labels = plain::keep_mark(labels, &history);
+    if labels.is_none() && change == SettingsChange::default() {
+        return Ok(answer::done());
     }
-    if labels.is_some() || change != SettingsChange::default() {
+    let mut turn = backend.turn_to_patch(name).await?;
+    for attempt in 1..=PATCH_ATTEMPTS {
+        let history = match labels {
+            Some(_) => turn.share(backend.client.history(name, Values::None).await)?,
+            None => None,
+        };
+        let marked = (labels.as_ref().zip(history.as_ref())).map(|it| plain::keep_mark(it.0, it.1));
         let configure = Revise::Configure {
             change,
-            labels,
-            unchanged_since: None,
+            labels: marked.or(labels.clone()),
+            // A delete may mark the labels meanwhile. But a secret that is written without pause must get them too.
+            unchanged_since: (history.map(|it| it.version)).filter(|_| attempt < PATCH_ATTEMPTS),
         };
-        backend.revise(name, configure).await?;
+        match backend.revise(name, configure).await {
+            Err(error) if error.code == Code::VersionMismatch => answer::give_way(attempt).await,
+            written => return Ok(written.map(|_| answer::done())?),
+        }
     }
-    Ok(answer::done())
+    Err(answer::contended())
 }
 
 pub(super) async fn patch(backend: &Backend, name: &str, mut fields: Fields) -> Answer {
     let given = given_labels(&mut fields)?;
     let change = settings(fields)?;
-    let _turn = backend.turn_to_patch(name).await;
+    let mut turn = backend.turn_to_patch(name).await?;
     for attempt in 1..=PATCH_ATTEMPTS {
-        let history = backend.client.history(name, Values::None).await?;
+        let history = turn.share(backend.client.history(name, Values::None).await)?;
         let history = history.ok_or_else(missing)?;
         let old = serde_json::from_slice(&history.labels).unwrap_or_default();
         let labels = match &given {

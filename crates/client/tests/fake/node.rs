@@ -33,6 +33,8 @@ const TICK: Duration = Duration::from_millis(20);
 
 #[derive(Debug, Clone, Copy, PartialEq, Default)]
 pub enum Mood {
+    /// Refuses watches, as on a connection from before a new mapping.
+    Remapped,
     #[default]
     Well,
     Dead,
@@ -282,6 +284,9 @@ impl Node {
                 }
                 (mood != Mood::LosesOutcomes)
                     .then_some(Reply::Written(Outcome::Done { version }))?
+            }
+            (Request::Watch { .. }, Mood::Remapped) => {
+                Reply::Error(Error::new(Code::Forbidden, "as told; connect again"))
             }
             (Request::Watch { .. }, Mood::Young) => {
                 let reply = Reply::Directions(vec![state.roster.0[0].address.clone()]);

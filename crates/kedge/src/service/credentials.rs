@@ -232,6 +232,11 @@ impl Publish {
 
     async fn follow(&self, profile: &Profile, notary: &Notary, json: bool) -> Result<()> {
         let (mut seen, mut published) = (None, None);
+        // A running client renews the certificate in the profile's file, however seldom there is news.
+        let term = profile.config().ok().and_then(|it| it.credential.term());
+        let _renewer = (term.filter(|it| it.is_renewable))
+            .map(|_| kedge_client::Client::from_profile(profile))
+            .transpose()?;
         loop {
             let mut step = async || -> Result<()> {
                 let text = Some(read_text(&self.file)?);

@@ -42,9 +42,16 @@ pub(super) async fn answer(
         ("POST", "keys") => match name.rsplit_once('/') {
             Some((name, "rotate")) => keys::rotate(client, name, &fields).await,
             Some((name, "config")) => keys::configure(client, name, fields).await,
-            Some((_, "trim" | "import" | "import_version" | "csr" | "set-certificate")) => {
-                Err(unknown())
-            }
+            Some((
+                _,
+                "trim"
+                | "import"
+                | "import_version"
+                | "csr"
+                | "set-certificate"
+                | "soft-delete"
+                | "soft-delete-restore",
+            )) => Err(unknown()),
             _ => keys::create(client, name, fields).await,
         },
         ("POST", "encrypt") => run(KeyOp::Encrypt, name).await,

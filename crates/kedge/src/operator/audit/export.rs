@@ -107,7 +107,8 @@ impl Export {
         run.actions(&registry)?;
         let mut silent = 0;
         // The heads come first, so that a running node's files will soon be ahead of them.
-        let trails = registry.audit(members.nodes.iter().map(|it| it.node).collect())?;
+        let nodes = members.nodes.iter().map(|it| it.node);
+        let trails = registry.audit(nodes.chain(members.absent.iter().copied()).collect())?;
         let written_by = Instant::now() + DISK_PATIENCE;
         for trail in trails {
             let member = members.nodes.iter().find(|it| it.node == trail.node);
@@ -164,16 +165,21 @@ fn fetch(
     spool: &Path,
 ) -> Result<(), String> {
     let (mut kept, mut bytes) = (BTreeSet::new(), 0);
-    let fetched = registry.errand(operator, member, Errand::Audit(seen.clone()), |piece| {
-        bytes += piece.len().max(BLOCK_BYTES);
-        ensure!(
-            bytes <= MAX_TRAIL_BYTES,
-            "it sends more than a trail has room for; look in its audit folder"
-        );
-        let name = kedge_audit::spool(spool, piece).context("cannot keep a node's trail")?;
-        kept.extend(name.is_kept.then_some(name.chain));
-        Ok(())
-    });
+    let fetched = registry.errand(
+        operator,
+        member,
+        Errand::Audit(seen.for_request()),
+        |piece| {
+            bytes += piece.len().max(BLOCK_BYTES);
+            ensure!(
+                bytes <= MAX_TRAIL_BYTES,
+                "it sends more than a trail has room for; look in its audit folder"
+            );
+            let name = kedge_audit::spool(spool, piece).context("cannot keep a node's trail")?;
+            kept.extend(name.is_kept.then_some(name.chain));
+            Ok(())
+        },
+    );
     fetched.map_err(|why| format!("{why:#}"))??;
     seen.kept = kept;
     Ok(())
