@@ -20,5 +20,5 @@ certificates while it is cut off. And it can take the last second of reads befor
 
 **Cost.** Format 4.
 
-**Test.** `one_nodes_reboots_push_out_only_its_own_heads_and_leave_their_sum` in `registry/src/state/audit.rs`, and
+**Test.** `one_nodes_reboots_push_out_only_its_own_heads` in `registry/src/state/audit.rs`, and
 `a_cut_shows_in_a_chain_of_which_the_registry_has_only_a_sum` in `audit/src/verify.rs`.

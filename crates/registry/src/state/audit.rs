@@ -91,7 +91,7 @@ mod tests {
     }
 
     #[test]
-    fn one_nodes_reboots_push_out_only_its_own_heads_and_leave_their_sum() {
+    fn one_nodes_reboots_push_out_only_its_own_heads() {
         let mut state = State::first(&TrustRoot::empty(Format::NEWEST));
         state.anchor_audit_heads(vec![boot(1, 0), boot(1, 1)]);
         state.anchor_audit_heads((0..MAX_CHAINS).map(|it| boot(2, it)).collect());
