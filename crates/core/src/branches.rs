@@ -250,7 +250,12 @@ impl Branches {
     /// history has lost without the admins' leave.
     pub fn has_forgotten(&self, epoch: u64, version: u64) -> bool {
         let later = self.after(epoch);
-        let lacks = |next: &Branch| next.version.exact().is_some_and(|it| it < version);
+        let lacks = |next: &Branch| {
+            // † Its chain went through a recovery of which it had no view, and which may have lost anything.
+            let known = (version >> ERA_SHIFT).max(next.after.era.into());
+            let is_foreign = version > 0 && next.version.least() >> ERA_SHIFT > known;
+            is_foreign || next.version.exact().is_some_and(|it| it < version)
+        };
         // A recovery leaves out the branches that no key node bore out.
         let recovery = later.iter().find(|it| it.is_recovery());
         let mut ends = later.first().into_iter().chain(recovery);

@@ -104,3 +104,13 @@ fn a_client_of_a_branch_that_a_plain_recovery_never_heard_of_is_told() {
     recovered.0[0].weighed.extents = vec![Extent { epoch, height: 0 }];
     assert!(!recovered.has_forgotten(epoch, 7));
 }
+
+#[test]
+fn a_later_eras_version_tells_a_client_nothing_unless_the_view_has_that_era() {
+    for (era, is_forgotten) in [(0, true), (1, false)] {
+        let mut recovered = history(&[(Cause::Recovery, 1 << 40)]);
+        recovered.0[0].after.era = era;
+        assert_eq!(recovered.has_forgotten(5, 22), is_forgotten);
+        assert!(!recovered.has_forgotten(5, 0));
+    }
+}
