@@ -41,6 +41,8 @@ pub enum Cause {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Branch {
     pub cause: Cause,
+    /// The number of the registry's group.
+    pub group: u64,
     /// By the admin's clock for a recovery, and else by the latest replica's. A late one can only make a node object.
     pub began_ms: u64,
     /// Its first of each.
@@ -202,6 +204,10 @@ impl Branches {
 
     pub fn last(&self) -> Option<&Branch> {
         self.0.last()
+    }
+
+    pub fn highest_group(&self) -> Option<u64> {
+        self.0.iter().map(|it| it.group).max()
     }
 
     /// The first epoch of the present branch.

@@ -8,6 +8,7 @@ const LEAP: u64 = 1 << 24;
 fn history(ends: &[(Cause, u64)]) -> Branches {
     let branch = |(index, &(cause, version)): (u64, _)| Branch {
         cause,
+        group: 0,
         began_ms: 0,
         era: 0,
         epoch: (index + 1) * LEAP,

@@ -248,6 +248,7 @@ impl Script {
         (self.stamp.epoch, self.stamp.term) = (self.view.epoch, self.stamp.term + leap);
         self.view.branches.0.push(Branch {
             cause: Cause::ColdStart,
+            group: 0,
             began_ms: self.unix_ms,
             era: self.view.era,
             epoch: self.view.epoch,

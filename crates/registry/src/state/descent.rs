@@ -139,6 +139,7 @@ impl State {
         }
         view.branches.0.push(Branch {
             cause,
+            group: leap.group,
             began_ms: leap.at_ms,
             era: view.era,
             epoch: view.epoch,

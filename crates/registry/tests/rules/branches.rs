@@ -910,8 +910,8 @@ fn known_issue_a_node_of_an_unheard_loss_stops_the_cluster() {
     );
 }
 
-#[test]
-fn an_admins_slow_clock_does_not_let_an_absent_slots_disk_win_a_cold_start() {
+/// With the admin's clock an hour behind at the second of two recoveries, and the replicas' by so much.
+fn outranks_an_absent_slot(replicas_behind_ms: i64) {
     let mut world = with_app(3);
     write_up_to(&mut world, 10);
     let old = disks(&world);
@@ -920,6 +920,7 @@ fn an_admins_slow_clock_does_not_let_an_absent_slots_disk_win_a_cold_start() {
     write_up_to(&mut world, 5);
     let absent = disks(&world)[4].clone();
     world.run(10_000);
+    (world.replicas.iter_mut()).for_each(|it| it.shift.1 = -replicas_behind_ms);
     restart_from(&mut world, old);
     world.kill_replica(4);
     world.run(3000);
@@ -930,7 +931,19 @@ fn an_admins_slow_clock_does_not_let_an_absent_slots_disk_win_a_cold_start() {
     let (era, mut last) = (world.view().era, disks(&world));
     last[4] = absent;
     restart_from(&mut world, last);
-    assert_eq!(world.view().era, era);
+    assert_eq!(world.view().era, era, "the absent slot's disk has won");
+}
+
+#[test]
+fn an_admins_slow_clock_does_not_let_an_absent_slots_disk_win_a_cold_start() {
+    outranks_an_absent_slot(0);
+}
+
+/// A known issue: see docs/recovery.md. The new group is numbered before any key node is heard.
+#[test]
+#[should_panic(expected = "the absent slot's disk has won")]
+fn known_issue_an_absent_slots_disk_outranks_a_recovery_under_slow_clocks_alone() {
+    outranks_an_absent_slot(3_600_000);
 }
 
 #[test]

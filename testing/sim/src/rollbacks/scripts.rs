@@ -131,6 +131,30 @@ fn two_histories_have_writes_and_the_loss_is_shown() -> Checked {
     })
 }
 
+/// The only whole disk has writes that were never anchored, whose versions acknowledged ones got afterwards.
+#[test]
+fn a_shown_loss_begins_below_the_versions_that_were_given_out_again() -> Checked {
+    ends_in(SHOWN, 1, 3, |stage| {
+        stage.strike_as(0, "ooo ...");
+        stage.pass(2 * SECOND)?;
+        stage.strike_as(0, "ooo ooo");
+        let (unanchored, first) = (stage.mark(), stage.world.nodes().start);
+        assert!(stage.world.has_unapplied_writes(first));
+        stage.strike_as(0, "rrr rrr");
+        stage.goes_on()?;
+        stage.strike_as(0, "ooo ooo");
+        let disk = &stage.world.machines[first + 1].disk;
+        let mut files = disk.list().unwrap();
+        files.retain(|it| it.contains("-v1-"));
+        files.pop();
+        files.iter().for_each(|it| disk.remove(it).unwrap());
+        disk.sync().unwrap();
+        stage.world.forks().node_is_damaged(first + 1, false);
+        stage.strike_as(unanchored, "bbb bre");
+        Ok(())
+    })
+}
+
 #[test]
 fn only_nodes_that_joined_later_remember() -> Checked {
     ends_in(ANY, 1, 3, |stage| {

@@ -172,6 +172,14 @@ impl World {
         self.secret_on(machine, disk).is_some() && self.open(machine, disk).is_none()
     }
 
+    #[cfg(test)]
+    pub(crate) fn has_unapplied_writes(&self, machine: MachineId) -> bool {
+        let store = self.open(machine, &self.machines[machine].disk);
+        store.is_some_and(|it| {
+            it.stored_headers().pop().map(|it| it.version) > Some(it.applied().version)
+        })
+    }
+
     pub(crate) fn has_whole_state(&self, machine: MachineId, disk: &MemDisk) -> bool {
         (self.open(machine, disk)).is_some_and(|it| it.is_whole() && it.applied().height > 0)
     }
