@@ -12,7 +12,8 @@ So there are only two kinds of fix: keep every block that *might* have been anch
 A model tester saw a lock with a lifetime get 404 and then come back, renewed, 8 times of 8, and two of 900 storms of disk faults in the simulator broke P2. "A write whose outcome is unknown may always apply" was the wrong guess. A stored block is a *decision*,
 made for one state, time and policy. A second try would need each block's time on disk. Even that is not enough: a read that saw the lock expire leaves its only trace in the registry's time, which has gone back too.
 
-**Fix.** The second kind, which only waits. A node syncs its mark before it answers a write. So each acknowledged write has a witness, which objects to a registry that lacks it, and `recover` keeps it.
+**Fix.** The second kind, which only waits. A node syncs its mark before it answers a write. So each acknowledged write has a witness, which objects to a registry that lacks it, and `recover` keeps it. If the others have begun a term before that node is heard,
+the recovery asks for `--accept-loss`, and then loses nothing. Below format 4 an objection stops only its node, so there the others can still serve on without the write.
 A hung disk must not hold its node's writes. After 100 ms the node also answers once a majority has stored a block that came later still, since they mark the anchor with that sync.
 
 **What I rejected.**

@@ -45,6 +45,8 @@ pub struct Branch {
     pub group: u64,
     /// By the admin's clock for a recovery, and else by the latest replica's. A late one can only make a node object.
     pub began_ms: u64,
+    /// The view's, when it began.
+    pub key_generation: u32,
     /// Its first of each.
     pub era: u32,
     pub epoch: u64,
@@ -204,6 +206,13 @@ impl Branches {
 
     pub fn last(&self) -> Option<&Branch> {
         self.0.last()
+    }
+
+    /// The first of the last cold starts, if a majority has stored no block since: `stored` is the height that it has.
+    pub fn on_probation(&self, stored: u64) -> Option<&Branch> {
+        let is_unproven =
+            |it: &&Branch| it.cause == Cause::ColdStart && stored <= it.after.head.height;
+        self.0.iter().rev().take_while(is_unproven).last()
     }
 
     pub fn highest_group(&self) -> Option<u64> {

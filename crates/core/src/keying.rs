@@ -40,6 +40,17 @@ impl Keying {
         }
     }
 
+    /// † Keys that a probation has only inherited date from before it, where a loss may have given them up.
+    /// `stored` is the height that a majority has.
+    pub fn at(view: &View, stored: u64) -> Self {
+        let mut keying = Self::of(view);
+        let first = view.branches.on_probation(stored);
+        if let Some(it) = first.filter(|it| it.key_generation == view.key_generation) {
+            keying.given_at = view.date(Mark::of_epoch(it.after.era, it.after.epoch));
+        }
+        keying
+    }
+
     /// Whether every view leads to these keys.
     pub fn is_first(&self) -> bool {
         self.is_within(0, &[])

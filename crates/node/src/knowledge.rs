@@ -1,6 +1,6 @@
 //! What this node has learnt from the registry, and the check that the registry never goes back on it.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use kedge_core::{
     branches::{Mark, are_near},
@@ -46,6 +46,8 @@ pub(crate) struct Knowledge {
     rolled_back: Option<u32>,
     /// What this node remembers that the registry lacked then.
     objection: Option<Mark>,
+    /// The epochs of a probation that this process has left for a later era. They hold nothing of their own.
+    abandoned: Range<u64>,
     /// The newest that the registry has offered a view or keys of, whether or not this node took it.
     offered_format: Format,
     /// Whether the registry's last word was that another node has objected.
@@ -109,6 +111,7 @@ impl Knowledge {
             registry: setup.root.registry,
             rolled_back: None,
             objection: None,
+            abandoned: 0..0,
             offered_format: Format::V1,
             is_disputed: false,
             first_height: None,
@@ -265,13 +268,17 @@ impl Knowledge {
     pub fn marks(&self, known: &Known) -> impl Iterator<Item = Mark> + use<> {
         // The saved view may have been read since.
         let saved = self.file.get().filter(|_| self.first_height.is_none());
-        let stamps = [Some(known.memory), known.log_end, known.store];
+        let is_kept = |epoch: u64| !self.abandoned.contains(&epoch);
+        let memory = Some(known.memory).filter(|it| is_kept(it.epoch));
+        let stamps = [memory, known.log_end, known.store];
         let date = |it: Stamp| {
             self.newest_view()
                 .map_or(it.mark(), |own| own.view.date(it.mark()))
         };
         let stamps = stamps.map(|it| it.map(date)).into_iter().flatten();
-        stamps.chain(known.view).chain(saved.map(mark_of))
+        stamps
+            .chain(known.view.filter(|it| is_kept(it.epoch)))
+            .chain(saved.map(mark_of))
     }
 
     fn object(&mut self, era: u32, seen: Mark) {
@@ -313,6 +320,9 @@ impl Knowledge {
         }
         let seal = signed.seal.verify(&self.registry, &cx.cluster).ok()?;
         let is_sealed = *seal == signed.view.seal();
+        if is_sealed {
+            self.leave_probation_for(&signed.view);
+        }
         if is_sealed && !self.check_descent(&signed.view, known) {
             return None;
         }
@@ -333,6 +343,21 @@ impl Knowledge {
         let view = signed.view.clone();
         self.unkept = Some(signed);
         Some(view)
+    }
+
+    /// † A node that lags may have heard old disks, which no majority followed. Only what they began with, and any
+    /// revocation, is worth an objection. Its counters can go on only in a higher era.
+    fn leave_probation_for(&mut self, new: &View) {
+        let Some(SignedView { view: own, .. }) = &self.unkept else {
+            return;
+        };
+        if let Some(first) = own.branches.on_probation(self.stamp.stored)
+            && new.era > own.era
+            && !new.is_refuted_by(&self.node, &own.date(first.after))
+            && new.keeps_revocations_of(own)
+        {
+            self.abandoned = first.epoch..own.epoch + 1;
+        }
     }
 
     /// Whether a view cannot follow from the last one seen, although its epoch is higher: it has

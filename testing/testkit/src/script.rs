@@ -249,6 +249,7 @@ impl Script {
         self.view.branches.0.push(Branch {
             cause: Cause::ColdStart,
             group: 0,
+            key_generation: self.view.key_generation,
             began_ms: self.unix_ms,
             era: self.view.era,
             epoch: self.view.epoch,

@@ -146,7 +146,7 @@ impl Node {
             return;
         }
         let is_stale = self.cx.view.epoch < stamp.epoch || self.cx.view.era != stamp.era;
-        if !self.follow_keys(&round.known, !is_stale) {
+        if !self.follow_keys(&round.known, stamp.stored, !is_stale) {
             return self.role.step_down();
         }
         if is_stale {

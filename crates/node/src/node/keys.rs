@@ -13,12 +13,12 @@ const RETRY: Duration = Duration::from_secs(1);
 
 impl Node {
     /// For a view that has been checked against `known`. Returns whether the disk is in step with it.
-    pub(super) fn follow_keys(&mut self, known: &Known, is_current: bool) -> bool {
+    pub(super) fn follow_keys(&mut self, known: &Known, stored: u64, is_current: bool) -> bool {
         let (view, note) = (self.cx.view.clone(), &mut self.enrolment.key_note);
         if note.is_awaited() || view.epoch == 0 {
             return true;
         }
-        let keying = Keying::of(&view);
+        let keying = Keying::at(&view, stored);
         match note.get() {
             Some(noted) if !noted.is_in(&view) => {
                 // † Only a recovery gives keys up, and only a check of this very note shows that one has.

@@ -8,7 +8,7 @@ use kedge_core::{
     format::Format,
     ids::NodeId,
     log::Header,
-    policy::PolicyChange,
+    policy::{Moment, PolicyChange, Standing, Subject},
     roots::RootChange,
     session::{ToNode, ToRegistry},
     status::Refusal,
@@ -390,4 +390,69 @@ fn a_guard_of_another_history_is_dropped_with_its_keys() {
             assert_eq!(script.refusal(), None);
         }
     }
+}
+
+/// A node hears old disks whose history has other keys, and then a loss that has given that history up.
+fn glimpses_old_disks(on_probation: impl Fn(&mut Script)) -> Script {
+    let mut script = Script::serving();
+    let (view, stamp, header) = (script.view.clone(), script.stamp, script.header.clone());
+    script.change(Change::RotateKeys);
+    script.unix_ms = 2000;
+    script.start_cold(LEAP);
+    script.start_cold(LEAP);
+    on_probation(&mut script);
+    script.confirm();
+    script.admit(2);
+    script.pass(SECOND);
+    (script.view, script.stamp, script.header) = (view, stamp, header);
+    script.unix_ms = 1000;
+    recover(&mut script, Cause::Loss);
+    script
+}
+
+#[test]
+fn a_probation_that_nobody_bore_out_gives_a_node_nothing_to_object_with() {
+    for reboots in [false, true] {
+        let mut script = glimpses_old_disks(|_| {});
+        if reboots {
+            script.reboot();
+        }
+        script.confirm();
+        script.confirm();
+        assert!(!has_objected(&script));
+        let noted = script.fence().keying.unwrap();
+        assert!(script.view.has_left(&noted.given_at));
+    }
+}
+
+#[test]
+fn a_probation_with_a_revocation_or_a_block_of_its_own_does() {
+    let revoke = |script: &mut Script| {
+        let (at, revoked) = (Moment::of(1), true);
+        let subject = Subject::Node(NodeId([9; 16]));
+        script.change_policy(PolicyChange::Standing(subject, Standing { at, revoked }));
+    };
+    let store = |script: &mut Script| {
+        script.confirm();
+        script.admit(2);
+        script.commit_in_term();
+    };
+    for mut script in [glimpses_old_disks(revoke), glimpses_old_disks(store)] {
+        script.confirm();
+        assert!(has_objected(&script));
+    }
+}
+
+/// A known issue: see docs/recovery.md. Within an era, a process can't take a lower epoch or term.
+#[test]
+#[should_panic(expected = "it objects to the true disks")]
+fn known_issue_a_node_that_has_heard_old_disks_objects_to_the_true_ones_of_that_era() {
+    let mut script = Script::serving();
+    let (view, stamp) = (script.view.clone(), script.stamp);
+    script.start_cold(LEAP);
+    script.confirm();
+    (script.view, script.stamp) = (view, stamp);
+    script.start_cold(2 * LEAP);
+    script.confirm();
+    assert!(!has_objected(&script), "it objects to the true disks");
 }

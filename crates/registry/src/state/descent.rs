@@ -141,6 +141,7 @@ impl State {
             cause,
             group: leap.group,
             began_ms: leap.at_ms,
+            key_generation: view.key_generation,
             era: view.era,
             epoch: view.epoch,
             term: self.term,

@@ -249,6 +249,30 @@ fn a_former_admins_orders_do_not_outlast_a_recovery() {
 }
 
 #[test]
+#[ignore]
+fn new_admins_revoke_on_a_registry_that_has_forgotten_them_until_the_nodes_bear_it_out() {
+    for is_borne_out in [false, true] {
+        let mut world = with_app(3);
+        write_up_to(&mut world, 10);
+        let old = snapshot(&world);
+        replace_admins(&mut world);
+        write_up_to(&mut world, 20);
+        go_back(&mut world, &old, 0..if is_borne_out { 3 } else { 0 });
+        if is_borne_out {
+            write_up_to(&mut world, 10);
+            world.must_refuse(Action::Revoke(instance("thief")), "have more sign");
+            continue;
+        }
+        world.must(Action::Revoke(instance("thief")));
+        world.must_refuse(Action::Restore(instance("thief")), "have more sign");
+        (0..3).for_each(|node| drop(world.reboot(node)));
+        let order = world.recovery(|_| {});
+        await_done(&mut world, &order);
+        assert!(!admits(&world, "thief") && admits(&world, "web"));
+    }
+}
+
+#[test]
 fn a_revocation_on_a_restored_registry_outlasts_an_earlier_restoration_of_another() {
     let mut world = with_app(3);
     let old = disks(&world);
@@ -911,39 +935,52 @@ fn known_issue_a_node_of_an_unheard_loss_stops_the_cluster() {
 }
 
 /// With the admin's clock an hour behind at the second of two recoveries, and the replicas' by so much.
-fn outranks_an_absent_slot(replicas_behind_ms: i64) {
+fn outranks_an_absent_slot(replicas_behind_ms: i64, nodes_go_back: bool) {
     let mut world = with_app(3);
     write_up_to(&mut world, 10);
-    let old = disks(&world);
+    let old = snapshot(&world);
     let order = world.recovery(|_| {});
     await_done(&mut world, &order);
     write_up_to(&mut world, 5);
     let absent = disks(&world)[4].clone();
     world.run(10_000);
     (world.replicas.iter_mut()).for_each(|it| it.shift.1 = -replicas_behind_ms);
-    restart_from(&mut world, old);
+    match nodes_go_back {
+        true => {
+            go_back(&mut world, &old, 0..3);
+            write_up_to(&mut world, 10);
+        }
+        false => restart_from(&mut world, old.registry),
+    }
     world.kill_replica(4);
     world.run(3000);
     let order = world.recovery(|it| (it.dead, it.clock_ms) = (vec![4], it.clock_ms - 3_600_000));
     await_done(&mut world, &order);
     write_up_to(&mut world, 7);
 
-    let (era, mut last) = (world.view().era, disks(&world));
+    let (branch, mut last) = (world.view().branches.last().cloned(), disks(&world));
     last[4] = absent;
     restart_from(&mut world, last);
-    assert_eq!(world.view().era, era, "the absent slot's disk has won");
+    let is_kept = world.view().branches.0.contains(&branch.unwrap());
+    assert!(is_kept, "the absent slot's disk has won");
 }
 
 #[test]
 fn an_admins_slow_clock_does_not_let_an_absent_slots_disk_win_a_cold_start() {
-    outranks_an_absent_slot(0);
+    outranks_an_absent_slot(0, true);
 }
 
-/// A known issue: see docs/recovery.md. The new group is numbered before any key node is heard.
+#[test]
+#[ignore]
+fn a_recovery_under_slow_clocks_outranks_one_that_the_key_nodes_know_of() {
+    outranks_an_absent_slot(3_600_000, false);
+}
+
+/// A known issue: see docs/recovery.md. Nobody who answers knows of that number.
 #[test]
 #[should_panic(expected = "the absent slot's disk has won")]
-fn known_issue_an_absent_slots_disk_outranks_a_recovery_under_slow_clocks_alone() {
-    outranks_an_absent_slot(3_600_000);
+fn known_issue_an_absent_slots_disk_outranks_a_recovery_under_slow_clocks_that_never_heard_of_it() {
+    outranks_an_absent_slot(3_600_000, true);
 }
 
 #[test]

@@ -1,11 +1,11 @@
 //! What a recovery must keep, judged at the moment at which it ends.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     time::Duration,
 };
 
-use kedge_core::{ids::Nonce, view::View};
+use kedge_core::{branches::Cause, ids::Nonce, view::View};
 use kedge_registry::{Registry, admin::Recover};
 
 use super::{Effect, Fact, Forks};
@@ -24,6 +24,8 @@ pub(super) struct Recoveries {
     pub losses_accepted_at: Vec<Duration>,
     orders: HashMap<Nonce, Recover>,
     fence: Option<Fence>,
+    /// The first epoch of each recovery's branch that has been judged.
+    judged: BTreeSet<u64>,
     /// When each leader's process first fenced a node for each attempt. It remembers all answers since.
     began: HashMap<(Pid, Nonce), Duration>,
     /// By era: whether a recovery with `--accept-loss` had ended by the time that it was given out.
@@ -46,6 +48,23 @@ impl Recoveries {
 impl Forks {
     pub fn recovery_is_ordered(&mut self, nonce: Nonce, recover: Recover) {
         self.recoveries.orders.insert(nonce, recover);
+    }
+
+    /// A loss may be committed just as a disaster takes its leader, and show only afterwards.
+    fn see_losses(&mut self, view: &View, now: Duration) {
+        for loss in view.branches.0.iter().filter(|it| it.cause == Cause::Loss) {
+            if self.recoveries.judged.insert(loss.epoch) {
+                self.count("losses whose end was not seen");
+                self.recoveries.losses_accepted_at.push(now);
+                for (fact, standing) in &mut self.facts {
+                    if matches!(fact, Fact::Write(_))
+                        && standing.version > loss.weighed.sure_version
+                    {
+                        standing.waived_at.get_or_insert(now);
+                    }
+                }
+            }
+        }
     }
 
     /// Every replica has stopped. An order that their disks bring back accepts no loss.
@@ -83,11 +102,13 @@ impl World {
     /// No key node may be running to show what it does.
     pub(crate) fn look_at_the_registry(&mut self) -> Checked {
         let (now, view) = (self.now, self.ready_leader().map(|it| it.view().clone()));
+        self.watch_the_recovery()?;
         if let Some(view) = view {
             self.forks().note_view(&view);
+            self.forks().see_losses(&view, now);
             self.forks().generations_have_one_meaning(&view, now)?;
         }
-        self.watch_the_recovery()
+        Ok(())
     }
 
     /// At each step of a key node, so before any can act on the recovery's end.
@@ -104,6 +125,9 @@ impl World {
         let Some(fence) = recoveries.fence.take_if(|_| !goes_on) else {
             return Ok(());
         };
+        recoveries
+            .judged
+            .extend(view.branches.0.iter().map(|it| it.epoch));
         let order = recoveries.orders[&fence.attempt].clone();
         tracing::info!("a recovery ends in era {}: {order:?}", view.era);
         self.era_has_one_meaning(view.era, &order)?;

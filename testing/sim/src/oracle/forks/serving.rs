@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use kedge_core::{
     attest::PlatformCertificate,
+    status::Refusal,
     view::{SlotState, View},
     write::Outcome,
 };
@@ -157,9 +158,14 @@ impl World {
                     && (!effect.is_revocation() || seen.admins >= view.policy.admins.generation)
             }
         });
+        // A process that was told of its revocation stays out until its restart.
+        let is_over = |machine: MachineId| {
+            let mut pids = self.machines[machine].running.iter();
+            pids.any(|it| self.processes[*it].refusal() == Some(Refusal::Revoked))
+        };
         let mut admitted = knowing
             .clone()
-            .filter(|it| !self.is_turned_away(*it.0, view));
+            .filter(|it| !self.is_turned_away(*it.0, view) && !is_over(*it.0));
         let heard = admitted.find(|(_, memory)| {
             let since = memory
                 .running_since
