@@ -10,6 +10,10 @@
 as a replay would have. The header's hash and the digest check them. The value is then missing like any other, and is written off only by a majority's word, and not while the registry carries the block.
 Until the node knows the head, no checkpoint may leave the block behind.
 
+**A recovery did not hear of such a block,** as a model tester then showed. With the other holder away, `recover` went on without an acknowledged write, and said that nothing was lost. The node now shows it as its tip:
+`outages::losses::a_recovery_is_shown_a_last_block_with_a_damaged_value_unless_it_is_cut_off`. A block that its file ends in was never synced, and is dropped. One with a hole from a power loss can't be told from a damaged one, so a recovery
+may keep a write that was never acknowledged, with its value lost. Not counting that disk instead would have stopped recoveries after ordinary power losses.
+
 **What was weighed.** Applying it at once would give up its receipts and audit records after each torn write, which peers have.
 
 **Cost.** None without damage. The node can't recognise retries from before that block, and refuses them, as after any jump.

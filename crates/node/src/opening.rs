@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use kedge_core::session::Stamp;
 use kedge_store::{DiskError, Tolerate};
 
 use crate::context::Context;
@@ -14,11 +15,16 @@ const RETRY: Duration = Duration::from_secs(1);
 const TRIES_WITH_MAJORITY: u32 = 5;
 /// Without one, every disk may have bad sectors of its own, and the nodes then pool their records.
 const TRIES_ALONE: u32 = 120;
+/// Longer than a term lasts that can anchor nothing.
+const LATELY: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Opening {
     is_started: bool,
     failure: Option<Failure>,
+    /// When the registry last named another node to sequence, which it does only if that has the whole state.
+    whole_peer_at: Option<Duration>,
+    term: u64,
     /// Of a file that must be read or written first.
     pub obstacle: Option<DiskError>,
 }
@@ -42,10 +48,12 @@ impl Opening {
             return None;
         }
         self.is_started = true;
+        let has_whole_peer = self.whole_peer_at.is_some_and(|at| cx.now < at + LATELY);
         Some(match &self.failure {
             Some(it) if it.tries >= TRIES_WITH_MAJORITY && stored > it.stored => {
                 Tolerate::AllFailedReads
             }
+            Some(it) if it.tries >= TRIES_ALONE && has_whole_peer => Tolerate::AllFailedReads,
             Some(it) if it.tries >= TRIES_ALONE => Tolerate::FewFailedReads,
             _ => Tolerate::NoFailedReads,
         })
@@ -62,6 +70,13 @@ impl Opening {
             tries: (self.failure.as_ref()).map_or(1, |it| it.tries.saturating_add(1)),
             stored,
         });
+    }
+
+    pub fn on_stamp(&mut self, stamp: &Stamp, cx: &Context) {
+        let is_new = std::mem::replace(&mut self.term, stamp.term) < stamp.term;
+        if is_new && stamp.sequencer.is_some_and(|it| it != cx.me) {
+            self.whole_peer_at = Some(cx.now);
+        }
     }
 
     pub fn is_started(&self) -> bool {

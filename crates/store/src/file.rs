@@ -10,7 +10,7 @@ use std::{
     ops::Range,
     sync::{
         Arc, LazyLock,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
 };
 
@@ -78,6 +78,8 @@ pub struct DataFile {
     tail: Mutex<VecDeque<(Range<u64>, Arc<Sealed>)>>,
     /// How many reads the disk has refused, and why the last. What those bytes hold is unknown.
     failed_reads: Mutex<Option<(u64, DiskError)>>,
+    /// Whether a read or a write has failed since the file was last opened.
+    has_failed: AtomicBool,
 }
 
 /// A frame is sealed by the first to need its bytes. That is nearly always the job that syncs it.
@@ -148,6 +150,7 @@ impl DataFile {
             durable: AtomicU64::new(0),
             tail: Mutex::default(),
             failed_reads: Mutex::default(),
+            has_failed: AtomicBool::new(false),
         }
     }
 
@@ -221,6 +224,10 @@ impl DataFile {
 
     /// Makes the frames before `end` durable under `name`. After an error it can be tried again.
     pub fn flush(&self, disk: &dyn Disk, name: &str, end: u64) -> Result<(), FlushError> {
+        (self.write_out(disk, name, end)).inspect_err(|_| self.has_failed.store(true, SeqCst))
+    }
+
+    fn write_out(&self, disk: &dyn Disk, name: &str, end: u64) -> Result<(), FlushError> {
         let frames = self
             .tail
             .lock()
@@ -259,6 +266,31 @@ impl DataFile {
         self.durable.store(offset, SeqCst);
         tail.drain(..frames.len());
         Ok(())
+    }
+
+    /// Opens it by its name again if it has failed, since a mount that comes back does not revive its old handles. Returns whether it did.
+    pub fn reopen(&self, disk: &dyn Disk) -> bool {
+        let is_due = self.has_failed.load(SeqCst) && self.durable() >= 8;
+        let Some(ours) = self.file.read().clone().filter(|_| is_due) else {
+            return false;
+        };
+        let open = || -> io::Result<_> {
+            let (named, mut marker) = (disk.reopen(&self.name, &self.marker)?, [0; 8]);
+            named.read_at(0, &mut marker)?;
+            let is_like = marker == self.marker && named.size()? >= self.durable();
+            // A handle that works may have more than a file that has taken its name.
+            let works = ours.read_at(0, &mut marker).and_then(|()| ours.identity());
+            let is_better = works
+                .ok()
+                .is_none_or(|it| named.identity().ok() == Some(it));
+            Ok((is_like && is_better).then_some(named))
+        };
+        let Ok(Some(named)) = open() else {
+            return false;
+        };
+        self.has_failed.store(false, SeqCst);
+        *self.file.write() = Some(named);
+        true
     }
 
     /// False if the file under `name` is gone, is another, or has fewer than `size` bytes.
@@ -457,6 +489,7 @@ impl DataFile {
             Err(error)
                 if source == Source::Cache || error.kind() == io::ErrorKind::UnexpectedEof => {}
             Err(error) => {
+                self.has_failed.store(true, SeqCst);
                 let mut failed = self.failed_reads.lock();
                 *failed = Some((failed.take().map_or(0, |it| it.0) + 1, error.into()));
             }

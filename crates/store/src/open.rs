@@ -16,6 +16,7 @@ use replay::Recovered;
 
 use crate::{
     Disk, DiskError, Store, Tuning,
+    chain::Extent,
     copy::Copy,
     file::{DataFile, Kind},
     log::Log,
@@ -106,7 +107,14 @@ impl Store {
         });
         for mut stored in chain.take(|_| true) {
             stored.block = shared.read_block(stored.extent.place);
-            chain.insert(stored);
+            // One that its file does not reach the end of was never synced.
+            let Extent { place, len } = stored.extent;
+            let has_all = |it: &Arc<DataFile>| {
+                it.id == place.segment && u64::from(place.offset) + u64::from(len) <= it.durable()
+            };
+            if segments.iter().any(has_all) {
+                chain.insert(stored);
+            }
         }
         let mut rng = ChaCha20Rng::from_seed(*seed.subkey("store", &[]).expose());
         let mut store = Self {

@@ -88,6 +88,12 @@ impl Store {
             .collect()
     }
 
+    /// The same, of those that have a damaged value.
+    pub fn damaged_headers(&self) -> Vec<Header> {
+        let damaged = self.chain.all().filter(|stored| stored.block.is_none());
+        damaged.map(|stored| stored.header.clone()).collect()
+    }
+
     /// False while the disk is far behind, as when it is full. Append nothing then: it would only pile up in memory.
     pub fn has_room(&self) -> bool {
         self.log.unsynced_bytes() < MAX_UNSYNCED_BYTES
@@ -111,9 +117,13 @@ impl Store {
         });
     }
 
-    /// `None` while a sync is running, or if [`Self::is_synced`]. Merges and maintenance need
+    /// `None` while a sync is running, or if [`Self::is_synced`] or [`Self::is_paused`]. Merges and maintenance need
     /// syncs too, so ask after those as well.
     pub fn sync(&mut self) -> Option<SyncJob> {
+        // † A start would replay these frames over the other files' state.
+        if self.is_paused() {
+            return None;
+        }
         self.log.sync()
     }
 

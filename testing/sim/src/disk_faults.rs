@@ -2,7 +2,7 @@
 
 mod storms;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::write::{Action, Condition, Write};
 use kedge_registry::admin::{self, Revocation};
@@ -52,6 +52,11 @@ fn lose_a_value(world: &mut World) -> Checked<Vec<(MachineId, MemDisk)>> {
 fn lose_a_value_after(world: &mut World, wait: Duration) -> Checked<Vec<(MachineId, MemDisk)>> {
     world.set_load(None);
     world.run_for(2 * SECOND)?;
+    let before = BTreeMap::from_iter(
+        world
+            .nodes()
+            .flat_map(|it| world.machines[it].disk.contents()),
+    );
     world.begin(
         PROBE_CLIENT,
         Kind::Write(world.put("junk".into(), LARGE)),
@@ -66,7 +71,9 @@ fn lose_a_value_after(world: &mut World, wait: Duration) -> Checked<Vec<(Machine
             while name.starts_with("log-") && at < bytes.len() {
                 let [frame, values] = [8, 12].map(|it| field(at + it) as usize);
                 at += 16 + frame + values;
-                if (LARGE..LARGE + 100).contains(&values) {
+                // Older frames may have as many bytes of other values.
+                let is_new = before.get(&name).is_none_or(|it| at > it.len());
+                if is_new && (LARGE..LARGE + 100).contains(&values) {
                     disk.corrupt(&name, (at - LARGE / 2) as u64);
                 }
             }
@@ -138,6 +145,51 @@ fn a_value_that_is_lost_from_the_very_last_block_stops_only_its_own_reads() -> C
         world.begin(PROBE_CLIENT, Kind::Write(delete), None);
         world.p7_goes_quiet()?;
     }
+    Ok(())
+}
+
+#[test]
+fn volumes_that_are_mounted_late_bring_the_last_write_back_without_a_restart() -> Checked {
+    let mut world = cluster(3, 0)?;
+    world.set_load(None);
+    world.run_for(2 * SECOND)?;
+    let (laggard, others) = (
+        world.nodes().start,
+        world.nodes().start + 1..world.nodes().end,
+    );
+    world.end_all(laggard, Ending::Kill);
+    let write = world.put("junk".into(), 10);
+    assert!(takes_write(&mut world, write));
+    let volumes = copy_disks(&world, others);
+    for (machine, _) in &volumes {
+        restart_from(&mut world, *machine, &MemDisk::default());
+    }
+    world.boot(laggard);
+    world.run_for(15 * SECOND)?;
+    assert!(!reads_junk(&mut world)?);
+    for (machine, volume) in &volumes {
+        world.machines[*machine].disk.restore(volume);
+        world.machines[*machine].tampered_at = Some(world.now);
+    }
+    world.demand_progress(PATIENCE)?;
+    assert!(reads_junk(&mut world)?);
+    Ok(())
+}
+
+#[test]
+fn a_node_that_can_read_none_of_its_files_copies_from_the_only_other_one() -> Checked {
+    let mut world = cluster(3, 0)?;
+    let (dead, worn) = (world.nodes().start, world.nodes().start + 1);
+    (dead..=worn).for_each(|machine| world.end_all(machine, Ending::Kill));
+    let disk = &world.machines[worn].disk;
+    let names = disk.list().unwrap().into_iter();
+    (names.filter(|it| it.contains("-v1-"))).for_each(|name| disk.wear_out(&name, 0));
+    world.machines[worn].tampered_at = Some(world.now);
+    world.set_load(None);
+    world.boot(worn);
+    world.run_for(150 * SECOND)?;
+    let write = world.put("other".into(), 10);
+    assert!(takes_write(&mut world, write));
     Ok(())
 }
 

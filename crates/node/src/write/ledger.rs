@@ -3,7 +3,12 @@
 //! † A block is applied only when it leads, hash by hash, to a head that is known to be anchored.
 //! † An ack covers every block since the applied state, so a node with a gap acknowledges nothing.
 
-use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{LazyLock, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use kedge_core::{
     crypto::SecretKey,
@@ -34,6 +39,8 @@ const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
 const WARNING_PERIOD: Duration = Duration::from_secs(5);
 /// A whole block also brings its receipts and its audit records.
 const PEERS_FIRST_FOR: Duration = Duration::from_secs(2);
+/// For a store that can write nothing meanwhile.
+const CATCHES_UP_WITHIN: Duration = Duration::from_secs(3);
 const SYNC_RETRY: Duration = Duration::from_millis(500);
 
 pub(crate) struct Ledger {
@@ -52,6 +59,8 @@ pub(crate) struct Ledger {
     /// Stored but not applied.
     pending: BTreeMap<Head, Pending>,
     pending_bytes: usize,
+    /// The same, but with a damaged value. They are neither acknowledged nor given to a peer.
+    damaged: Vec<Header>,
     /// The highest (term, height) block that chains to `applied`, or `applied` itself.
     tip: (u64, Head),
     /// Known to be anchored in this era, and not yet reached.
@@ -62,6 +71,7 @@ pub(crate) struct Ledger {
     is_readable: bool,
     /// Since when a damaged block has stood before an anchored one.
     damaged_since: Option<Duration>,
+    strangers_since: Option<Duration>,
     /// What the running sync will allow this node to say.
     syncing: Option<Ack>,
     synced_from: Duration,
@@ -92,6 +102,7 @@ impl Ledger {
         });
         let mut ledger = Self {
             asides: Asides::new(opened.disk, opened.store.applied()),
+            damaged: opened.store.damaged_headers(),
             store: opened.store,
             is_checked: false,
             kept_to: None,
@@ -106,6 +117,7 @@ impl Ledger {
             on_chain: false,
             is_readable: false,
             damaged_since: None,
+            strangers_since: None,
             syncing: None,
             synced_from: Duration::ZERO,
             usual_sync: Duration::ZERO,
@@ -132,19 +144,35 @@ impl Ledger {
         self.tip.1
     }
 
+    /// For a recovery, to which blocks with damaged values count too.
     pub fn tip_header(&self) -> &Header {
-        self.pending
-            .get(&self.tip())
-            .map_or(self.store.applied(), |pending| pending.block.header())
+        self.stored_chain().pop().unwrap_or(self.store.applied())
+    }
+
+    /// The unapplied blocks that lead to the highest one, whole or not, lowest first.
+    fn stored_chain(&self) -> Vec<&Header> {
+        let whole = self.pending.values().map(|it| it.block.header());
+        let stored = BTreeMap::from_iter(whole.chain(&self.damaged).map(|it| (it.head(), it)));
+        let mut joined = BTreeMap::<Hash, &Header>::new();
+        for (head, header) in stored {
+            if header.parent == self.applied.hash || joined.contains_key(&header.parent) {
+                joined.insert(head.hash, header);
+            }
+        }
+        let tip = joined.values().max_by_key(|it| (it.term, it.head()));
+        let chain = std::iter::successors(tip, |it| joined.get(&it.parent));
+        let mut chain = Vec::from_iter(chain.copied());
+        chain.reverse();
+        chain
     }
 
     /// Where the tip's chain leaves each of the terms before, as far back as the store's history goes.
     /// It reads a few dozen blocks from the disk.
     pub fn term_ends(&self) -> Vec<TermEnd> {
-        let unapplied = self.chain_to(self.tip());
+        let unapplied = self.stored_chain();
         let term_at = |height: u64| match height.checked_sub(self.applied.height) {
             Some(0) => Some(self.store.applied().term),
-            Some(above) => Some(unapplied.get(above as usize - 1)?.header().term),
+            Some(above) => Some(unapplied.get(above as usize - 1)?.term),
             None => Some(self.store.applied_block(height)?.header().term),
         };
         let before = |last: &TermEnd| {
@@ -159,7 +187,7 @@ impl Ledger {
             let (term, height) = (term_at(earlier)?, earlier);
             (term < last.term).then_some(TermEnd { term, height })
         };
-        let (term, Head { height, .. }) = self.tip;
+        let Header { term, height, .. } = *self.tip_header();
         let ends = std::iter::successors(Some(TermEnd { term, height }), before);
         ends.skip(1).take(REPORTED_TERMS).collect()
     }
@@ -175,7 +203,10 @@ impl Ledger {
     }
 
     pub fn disk_error(&self) -> Option<&DiskError> {
-        self.failure.as_ref().map(|(error, _)| error)
+        static HUNG: LazyLock<DiskError> =
+            LazyLock::new(|| io::Error::other("a read does not end").into());
+        let hung = || self.store.is_hung().then(|| &*HUNG);
+        self.failure.as_ref().map(|(error, _)| error).or_else(hung)
     }
 
     /// Whether blocks are known to exist that this node can't reach from what it has.
@@ -292,6 +323,7 @@ impl Ledger {
     /// † Takes back what [`Self::on_term`] gave up: a registry that was rolled back may have said so.
     pub fn on_fence(&mut self) {
         self.kept_to = None;
+        self.damaged = self.store.damaged_headers();
         let stored = self.store.stored_headers().into_iter();
         for block in stored.filter_map(|header| self.store.block(&header.head().hash)) {
             let chained = false;
@@ -367,6 +399,16 @@ impl Ledger {
         true
     }
 
+    /// Whether the store has found other files of this node, and those are the better ones to go on from.
+    pub fn yields_to_strangers(&mut self, cx: &mut Context) -> bool {
+        if !self.store.has_strangers() {
+            self.strangers_since = None;
+            return false;
+        }
+        cx.due(*self.strangers_since.get_or_insert(cx.now) + CATCHES_UP_WITHIN)
+            && !self.store.outranks_strangers()
+    }
+
     fn on_jumped(&mut self, header: &Header) {
         self.asides.on_reached(header);
         (self.first_height, self.is_readable) = (header.height, false);
@@ -385,6 +427,7 @@ impl Ledger {
         self.pending.retain(|head, pending| {
             head.height > self.applied.height && keep(pending.block.header())
         });
+        (self.damaged).retain(|it| it.height > self.applied.height && keep(it));
         self.pending_bytes = self
             .pending
             .values()
@@ -471,6 +514,8 @@ impl Ledger {
             .counters
             .applied_height
             .store(self.applied.height, Relaxed);
+        // It must take blocks to end the pause, and no sync would clear this.
+        self.failure.take_if(|_| self.store.has_strangers());
         if self.syncing.is_some()
             || self
                 .failure

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use kedge_core::{
-    log::{Record, ValueRef},
+    log::{Key, Record, ValueRef},
     status::Lost,
 };
 
@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Store,
-    index::{PackedKey, owner},
+    index::{PackedKey, owner, pack},
 };
 
 const NAMED: usize = 4;
@@ -80,6 +80,13 @@ impl Store {
     pub fn lost_digest(&self) -> Option<u64> {
         let state = self.shared.state.read();
         (state.lost_values() > 0).then_some(state.index.totals().missing_digest)
+    }
+
+    /// Whether the key's newest value is written off.
+    pub fn has_lost(&self, key: &Key) -> bool {
+        let state = self.shared.state.read();
+        let newest = || state.index.get(&pack(key))?.placed_values().last();
+        state.lost_values() > 0 && newest().is_some_and(|it| it.is_missing())
     }
 
     /// Some of the records from `start` on that have a lost value. Moves `start` past them, and round from the end.

@@ -97,6 +97,8 @@ impl Store {
             self.copy.spare.push(segment);
         } else if segment.durable() == 0 {
             self.shared.state.write().segments.remove(&segment.id);
+            self.maintenance
+                .discard(segment.name.clone(), Some(segment));
         }
     }
 

@@ -32,7 +32,7 @@ pub use unpack::{UnpackJob, Unpacked};
 use crate::{
     Store,
     file::DataFile,
-    index::{PackedKey, pack},
+    index::{PackedKey, Placed, pack},
 };
 
 /// Into how many parts a source cuts a range.
@@ -52,6 +52,8 @@ pub(crate) struct Copy {
     comparison: Option<Comparison>,
     /// Where the pass over the missing values goes on.
     next_value: Option<PackedKey>,
+    /// The segments that such passes have been for, the present one last, while they go one by one.
+    turns: Vec<u32>,
     /// Value requests that failed, to send again.
     retries: Vec<Wanted>,
     /// Set when a pass starts, and cleared when it gets somewhere or a tick passes. So asking for
@@ -242,7 +244,9 @@ impl Store {
     /// Whether the answers that are out could take the room that is left. Once that is gone, few bring values.
     fn may_overflow(&self) -> bool {
         let out = self.copy.outstanding.len() * self.shared.tuning.batch_bytes;
-        out > 0 && self.would_be_short(out as u64) && !self.is_short_of_room()
+        out > 0
+            && self.would_be_short(out as u64)
+            && (!self.is_short_of_room() || self.goes_by_segments())
     }
 
     /// Whether values must wait for upkeep, which a disk that is quite full would stop. A repair's few need not.
@@ -251,6 +255,37 @@ impl Store {
             && self.copy.is_fed
             && self.is_short_of_room()
             && self.space().is_some_and(|it| it.used < it.capacity)
+            && !(self.goes_by_segments() && self.has_half_its_reserve())
+    }
+
+    /// Whether the disk could not hold new copies of all that is in doubt beside the old. A segment goes only once it has none.
+    fn goes_by_segments(&self) -> bool {
+        let state = self.shared.state.read();
+        let (totals, has_doubts) = (
+            state.index.totals(),
+            !state.index.totals().doubted.is_empty(),
+        );
+        let bytes =
+            (has_doubts && totals.missing_values > FEW_VALUES).then_some(totals.missing_bytes);
+        drop(state);
+        bytes.is_some_and(|it| self.would_be_short(it))
+    }
+
+    /// The only one whose doubted values this pass asks for, if there is one.
+    fn segment_in_turn(&mut self, is_new_pass: bool) -> Option<u32> {
+        if !self.goes_by_segments() {
+            self.copy.turns.clear();
+        } else if is_new_pass || self.copy.turns.is_empty() {
+            let (state, turns) = (self.shared.state.read(), &mut self.copy.turns);
+            let doubted = &state.index.totals().doubted;
+            // No peer may have some one's values.
+            if doubted.keys().all(|id| turns.contains(id)) {
+                turns.clear();
+            }
+            let next = doubted.iter().filter(|(id, _)| !turns.contains(id));
+            turns.extend(next.map(|(id, count)| (*count, *id)).min().map(|it| it.1));
+        }
+        self.copy.turns.last().copied()
     }
 
     fn next_ranges(&mut self) -> Option<(Wanted, u64)> {
@@ -286,8 +321,7 @@ impl Store {
     }
 
     fn next_values(&mut self) -> Option<Wanted> {
-        let state = self.shared.state.read();
-        let missing = state.index.totals().missing_values;
+        let missing = self.missing_values();
         if missing == 0 {
             (self.copy.next_value, self.copy.most_missing) = (None, 0);
             return None;
@@ -298,6 +332,12 @@ impl Store {
             .next_value
             .take()
             .or_else(|| self.copy.may_start_pass().then(Vec::new))?;
+        let only = self.segment_in_turn(start.is_empty());
+        let is_wanted = |it: &Placed| match only.filter(|_| it.place.is_doubted()) {
+            Some(segment) => it.place.segment == segment,
+            None => it.is_missing(),
+        };
+        let state = self.shared.state.read();
         let (mut wanted, mut room) = (Vec::new(), self.shared.tuning.batch());
         let leaves = 8 * self.shared.tuning.batch_items;
         let unseen = state.index.scan_missing(&start, leaves, |key, entry| {
@@ -305,7 +345,7 @@ impl Store {
                 self.copy.next_value = Some(key.to_vec());
                 return false;
             }
-            for placed in entry.placed_values().filter(|placed| placed.is_missing()) {
+            for placed in entry.placed_values().filter(is_wanted) {
                 room.take(1, key.len() + placed.value.len as usize);
                 wanted.push((key.to_vec(), placed.value));
             }

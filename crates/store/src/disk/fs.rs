@@ -49,6 +49,11 @@ impl Disk for FsDisk {
         Ok(Arc::new(self.folder()?.file(name)?))
     }
 
+    fn reopen(&self, name: &str, mark: &[u8]) -> io::Result<Arc<dyn File>> {
+        let file = self.folder()?.marked_file(name, mark)?;
+        Ok(Arc::new(file.ok_or(io::ErrorKind::NotFound)?))
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         self.folder()?.rename(from, to)
     }

@@ -16,6 +16,10 @@ pub trait Disk: Send + Sync {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
     /// Opens a file for reading and syncing. A link, or anything else but a regular file, is not found.
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Opens a file that begins with `mark` once more, for writing too.
+    fn reopen(&self, name: &str, _mark: &[u8]) -> io::Result<Arc<dyn File>> {
+        self.open(name)
+    }
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Succeeds also when there is no such file.
     fn remove(&self, name: &str) -> io::Result<()>;

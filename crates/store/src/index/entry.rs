@@ -59,7 +59,7 @@ impl Place {
         offset: 0,
     };
 
-    /// Beyond the end of any segment, so earlier releases take such a place for missing too.
+    /// Beyond the end of any segment. It is never saved.
     const DOUBT: u32 = 1 << 31;
 
     /// For after a failed read. The value counts as missing, but it may still be there.

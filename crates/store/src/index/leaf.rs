@@ -102,6 +102,17 @@ impl Leaf {
         }
     }
 
+    /// † An earlier release would take a place in doubt for none, and remove the segment that has the value.
+    pub fn save_undoubted(&self, bound: &[u8]) -> SavedLeaf {
+        if self.missing == 0 {
+            return self.save(bound);
+        }
+        let mut entries = self.entries();
+        let places = entries.iter_mut().flat_map(|(_, it)| &mut it.places);
+        places.for_each(|place| *place = place.undoubted());
+        Self::build(&entries, self.digest).save(bound)
+    }
+
     pub fn size(&self) -> usize {
         self.bytes.len()
     }

@@ -132,12 +132,28 @@ impl Index {
         Some(leaves.next().filter(|_| went_on)?.0.to_vec())
     }
 
+    /// The first values whose places are in doubt: `limit` of them, and the rest of the last one's record.
+    pub fn doubted(&self, limit: usize) -> Vec<(PackedKey, ValueRef)> {
+        match self.totals.doubted.is_empty() {
+            true => Vec::new(),
+            false => self.missing_where(limit, |it| it.place.is_doubted()),
+        }
+    }
+
     pub fn missing(&self) -> Vec<(PackedKey, ValueRef)> {
+        self.missing_where(usize::MAX, Placed::is_missing)
+    }
+
+    fn missing_where(
+        &self,
+        limit: usize,
+        is_wanted: fn(&Placed) -> bool,
+    ) -> Vec<(PackedKey, ValueRef)> {
         let mut values = Vec::new();
         self.scan_missing(&[], usize::MAX, |key, entry| {
-            let missing = entry.placed_values().filter(|it| it.is_missing());
+            let missing = entry.placed_values().filter(is_wanted);
             values.extend(missing.map(|it| (key.to_vec(), it.value)));
-            true
+            values.len() < limit
         });
         values
     }
@@ -234,7 +250,7 @@ impl Index {
                 return (saved, Some(bound.to_vec()));
             }
             size += leaf.size();
-            saved.push(leaf.save(bound));
+            saved.push(leaf.save_undoubted(bound));
         }
         (saved, None)
     }

@@ -112,7 +112,9 @@ impl Index {
         let leaves = self
             .leaves
             .range::<[u8], _>((Included(start), Excluded(end)));
-        leaves.map(|(bound, leaf)| leaf.save(bound)).collect()
+        leaves
+            .map(|(bound, leaf)| leaf.save_undoubted(bound))
+            .collect()
     }
 
     fn take_leaf(&mut self, bound: &Bound) -> Vec<(PackedKey, Entry)> {
@@ -128,5 +130,31 @@ impl Index {
     fn restore(&mut self, bound: &[u8], entries: &[(PackedKey, Entry)]) {
         let leaf = Leaf::build(entries, digest_of(entries, &self.digest_key));
         self.load(&leaf.save(bound), |_| true);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_testkit::store::{digest_key, history};
+
+    use crate::index::*;
+
+    #[test]
+    fn a_doubt_is_not_saved() {
+        let (truth, mut index) = (history(200, 2), Index::new(digest_key()));
+        for (record, offset) in truth.state.values().zip(0..) {
+            index.put(record, Place { segment: 1, offset });
+        }
+        let count = |index: &Index| {
+            [index.save(&[], usize::MAX).0, index.save_range((&[], END))].map(|leaves| {
+                let mut loaded = Index::new(digest_key());
+                loaded.load_range((&[], END), &leaves, |_| true);
+                loaded.totals.missing_values
+            })
+        };
+        let before = count(&index);
+        (truth.state.keys()).for_each(|key| index.doubt(&pack(key), |_| true));
+        assert_eq!(index.totals.doubted[&1], 200);
+        assert_eq!(count(&index), before);
     }
 }

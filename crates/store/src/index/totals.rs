@@ -22,6 +22,7 @@ pub struct Totals {
     pub value_bytes: u64,
     pub leaf_bytes: u64,
     pub missing_values: u64,
+    pub missing_bytes: u64,
     /// Tells one set of missing values from another.
     pub missing_digest: u64,
     /// No client chooses an app's id or a segment's, so a quick hash will do.
@@ -33,6 +34,11 @@ pub struct Totals {
 }
 
 impl Totals {
+    /// Whether any missing value has no place at all.
+    pub fn lacks_places(&self) -> bool {
+        self.missing_values > self.doubted.values().sum()
+    }
+
     /// Adds an entry with a `sign` of 1, and takes it away with -1.
     pub(super) fn count(&mut self, key: &[u8], entry: &Entry, sign: i64) {
         let add =
@@ -48,6 +54,7 @@ impl Totals {
             add(&mut self.value_bytes, placed.value.len.into());
             if placed.is_missing() {
                 add(&mut self.missing_values, 1);
+                add(&mut self.missing_bytes, disk_bytes(key, placed.value));
                 let term = digest_term(placed.value).wrapping_mul(sign as u64);
                 self.missing_digest = self.missing_digest.wrapping_add(term);
                 let doubts = (placed.place.segment, placed.place.is_doubted().into());
@@ -91,6 +98,7 @@ impl Totals {
             value_bytes,
             leaf_bytes,
             missing_values,
+            missing_bytes,
             missing_digest,
             by_app,
             by_segment,
@@ -102,6 +110,7 @@ impl Totals {
         self.value_bytes += value_bytes;
         self.leaf_bytes += leaf_bytes;
         self.missing_values += missing_values;
+        self.missing_bytes += missing_bytes;
         self.missing_digest = self.missing_digest.wrapping_add(missing_digest);
         for (app, usage) in by_app {
             self.by_app.entry(app).or_default().add(usage);

@@ -169,6 +169,7 @@ impl Store {
         {
             self.append(&block);
         }
+        self.list_doubts();
         self.log.replay = Replay::default();
         let start = Arc::new(Frame::Start {
             applied: self.applied.clone(),

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use kedge_core::log::{Header, ValueRef};
 
 use super::{
+    audit::{Audit, Audited},
     retry::{self, Retried},
     salvage::{Search, Searched},
 };
@@ -36,8 +37,7 @@ pub struct MaintenanceJob {
 pub struct Maintained(pub(super) Outcome);
 
 pub(super) enum Task {
-    /// Looks for files that are gone, cut short, replaced or not ours.
-    Audit(Vec<Arc<DataFile>>),
+    Audit(Audit),
     /// With whether it gets twins and sums of its frames.
     WriteCheckpoint(Arc<DataFile>, Arc<Frame>, bool),
     CommitCheckpoint(Arc<DataFile>),
@@ -54,14 +54,18 @@ pub(super) enum Task {
     ScrubFrames(Arc<DataFile>, u64),
 }
 
+impl Task {
+    /// At most a few hundred reads.
+    pub fn is_brief(&self) -> bool {
+        matches!(
+            self,
+            Self::Audit(_) | Self::ScrubValues(_) | Self::ScrubFrames(..)
+        )
+    }
+}
+
 pub(super) enum Outcome {
-    Audited {
-        lost: Vec<Arc<DataFile>>,
-        names: Vec<String>,
-        /// The bytes that are free, and those in the files.
-        space: Option<(u64, u64)>,
-        asides: Option<u8>,
-    },
+    Audited(Audited),
     CheckpointWritten(Arc<DataFile>, bool),
     CheckpointCommitted(Arc<DataFile>, bool),
     Removed(bool),
@@ -89,18 +93,7 @@ impl MaintenanceJob {
     pub fn run(self) -> Maintained {
         let (shared, disk) = (&*self.shared, &*self.shared.disk);
         Maintained(match self.task {
-            Task::Audit(mut files) => {
-                let ours = files.iter().map(|file| file.durable()).sum();
-                let space = disk.free_bytes().map(|free| (free, ours));
-                space.inspect(|it| shared.ballast.refill(disk, *it, &shared.tuning));
-                files.retain(|file| !file.is_on_disk(disk, &file.name, file.durable()));
-                Outcome::Audited {
-                    lost: files,
-                    space,
-                    names: disk.list().unwrap_or_default(),
-                    asides: disk.list_aside().ok().map(|it| it.len().min(255) as u8),
-                }
-            }
+            Task::Audit(audit) => Outcome::Audited(audit.run(shared)),
             Task::WriteCheckpoint(file, start, has_twins) => {
                 let is_written = write_checkpoint(shared, &file, &start, has_twins).is_ok();
                 Outcome::CheckpointWritten(file, is_written)

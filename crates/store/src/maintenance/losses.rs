@@ -1,6 +1,6 @@
 //! Saving which values are written off.
 //!
-//! A few are listed in the log, which goes on when the disk is full. More take a checkpoint.
+//! The log lists them, since it goes on when the disk is full, and earlier releases pass over such a list.
 
 use crate::{Store, frame::Frame};
 
@@ -10,8 +10,8 @@ pub(super) struct Losses {
     /// A start would know of these, once the log is durable up to `position`.
     saved: u64,
     position: u64,
-    /// Those that a checkpoint has, if it is of this order or a higher one.
-    checkpointed: Option<(u64, u64)>,
+    /// If the list has only some, how many were missing then.
+    listed_among: Option<u64>,
 }
 
 impl Store {
@@ -29,20 +29,26 @@ impl Store {
     }
 
     pub(crate) fn save_losses(&mut self) {
-        let losses = self.shared.state.read().losses;
-        if !self.has_lost_values() || losses == self.maintenance.losses.saved {
-            return;
-        }
-        let begun = (self.maintenance.losses.checkpointed).filter(|(_, of)| *of == losses);
-        if begun.is_some_and(|(order, _)| self.maintenance.checkpoints.order() >= order) {
-            self.on_losses_saved();
-        } else if self.missing_values() <= self.shared.tuning.batch_items as u64 {
-            let missing = self.shared.state.read().index.missing();
-            self.log.append(Frame::Values(missing).alone());
+        let (it, losses) = (&self.maintenance.losses, self.shared.state.read().losses);
+        // While any on the list is missing, a start knows of a loss, and its scrub finds the others.
+        let fewer = self.missing_values() + self.shared.tuning.batch_items as u64 / 2;
+        let is_thin =
+            it.listed_among.is_some_and(|it| it > fewer) && !self.maintenance.retry.has_found;
+        if self.has_lost_values() && (losses != it.saved || is_thin) {
+            self.list_doubts();
             self.maintenance.losses.position = self.log.require_all();
             self.on_losses_saved();
-        } else if begun.is_none() {
-            self.maintenance.losses.checkpointed = Some((self.start_checkpoint(), losses));
+        }
+    }
+
+    /// A checkpoint has every place as if it were sound.
+    pub(super) fn list_doubts(&mut self) {
+        let limit = self.shared.tuning.batch_items;
+        let doubted = self.shared.state.read().index.doubted(limit);
+        self.maintenance.losses.listed_among =
+            (doubted.len() >= limit).then(|| self.missing_values());
+        if !doubted.is_empty() {
+            self.log.append(Frame::Values(doubted).alone());
         }
     }
 }

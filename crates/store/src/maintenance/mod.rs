@@ -1,5 +1,6 @@
 //! Background work, one job at a time: checkpoints, compaction, the scrub, the search for missing values, and the audit of the folder.
 
+mod audit;
 mod checkpoint;
 mod compaction;
 mod echo;
@@ -30,11 +31,11 @@ use turnover::Turnover;
 
 use crate::{
     DiskError, Stats, Store,
-    file::{DataFile, Kind},
+    file::DataFile,
     index::{PackedKey, Place, Totals},
 };
 
-const AUDIT_TICKS: u64 = 10;
+const HUNG_TICKS: u64 = 150;
 /// After the disk refused a job.
 const RETRY_TICKS: u64 = 10;
 
@@ -63,6 +64,8 @@ pub(crate) struct Maintenance {
     audit_due: u64,
     checkpoint_due: u64,
     is_running: bool,
+    /// The tick at which the running job began, if it only reads a little.
+    reading_since: Option<u64>,
     has_just_finished: bool,
 }
 
@@ -97,7 +100,8 @@ impl Maintenance {
         }
     }
 
-    fn discard(&mut self, name: String, file: Option<Arc<DataFile>>) {
+    pub fn discard(&mut self, name: String, file: Option<Arc<DataFile>>) {
+        self.strangers.known.insert(name.clone());
         self.trash.0.push(name);
         self.trash.1.extend(file);
     }
@@ -119,15 +123,24 @@ impl Store {
         }
         self.take_damage_reports();
         self.save_losses();
-        // A file that is yet to be linked must not be removed.
-        if self.maintenance.is_running || self.log.is_setting_aside() {
+        if self.maintenance.is_running {
             return None;
         }
-        self.turn_over();
-        self.end_needless_search();
-        self.retire_segments();
-        let task = self.next_task()?;
+        let task = if self.is_paused() {
+            (self.next_audit().map(Task::Audit))
+                .or_else(|| self.strangers_to_glance_at().map(Task::Glance))
+                .or_else(|| self.scrub_task())?
+        } else if self.log.is_setting_aside() {
+            // A file that is yet to be linked must not be removed.
+            return None;
+        } else {
+            self.turn_over();
+            self.end_needless_search();
+            self.retire_segments();
+            self.next_task()?
+        };
         self.maintenance.is_running = true;
+        self.maintenance.reading_since = task.is_brief().then_some(self.maintenance.ticks);
         Some(MaintenanceJob {
             shared: self.shared.clone(),
             task,
@@ -140,18 +153,7 @@ impl Store {
             self.maintenance.has_just_finished,
         ) = (false, true);
         match done.0 {
-            Outcome::Audited {
-                lost,
-                names,
-                space,
-                asides,
-            } => {
-                self.maintenance.asides = asides.unwrap_or(self.maintenance.asides);
-                self.audited(&lost, names);
-                if let Some((free, ours)) = space {
-                    self.space_measured(free, ours);
-                }
-            }
+            Outcome::Audited(audited) => self.audited(audited),
             Outcome::CheckpointWritten(file, is_ok) => {
                 self.maintenance.note_outcome(is_ok);
                 self.checkpoint_written(file, is_ok);
@@ -183,6 +185,15 @@ impl Store {
         self.log.set_aside(label, names.collect());
     }
 
+    /// Whether the disk has left a few reads unanswered for so long that clients' reads must be stuck too.
+    pub fn is_hung(&self) -> bool {
+        let it = &self.maintenance;
+        it.is_running
+            && it
+                .reading_since
+                .is_some_and(|at| it.ticks >= at + HUNG_TICKS)
+    }
+
     pub fn is_setting_aside(&self) -> bool {
         self.log.is_setting_aside()
     }
@@ -201,20 +212,22 @@ impl Store {
 
     /// † While records are missing, the index does not say which files are in use, and they may be the last copy.
     pub(crate) fn may_remove_files(&self) -> bool {
-        self.maintenance.strangers.are_absent()
-            && ((self.has_all_records() && !self.may_hide_later_state())
-                || self.needs_room_to_copy())
+        (self.has_all_records() && !self.may_hide_later_state()) || self.needs_room_to_copy()
     }
 
     /// For when no later block is anchored. A store that must be saved anew to be whole can't wait for one, since that may need its ack.
     pub fn on_caught_up(&mut self, is_confirmed: bool) {
-        self.pass_strangers(is_confirmed);
-        let must_save = !self.maintenance.checkpoints.is_sound() || self.has_unsaved_losses();
+        self.pass_strangers_if_settled(is_confirmed);
+        let must_save = !self.maintenance.checkpoints.is_sound();
         if must_save {
             self.maintenance.doubted = None;
         }
         if (must_save || is_confirmed) && self.chain.has_damaged() {
-            self.chain.take(|stored| stored.block.is_none());
+            // A recovery may yet go on from those that follow the applied block. The next anchor decides them.
+            let is_joined =
+                |it: &Header| !must_save && self.first_damaged_before(it.head()).is_some();
+            let joined = Vec::from_iter(self.damaged_headers().into_iter().filter(is_joined));
+            (self.chain).take(|it| it.block.is_none() && !joined.contains(&it.header));
         }
     }
 
@@ -227,10 +240,8 @@ impl Store {
         self.copy.is_fed && self.is_short_of_room() && !self.has_lost_values()
     }
 
-    /// Other files may have come in its place, so the next audit goes before the checkpoint.
     pub(crate) fn segment_lost_in_sync(&mut self, id: u32) {
-        let it = &mut self.maintenance;
-        it.checkpoint_due = it.checkpoint_due.max(it.audit_due);
+        self.maintenance.strangers.suspected_at = Some(self.maintenance.ticks);
         self.segments_lost([id]);
     }
 
@@ -274,17 +285,8 @@ impl Store {
             let (names, files) = mem::take(&mut self.maintenance.trash);
             return Some(Task::Remove(names, files));
         }
-        if now >= self.maintenance.audit_due {
-            self.maintenance.audit_due = now + AUDIT_TICKS;
-            let mut files = self.files();
-            files.retain(|file| match file.kind {
-                Kind::Segment => !self.maintenance.lost.contains(&file.id),
-                Kind::Checkpoint => self.maintenance.checkpoints.is_sound(),
-            });
-            return Some(Task::Audit(files));
-        }
-        if let Some(files) = self.strangers_to_glance_at() {
-            return Some(Task::Glance(files));
+        if let Some(audit) = self.next_audit() {
+            return Some(Task::Audit(audit));
         }
         let may_checkpoint = now >= self.maintenance.checkpoint_due && self.may_remove_files();
         may_checkpoint
@@ -294,42 +296,6 @@ impl Store {
             .or_else(|| self.compaction_task())
             .or_else(|| self.next_search().map(Task::Salvage))
             .or_else(|| self.scrub_task())
-    }
-
-    fn audited(&mut self, lost: &[Arc<DataFile>], mut names: Vec<String>) {
-        if !lost.is_empty() {
-            let checkpoints = lost.iter().filter(|file| file.kind == Kind::Checkpoint);
-            self.maintenance.damage_found += checkpoints.count() as u64;
-            self.segments_lost(
-                lost.iter()
-                    .filter(|file| file.kind == Kind::Segment)
-                    .map(|file| file.id),
-            );
-        }
-        let mut ours = BTreeSet::from_iter(self.files().iter().map(|file| file.name.clone()));
-        ours.extend(self.maintenance.checkpoints.draft_name());
-        names.retain(|name| !ours.contains(name));
-        self.look_for_strangers(&names);
-        // Files that we can't use are kept until we have a state of our own.
-        let is_complete = self.is_whole() && self.missing_values() == 0;
-        if is_complete && self.may_remove_files() && self.applied.height > 0 {
-            for name in names {
-                if self.is_superseded(&name) {
-                    self.maintenance.discard(name, None);
-                }
-            }
-        }
-    }
-
-    /// For a file that is not in use: whether it is a draft of ours, or from before our checkpoint.
-    fn is_superseded(&self, name: &str) -> bool {
-        let draft = name.strip_suffix(".new");
-        // † Any other file may be a backup that someone has just put here.
-        self.log
-            .recognize(draft.unwrap_or(name))
-            .is_some_and(|file| {
-                draft.is_some() || file.order < self.maintenance.checkpoints.order()
-            })
     }
 
     fn files(&self) -> Vec<Arc<DataFile>> {

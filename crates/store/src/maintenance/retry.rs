@@ -17,7 +17,7 @@ pub(super) struct Retry {
     /// The first tick at which the next step may run.
     due: u64,
     /// Whether any were read that the disk may still have as missing.
-    has_found: bool,
+    pub has_found: bool,
 }
 
 pub(super) struct Retried {
@@ -78,7 +78,7 @@ impl Store {
             Some(_) => now + u64::from(found.is_empty()),
             None => now + REST_TICKS,
         };
-        // An earlier release would not try these places, and a start tries only some.
+        // That leaves the log's list of them behind.
         if next.is_none() && std::mem::take(&mut retry.has_found) {
             self.maintenance.checkpoints.want();
         }

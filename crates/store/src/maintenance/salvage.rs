@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     Store,
     file::{DataFile, Source},
-    index::{PackedKey, Placed},
+    index::{PackedKey, Place},
     state::{Shared, State},
 };
 
@@ -22,7 +22,7 @@ const PEERS_TICKS: u64 = 10;
 const REST_TICKS: u64 = 30;
 
 /// By version.
-type Missing = FxHashMap<u64, (PackedKey, Placed)>;
+type Missing = FxHashMap<u64, (PackedKey, ValueRef)>;
 
 #[derive(Default)]
 pub(super) struct Salvage {
@@ -65,14 +65,10 @@ impl Search {
         let stretch = segment.read_stretch(self.offset..end, |frame| {
             let mut is_sound = frame.offset == self.sound_to;
             for (value, offset) in frame.values() {
-                // A place that is in doubt keeps its segment, and is tried again without a copy.
-                let is_wanted = |it: &Placed| {
-                    it.value == value && it.place.undoubted() != segment.place(offset)
-                };
-                if let Some((key, _)) = missing.get(&value.version).filter(|it| is_wanted(&it.1)) {
+                if let Some(wanted) = missing.get(&value.version).filter(|it| it.1 == value) {
                     let bytes = segment.read_value(offset, &value, Source::Disk);
                     is_sound &= bytes.is_some();
-                    found.extend(bytes.map(|bytes| ((key.clone(), value), bytes)));
+                    found.extend(bytes.map(|bytes| (wanted.clone(), bytes)));
                 }
             }
             if is_sound {
@@ -93,8 +89,12 @@ fn list_missing(shared: &Shared) -> Arc<Missing> {
     while let Some(start) = next {
         let index = &shared.state.read().index;
         next = index.scan_missing(&start, shared.tuning.batch_items, |key, entry| {
-            for placed in entry.placed_values().filter(|it| it.is_missing()) {
-                missing.insert(placed.value.version, (key.to_vec(), placed));
+            // A place that is in doubt keeps its segment, and is tried again without a copy.
+            for placed in entry
+                .placed_values()
+                .filter(|it| it.place == Place::MISSING)
+            {
+                missing.insert(placed.value.version, (key.to_vec(), placed.value));
             }
             true
         });
@@ -115,6 +115,8 @@ impl Store {
         let mut state = self.shared.state.write();
         if state.is_verified() && state.index.totals().missing_values > 0 {
             state.losses += 1;
+        }
+        if state.is_verified() && state.index.totals().lacks_places() {
             (state.segments.keys()).for_each(|id| self.maintenance.salvage.doubt(*id));
         }
     }
@@ -130,8 +132,8 @@ impl Store {
     }
 
     pub(super) fn end_needless_search(&mut self) {
-        if self.missing_values() == 0 && self.has_all_records() {
-            self.copy.is_fed = false;
+        if self.has_all_records() && !self.shared.state.read().index.totals().lacks_places() {
+            self.copy.is_fed &= self.missing_values() > 0;
             self.maintenance.salvage = Salvage {
                 due: self.maintenance.ticks + PEERS_TICKS,
                 ..Salvage::default()

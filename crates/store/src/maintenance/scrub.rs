@@ -78,7 +78,8 @@ impl Store {
     pub(super) fn frames_scrubbed(&mut self, file: &DataFile, next: Option<u64>) {
         let Some(next) = next else {
             self.maintenance.damage_found += 1;
-            return self.rewrite();
+            // It may be an outage, which must not leave a full disk waiting for a checkpoint.
+            return self.maintenance.checkpoints.want();
         };
         if let Step::Frames(files, offset) = &mut self.maintenance.scrub.step {
             *offset = next;

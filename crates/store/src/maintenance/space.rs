@@ -59,6 +59,13 @@ impl Store {
             .is_some_and(|(usable, _)| stats.disk_bytes + stats.unsynced_bytes + more >= usable)
     }
 
+    pub(crate) fn has_half_its_reserve(&self) -> bool {
+        let (stats, reserve) = (self.stats(), self.maintenance.space.map_or(0, reserve));
+        (self.usable_and_live()).is_none_or(|(usable, _)| {
+            stats.disk_bytes + stats.unsynced_bytes < usable + reserve / 2
+        })
+    }
+
     pub(super) fn allowance(&self) -> Allowance {
         let Some(((usable, live), space)) = self.usable_and_live().zip(self.maintenance.space)
         else {
@@ -80,8 +87,12 @@ impl Store {
         let (space, state) = (self.maintenance.space?, self.shared.state.read());
         let totals = state.index.totals();
         // A new checkpoint is written beside the old one.
-        let reserve = (space / 8).min(MAX_RESERVE_BYTES) + totals.leaf_bytes;
+        let reserve = reserve(space) + totals.leaf_bytes;
         let live = totals.by_segment.values().sum::<u64>() + totals.leaf_bytes;
         Some((space.saturating_sub(reserve), live))
     }
+}
+
+fn reserve(space: u64) -> u64 {
+    (space / 8).min(MAX_RESERVE_BYTES)
 }

@@ -1,6 +1,7 @@
 //! Files of this node that appear while the store runs, as when a volume is mounted late on its folder.
 //!
-//! They hold another state. The store vouches for none until its own is the anchored one, and its files come after those.
+//! They hold another state, and their numbers say nothing about which is later. A start would mix the two. So the store
+//! writes, removes and vouches for nothing until it has put its own files after those, or its owner has opened the folder anew.
 
 use std::collections::BTreeSet;
 
@@ -12,10 +13,11 @@ use crate::{Store, file::DataFile};
 pub(super) struct Strangers {
     /// Those that the open has seen, or that the store has made or passed.
     pub known: BTreeSet<String>,
-    /// All that were not in use, once a start would have taken any of them.
     names: BTreeSet<String>,
     /// How many of them were looked at, and their last header, if that could be read.
     glanced: (usize, Option<Header>),
+    /// The tick at which a sync found its file gone, until an audit has looked for others in its place.
+    pub suspected_at: Option<u64>,
 }
 
 impl Strangers {
@@ -27,7 +29,7 @@ impl Strangers {
     }
 
     pub fn are_absent(&self) -> bool {
-        self.names.is_empty()
+        self.names.is_empty() && self.suspected_at.is_none()
     }
 
     pub fn glanced(&mut self, count: usize, header: Option<Header>) {
@@ -36,16 +38,18 @@ impl Strangers {
 }
 
 impl Store {
-    pub(super) fn look_for_strangers(&mut self, unused: &[String]) {
-        let (strangers, from) = (
-            &mut self.maintenance.strangers,
-            self.maintenance.checkpoints.order(),
+    /// `names` were in the folder at the tick `listed_at`.
+    pub(super) fn look_for_strangers(&mut self, names: &[String], listed_at: u64) {
+        let ours = self.files().into_iter().map(|file| file.name.clone());
+        let (names, it) = (BTreeSet::from_iter(names), &mut self.maintenance.strangers);
+        it.suspected_at.take_if(|at| *at < listed_at);
+        it.known.retain(|name| names.contains(name));
+        it.known.extend(ours);
+        let new = names.into_iter().filter(|name| !it.known.contains(*name));
+        (it.names).extend(
+            new.filter(|name| self.log.recognize(name).is_some())
+                .cloned(),
         );
-        let files = Vec::from_iter(unused.iter().filter_map(|it| self.log.recognize(it)));
-        let is_strange = |it: &DataFile| it.order >= from && !strangers.known.contains(&it.name);
-        if files.iter().any(is_strange) {
-            strangers.names.extend(files.into_iter().map(|it| it.name));
-        }
     }
 
     pub(super) fn strangers_to_glance_at(&self) -> Option<Vec<DataFile>> {
@@ -57,26 +61,55 @@ impl Store {
         (self.maintenance.strangers.names.iter()).filter_map(|it| self.log.recognize(it))
     }
 
+    /// Whether it makes nothing durable, since its folder may have other files of this node.
+    pub fn is_paused(&self) -> bool {
+        !self.maintenance.strangers.are_absent()
+    }
+
+    /// Whether it has found such files, and knows what they hold.
+    pub fn has_strangers(&self) -> bool {
+        let Strangers { names, glanced, .. } = &self.maintenance.strangers;
+        !names.is_empty() && names.len() == glanced.0
+    }
+
+    fn has_a_state(&self) -> bool {
+        self.applied.height > 0 && self.has_all_records()
+    }
+
     /// For when no later block is anchored.
-    pub(super) fn pass_strangers(&mut self, is_confirmed: bool) {
-        let Some(highest) = self.strange_files().map(|it| it.order).max() else {
+    pub(super) fn pass_strangers_if_settled(&mut self, is_confirmed: bool) {
+        if !self.has_strangers() || !self.has_a_state() {
             return;
-        };
-        let (ours, Strangers { names, glanced, .. }) = (&self.applied, &self.maintenance.strangers);
-        let is_earlier = glanced.1.as_ref().is_some_and(|theirs| {
+        }
+        let (ours, theirs) = (&self.applied, &self.maintenance.strangers.glanced.1);
+        let is_earlier = theirs.as_ref().is_some_and(|theirs| {
             (theirs.height <= ours.height && theirs.version <= ours.version)
                 && theirs.version >> ERA_SHIFT == ours.version >> ERA_SHIFT
         });
-        let is_settled = ours.height > 0 && self.has_all_records() && (is_earlier || is_confirmed);
-        if names.len() != glanced.0 || !is_settled {
-            return;
+        if is_earlier || is_confirmed {
+            // They may have the last of a later history, or of a value that is missing.
+            self.pass_strangers(!is_earlier || self.missing_values() > 0);
         }
-        // They may have the last of a later history, or of a value that is missing.
-        if !is_earlier || self.missing_values() > 0 {
-            let label = format!("found-{}", ours.height);
-            self.log.set_aside(label, names.iter().cloned().collect());
+    }
+
+    /// For when it [has strangers](Self::has_strangers) and can't catch up. Returns false if theirs is the better state to go on from.
+    pub fn outranks_strangers(&mut self) -> bool {
+        let theirs = self.maintenance.strangers.glanced.1.as_ref();
+        let outranks =
+            self.has_a_state() && theirs.is_none_or(|it| it.height < self.applied.height);
+        if outranks {
+            self.pass_strangers(true);
         }
+        outranks
+    }
+
+    fn pass_strangers(&mut self, keeps_them: bool) {
+        let highest = self.strange_files().map(|it| it.order).max().unwrap_or(0);
         let strangers = &mut self.maintenance.strangers;
+        if keeps_them {
+            let label = format!("found-{}", self.applied.height);
+            (self.log).set_aside(label, strangers.names.iter().cloned().collect());
+        }
         strangers.known.append(&mut strangers.names);
         strangers.glanced(0, None);
         // † A start goes by the highest numbers, and removes the files below them.

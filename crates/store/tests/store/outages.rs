@@ -219,7 +219,7 @@ fn a_full_disk_is_whole_again_after_an_outage_in_which_all_was_written_off() {
     outage(&mut node, &truth);
     node.store.write_off(&node.store.inquest());
     node.settle();
-    assert!(!node.store.is_whole(), "a start would not know of the loss");
+    assert!(node.store.is_whole());
     node.disk.set_bad_reads(None);
     node.settle();
     node.assert_holds(&truth);
@@ -227,7 +227,7 @@ fn a_full_disk_is_whole_again_after_an_outage_in_which_all_was_written_off() {
 }
 
 #[test]
-fn many_values_that_are_written_off_need_no_room_at_the_next_start() {
+fn many_values_that_are_written_off_need_only_the_ballast_at_the_next_start() {
     let truth = history(300, 1);
     let mut node = Node::with(1, &truth);
     for name in node.files("log").iter().take(3) {
@@ -237,8 +237,96 @@ fn many_values_that_are_written_off_need_no_room_at_the_next_start() {
     assert!(node.store.missing_values() > 64);
     node.store.write_off(&node.store.inquest());
     node.settle();
-    node.disk.set_full(true);
+    node.disk.set_size(1 << 30);
+    node.disk.set_ballast(1 << 20).unwrap();
+    node.disk.fill();
     node.crash();
     node.store.write_off(&node.store.inquest());
+    node.settle();
     assert!(node.store.is_whole() && node.store.is_synced());
+}
+
+#[test]
+fn a_start_knows_of_a_loss_although_the_first_of_many_lost_values_are_deleted() {
+    let mut truth = history(17_000, 1);
+    let mut node = Node::with(1, &truth);
+    let mut last = Vec::from_iter(0..17_000);
+    last.sort_by_key(|n| key(*n));
+    let last = last.split_off(16_800);
+    for n in &last {
+        truth.block(&[Write::Put(*n, 5000)]);
+    }
+    node.follow(&truth);
+    node.store.allow_twin_frames();
+    node.settle();
+    for name in node.files("log") {
+        let is_hit = |log: &mut Vec<u8>| {
+            let mut at = 0;
+            while at < log.len() {
+                let field = |at| u32::from_le_bytes(log[at..][..4].try_into().unwrap()) as usize;
+                let values = field(at + 12);
+                at += 16 + field(at + 8) + values;
+                log[at - 1] ^= u8::from(values == 5016);
+            }
+        };
+        node.disk.edit(&name, is_hit);
+    }
+    node.check(&truth);
+    node.tick();
+    assert!(node.store.missing_values() > 150);
+    node.store.write_off(&node.store.inquest());
+    truth.block(&Vec::from_iter(
+        last[..150].iter().copied().map(Write::Delete),
+    ));
+    node.follow(&truth);
+    (0..2).for_each(|_| node.tick());
+    node.crash();
+    assert!(!node.store.is_whole());
+}
+
+#[test]
+fn a_disk_of_the_documented_size_is_mended_when_all_its_values_are_damaged() {
+    for (is_marker_hit, restarts) in [(false, false), (true, false), (true, true)] {
+        let mut truth = Truth::default();
+        (0..1000).for_each(|n| drop(truth.block(&[Write::Put(n, 2000)])));
+        let (source, mut node) = (Node::with(1, &truth), Node::with(2, &truth));
+        let size = node.disk.used_bytes() * 8 / 5;
+        node.disk.set_size(size);
+        node.store.allow_twin_frames();
+        node.settle();
+        for name in node.files("log") {
+            (node.disk).edit(&name, |log| {
+                log[if is_marker_hit { 0 } else { 8 }..].fill(0)
+            });
+        }
+        for tick in 0..3000 {
+            if restarts && tick == 300 {
+                node.crash();
+                node.follow(&truth);
+            }
+            for request in Vec::from_iter(std::iter::from_fn(|| node.store.next_copy_request())) {
+                let (reply, _) = source.answer(&request).unwrap();
+                node.store.merge(request, reply);
+            }
+            node.tick();
+            assert!(node.disk.used_bytes() < size);
+        }
+        node.assert_holds(&truth);
+    }
+}
+
+#[test]
+fn a_read_that_does_not_end_is_noticed() {
+    let mut node = Node::with(1, &history(10, 1));
+    let job = std::iter::repeat_with(|| node.store.maintain())
+        .flatten()
+        .next()
+        .unwrap();
+    let is_hung_after = [100, 100].map(|ticks| {
+        (0..ticks).for_each(|_| node.tick());
+        node.store.is_hung()
+    });
+    assert_eq!(is_hung_after, [false, true]);
+    node.store.finish(job.run());
+    assert!(!node.store.is_hung());
 }

@@ -2,7 +2,7 @@
 
 use kedge_core::{
     format::Format,
-    log::ERA_LEAP,
+    log::{Block, ERA_LEAP, Notes},
     seats::Seat,
     session::{ToNode, ToRegistry},
     view::{Change, Slot},
@@ -163,4 +163,32 @@ fn a_node_asks_the_registry_again_for_a_carried_block_whose_value_no_peer_has() 
         }
     }
     panic!("it never asked");
+}
+
+#[test]
+fn a_recovery_is_shown_a_last_block_with_a_damaged_value_unless_it_is_cut_off() {
+    for is_cut_off in [false, true] {
+        let (mut script, mut truth) = (Script::serving(), store::Truth::default());
+        let effects = truth
+            .block(&[store::Write::Put(1, 3000)])
+            .effects()
+            .to_vec();
+        let header = child_of(&script.header).header().clone();
+        let block = Block::of(header, &effects, Notes::default());
+        script.spread(&block);
+        assert!(script.has_acked(&block));
+        let logs = script.disk.contents().into_keys();
+        let last = logs.filter(|it| it.starts_with("log")).max().unwrap();
+        script
+            .disk
+            .edit(&last, |log| match (is_cut_off, log.len()) {
+                (true, len) => log.truncate(len - 1000),
+                (false, len) => log[len - 1000] ^= 1,
+            });
+        script.reboot();
+        script.pass(SECOND);
+        script.confirm();
+        let tip = script.fence().disk.unwrap().tip.unwrap();
+        assert_eq!(tip == *block.header(), !is_cut_off);
+    }
 }

@@ -1,0 +1,125 @@
+//! Looking at the folder: for files that are gone, cut short or replaced, for those that are not in use, and for room.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use crate::{
+    Store,
+    file::{DataFile, Kind},
+    state::Shared,
+};
+
+const AUDIT_TICKS: u64 = 10;
+
+pub(super) struct Audit {
+    tick: u64,
+    /// Each with whether it is known to be lost.
+    files: Vec<(Arc<DataFile>, bool)>,
+}
+
+pub(super) struct Audited {
+    tick: u64,
+    lost: Vec<Arc<DataFile>>,
+    /// Those that had failed, and were opened again.
+    reopened: Vec<Arc<DataFile>>,
+    names: Option<Vec<String>>,
+    /// The bytes that are free, and those in the files.
+    space: Option<(u64, u64)>,
+    asides: Option<u8>,
+}
+
+impl Audit {
+    pub fn run(self, shared: &Shared) -> Audited {
+        let disk = &*shared.disk;
+        let all = self.files.iter().map(|(file, _)| file);
+        // Lost ones too: they take room while they are open, and the store counts them.
+        let ours = all.clone().map(|file| file.durable()).sum();
+        let reopened = all.filter(|it| it.reopen(disk)).cloned().collect();
+        let present = self.files.into_iter().filter(|(_, is_lost)| !is_lost);
+        let mut files = Vec::from_iter(present.map(|(file, _)| file));
+        let space = disk.free_bytes().map(|free| (free, ours));
+        space.inspect(|it| shared.ballast.refill(disk, *it, &shared.tuning));
+        files.retain(|file| !file.is_on_disk(disk, &file.name, file.durable()));
+        let is_gone = |error: std::io::Error| error.kind() == std::io::ErrorKind::NotFound;
+        Audited {
+            tick: self.tick,
+            lost: files,
+            reopened,
+            space,
+            names: (disk.list()).map_or_else(|error| is_gone(error).then(Vec::new), Some),
+            asides: disk.list_aside().ok().map(|it| it.len().min(255) as u8),
+        }
+    }
+}
+
+impl Store {
+    pub(super) fn next_audit(&mut self) -> Option<Audit> {
+        let tick = self.maintenance.ticks;
+        if tick < self.maintenance.audit_due {
+            return None;
+        }
+        self.maintenance.audit_due = tick + AUDIT_TICKS;
+        let with_loss = |file: Arc<DataFile>| {
+            let is_lost = match file.kind {
+                Kind::Segment => self.maintenance.lost.contains(&file.id),
+                Kind::Checkpoint => !self.maintenance.checkpoints.is_sound(),
+            };
+            (file, is_lost)
+        };
+        let files = self.files().into_iter().map(with_loss).collect();
+        Some(Audit { tick, files })
+    }
+
+    pub(super) fn audited(&mut self, audited: Audited) {
+        self.maintenance.asides = audited.asides.unwrap_or(self.maintenance.asides);
+        // Its volume is back, and moving its values would take twice their room.
+        for file in audited
+            .reopened
+            .iter()
+            .filter(|it| it.durable() == it.size())
+        {
+            self.maintenance.lost.remove(&file.id);
+        }
+        if !audited.lost.is_empty() {
+            let lost = audited.lost.iter();
+            let (segments, others): (Vec<_>, _) = lost.partition(|it| it.kind == Kind::Segment);
+            self.maintenance.damage_found += others.len() as u64;
+            self.maintenance
+                .strangers
+                .suspected_at
+                .get_or_insert(audited.tick - 1);
+            self.segments_lost(segments.iter().map(|file| file.id));
+        }
+        if let Some(names) = audited.names {
+            self.look_for_strangers(&names, audited.tick);
+            self.discard_superseded(names);
+        }
+        if let Some((free, ours)) = audited.space {
+            self.space_measured(free, ours);
+        }
+    }
+
+    fn discard_superseded(&mut self, names: Vec<String>) {
+        // Files that we can't use are kept until we have a state of our own.
+        let is_complete = self.is_whole() && self.missing_values() == 0;
+        if is_complete && self.may_remove_files() && self.applied.height > 0 {
+            let mut ours = BTreeSet::from_iter(self.files().iter().map(|it| it.name.clone()));
+            ours.extend(self.maintenance.checkpoints.draft_name());
+            for name in names {
+                if !ours.contains(&name) && self.is_superseded(&name) {
+                    self.maintenance.discard(name, None);
+                }
+            }
+        }
+    }
+
+    /// For a file that is not in use: whether it is a draft of ours, or from before our checkpoint.
+    fn is_superseded(&self, name: &str) -> bool {
+        let draft = name.strip_suffix(".new");
+        // † Any other file may be a backup that someone has just put here.
+        self.log
+            .recognize(draft.unwrap_or(name))
+            .is_some_and(|file| {
+                draft.is_some() || file.order < self.maintenance.checkpoints.order()
+            })
+    }
+}

@@ -1,0 +1,208 @@
+//! Volumes that are mounted on the folder, or taken off it, under a running store.
+
+use std::{
+    io,
+    sync::{Arc, Mutex},
+};
+
+use kedge_store::{Disk, File, Store, Tuning};
+use kedge_testkit::{MemDisk, store::*};
+
+/// The store has begun on an empty folder, and now finds the files of `volume` there instead of its own.
+fn mounted_late(volume: &Node, truth: &Truth) -> Node {
+    let mut node = Node::new(1);
+    node.reopen();
+    node.reopen();
+    node.store.begin_copy(&truth.header);
+    node.copy_from(&Node::with(2, truth));
+    node.disk.restore(&volume.disk);
+    node.settle();
+    assert!(!node.store.is_whole());
+    node
+}
+
+#[test]
+fn a_volume_that_is_mounted_late_does_not_bring_its_old_state_back() {
+    let mut truth = history(20, 100);
+    let volume = Node::with(1, &truth);
+    truth.block(&puts([1]));
+    let mut node = mounted_late(&volume, &truth);
+    node.store.on_caught_up(true);
+    node.settle();
+    truth.block(&puts([2]));
+    node.follow(&truth);
+    node.assert_holds(&truth);
+    node.settle();
+    assert_eq!(node.disk.used_bytes(), node.store.stats().disk_bytes);
+    node.crash();
+    node.assert_holds(&truth);
+}
+
+#[test]
+fn a_volume_with_a_later_state_opens_at_a_start_or_is_set_aside() {
+    let early = history(20, 100);
+    let mut late = early.clone();
+    late.block(&puts([1]));
+    let volume = Node::with(1, &late);
+    let mut node = mounted_late(&volume, &early);
+    node.store.on_caught_up(false);
+    node.settle();
+    node.crash();
+    node.assert_holds(&late);
+
+    let mut node = mounted_late(&volume, &early);
+    node.store.on_caught_up(true);
+    node.settle();
+    node.crash();
+    node.assert_holds(&early);
+    let label = node.disk.list_aside().unwrap().remove(0);
+    node.disk.restore(&node.disk.aside(&label).unwrap());
+    node.reopen();
+    node.assert_holds(&late);
+}
+
+#[test]
+fn a_volume_with_a_later_state_is_left_as_it_is_whatever_its_numbers() {
+    for writes_first in [false, true] {
+        let early = history(20, 100);
+        let mut late = early.clone();
+        late.block(&puts([1]));
+        let mut volume = Node::tuned(1, Tuning::default());
+        volume.reopen();
+        volume.reopen();
+        volume.follow(&late);
+        volume.store.require_applied();
+        volume.sync();
+        let mut node = Node::with(1, &early);
+        node.store.append(early.fork(&[]).last());
+        node.sync();
+        node.disk.restore(&volume.disk);
+        if writes_first {
+            node.store.append(early.fork(&puts([2])).last());
+            assert!(!node.sync());
+            node.sync();
+        }
+        node.settle();
+        assert!(node.disk.contents() == volume.disk.contents());
+        assert!(node.store.has_strangers() && !node.store.outranks_strangers());
+        node.reopen();
+        node.assert_holds(&late);
+    }
+}
+
+#[test]
+fn a_store_that_lags_less_than_the_volume_goes_on_and_keeps_its_files() {
+    let mut truth = history(20, 100);
+    let volume = Node::with(1, &truth);
+    truth.block(&puts([1]));
+    let mut node = mounted_late(&volume, &truth);
+    assert!(node.store.outranks_strangers());
+    node.settle();
+    node.crash();
+    node.assert_holds(&truth);
+    let label = node.disk.list_aside().unwrap().remove(0);
+    assert!(node.disk.aside(&label).unwrap().contents() == volume.disk.contents());
+}
+
+/// What is mounted, and how many times that has changed. Each change kills the handles from before it.
+#[derive(Clone)]
+struct Mount(Arc<Mutex<(Arc<MemDisk>, u32)>>);
+
+struct Handle(Arc<dyn File>, Mount, u32);
+
+impl Mount {
+    fn change_to(&self, disk: Arc<MemDisk>) {
+        let mut mount = self.0.lock().unwrap();
+        *mount = (disk, mount.1 + 1);
+    }
+
+    fn disk(&self) -> Arc<MemDisk> {
+        self.0.lock().unwrap().0.clone()
+    }
+
+    fn handle(&self, file: Arc<dyn File>) -> Arc<dyn File> {
+        Arc::new(Handle(file, self.clone(), self.0.lock().unwrap().1))
+    }
+}
+
+impl Handle {
+    fn live(&self) -> io::Result<&dyn File> {
+        let is_live = self.1.0.lock().unwrap().1 == self.2;
+        (is_live.then_some(&*self.0)).ok_or(io::ErrorKind::StaleNetworkFileHandle.into())
+    }
+}
+
+macro_rules! pass_on {
+    ($to:ident: $($name:ident($($arg:ident: $type:ty),*) -> $result:ty;)*) => {
+        $(fn $name(&self, $($arg: $type),*) -> $result {
+            pass_on!(@$to self).$name($($arg),*)
+        })*
+    };
+    (@disk $self:ident) => { $self.disk() };
+    (@file $self:ident) => { $self.live()? };
+}
+
+impl Disk for Mount {
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self.handle(self.disk().create(name)?))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self.handle(self.disk().open(name)?))
+    }
+
+    pass_on! { disk:
+        list() -> io::Result<Vec<String>>;
+        rename(from: &str, to: &str) -> io::Result<()>;
+        remove(name: &str) -> io::Result<()>;
+        sync() -> io::Result<()>;
+        free_bytes() -> Option<u64>;
+        ballast() -> u64;
+        set_ballast(bytes: u64) -> io::Result<()>;
+        link_aside(label: &str, names: &[String]) -> io::Result<()>;
+        list_aside() -> io::Result<Vec<String>>;
+        remove_aside(label: &str) -> io::Result<()>;
+    }
+}
+
+impl File for Handle {
+    pass_on! { file:
+        identity() -> io::Result<u64>;
+        size() -> io::Result<u64>;
+        read_at(offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+        write_at(offset: u64, bytes: &[u8]) -> io::Result<()>;
+        sync() -> io::Result<()>;
+    }
+}
+
+#[test]
+fn a_volume_that_is_mounted_again_is_read_and_written_again() {
+    for is_away_for_long in [false, true] {
+        let (mut truth, mut node) = (history(300, 1), Node::new(1));
+        let mount = Mount(Arc::new(Mutex::new((node.disk.clone(), 0))));
+        let (disk, tuning) = (Arc::new(mount.clone()), Tuning::tiny());
+        node.store = Store::open_tuned(disk, &node.keys, digest_key(), &secret(9), tuning).unwrap();
+        node.follow(&truth);
+        node.settle();
+        if is_away_for_long {
+            mount.change_to(MemDisk::new());
+            node.settle();
+            node.store.write_off(&node.store.inquest());
+            node.settle();
+        }
+        mount.change_to(node.disk.clone());
+        truth.block(&puts([1]));
+        node.follow(&truth);
+        for _ in 0..2 {
+            node.settle();
+            node.store.on_caught_up(true);
+        }
+        node.settle();
+        assert!(node.store.is_synced());
+        assert!(node.store.stats().compacted_bytes < 10_000);
+        node.assert_holds(&truth);
+        node.crash();
+        node.follow(&truth);
+        node.assert_holds(&truth);
+    }
+}
