@@ -83,6 +83,8 @@ struct Waiting {
     floor: u64,
     /// Whether this node made the id, and so may replace it.
     own_id: bool,
+    /// The term in which it last did. A refusal of so new an id is about the write's key.
+    renewed_in: Option<u64>,
     deadline: Duration,
     /// When it was first sent in this term, and when it is to be sent again, unless it is overdue.
     sent: Option<(Duration, Option<Duration>)>,
@@ -192,6 +194,7 @@ impl Forwards {
             client,
             floor,
             own_id,
+            renewed_in: None,
             deadline: came + WRITE_PATIENCE,
             sent: None,
             ever_sent: false,
@@ -241,7 +244,13 @@ impl Forwards {
                 } else if receipt.outcome == Outcome::IdTooOld && is_outdated(job, cx) {
                     let why = "this write's date is over 15 minutes back, so nobody can tell whether an earlier attempt applied; read the secret, and check your clock";
                     result = Err(Error::new(Code::OutcomeUnknown, why));
+                } else if receipt.outcome == Outcome::IdTooOld
+                    && waiting.renewed_in == Some(block.header().term)
+                {
+                    let why = "nobody can tell any longer what became of the first write with this key; read the secret";
+                    result = Err(Error::new(Code::OutcomeUnknown, why));
                 } else if receipt.outcome == Outcome::IdTooOld && waiting.own_id {
+                    waiting.renewed_in = Some(block.header().term);
                     job.id = WriteId::new(block.head().height, job.id.clock_ms(), &mut cx.rng);
                     self.unsent.push(receipt.ticket);
                     continue;

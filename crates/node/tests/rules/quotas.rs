@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use kedge_core::{
+    error::Code,
     ids::{Hash, Nonce},
     limits::MIN_IDEMPOTENCY_KEYS,
     log::{Effect, Entry},
@@ -11,9 +12,10 @@ use kedge_core::{
     revise::{Revise, SettingsChange},
     seats::Seat,
     session::ToNode,
+    view::{Change, Slot, SlotState},
     write::{Action, Condition, Outcome, Write, WriteId},
 };
-use kedge_node::{ClientWrite, Forwarded, HashedWrite, Message, Output};
+use kedge_node::{ClientWrite, Event, Forwarded, HashedWrite, Message, Output, Reply, Request};
 
 use kedge_testkit::script::*;
 
@@ -203,6 +205,58 @@ fn previous_values_count_in_an_apps_share_of_the_disks() {
 }
 
 #[test]
+fn a_repeat_whose_first_answer_is_lost_is_refused_at_once() {
+    let mut script = Script::sequencing();
+    // As the only member, it needs nobody's word to write a value off.
+    script.change(Change::Vacate(SEQUENCER));
+    let joiner = Slot {
+        state: SlotState::Joining,
+        ..Slot::clone(&script.view.slots[&OTHER])
+    };
+    script.change(Change::Slot(OTHER, joiner.into()));
+    assert_eq!(delete_under(&mut script, &[0]), [Outcome::NotFound]);
+    for name in script
+        .disk
+        .contents()
+        .keys()
+        .filter(|it| it.starts_with("log"))
+    {
+        script.disk.edit(name, |bytes| bytes[8..].fill(0));
+    }
+    for step in 0..300 {
+        script.pass(5 * MOMENT);
+        (script.last_block().iter()).for_each(|block| script.anchor(block));
+        script.tell(ToNode::Notice(script.stamp));
+        if step % 20 == 0 {
+            script.confirm();
+        }
+    }
+    script.begin_term(ME);
+    assert_eq!(delete_under(&mut script, &[0]), [Outcome::IdTooOld]);
+
+    // A node that makes the id itself tries no more than one other.
+    let write = Write {
+        idempotency_key: Some("0".into()),
+        ..Write::new("name", Action::Delete, Condition::Always)
+    };
+    script.outputs.clear();
+    script.handle(Event::Request(Request::Write {
+        token: 0,
+        caller: caller().into(),
+        floor: script.view.epoch,
+        id: None,
+        write: script.node.gate().take_write(write).unwrap(),
+    }));
+    for _ in 0..50 {
+        script.pass(MOMENT);
+        (script.last_block().iter()).for_each(|block| script.anchor(block));
+        script.tell(ToNode::Notice(script.stamp));
+    }
+    let is_unknown = |it: &Reply| matches!(it, Reply::Written { result: Err(error), .. } if error.code == Code::OutcomeUnknown);
+    assert!(script.replies().any(is_unknown));
+}
+
+#[test]
 fn a_keyed_rotation_that_found_no_room_applies_once_versions_are_retired() {
     let mut script = Script::sequencing();
     let change = |change| Write::new("k", Action::Key(change), Condition::Always);
@@ -255,10 +309,11 @@ fn decide(script: &mut Script, caller: Caller, writes: Vec<Write>) -> Vec<Outcom
     let (term, writes) = (script.stamp.term, (0..).zip(writes).map(forward).collect());
     script.outputs.clear();
     script.hear(script.process(OTHER), Message::Forward { term, writes });
+    let deadline = script.now + 10 * SECOND;
     loop {
+        assert!(script.now < deadline, "they are never decided");
         script.pass(MOMENT);
-        let block = script.last_block().unwrap();
-        script.anchor(&block);
+        (script.last_block().iter()).for_each(|block| script.anchor(block));
         script.tell(ToNode::Notice(script.stamp));
         let receipts = script.outputs.iter().flat_map(|output| match output {
             Output::Applied(block) => block.receipts(),

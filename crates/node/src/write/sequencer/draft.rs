@@ -229,8 +229,8 @@ impl Draft {
         };
         let old = self.record(&key, facts);
         if let Some(record) = &old {
-            // Its answer was lost, so this may be a repeat.
-            if record.current().is_none() {
+            // Its answer is lost, so this may be a repeat. Left undecided, it would count against the term.
+            if record.current().is_none() || facts.store.has_lost(&key) {
                 return Some(Outcome::IdTooOld);
             }
             let (first_request, outcome): ([u8; 16], _) =

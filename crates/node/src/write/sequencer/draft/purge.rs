@@ -8,7 +8,7 @@ use kedge_core::{
     policy::Fate,
 };
 
-use super::{Draft, Facts};
+use super::{Draft, Facts, forgotten};
 
 /// For each sweep, of which there are five to ten a second. Other apps' writes share these blocks.
 const MAX_ERASED: usize = 500;
@@ -33,10 +33,14 @@ impl Draft {
     /// No app can delete a key, so its lost answer would stay missing. The key itself stays, since it stops a repeat.
     fn drop_lost_answers(&mut self, facts: &Facts<'_>) {
         // While a repeat is timely, its answer may yet come back with a disk.
-        let timely = facts.time_ms..facts.time_ms + 2 * IDEMPOTENCY_WINDOW.as_millis() as u64;
+        let window_ms = IDEMPOTENCY_WINDOW.as_millis() as u64;
+        let has_ended = |key: &Record| {
+            let latest_ms = forgotten::began_ms(key).map(|it| it + 2 * window_ms);
+            let mut ends = key.expires_ms.into_iter().chain(latest_ms);
+            forgotten::is_note(&key.key) || ends.any(|it| it <= facts.time_ms)
+        };
         for old in facts.store.lost_records(&mut self.next_lost, MAX_ERASED) {
-            let is_wanted = old.key.space != Space::Idempotency
-                || old.expires_ms.is_some_and(|it| timely.contains(&it));
+            let is_wanted = old.key.space != Space::Idempotency || !has_ended(&old);
             if is_wanted || facts.format < Format::V2 || self.overlay.get(old.key.parts()).is_some()
             {
                 continue;
