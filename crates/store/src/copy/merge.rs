@@ -99,6 +99,8 @@ impl Store {
             self.shared.state.write().segments.remove(&segment.id);
             self.maintenance
                 .discard(segment.name.clone(), Some(segment));
+        } else {
+            self.collect_if_torn(&segment);
         }
     }
 

@@ -209,7 +209,7 @@ impl Store {
             self.copy.verified_version = self.applied.version;
         }
         if is_verified == self.copy.comparison.is_some() {
-            self.copy.reset();
+            self.reset_copy();
             self.doubt_all_segments();
             let since = self.copy.verified_version;
             // A few changes are cheaper to find by their digests than by a walk through every key.
@@ -225,9 +225,16 @@ impl Store {
         }
     }
 
+    fn reset_copy(&mut self) {
+        for segment in std::mem::take(&mut self.copy.spare) {
+            self.collect_if_torn(&segment);
+        }
+        self.copy.reset();
+    }
+
     /// After a jump, nothing that was compared before still counts.
     pub(crate) fn restart_copy(&mut self) {
-        self.copy.reset();
+        self.reset_copy();
         self.doubt_all_segments();
         self.check_digest();
     }

@@ -3,7 +3,7 @@
 //! A value may also lie in a block that was written twice, or where it was before a move, and a restart would forget a
 //! list of them. So every segment goes, whatever it holds.
 
-use crate::Store;
+use crate::{Store, file::DataFile};
 
 /// An hour.
 const PERIOD_TICKS: u64 = 36_000;
@@ -22,6 +22,14 @@ pub(super) struct Turnover {
 }
 
 impl Store {
+    /// For a copy's segment that gets nothing more. What a failed write has left would stay in memory, and on disk uncounted.
+    pub(crate) fn collect_if_torn(&mut self, segment: &DataFile) {
+        if segment.durable() < segment.size() {
+            self.maintenance.turnover.due.push(segment.id);
+            self.maintenance.checkpoints.want_past(segment.order);
+        }
+    }
+
     pub(super) fn turn_over(&mut self) {
         let turnover = &mut self.maintenance.turnover;
         let periods = self.maintenance.ticks / PERIOD_TICKS;

@@ -261,3 +261,25 @@ fn values_that_are_found_again_on_a_full_disk_keep_their_files() {
     node.settle();
     node.assert_holds(&truth);
 }
+
+#[test]
+fn what_a_copy_could_not_write_is_collected() {
+    let truth = history(100, 1);
+    let (source, mut node) = (Node::with(1, &truth), Node::new(2));
+    node.store.allow_spans();
+    node.store.begin_copy(&truth.header);
+    while node.store.stats().copied_bytes == 0
+        || node.disk.used_bytes() == node.store.stats().disk_bytes
+    {
+        node.disk.set_full(node.store.stats().copied_bytes > 0);
+        let request = node.store.next_copy_request().unwrap();
+        let (reply, _) = source.answer(&request).unwrap();
+        node.store.merge(request, reply);
+    }
+    node.store.begin_copy(&truth.header);
+    node.disk.set_full(false);
+    node.copy_from(&source);
+    node.settle();
+    node.assert_holds(&truth);
+    assert_eq!(node.disk.used_bytes(), node.store.stats().disk_bytes);
+}
