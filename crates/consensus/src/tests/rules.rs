@@ -255,6 +255,8 @@ fn a_later_groups_log_is_kept_while_nothing_bears_this_group_out() {
 fn a_disk_from_an_abandoned_group_learns_and_votes_in_one_that_is_borne_out() {
     let mut world = with_an_abandoned_disk();
     let group = world.replica(1).group();
+    // Until it has written that log again, it does not take it for durable.
+    world.run(ms(500));
     world.hosts[0].sync_time = ms(3000);
     (1..3).for_each(|host| world.replica(host).set_borne_out(true));
     world.run(ms(2500));
