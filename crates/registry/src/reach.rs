@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use kedge_core::{
     seats::{Seat, Seats},
     session::{Links, Reach},
-    view::{Storers, View},
+    view::{SlotState, View},
 };
 
 /// Three reports. With the age of the links in one, this stays within what a node allows for.
@@ -43,7 +43,7 @@ impl Graph {
         self.stuck_at.get(&seat).copied()
     }
 
-    /// The stuck nodes that reach each other, directly or not, if they could anchor a block. It leaves
+    /// The stuck nodes that reach each other, directly or not, if they are a majority. It leaves
     /// out those that hang by a link or two, since a tree from one of them may reach nobody.
     pub fn majority(&self) -> Option<&Seats> {
         self.well_linked.as_ref()
@@ -129,13 +129,16 @@ fn majority_among(mut neighbours: Neighbours, view: &View) -> Option<Seats> {
             whole.insert(seat);
             open.extend(neighbours.remove(&seat).unwrap_or_default());
         }
-        Some(Storers {
-            epoch: view.epoch,
-            whole,
-            ..Storers::default()
-        })
+        Some(whole)
     };
-    // † Nodes serve on this word, so it takes what an anchor would.
-    let majority = std::iter::from_fn(next_group).find(|group| view.is_quorum(group));
-    majority.map(|group| group.whole)
+    // † Nodes serve on this word, so it takes the majorities that an anchor would. Its two regions are for writes alone.
+    std::iter::from_fn(next_group).find(|group| is_majority(group, view))
+}
+
+fn is_majority(group: &Seats, view: &View) -> bool {
+    let has_most = |counts: fn(SlotState) -> bool| {
+        let counted = || view.slots.iter().filter(|(_, it)| counts(it.state));
+        2 * counted().filter(|(seat, _)| group.contains(**seat)).count() > counted().count()
+    };
+    has_most(|it| it != SlotState::Trial) && has_most(|it| it == SlotState::Member)
 }

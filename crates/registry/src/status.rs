@@ -202,11 +202,18 @@ impl Registry {
             let elsewhere = |slot: &Slot| slot.region != **region;
             !view.is_quorum(&self.census.storers(view, self.now(), elsewhere))
         };
+        // With members in three regions, those that store a block must span two.
+        let homes = view.slots.values().filter(|it| is_member(it));
+        let homes = BTreeSet::from_iter(homes.map(|it| &it.region));
+        let abroad = homes.iter().filter(|_| homes.len() >= 3).map(|&home| {
+            state.count(|it| is_member(it) && it.region != *home && self.is_storing(it)) as i32 - 1
+        });
+        let of_majority = spare(storing, slots).min(spare(members_storing, members));
         Margin {
             slots: slots as u32,
             members: members as u32,
             members_storing: members_storing as u32,
-            spare: spare(storing, slots).min(spare(members_storing, members)),
+            spare: abroad.fold(of_majority, i32::min),
             critical_regions: regions.into_iter().filter(is_critical).cloned().collect(),
         }
     }

@@ -7,6 +7,7 @@ use kedge_core::{
     status::Refusal,
     view::{SecretState, SlotState, Storers, View},
 };
+use kedge_registry::admin::Action;
 
 use crate::world::World;
 
@@ -274,6 +275,15 @@ fn the_ack_of_a_slot_on_trial_makes_no_majority() {
         (view.slots.values_mut()).for_each(|it| Arc::make_mut(it).region = "one".into());
         assert_eq!(view.is_quorum(&storers), is_quorum);
     }
+}
+
+#[test]
+fn the_margin_counts_the_second_region_too() {
+    let mut world = World::serving(13);
+    let far = (3..13).filter(|it| it % 3 != 0);
+    world.must(Action::Remove(far.map(|it| world.nodes[it].id()).collect()));
+    world.until(5000, |it| it.members() == 7);
+    assert_eq!(world.status().margin.spare, 1);
 }
 
 /// The silent ones could be running, and serving by what the others have stored without them.
