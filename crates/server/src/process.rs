@@ -4,6 +4,7 @@ use std::{
     io::{self, IsTerminal},
     net::SocketAddr,
     pin::Pin,
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
@@ -17,6 +18,8 @@ use tokio::{
     time::{Instant, Sleep, sleep},
 };
 use tracing::level_filters::LevelFilter;
+
+use crate::log_lines::Lines;
 
 /// A whole fleet may connect at once. The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
@@ -198,7 +201,9 @@ fn start_logging() -> Result<()> {
         .log_internal_errors(false)
         .with_ansi(io::stderr().is_terminal());
     // This fails only if the caller has set up its own.
-    let _ = logs.with_writer(io::stderr).try_init();
+    let _ = logs
+        .with_writer(Arc::new(Lines::new(io::stderr())))
+        .try_init();
     Ok(())
 }
 
