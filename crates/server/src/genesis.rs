@@ -214,7 +214,10 @@ impl Memory {
             if (new.replicas.iter()).any(|it| old.roots.former_replicas.contains(it)) {
                 new.replicas.clone_from(&old.replicas);
             }
-            if old.successions.len() > new.successions.len() {
+            // A recovery may have given up the old line of admins for another.
+            if old.successions.len() > new.successions.len()
+                && !kedge_core::keying::are_rivals(&old.successions, &new.successions)
+            {
                 new.successions.clone_from(&old.successions);
             }
         }

@@ -102,7 +102,17 @@ fn of_registry(status: &Status) -> Vec<Finding> {
     }
     for replica in &status.replicas {
         let slot = replica.slot;
+        // The replicas go by their folders, but only the view's machines get the roots.
+        let is_forgotten = status.confirmed
+            && status.recovery.is_none()
+            && status.view.policy.replicas.get(usize::from(slot)) != Some(&replica.platform);
         let (problem, remedy) = match replica.processes.len() {
+            _ if is_forgotten => (
+                "has a machine whose `registry replace` a recovery has lost, so it gets no roots",
+                format!(
+                    "run `kedge registry replace {slot} --region REGION --out FOLDER` again, with the `--key` that `kedge key new` prints on its machine"
+                ),
+            ),
             // Replacing a slot takes a quorum.
             0 if !status.confirmed => ("is silent", "restart it, or mend its network".into()),
             0 => (
