@@ -20,12 +20,13 @@ Doing that for a follower's crash was not built. While C is down, the one voter 
 
 Key nodes can't settle it either, unless every confirm waits for a majority of them: the same entry has that model. The same argument holds for a crash of a third of five, in the 10 s before two silent ones are demoted.
 
-**The first fix had three gaps.** In each, the planned restart ended the quorum as before. A model tester found the first two on real processes.
+**The first fix had four gaps.** In each, the planned restart ended the quorum as before. A model tester found the first two on real processes.
 - If the survivor's links to both others had just broken, it was unfit to lead for 10 s, so a stopping leader handed over to nobody. It now hands over to an unfit voter if there is no other.
 - [A promise from a cold start that was called off](a-promise-that-was-called-off.md) kept the restarted replica from counting.
+- A third replica whose disk hung still answered, and so passed for enough. Now one that is unfit to lead counts as lost for a planned stop. It gets its vote back as soon as it has stored its own demotion, which one with only a frozen clock or broken links does at once.
 - A replica that hung less than 500 ms before the stop still passed for running, so the stopping one went at once. It now waits until each other voter has answered a ping from after the signal, or has fallen silent.
   That holds for five slots too. While it is needed it waits up to 6 s, not 2: one run of the tester's script on a machine at load 500 lost the quorum, probably to that limit. Each planned stop takes one more round trip.
 
 **Cost.** Format 4, for one message. A planned stop beside a silent slot waits for two more commits. On real processes on one busy machine, a write succeeded 0.1 to 0.2 s after each of 12 such restarts.
 
-**Test.** The last four in `consensus/src/tests/shrunk.rs`. The crash is `known_issue_a_replica_that_restarts_while_another_is_down…` in `registry/tests/rules/confirms.rs`.
+**Test.** The last six in `consensus/src/tests/shrunk.rs`. The crash is `known_issue_a_replica_that_restarts_while_another_is_down…` in `registry/tests/rules/confirms.rs`.

@@ -4,7 +4,7 @@
 //! That has a price, which no rule can avoid: if the demoted return just as two others are cut off, they and the fifth
 //! are no quorum. So voters that may only be cut off keep their votes for longer than most cuts last.
 //!
-//! Of three slots, the leader becomes the only voter if one other is silent and the third is about to stop.
+//! Of three slots, the leader becomes the only voter if one other is silent or unfit, and the third is about to stop.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -34,14 +34,20 @@ impl Group {
         let voters = membership.voters.len().max(membership.outgoing.len());
         if cx.slots == 3 {
             let others = BTreeSet::from_iter(both().filter(is_left).filter(|&&id| id != me));
-            let has_heir = others.len() == 1 && others.iter().all(|&&id| !cx.is_leaving(id));
-            return cx.is_format_4 && membership.votes(me) && has_heir;
+            let are_enough = others.iter().filter(|&&&id| is_fit(cx, id)).count() > 1;
+            let has_heir = others.iter().any(|&&id| !cx.is_leaving(id));
+            return cx.is_format_4 && membership.votes(me) && has_heir && !are_enough;
         }
         cx.is_format_2
             && membership.votes(me)
             && voters > BARE_MAJORITY
             && membership.voters.iter().filter(is_left).count() == BARE_MAJORITY
     }
+}
+
+/// Of another process. One that is silent, about to stop, or unfit to lead may store no more.
+fn is_fit<M: StateMachine>(cx: &Context<M>, id: NodeId) -> bool {
+    !cx.is_leaving(id) && (cx.peers.with_id(id)).is_some_and(|(_, it)| it.fit_to_lead)
 }
 
 /// The next step towards one live voter for each slot. A voter that still answers keeps its vote, so its clone stays
@@ -66,8 +72,13 @@ pub(super) fn next_change<M: StateMachine>(
 
     // † Only a learner that has stored the log may vote: its slot's old votes and disk may be gone.
     let is_ready = |new| !is_silent(new) && group.is_caught_up(new);
-    // Beside one voter, it would only have to be demoted again.
-    let is_spared = |id| membership.voters.len() == 1 && cx.is_leaving(id);
+    // One whose disk hangs may be only a few entries behind, but has not stored its own demotion.
+    let stores = |&id: &NodeId| {
+        (group.raft.prs().get(id)).is_some_and(|it| it.matched >= group.raft.pending_conf_index)
+    };
+    let is_alone = !membership.voters.iter().any(|&id| is_fit(cx, id));
+    // It would only have to be demoted again.
+    let is_spared = |id| is_alone && cx.is_leaving(id);
     let give_vote = |new| {
         let mut voters = membership.voters.iter().copied();
         match voters.find(|&old| slot_of(old) == slot_of(new)) {
@@ -80,7 +91,10 @@ pub(super) fn next_change<M: StateMachine>(
         .iter()
         .copied()
         .filter(|&id| !is_spared(id));
-    let swap = learners.filter(|&new| is_ready(new)).find_map(give_vote);
+    let swap = learners
+        .filter(stores)
+        .filter(|&new| is_ready(new))
+        .find_map(give_vote);
     let demote = || {
         let voters = membership.voters.iter().copied();
         let (lost, left): (Vec<_>, Vec<_>) = voters.partition(|&id| is_silent(id));
@@ -99,8 +113,7 @@ pub(super) fn next_change<M: StateMachine>(
     let stand_alone = || {
         let others =
             Vec::from_iter((membership.voters.iter().copied()).filter(|&id| id != group.raft.id));
-        let is_due = others.iter().any(|&id| cx.is_leaving(id))
-            && others.iter().all(|&id| cx.is_leaving(id) || is_silent(id));
+        let is_due = is_alone && others.iter().any(|&id| cx.is_leaving(id));
         (is_due && !cx.retiring).then(|| Change::BeginDemotion(others[0], others.get(1).copied()))
     };
     let add = || {

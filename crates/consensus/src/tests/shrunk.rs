@@ -252,3 +252,29 @@ fn a_stop_in_good_order_just_after_others_hang_is_survived() {
         }
     }
 }
+
+#[test]
+fn a_stop_in_good_order_beside_a_hung_disk_is_survived_and_that_slot_votes_again_later() {
+    for (hung, step) in (0..6).map(|it| (it % 3, 1 + it / 3)) {
+        let (stopping, mut world) = ((hung + step) % 3, World::running(3, 0));
+        world.hosts[hung].sync_time = ms(20_000);
+        world.commit();
+        world.run(ms(3000));
+        stop(&mut world, stopping);
+        world.run(ms(2000));
+        world.restart(stopping);
+        assert!(world.commit() < ms(2000));
+        world.hosts[hung].sync_time = ms(2);
+        world.settle();
+    }
+}
+
+#[test]
+fn a_voter_with_a_frozen_clock_has_its_vote_again_soon_after_anothers_stop() {
+    let mut world = World::running(3, 0);
+    world.hosts[0].clock_rate = 0;
+    world.run(ms(2000));
+    stop(&mut world, 2);
+    assert!(world.until(|world| world.replica(0).is_voting()) < ms(1000));
+    world.commit();
+}
