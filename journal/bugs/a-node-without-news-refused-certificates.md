@@ -11,6 +11,8 @@ Clients take an alert for the cluster's word, so Python raised Forbidden and ask
 the caller no identity, answers 503 and closes (`front/src/unjudged.rs`). My first 503 named no other node, so a Python client that knew
 only the cut-off region stayed there. It now names them, as the beacon does for anyone.
 
+**A gap in the first fix,** which a tester saw by reading. After a pause, a waiting handshake could be judged before the protocol's thread had noticed that its news was old. The handshake now looks at the wall clock too, as a leased derive does.
+
 **Rejected.** Accepting the caller and letting each request be refused: requests check only a certificate's end, so a connection
 that outlasted the cut would be served before its start.
 

@@ -3,6 +3,7 @@
 use std::{
     fmt, io,
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
+    time::UNIX_EPOCH,
 };
 
 use kedge_core::{
@@ -101,7 +102,8 @@ impl Tls {
         let leasing = nonce.map(|nonce| lane.begin_lease(nonce));
         let provider = self.provider_for(&start.client_hello());
         let gate = &lane.service.gate;
-        let may_refuse = gate.is_informed();
+        let may_refuse =
+            gate.is_informed_at(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
         let policy = gate
             .standing()
             .view

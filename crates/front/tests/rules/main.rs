@@ -276,6 +276,8 @@ fn a_certificate_is_worthless_without_its_key() {
 #[test]
 fn a_certificate_from_an_unknown_ca_or_with_two_uris_is_turned_away() {
     let mut port = Port::start();
+    port.script.unix_ms = u64::MAX / 2;
+    port.script.confirm();
     // The second has the listed CA's name, and another key.
     let [unknown, namesake] = ["unknown", "known"].map(|name| issue(&new_ca(name), 1));
     for credential in [unknown, namesake, issue(&port.ca, 2)] {
@@ -293,6 +295,11 @@ fn a_node_without_news_passes_no_judgement_on_a_certificate() {
     assert_eq!(answer[0], "HTTP/1.1 503 Service Unavailable");
     assert!(answer.iter().any(|it| it.starts_with("link: <https://")));
     assert!(answer.last().unwrap().contains("can't check certificates"));
+    // Its protocol last ran long ago by the wall clock, as if it had been paused since.
+    port.script.confirm();
+    let answer = port.ask("GET /v1/status").next();
+    assert_eq!(answer.unwrap(), "HTTP/1.1 503 Service Unavailable");
+    port.script.unix_ms = u64::MAX / 2;
     port.script.confirm();
     assert_eq!(port.ask("GET /v1/status").next(), None);
 }

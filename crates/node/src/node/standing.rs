@@ -8,6 +8,7 @@ use kedge_core::{
     branches::Cause,
     format::Format,
     status::{Refusal, Report, Served, Unheard, Waits},
+    timing::OUT_OF_TOUCH,
     view::View,
 };
 
@@ -77,6 +78,9 @@ impl Node {
         let is_away = matches!(refusal, Some(Refusal::NoRegistry | Refusal::CatchingUp));
         let stalled_term = self.forwards.stalled_term().filter(|_| !is_away);
         let out_of_touch = self.knowledge.is_out_of_touch(self.cx.now);
+        let in_touch_until = (self.knowledge.confirmed_at).unwrap_or_default() + OUT_OF_TOUCH;
+        let in_touch_ms = in_touch_until.saturating_sub(self.cx.now).as_millis() as u64;
+        (self.cx.gate.in_touch_until_ms).store(self.cx.unix_ms.saturating_add(in_touch_ms), SeqCst);
         // Clients' threads read its cache line, so it is written only when it changes.
         if out_of_touch != self.cx.gate.is_out_of_touch() {
             self.cx.gate.out_of_touch.store(out_of_touch, SeqCst);

@@ -52,6 +52,8 @@ pub struct Gate {
     /// can run before the node's own has noticed.
     pub(crate) lapses_ms: AtomicU64,
     pub(crate) out_of_touch: AtomicBool,
+    /// When, on the same clock, that will be set unless a confirm comes.
+    pub(crate) in_touch_until_ms: AtomicU64,
     pub(crate) is_cut_off: AtomicBool,
     pub(crate) is_verdict_wanted: AtomicBool,
     pub(crate) audit_keys: ArcSwap<Vec<AuditKey>>,
@@ -160,6 +162,7 @@ impl Gate {
             refills: AtomicU64::new(0),
             lapses_ms: AtomicU64::new(0),
             out_of_touch: AtomicBool::new(false),
+            in_touch_until_ms: AtomicU64::new(0),
             is_cut_off: AtomicBool::new(false),
             is_verdict_wanted: AtomicBool::new(false),
             audit_keys: ArcSwap::default(),
@@ -231,6 +234,11 @@ impl Gate {
     /// Whether this node's view and time are the cluster's present ones.
     pub fn is_informed(&self) -> bool {
         self.standing().view.is_some() && !self.is_out_of_touch() && self.time_in_doubt().is_none()
+    }
+
+    /// The same, but also right just after a pause.
+    pub fn is_informed_at(&self, unix_ms: u64) -> bool {
+        self.is_informed() && unix_ms < self.in_touch_until_ms.load(SeqCst)
     }
 
     /// Whether this node hears from too few replicas for a confirm, as opposed to waiting for their
