@@ -19,8 +19,11 @@
 **What is left.** With 9 nodes, 7 runs of 44 took 1.5 to 1.84 s. In most, the sequencer limps on through fosters for half a second or more, and is replaced only then. In one, the term moved back to the leader's region after 10 s, to a node whose cuts had not shown.
 So tatters keep a bound of their own for writes, but it is now the 2 s of an answer on time, and not 3 s. Reads have the same bound as everywhere.
 
-Seed 2237 was not traced. Every change moves a seed's run, and 45 runs of its shape passed. By reading, a node refuses so if no far contact has answered for 0.8 s, which contacts that were all the same few would make likelier.
+A later sweep of 200 such runs with 9 nodes had no refusal, and no write over 1.84 s. So these waits are long for a cut, and still on time.
+
+**Seed 2237 had another cause,** which a replay on its own commit showed. A node refused for 76 ms, in a half that was connected. One far contact answered it. A stuck node whose contacts all answer swaps one for another, and it swapped that one. With no far answer among its contacts, it took its region for cut off at once.
+That answer now counts for its usual 700 ms, in which the node pings twelve others. The first guess, that all nodes had the same few contacts, was wrong. Every change moves a seed's run, and 85 runs of its shape had passed without this fix. On its own commit the seed passes with it.
 
 **Cost.** No new format. A stuck sequencer with few answers is replaced after about 0.6 s, also where the cause is its own CPU. A short gap can cost five more answers.
 
-**Test.** `a_connected_majority_of_…_nodes_goes_on` and a known issue beside them in the simulator's `cuts.rs`, and `questions_for_a_few_blocks…` in `node/tests/rules/unheard.rs`.
+**Test.** `a_connected_majority_of_…_nodes_goes_on` and a known issue beside them in the simulator's `cuts.rs`, and `questions_for_a_few_blocks…` and `a_node_that_swaps_its_only_far_contact…` in `node/tests/rules/unheard.rs`.

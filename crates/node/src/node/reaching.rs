@@ -152,11 +152,8 @@ impl Node {
             return false;
         };
         let is_far = |slot: &Slot| slot.region != self.cx.region;
-        let (slots, answered) = (
-            &self.cx.view.slots,
-            self.relay.contacts.answered(since, &self.cx),
-        );
-        slots.values().any(|it| is_far(it)) && !answered.iter().any(|it| is_far(&slots[&it]))
+        self.cx.view.slots.values().any(|it| is_far(it))
+            && !self.relay.contacts.has_far_answer(since, &self.cx)
     }
 
     /// † A node that would not acknowledge, or whose disk may yet show the registry to be behind,

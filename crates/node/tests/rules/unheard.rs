@@ -1,9 +1,12 @@
 //! A node tells the registry whom it does not hear, so that `status` can tell a cut link.
 
+use std::sync::Arc;
+
 use kedge_core::{
     ids::Nonce,
     session::{ToNode, ToRegistry},
-    status::Unheard,
+    status::{Refusal, Unheard},
+    view::{Change, Slot},
 };
 use kedge_node::{Message, Output};
 use kedge_testkit::script::*;
@@ -67,4 +70,53 @@ fn questions_for_a_few_blocks_that_meet_cuts_do_not_slow_the_next() {
     (0..4).for_each(|_| _ = script.await_question());
     let took = script.clock().since_boot - began;
     assert!(took < 2 * SECOND, "{took:?}");
+}
+
+/// While all its contacts answer and it is in no majority, a node swaps one for another.
+#[test]
+fn a_node_that_swaps_its_only_far_contact_does_not_think_its_region_cut_off() {
+    let mut script = Script::serving();
+    (3..20).for_each(|seat| script.replace(seat));
+    let slot = Slot {
+        region: "far".into(),
+        ..Slot::clone(&script.view.slots[&OTHER])
+    };
+    script.change(Change::Slot(OTHER, Arc::new(slot)));
+    script.confirm();
+    script.commit();
+    let (mut far_at, mut has_lapsed) = (script.now, false);
+    for _ in 0..600 {
+        script.pass(MOMENT);
+        for output in std::mem::take(&mut script.outputs) {
+            match output {
+                Output::Registry {
+                    message: ToRegistry::Confirm(it),
+                    ..
+                } => script.answer(script.confirmed(it.id)),
+                Output::Peer { to, envelope, .. } => {
+                    let Message::Ping { id, .. } = envelope.message else {
+                        continue;
+                    };
+                    if to == script.process(OTHER) {
+                        far_at = script.now;
+                    }
+                    let (anchors, detours) = (0, None);
+                    script.hear(
+                        to,
+                        Message::Pong {
+                            id,
+                            anchors,
+                            detours,
+                        },
+                    );
+                }
+                _ => {}
+            }
+        }
+        let silence = script.now - far_at;
+        has_lapsed |= silence > SECOND / 3;
+        let is_apart = script.refusal() == Some(Refusal::NoMajority);
+        assert!(!is_apart || silence > SECOND / 2, "after {silence:?}");
+    }
+    assert!(has_lapsed, "the far contact was never swapped");
 }

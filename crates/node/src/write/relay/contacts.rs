@@ -23,6 +23,8 @@ pub(crate) struct Contacts {
     peers: BTreeMap<IncarnationId, Contact>,
     /// How many have been taken from the order since the last reset.
     taken: usize,
+    /// When a far peer that has since made way for others was last asked, and answered.
+    far_leaver_at: Option<Duration>,
     /// When the first ping that each still owes was sent. It outlasts a reset.
     owed: BTreeMap<IncarnationId, Duration>,
 }
@@ -60,6 +62,14 @@ impl Contacts {
         if explores && self.peers.values().all(|it| it.owes_since.is_none()) {
             let turn = self.taken.checked_rem(self.peers.len());
             let leaver = turn.and_then(|turn| self.peers.keys().nth(turn).copied());
+            let is_far = |id: &IncarnationId| {
+                cx.seat_of(id)
+                    .is_some_and(|it| cx.view.slots[&it].region != cx.region)
+            };
+            let answered = leaver
+                .filter(is_far)
+                .and_then(|id| self.peers[&id].answered);
+            self.far_leaver_at = self.far_leaver_at.max(answered.map(|(at, _)| at));
             self.peers.retain(|id, _| Some(*id) != leaver);
         }
         // Replacing the silent takes so long that a node with bad luck would think its region cut off.
@@ -107,6 +117,13 @@ impl Contacts {
     pub fn answered(&self, since: Duration, cx: &Context) -> Seats {
         let since = since.max(cx.now.saturating_sub(PATIENCE));
         self.seats(|it| it.answered.is_some_and(|(at, _)| at >= since), cx)
+    }
+
+    /// Whether a peer in another region has, also one that is no longer pinged.
+    pub fn has_far_answer(&self, since: Duration, cx: &Context) -> bool {
+        let is_far = |seat| cx.view.slots[&seat].region != cx.region;
+        self.far_leaver_at >= Some(since.max(cx.now.saturating_sub(PATIENCE)))
+            || self.answered(since, cx).iter().any(is_far)
     }
 
     /// Those to whom a link is probably open.
