@@ -8,6 +8,8 @@
 
 **Fix.** Each replica waits for up to one more snapshot's worth of entries, drawn anew for each snapshot. A fixed offset for each slot would not last, since a restart begins the count again.
 
+On real processes, with a million revoked clients and two writers for 200 s, the three replicas had written their snapshots within 0.25 s of each other, both times, and writes stood still for 190 and 234 ms. Now they were over a second apart, and the longest gap beside any was 44 ms. That is one run each, on a busy machine.
+
 **What is left.** Two replicas can still meet by chance. The leader also encodes and seals its snapshot on the protocol's thread.
 
 **Cost.** A large log is up to one snapshot longer, on the disk and in a cold start. No new format.

@@ -29,9 +29,20 @@ With a fleet that takes three quarters, and a cheaper network, 99% took up to 8 
 - Rarer pings first cost hundreds of handshakes after each overload. A path forgets a request after 4.5 s, so the ping was never repeated, and the link was closed as silent.
 - A sieve that widens nearly three times as eagerly swings at small overloads.
 
-**What is left.** Far past capacity, receiving what the callers ask takes the whole machine, and nearly nothing is on time until the load falls. Only refusing requests inside the library could change that.
+**A second attempt,** at the goodput far past capacity. A client that had heard nobody for 8 s waited a part of that silence between tries for a lease, whatever its callers asked. On time in the last 8 s of a 48 s overload, and in the first seconds after it:
+
+| The wait | At 2.8 times the capacity | Then | At 5.6 times | Then |
+|---|---|---|---|---|
+| As it is | 10% | 73, 100% | 0% | 34, 99, 100% |
+| An eighth, up to 2 s | 21% | 57, 93, 100% | 6% | 43, 89, 100% |
+| A quarter, up to 4 s | 22% | 54, 91, 99, 99, 100% | 7% | 43, 89, 98, 99, 100% |
+| A half, up to 8 s | 23% | | 8% | |
+
+It was not kept. Four requests in five stay late, and a client can't tell a full network from a stalled or cut one, so every return from a long outage pays. With a quarter, a small fleet was 69% on time in the 3 s after a stall of 10 s, where 99% is required, and one more test of recovery failed.
+
+**What is left.** Far past capacity, receiving what the callers ask takes the whole machine, and nearly nothing is on time until the load falls.
 After 75 s unheard, sessions are forgotten, and the return is a cold start.
 
 **Cost.** A client that makes one request and waits notices the end of a long stall within 1 s, not 250 ms. No new format. It was not measured on real machines.
 
-**Test.** `testing/sim/src/fleet/overload.rs`.
+**Test.** `testing/sim/src/fleet/overload.rs`, with `known_issue_at_three_times_the_capacity…` for what is left.

@@ -18,7 +18,7 @@ The wait is a call of its own, and not part of the order's answer. A long list o
 and a mended time was a day ahead again. Each now begins an epoch, so that the nodes notice a registry without it. The recovery then ends every waiting order. It also takes cluster time back if that is over a minute past both the admin's clock and most replicas'.
 At first only the leader's clock counted, and the next tester showed one wrong clock setting a true time back, and another keeping a wrong one.
 
-**Cost.** Format 4. An order's command waits for a sync on the key nodes, and up to the nodes' pause: 0.5 s for revocations in a row, 4 s with a million revoked clients. While key nodes are down it takes 1 s more.
+**Cost.** Format 4. An order's command waits for a sync on the key nodes, and up to the nodes' pause: at first [0.5 s for revocations in a row](revocations-in-a-row-took-half-a-second-each.md), and still 4 s with a million revoked clients. While key nodes are down it takes 1 s more.
 
 **Tests.** `revocations_that_said_done_outlast_the_registry_and_a_power_loss` in `kedge/tests/forgetting.rs`. `a_withdrawal_begins_an_epoch_so_that_nodes_would_miss_it` and
 `a_recovery_does_not_bring_back_a_time_that_the_admins_had_mended`, with the test after it, in `registry/tests/rules/branches.rs`.

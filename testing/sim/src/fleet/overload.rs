@@ -52,6 +52,15 @@ async fn clients_that_nobody_answers_send_no_more_than_when_they_are_served() {
     assert!(sent < 1.1, "{sent}");
 }
 
+/// Receiving what the others ask takes the machines' whole time. The nodes could answer a third.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "most of the capacity is lost")]
+async fn known_issue_at_three_times_the_capacity_little_is_on_time_until_the_load_falls() {
+    let mut fleet = Fleet::on_machines(Udp::Open, true).await;
+    let (share, _) = fleet.overload(6, 24).await;
+    assert!(share > 0.25, "most of the capacity is lost: {share}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn one_apps_clients_are_on_time_again_after_a_minutes_overload() {
     Fleet::on_machines(Udp::Open, false)

@@ -1,0 +1,15 @@
+# `registry replace` counted a replica whose disk hung
+
+**Found by** a model tester of the operator's tools, on real processes.
+
+**How it showed.** Of three replicas, one's disk hung, or its link to a second was cut, and `status` said so. Replacing a sound one exited with 0, shut it out, and took the quorum.
+
+**Cause.** The check that a slot can be spared went by the others' roles alone.
+
+**Fix.** It leaves out those whose disks hang, and needs one of the rest to have links with a majority.
+
+**What is left.** A hang shows only after 3 s, and only from format 4.
+
+**Cost.** None.
+
+**Test.** `no_slot_is_replaced_beside_one_whose_disk_hangs` in `registry/tests/rules/confirms.rs`. The cut link has only the tester's script.
