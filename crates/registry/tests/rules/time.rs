@@ -406,6 +406,19 @@ fn known_issue_a_stop_that_no_kernel_notices_leaves_time_behind() {
     assert!(latest_ms >= back_ms, "what has ended is served");
 }
 
+/// A known issue: see docs/formats.md. No message of format 3 has room for a span.
+#[test]
+#[should_panic(expected = "what has ended is served")]
+fn known_issue_until_the_raise_nodes_hear_of_no_doubt() {
+    let mut world = World::at_format(3, Format::V3).with_members(3);
+    set_clocks(&mut world, 0, MONTH);
+    world.nodes_shift = 0;
+    restart(&mut world);
+    let replicas_ms = world.unix_ms() + MONTH as u64;
+    let latest_ms = latest_times(&mut world, 8000).into_iter().max().unwrap();
+    assert!(latest_ms >= replicas_ms, "what has ended is served");
+}
+
 /// A known issue: see docs/time.md. No server can tell this from a true outage.
 #[test]
 #[should_panic(expected = "live secrets are hidden")]
