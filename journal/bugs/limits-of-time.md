@@ -15,5 +15,7 @@ A cluster must restart unattended, so we go by the likelier run, and erase nothi
 **Thought through, and not built.**
 - Where only the replicas were stopped, the key nodes' monotonic clocks have run on, and could bear out the step of the wall clocks. But all of their hosts may be hostile. With that rule,
   they could turn any step of the replicas' clocks into a leap ahead. Nor would it help until the wall clocks were stepped.
+- The registry could note its last leap, and the correction could be taken off every lifetime since then. But hosts can also make the error grow by speeding their clocks up, with no leap.
+  A right `time set` would then shorten good lifetimes for good, and so let servers' clocks erase.
 - A writer's `Date` would place its lifetime exactly, if each record kept a second end. That changes the records in every index and block, helps no writer without `Date`,
   and lets a writer whose clock is behind end its own secret early.
