@@ -200,13 +200,14 @@ fn finish_replica(
     // The folder comes first, so that no slot is pinned to a key that was never saved.
     let fill = |folder: &Path| machine::write_replica(folder, operator, &papers, &parsed);
     let folder = machine::create_folder(out, fill)?;
-    if !is_ordered && let Err(error) = submit(operator, order) {
-        if !exit::may_have_changed(&error) {
+    let saved = match (!is_ordered).then(|| submit(operator, order)).transpose() {
+        Ok(report) => report.and_then(|it| it.json["saved"].as_bool()),
+        Err(error) if exit::may_have_changed(&error) => return Err(error.context(UNFINISHED)),
+        Err(error) => {
             fs::remove_dir_all(&folder)?;
             return Err(error);
         }
-        return Err(error.context(UNFINISHED));
-    }
+    };
     exit::note_change();
     // The registry gives it only once the order has passed.
     let root = match operator.registry_root()?.zip(seed) {
@@ -216,12 +217,19 @@ fn finish_replica(
     root.write(&folder.join(machine::SEALED_ROOT))
         .context(UNFINISHED)?;
     let config = folder.join(machine::CONFIG);
+    let start = match saved {
+        Some(false) => "In the registry only: the",
+        _ => "The",
+    };
     let text = format!(
-        "The slot's old machine is shut out. Move the folder to {address}, and start it there:\n  \
+        "{start} slot's old machine is shut out. Move the folder to {address}, and start it there:\n  \
          kedge serve registry {}\n\
          From format 3 the registry also makes a new root, to which clients must move before `kedge root retire`.",
         quoted(out.join(machine::CONFIG))
     );
-    let json = json!({"id": papers.node(), "config": config.to_string_lossy()});
+    let mut json = json!({"id": papers.node(), "config": config.to_string_lossy()});
+    if let Some(saved) = saved {
+        json["saved"] = saved.into();
+    }
     Ok(Report::new(text, json))
 }
