@@ -60,7 +60,7 @@ def profile(cluster, folder, tmp_path):
     (tmp_path / "token").write_text(f"{signed}.{encoded(signature)}")
     run(
         f"kedge ca add-issuer {folder} --issuer ci --keys keys.json --lifetime 8s "
-        f"--audience kedge --map oidc://{folder}/job,app=demo,write"
+        f"--audience=kedge --map oidc://{folder}/job,app=demo,write"
     )
     run(f"kedge ca profile {folder} --token-file token")
     return tmp_path / "kedge.toml"
@@ -135,7 +135,7 @@ def test_a_watch_does_not_go_on_in_another_app(cluster, profile, folder, tmp_pat
         admin(f"app create app-{folder}")
         admin(
             f"ca add-issuer {folder} --issuer ci --keys keys.json --lifetime 8s "
-            f"--audience kedge --map oidc://{folder}/job,app=app-{folder},write"
+            f"--audience=kedge --map oidc://{folder}/job,app=app-{folder},write"
         )
 
         def has_moved():
