@@ -14,6 +14,6 @@
 
 **Rejected.** Starting a renewal at the old certificate's start: its lifetime is read back from its two dates. Rewriting dates and ends by the
 size of the correction: nothing records when the error began, and an admin's wrong `time set` would then shorten good lifetimes for good. So versions
-from the wrong time keep their dates. Their lifetimes were [mended later](lifetimes-outlived-a-correction.md), as was [a script's `time set`](a-script-set-a-wrong-time.md).
+from the wrong time keep their dates. Their lifetimes [end late](lifetimes-outlived-a-correction.md). [A script's `time set`](a-script-set-a-wrong-time.md) was mended later.
 
 **Cost.** An app with over 1,000 keys has them read once in 15 minutes, 2,000 at a sweep. Not measured. No format changes.

@@ -794,76 +794,36 @@ impl Scene {
 }
 
 #[test]
-fn a_lifetime_that_began_while_time_was_ahead_counts_from_the_correction() {
+fn a_wrong_correction_shortens_no_lifetime_even_if_every_clock_agrees() {
     let mut scene = Scene::new();
-    scene.write(put("before", Some(7200)));
-    scene.set_time(START + DAY);
-    for batch in 0..3 {
-        scene.forward((0..1000).map(|n| put(&format!("z/{batch}/{n}"), None)));
-        scene.run();
-    }
-    scene.write(put("ended", Some(10)));
-    scene.write(put("zz", Some(3600)));
-    scene.set_time(START + DAY + 60_000);
-    scene.run();
-    scene.correct(START + DAY + 60_000, START + 60_000);
-    scene.forward([put("name", None)]);
-    assert_eq!(changes(&scene.run()), [("name", true)]);
-    assert!(!scene.has_at(START + 150_000, "ended"));
-    let has_zz = |scene: &mut Scene, time_ms| {
-        scene.set_clocks(time_ms);
-        scene.run();
-        (scene.permit().get(&caller(), "zz", Which::Current)).is_ok()
-    };
-    assert!(has_zz(&mut scene, START + 3_660_000));
-    assert!(!has_zz(&mut scene, START + 3_740_000));
-    assert!(scene.has_at(START + 7_200_000, "before"));
+    scene.write(put("token", Some(3600)));
+    scene.correct(START, START - DAY);
+    scene.write(put("name", None));
+    assert!(scene.has_at(START + 3_600_000, "token"));
 }
 
 #[test]
-fn no_lifetime_is_shortened_twice() {
+fn a_correction_keeps_an_end_that_a_writer_has_worked_out_by_the_wrong_time() {
     let mut scene = Scene::new();
-    scene.set_time(START + DAY);
-    scene.write(put("token", Some(3 * 86_400)));
-    for _ in 0..2 {
-        scene.correct(START + DAY, START);
-        scene.write(put("name", None));
-    }
-    assert!(scene.has_at(START + 3 * DAY, "token"));
-    assert!(!scene.has_at(START + 3 * DAY + 80_000, "token"));
+    scene.set_clocks(START + 20 * DAY);
+    // As a rollback puts back the end of a lifetime of 30 days.
+    scene.write(put("token", Some(10 * 86_400)));
+    scene.correct(START + 20 * DAY, START);
+    scene.write(put("name", None));
+    assert!(scene.has_at(START + 30 * DAY, "token"));
 }
 
-#[test]
-fn a_wrong_correction_shortens_no_lifetime() {
-    const BACK: u64 = 600_000;
-    let (right, wrong, name) = (START, START - BACK, || put("name", None));
-    // The writer is right; it is on the admins' machine; it repeats an old write, and the host lies.
-    for (clock_ms, host_ms, write) in [
-        (right, wrong, name()),
-        (wrong - DAY, wrong, name()),
-        (wrong, right, name()),
-        (wrong, wrong, keyed("once", name())),
-    ] {
-        let mut scene = Scene::new();
-        scene.write(put("token", Some(3600)));
-        scene.correct(START, wrong);
-        (scene.clock_ms, scene.script.unix_ms) = (Some(clock_ms), host_ms);
-        scene.write(write);
-        assert!(scene.has_at(START + 3_600_000, "token"));
-    }
-}
-
-/// A known issue: see docs/time.md. Nothing records since when the time had been wrong.
+/// A known issue: see docs/time.md. To shorten it would break the two tests above.
 #[test]
 #[should_panic(expected = "it outlives its ttl")]
-fn known_issue_a_lifetime_that_began_while_time_was_ahead_counts_anew() {
+fn known_issue_a_lifetime_that_began_while_time_was_ahead_ends_late() {
     let mut scene = Scene::new();
     scene.set_time(START + DAY);
-    scene.write(put("token", Some(600)));
-    scene.correct(START + DAY + 500_000, START + 500_000);
+    scene.write(put("token", Some(60)));
+    scene.correct(START + DAY, START);
     scene.write(put("name", None));
     assert!(
-        !scene.has_at(START + 700_000, "token"),
+        !scene.has_at(START + 120_000, "token"),
         "it outlives its ttl"
     );
 }

@@ -68,10 +68,6 @@ const RISKS_BEFORE: &[(Format, &str)] = &[
     ),
     (
         Format::V4,
-        "`time set` shortens no lifetime that began while the time was ahead",
-    ),
-    (
-        Format::V4,
         "while servers' clocks disagree, what has expired may be served",
     ),
     (

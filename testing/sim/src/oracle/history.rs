@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kedge_core::{
     ids::AppId,
     limits::MAX_PAGE,
-    log::{Block, Effect, Head, Header, Space},
+    log::{Block, Effect, Head, Header},
     session::MAX_LIFETIME_LAG_MS,
     write::{Action, Outcome, Write},
 };
@@ -91,10 +91,6 @@ impl History {
         versions[versions.len() - 1].0
     }
 
-    pub fn newest_value(&self, app: AppId, name: &str) -> Option<&Bytes> {
-        self.versions(app, name).last()?.1.as_ref()
-    }
-
     pub fn has_ended(&self, version: u64) -> bool {
         (self.ends.get(&version)).is_some_and(|end_ms| *end_ms <= self.latest_ms)
     }
@@ -171,13 +167,6 @@ impl History {
             let Some(exists) = effect.leaves_secret() else {
                 if matches!(effect, Effect::Erase { .. }) {
                     self.expired.remove(&name);
-                }
-                // A lifetime that is shortened after a correction.
-                if let Some(end_ms) = effect.record().and_then(|it| it.expires_ms)
-                    && key.space == Space::Secret
-                {
-                    let newest = self.newest_version(key.app, &key.name);
-                    self.ends.entry(newest).and_modify(|it| *it = end_ms);
                 }
                 continue;
             };

@@ -157,19 +157,12 @@ impl World {
                     self.lifetime_is_as_asked(value, record.expires_ms)?;
                 }
                 Effect::Put { record, .. } if record.expired => self.has_ended(&record.key)?,
-                Effect::Put { record, .. } => {
-                    let Key { app, name, .. } = &record.key;
-                    require!(
-                        Time,
-                        self.oracle.times.excused_at.is_some(),
-                        "{name} is back or shortened, and no admin has set the time"
-                    );
-                    if let Some(value) = self.oracle.history.newest_value(*app, name)
-                        && effect.leaves_secret().is_none()
-                    {
-                        self.lifetime_is_as_asked(value, record.expires_ms)?;
-                    }
-                }
+                Effect::Put { record, .. } => require!(
+                    Time,
+                    self.oracle.times.excused_at.is_some(),
+                    "{} is back, and no admin has set the time",
+                    record.key.name
+                ),
                 _ => self.erasure_was_agreed(effect, block)?,
             }
         }

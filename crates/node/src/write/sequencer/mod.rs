@@ -289,7 +289,6 @@ impl Sequencer {
         if cx.now >= self.next_sweep.0 || facts.time_ms != self.next_sweep.1 {
             self.next_sweep = (cx.now + IDLE_BLOCK_PERIOD / 2, facts.time_ms);
             self.draft.sweep(facts);
-            self.draft.redate(cx.unix_ms, facts);
             self.draft.mint(cx.view.era, facts, &mut cx.rng);
         }
         while self.draft.bytes < self.window.block_bytes()

@@ -3,8 +3,6 @@
 //! Hosts control cluster time, so it only hides a secret. To erase a secret or an idempotency key
 //! also takes a write by its own app, whose clock has passed its end.
 
-mod redating;
-
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -59,8 +57,6 @@ pub(super) struct Lifetimes {
     rests_on_ms: Option<u64>,
     /// Of the write in hand.
     pub date_ms: u64,
-    retried_ms: u64,
-    redating: redating::Redating,
 }
 
 /// For keys whose ends came from a wrong time.
@@ -104,7 +100,6 @@ impl Lifetimes {
         let Some(clock_ms) = clock_ms else {
             return;
         };
-        (self.redating).on_write(app, (clock_ms, self.retried_ms), time_ms);
         // Most apps have nothing that could be erased, and each sweep would look at all that have written.
         let leave = match usage.idempotency_keys + usage.expired {
             0 => &mut Leave::default(),
@@ -147,7 +142,6 @@ impl Lifetimes {
         if !(date_ms..date_ms + MAX_WOBBLE_MS).contains(&self.date_ms) {
             self.date_ms = date_ms;
         }
-        self.retried_ms = retried_ms(job);
         // † This node's host may have kept the news of an outage from it.
         self.rest_on(self.date_ms + DATE_HOLDS_FOR_MS);
         Some(())
@@ -170,7 +164,7 @@ impl Lifetimes {
         self.begin_wait();
         // † Every server's clock may be behind, and then catch up.
         let from_ms = self.date_ms.max(job.id.clock_ms().unwrap_or(0));
-        redating::unmarked(from_ms + 1000 * seconds + SLACK_MS)
+        from_ms + 1000 * seconds + SLACK_MS
     }
 
     fn rest_on(&mut self, time_ms: u64) {
@@ -191,17 +185,13 @@ fn spare_keys(app: AppId, facts: &Facts<'_>) -> usize {
     facts.store.usage(app).idempotency_keys.saturating_sub(kept) as usize
 }
 
-/// How long ago a write's first attempt can have been.
-fn retried_ms(job: &ClientWrite) -> u64 {
-    match job.hashed.write.idempotency_key {
-        Some(_) => WINDOW_MS,
-        None => LONGEST_RETRY_MS,
-    }
-}
-
 /// Whether a put is to keep an expired secret's history, since by its writer's clock nothing has ended.
 pub(super) fn outlives(expired: &Record, job: &ClientWrite) -> bool {
-    let clock_ms = job.id.clock_ms().map(|it| it + retried_ms(job));
+    let retried_ms = match job.hashed.write.idempotency_key {
+        Some(_) => WINDOW_MS,
+        None => LONGEST_RETRY_MS,
+    };
+    let clock_ms = job.id.clock_ms().map(|it| it + retried_ms);
     matches!(job.hashed.write.action, Action::Put { .. })
         && clock_ms.is_some()
         && clock_ms < expired.expires_ms

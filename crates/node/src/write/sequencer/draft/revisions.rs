@@ -5,7 +5,7 @@ use kedge_core::{
     revise::{KEPT_BY_PUT, KEPT_BY_REVISE, SettingsChange},
 };
 
-pub(super) const MAX_SKEW_S: u32 = 4;
+const MAX_SKEW_S: u32 = 4;
 
 /// Roughly what each kept revision adds to a block.
 pub(super) const REVISION_BYTES: usize = 40;
