@@ -276,6 +276,7 @@ impl Registry {
         if (self.time_vote).read(clock, self.timer.now(), self.group.machine()) {
             self.fellows.forget_votes();
             self.time.forget_count();
+            self.breaks.record_leap(self.timer.now());
             // Ahead of this replica's next word in any round, so that nobody answers by its old vote.
             self.gossip();
         }
@@ -298,7 +299,7 @@ impl Registry {
         let now = self.now();
         if now >= self.tick_at {
             self.tick_at = now + TICK;
-            self.group.set_bad_links(self.breaks.are_own_fault(now));
+            self.group.set_bad_links(self.breaks.is_unfit_to_lead(now));
             self.tick(now);
         }
         self.serve_admins();

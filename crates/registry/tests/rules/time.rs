@@ -297,6 +297,18 @@ fn a_follower_whose_clocks_swing_holds_up_no_other_replica() {
 }
 
 #[test]
+fn a_leader_whose_clock_keeps_leaping_stands_aside() {
+    let mut world = World::with_replicas(3).with_members(3);
+    let slot = world.leader().unwrap();
+    for leap in 1..=100 {
+        world.replicas[slot].shift = (9000 * leap, 0);
+        world.run(100);
+        assert!(leap < 30 || world.leader() != Some(slot), "at leap {leap}");
+    }
+    assert!(world.leader().is_some() && lead(&world).abs() < 1500);
+}
+
+#[test]
 fn time_moves_again_when_its_first_count_is_long_after_a_correction() {
     let mut world = World::with_replicas(3).with_members(3);
     set_clocks(&mut world, 0, 20_000);
