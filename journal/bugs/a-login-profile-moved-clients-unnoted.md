@@ -6,8 +6,8 @@
 
 **Cause.** Only `repoint` and `root ca` noted which root clients had.
 
-**Fix.** `ca profile` notes it too, if nothing has. It does not raise an earlier note, whose clients are still where they were.
+**Fix.** `ca profile` notes it too, if nothing has. It does not raise an earlier note, whose clients are still where they were. A model tester found that at first it overlooked a note from before format 4, which only the admin's folder has.
 
-**Cost.** Format 4. One more record in the admin log.
+**Cost.** From format 4, one more record in the admin log.
 
-**Test.** `retiring_waits_for_clients_whose_first_profile_names_a_root_that_is_no_longer_the_newest`.
+**Test.** `retiring_waits_for_clients_whose_first_profile_names_a_root_that_is_no_longer_the_newest`, and `a_login_profile_keeps_a_move_that_only_the_folder_knows`.

@@ -8,10 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use kedge_client::{Login, files::read_text};
-use kedge_core::{
-    format::Format,
-    policy::{Anchors, CaName, ClientCa, Named, Tokens, UriMapping, uri_prefix},
-};
+use kedge_core::policy::{Anchors, CaName, ClientCa, Named, Tokens, UriMapping, uri_prefix};
 use kedge_registry::admin::{Action, Status};
 use kedge_server::{
     files,
@@ -148,10 +145,7 @@ impl WriteProfile {
         );
         let mut profile = issue::blank_profile(operator)?;
         let roots = Registry::roots(operator)?;
-        // Its clients will trust no later root. An earlier move stands, since those clients have not followed.
-        if roots.newest() > 0 && roots.moved == 0 && view.format >= Format::V4 {
-            root::note_moved(operator, &roots)?;
-        }
+        root::note_first_move(operator, &roots)?;
         profile.node_cas = issue::later_cas(operator, &roots);
         profile.login = Some(Login {
             issuer: name,

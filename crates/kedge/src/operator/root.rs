@@ -102,6 +102,14 @@ pub(super) fn note_moved(operator: &Operator, roots: &Roots) -> Result<()> {
     Ok(())
 }
 
+/// For new clients. An earlier note stands, since its clients have not followed.
+pub(super) fn note_first_move(operator: &Operator, roots: &Roots) -> Result<()> {
+    match moved_to(operator)?.unwrap_or(0).max(roots.moved) {
+        0 if roots.newest() > 0 => note_moved(operator, roots),
+        _ => Ok(()),
+    }
+}
+
 fn moved_to(operator: &Operator) -> Result<Option<u32>> {
     let path = moved_path(operator);
     let moved = path.try_exists()?.then(|| Moved::read(&path)).transpose()?;
