@@ -6,7 +6,8 @@
 
 **Cause.** Nothing compared the admin's clock with another.
 
-**Fix.** Away from a terminal, a move of over a minute needs the median clock of the live key nodes to agree, or `--yes`. The question at a terminal shows that clock too.
+**Fix.** Away from a terminal, a move of over a minute needs a majority of all members' clocks to agree, or `--yes`. The question at a terminal says how many do.
+At first it took the median of the live ones, and a model tester showed one of three deciding.
 Key nodes report their clocks at every format, and the replicas don't. Their hosts gain nothing by lying: the time that is set is still the admin's.
 
 **Cost.** A script that sets the time before the servers' clocks must add `--yes`. The refusal takes 5 s, in case they have just been set.

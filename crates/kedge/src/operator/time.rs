@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
+use kedge_core::view::SlotState;
 use kedge_registry::admin::{Action, NodeStatus, SetTime, Status};
 use kedge_server::overview::{Finding, Health};
 use serde_json::json;
@@ -60,7 +61,7 @@ impl Command {
                 let (status, times) = match yes {
                     true => (status, times),
                     false if stdin().is_terminal() && stderr().is_terminal() => {
-                        confirm(&times, nodes_clock_ms(&status), stdin().lock())?;
+                        confirm(&times, &NodeClocks::of(&status), stdin().lock())?;
                         (status, times)
                     }
                     false => once_borne_out(|| registry.status(operator))?,
@@ -72,25 +73,41 @@ impl Command {
     }
 }
 
-/// The median of those that are live.
-fn nodes_clock_ms(status: &Status) -> Option<u64> {
-    let live = status.nodes.iter().filter(|it| it.live);
-    let clock = |it: &NodeStatus| Some(it.report.as_ref()?.clock_ms.saturating_add(it.age_ms?));
-    let mut clocks = Vec::from_iter(live.filter_map(clock));
-    clocks.sort_unstable();
-    clocks.get(clocks.len() / 2).copied()
+/// The clocks of the members that are live, and how many make a majority of all.
+struct NodeClocks(Vec<u64>, usize);
+
+impl NodeClocks {
+    fn of(status: &Status) -> Self {
+        let is_member = |it: &&NodeStatus| {
+            let mut slots = status.view.slots.values();
+            slots.any(|slot| slot.node == it.node && slot.state == SlotState::Member)
+        };
+        let members = status.nodes.iter().filter(is_member);
+        let clock = |it: &NodeStatus| Some(it.report.as_ref()?.clock_ms.saturating_add(it.age_ms?));
+        let clocks = members.clone().filter(|it| it.live).filter_map(clock);
+        Self(clocks.collect(), members.count() / 2 + 1)
+    }
+
+    fn agreeing(&self, times: &SetTime) -> usize {
+        self.0.iter().filter(|it| is_near(times, **it)).count()
+    }
+
+    fn bear_out(&self, times: &SetTime) -> bool {
+        self.agreeing(times) >= self.1
+    }
 }
 
 fn is_near(times: &SetTime, other_ms: u64) -> bool {
     times.clock_ms.abs_diff(other_ms) <= TOLERANCE_MS
 }
 
-fn three_times(times: &SetTime, nodes_ms: Option<u64>) -> String {
+fn three_times(times: &SetTime, nodes: &NodeClocks) -> String {
     format!(
-        "cluster time is {}, the key nodes' clocks say {}, and this machine says {}",
+        "cluster time is {}, and this machine says {}, as do {} of the {} live members",
         timestamp(times.cluster_ms),
-        nodes_ms.map_or("nothing".into(), timestamp),
-        timestamp(times.clock_ms)
+        timestamp(times.clock_ms),
+        nodes.agreeing(times),
+        nodes.0.len()
     )
 }
 
@@ -99,25 +116,25 @@ fn once_borne_out(mut ask: impl FnMut() -> Result<Status>) -> Result<(Status, Se
     let limit = Instant::now() + REPORTED_WITHIN;
     loop {
         let status = ask()?;
-        let (times, nodes_ms) = (compare(&status), nodes_clock_ms(&status));
+        let (times, nodes) = (compare(&status), NodeClocks::of(&status));
         // † This machine's clock may be the wrong one.
-        if is_near(&times, times.cluster_ms) || nodes_ms.is_some_and(|it| is_near(&times, it)) {
+        if is_near(&times, times.cluster_ms) || nodes.bear_out(&times) {
             return Ok((status, times));
         }
         ensure!(
             Instant::now() < limit,
-            "the time was not set: {}. Set the clocks that are wrong, or if this machine is right, add --yes",
-            three_times(&times, nodes_ms)
+            "the time was not set: {}. Most members must run and agree. Set the clocks that are wrong, or if this machine is right, add --yes",
+            three_times(&times, &nodes)
         );
         thread::sleep(Duration::from_millis(250));
     }
 }
 
-fn confirm(times: &SetTime, nodes_ms: Option<u64>, mut input: impl BufRead) -> Result<()> {
+fn confirm(times: &SetTime, nodes: &NodeClocks, mut input: impl BufRead) -> Result<()> {
     if is_near(times, times.cluster_ms) {
         return Ok(());
     }
-    let all = three_times(times, nodes_ms);
+    let all = three_times(times, nodes);
     eprint!("Now {all}. If this machine is right, type `yes`: ");
     let mut typed = String::new();
     input.read_line(&mut typed)?;
@@ -188,13 +205,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn one_members_clock_of_three_bears_out_nothing() {
+        let (cluster_ms, clock_ms) = (1, 10 * TOLERANCE_MS);
+        let times = SetTime {
+            cluster_ms,
+            clock_ms,
+        };
+        let agree = |clocks: &[u64]| NodeClocks(clocks.into(), 2).bear_out(&times);
+        assert!(!agree(&[clock_ms]) && !agree(&[cluster_ms, clock_ms]) && agree(&[clock_ms; 2]));
+    }
+
+    #[test]
     fn a_large_correction_needs_a_yes() {
+        let nodes = NodeClocks(Vec::new(), 1);
         let by = |clock_ms| SetTime {
             cluster_ms: 1,
             clock_ms,
         };
-        assert!(confirm(&by(TOLERANCE_MS), None, &b""[..]).is_ok());
-        assert!(confirm(&by(2 * TOLERANCE_MS), None, &b"\n"[..]).is_err());
-        assert!(confirm(&by(2 * TOLERANCE_MS), None, &b"yes\n"[..]).is_ok());
+        assert!(confirm(&by(TOLERANCE_MS), &nodes, &b""[..]).is_ok());
+        assert!(confirm(&by(2 * TOLERANCE_MS), &nodes, &b"\n"[..]).is_err());
+        assert!(confirm(&by(2 * TOLERANCE_MS), &nodes, &b"yes\n"[..]).is_ok());
     }
 }
