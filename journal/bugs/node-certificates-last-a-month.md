@@ -16,7 +16,7 @@ follow no step either. So the date is now what most of their wall clocks have re
 
 The next model tester set two replicas' clocks ten years ahead, and got a certificate for that long. So those clocks were to count for at most 30 days past cluster time, which was the old lifetime.
 A model tester found that this still gave 32 days, ten years after a restart of those replicas, and no usable certificate after a true step of 40 days. So that bound went. Now the date passes cluster time only as far as most members' clocks have too.
-Hosts that have both majorities can push cluster time itself. A node whose clock alone was ahead asked every 5 s for ever. Its pause now doubles, from half a second to five minutes.
+Hosts that have both majorities can push cluster time itself. A node whose clock alone was ahead asked every 5 s for ever. Its pause is now a sixteenth of its wait, and at most a minute. Doubling it kept clients out for 58 s when the replicas' clocks stepped 70 s after the nodes', as a model tester showed.
 
 **Tried and dropped.** On paper: a few hours, which one wrong time zone would turn into a lockout.
 

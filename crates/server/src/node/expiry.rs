@@ -8,15 +8,16 @@ use kedge_core::clock::Clock;
 
 /// Half of a certificate's lifetime.
 const MARGIN_MS: u64 = 24 * 3_600_000;
-/// The other servers' clocks may step later than this one, or never. So each pause is twice the last, within these.
+/// The other servers' clocks may step later than this one, or never. So each pause is a small part of the wait so far.
+const PAUSES_A_WAIT: u32 = 16;
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
-const LONGEST_PAUSE: Duration = Duration::from_secs(5 * 60);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Expiry {
     ends_ms: Option<u64>,
     next_try: Duration,
-    pause: Duration,
+    near_since: Option<Duration>,
 }
 
 impl Expiry {
@@ -29,15 +30,15 @@ impl Expiry {
     pub fn is_due(&mut self, clock: Clock) -> bool {
         let is_near =
             (self.ends_ms).is_some_and(|it| it <= clock.unix_ms.saturating_add(MARGIN_MS));
-        let is_due = is_near && clock.since_boot >= self.next_try;
+        let now = clock.since_boot;
+        self.near_since = is_near.then(|| self.near_since.unwrap_or(now));
+        let Some(waited) = self.near_since.map(|it| now.saturating_sub(it)) else {
+            self.next_try = self.next_try.min(now + FIRST_PAUSE);
+            return false;
+        };
+        let is_due = now >= self.next_try;
         if is_due {
-            self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
-            self.next_try = clock.since_boot + self.pause;
-        } else if !is_near {
-            (self.pause, self.next_try) = (
-                Duration::ZERO,
-                self.next_try.min(clock.since_boot + FIRST_PAUSE),
-            );
+            self.next_try = now + (waited / PAUSES_A_WAIT).clamp(FIRST_PAUSE, LONGEST_PAUSE);
         }
         is_due
     }
@@ -68,8 +69,9 @@ mod tests {
             [1, 1, 2].map(|it| expiry.is_due(at(20_003, it))),
             [true, false, true]
         );
-        let tries = (3..3600).filter(|it| expiry.is_due(at(20_003, *it)));
-        assert!((12..24).contains(&tries.count()));
+        let tries = Vec::from_iter((3..3600).filter(|it| expiry.is_due(at(20_003, *it))));
+        assert!(tries.windows(2).all(|it| it[1] - it[0] <= 1 + it[0] / 10));
+        assert!((25..=31).contains(&tries.iter().filter(|it| **it > 1800).count()));
         expiry.note(&until(20_005));
         assert!(!expiry.is_due(at(20_003, 3600)));
         assert!(expiry.is_due(at(20_006, 3601)));
