@@ -35,6 +35,9 @@ pub struct Custody {
     /// app that it was a certifier of have their own entry.
     #[serde(with = "crate::format::since_4")]
     pub graces: BTreeMap<PublicKey, BTreeMap<Option<AppName>, u64>>,
+    /// As [`Self::upheld`], for that cluster's admins, who may have certified for any app.
+    #[serde(with = "crate::format::since_4")]
+    pub upheld_admins: BTreeSet<PublicKey>,
 }
 
 /// How long a certificate can outlast its certifier: the default lifetime, so that the usual ones run their course.
@@ -123,6 +126,7 @@ impl Custody {
     pub fn inherit(&mut self, old: &Self) {
         self.dismissed.clone_from(&old.dismissed);
         self.upheld.clone_from(&old.upheld);
+        self.upheld_admins.clone_from(&old.upheld_admins);
         self.graces.clone_from(&old.graces);
         for (key, duties) in &old.delegates {
             self.upheld
@@ -131,6 +135,19 @@ impl Custody {
                     _ => None,
                 }));
         }
+    }
+
+    /// One who is an admin here too is dismissed by `admin set`.
+    pub fn uphold_admins(&mut self, old: &[PublicKey], new: &[PublicKey]) {
+        self.upheld_admins.extend(old);
+        self.upheld_admins.retain(|it| !new.contains(it));
+    }
+
+    /// Whether there is anything of this key's to end.
+    pub fn can_dismiss(&self, key: &PublicKey) -> bool {
+        self.delegates.contains_key(key)
+            || self.upheld_admins.contains(key)
+            || self.upheld.iter().any(|it| it.0 == *key)
     }
 
     pub fn apply(&mut self, change: CustodyChange) {
@@ -142,6 +159,7 @@ impl Custody {
             CustodyChange::Dismiss(key) => {
                 self.delegates.remove(&key);
                 self.upheld.retain(|it| it.0 != key);
+                self.upheld_admins.remove(&key);
                 self.dismissed.insert(key);
             }
             CustodyChange::BackedUp(note) => self.last_backup = Some(note),
@@ -234,4 +252,16 @@ impl fmt::Display for CustodyChange {
             }
         }
     }
+}
+
+#[test]
+fn an_admin_from_before_a_restore_can_be_dismissed_once() {
+    let ([gone, stays], pay) = ([1, 2].map(|it| PublicKey([it; 32])), "pay".parse().unwrap());
+    let [mut first, mut second] = [(); 2].map(|()| Custody::default());
+    first.uphold_admins(&[gone, stays], &[stays]);
+    second.inherit(&first);
+    assert!(second.can_dismiss(&gone) && !second.can_dismiss(&stays));
+    assert!(second.stands_by(&gone, &pay));
+    second.apply(CustodyChange::Dismiss(gone));
+    assert!(!second.stands_by(&gone, &pay) && !second.can_dismiss(&gone));
 }

@@ -104,6 +104,10 @@ impl Command {
                     );
                     [key.to_string(), may]
                 }));
+                let may = "keep the clients that it certified as an admin before the restore";
+                rows.extend(
+                    (custody.upheld_admins.iter()).map(|key| [key.to_string(), may.into()]),
+                );
                 let json = rows.iter().map(|it| json!({"key": it[0], "may": it[1]}));
                 let json = json!({"delegates": Vec::from_iter(json)});
                 Ok(Report::new(table(["KEY", "MAY"], rows), json))

@@ -165,8 +165,7 @@ impl State {
             }
             CustodyChange::Dismiss(key) => {
                 require(
-                    custody.delegates.contains_key(key)
-                        || custody.upheld.iter().any(|it| it.0 == *key),
+                    custody.can_dismiss(key),
                     format!("key {key} has no duty: see `kedge delegate list`"),
                 )?;
                 if custody.has(key, &Duty::Audit) {
