@@ -184,7 +184,13 @@ impl Registry {
         if wire::encode(&endorsed).len() > MAX_ORDER_BYTES {
             return Err("an order is at most 1 MiB: split it".into());
         }
-        let order = Pending::new(SignedOrder::verify(&endorsed, &self.trust));
+        let mut order = Pending::new(SignedOrder::verify(&endorsed, &self.trust));
+        let lines = [&session.successions, &self.desk.remembered];
+        if self.state().needs_heirs(&order.signed, &session.admin)
+            && let Some(line) = (lines.into_iter()).find(|it| self.is_heir(&session.admin, it))
+        {
+            order.signed.heirs = Some(Lineage::of(line));
+        }
         if let Action::Recover(recover) = &endorsed.statement.action
             && self.state().record_of(&order.hash).is_none()
         {
@@ -270,6 +276,19 @@ impl Registry {
                 Some(_) => self.state().attempt() == Some(recovering.order.signed.order.nonce),
             }
         {
+            // Every clock may be behind a recovery that the key nodes know of, and whose disk an absent slot has.
+            let known = self.state().view.branches.highest_group();
+            if known > recovering.leave.group_above
+                && self.group.group().is_some_and(|it| Some(it) < known)
+            {
+                let leave = Authorisation {
+                    group_above: known,
+                    ..recovering.leave.clone()
+                };
+                if self.group.authorise(leave.clone()).is_ok() {
+                    recovering.leave = leave;
+                }
+            }
             if self.group.group() > recovering.leave.group_above {
                 self.submit(&mut recovering.order, RESEND_RECOVERY_AFTER);
             }
