@@ -35,6 +35,8 @@ const SETTLE_FOR_LOSS: Duration = Duration::from_secs(15);
 /// Every running node answers within this time, also one that the best view does not name.
 const MUSTER: Duration = Duration::from_secs(1);
 
+const TWO_HISTORIES: &str = "the key nodes have served more than one history, and only one can go on: find out who restored the disks";
+
 pub(super) struct Inquiry {
     pub attempt: Nonce,
     /// What it waits for, with the next step.
@@ -161,6 +163,10 @@ impl Review<'_> {
         self.require_members(view, "shown their view", |_| true, has_view)?;
         if self.cx.since(self.inquiry.began_at) < MUSTER {
             return Err(String::from("the key nodes are being fenced").into());
+        }
+        // † Its admins would rule from now on, although nobody has agreed to give the other history up.
+        if !choice.rivals.is_empty() && !self.inquiry.may_lose {
+            self.accept_loss(TWO_HISTORIES.into())?;
         }
         let mut view = self.with_revocations(view, choice);
         // † Two recoveries that know nothing of each other may pick one era, but hardly these numbers too.

@@ -367,6 +367,15 @@ fn of_two_histories_that_of_the_newer_admins_goes_on() {
 }
 
 #[test]
+fn a_plain_recovery_lets_no_other_historys_admins_rule_while_it_waits() {
+    let mut world = parted_by(replace_admins, 20);
+    let admins = world.view().policy.admins.clone();
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "more than one history");
+    assert_eq!(world.view().policy.admins, admins);
+}
+
+#[test]
 fn a_higher_era_of_another_history_does_not_win_unasked() {
     let mut world = with_app(3);
     write_up_to(&mut world, 10);

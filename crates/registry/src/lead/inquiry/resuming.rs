@@ -14,7 +14,7 @@ use kedge_core::{
 use rand::RngExt;
 
 use super::{
-    Review, SETTLE_FOR_LOSS, Wait,
+    Review, SETTLE_FOR_LOSS, TWO_HISTORIES, Wait,
     evidence::{Evidence, Fact, Verdict, applied_on, mark_on},
     extents::extents,
     histories::{Choice, has_passed},
@@ -168,8 +168,7 @@ impl Review<'_> {
         let has_view = |node| (self.panel.witnesses.get(&node)).is_some_and(|it| it.view.is_some());
         let mut silent = self.objections().filter(|it| !has_view(it.0));
         let risk = if !choice.rivals.is_empty() {
-            "the key nodes have served more than one history, and only one can go on: find out who \
-             restored the disks"
+            TWO_HISTORIES
         } else if silent.any(|it| is_unheard(&it.1)) {
             "a key node has told of later orders, and does not show them: bring back its disk"
         } else {

@@ -43,7 +43,8 @@ impl Forks {
         let mut losses = self.recoveries.losses_accepted_at.iter().copied();
         let loss = losses.rfind(|it| *it <= again_at);
         self.count("numbers given again, where none could know");
-        setback >= Some(given_at) && setback > loss
+        // A disaster strikes after all else of its moment.
+        setback >= Some(given_at) && setback >= loss
     }
 
     /// A node applies the write.
@@ -60,11 +61,17 @@ impl Forks {
         ) else {
             return Ok(());
         };
+        // A recovery for which a majority vouches must keep a block that may have been acknowledged.
+        let kept_at = self.recoveries.vouched_at.filter(|it| asked_at < *it);
         require!(
             P2Saved,
-            [asked_at, now]
-                .into_iter()
-                .any(|it| self.may_be_unaware_of(at, it)),
+            [
+                asked_at,
+                now,
+                kept_at.map_or(now, |it| it - Duration::from_nanos(1))
+            ]
+            .into_iter()
+            .any(|it| self.may_be_unaware_of(at, it)),
             "a number has two meanings: version {version} is write {write}, and was another at {at:?}"
         );
         Ok(())

@@ -22,6 +22,8 @@ const ANSWERS_AFTER: Duration = Duration::from_secs(2);
 pub(super) struct Recoveries {
     /// When each with `--accept-loss` ended.
     pub losses_accepted_at: Vec<Duration>,
+    /// When the last ended, if a majority vouched and no loss was shown.
+    pub vouched_at: Option<Duration>,
     orders: HashMap<Nonce, Recover>,
     fence: Option<Fence>,
     /// The first epoch of each recovery's branch that has been judged.
@@ -194,6 +196,8 @@ impl World {
             order.accept_loss || 2 * able > members.len(),
             "a recovery goes on unasked: {able} of the members {members:?} can vouch"
         );
+        forks.recoveries.vouched_at =
+            (2 * able > members.len() && order.told.is_none()).then_some(now);
         let mut waived = 0;
         for (fact, standing) in &mut forks.facts {
             let witness = witnesses.clone().find(|(_, it)| match fact {
