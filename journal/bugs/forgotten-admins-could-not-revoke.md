@@ -6,7 +6,9 @@
 
 **Cause.** Only `recover` was judged by the line of admins that its signer brings.
 
-**Fix.** While the registry is on probation or closed, a revocation is too. The recovery keeps it only if the admins whom it adopts include that signer, as with any other.
+**Fix.** While the registry is on probation or closed, a revocation is too. The recovery keeps it if the admins whom it adopts include that signer, or have named that signer's set.
+
+**What failed.** At first it kept only the former. Where no node knew of the new admins either, their revocation was taken and then dropped. The simulator found that in 3 of 250 seeds.
 
 **What I rejected.** Taking it at any time. An `admin set` that was signed and then withdrawn would give each of its keys that right for good.
 

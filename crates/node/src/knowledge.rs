@@ -23,6 +23,8 @@ use crate::{
 
 /// From this on, every routine change waits for the pause, and not only a revocation.
 const LONG_PAUSE: Duration = Duration::from_millis(500);
+/// Writing so much costs little beside the sync.
+const CHEAP_VIEW_BYTES: usize = 256 << 10;
 /// With a million revoked clients, once in 4 s.
 const WHOLE_VIEW_BYTES_A_MS: u64 = 4000;
 
@@ -514,7 +516,11 @@ fn mark_of(signed: &SignedView) -> Mark {
 }
 
 fn pause_after(view: &View) -> Duration {
-    Duration::from_millis(view.policy.revoked_client_bytes() as u64 / WHOLE_VIEW_BYTES_A_MS)
+    let bytes = view
+        .policy
+        .revoked_client_bytes()
+        .saturating_sub(CHEAP_VIEW_BYTES);
+    Duration::from_millis(bytes as u64 / WHOLE_VIEW_BYTES_A_MS)
 }
 
 fn blank(era: u32, epoch: u64) -> Stamp {

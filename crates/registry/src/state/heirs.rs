@@ -14,7 +14,6 @@ impl State {
 
     /// † Whether it is a revocation that counts only if this signer is of later admins than the registry knows.
     /// Once the key nodes have borne the registry out, their `admin set` is one that was never made.
-    #[allow(dead_code)]
     pub fn needs_heirs(&self, order: &SignedOrder, signer: &PublicKey) -> bool {
         matches!(order.order.action, Action::Revoke(_))
             && self.view.format >= Format::V4

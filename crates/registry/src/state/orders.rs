@@ -198,13 +198,14 @@ impl State {
         let before = self.view.policy.clone();
         let (said, needs_one_admin) = (self.said_meanwhile.len(), signed.needs_one_admin());
         let is_outside_the_view = matches!(action, Action::Withdraw(_) | Action::SetTime(_));
+        let heirs = signed.heirs.clone();
         let refusal = self.act(signed, order).err();
         // Key nodes save only views, and a registry that forgets this order must be seen to be behind.
         if is_outside_the_view && refusal.is_none() && self.view.format >= Format::V4 {
             self.next_epoch();
         }
         self.date_dismissals();
-        self.sign_words(said, &signers, needs_one_admin);
+        self.sign_words(said, &signers, needs_one_admin, heirs);
         self.settle_shares(&before, &signers);
         self.close_batch();
         if cuts_clients && !is_format_1 {

@@ -12,6 +12,7 @@ use kedge_core::{
 use serde::{Deserialize, Serialize};
 
 use super::{State, orders::enough};
+use crate::candidate::Lineage;
 
 /// What one order revoked or restored, while the registry could not know that its admins were the present ones.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -23,6 +24,8 @@ pub(super) struct Word {
     is_in_history: bool,
     signers: Vec<PublicKey>,
     needs_one_admin: bool,
+    /// Of a signer whom the registry had forgotten. No key node may know of those admins either.
+    heirs: Option<Lineage>,
     changes: Vec<PolicyChange>,
 }
 
@@ -48,6 +51,7 @@ impl State {
         known: usize,
         signers: &[PublicKey],
         needs_one_admin: bool,
+        heirs: Option<Lineage>,
     ) {
         if self.view.format >= Format::V4 && self.said_meanwhile.len() > known {
             self.descent.words.push(Word {
@@ -56,6 +60,7 @@ impl State {
                 is_in_history: self.is_open(),
                 signers: signers.into(),
                 needs_one_admin,
+                heirs,
                 changes: self.said_meanwhile.split_off(known),
             });
         }
@@ -95,6 +100,7 @@ impl State {
                 policy.admins.threshold
             };
             enough(&word.signers, needed, policy, "").is_ok()
+                || (word.heirs.as_ref()).is_some_and(|it| it.is_current(policy))
         });
         // † Old disks bring back old words, and the admins may have said otherwise since.
         let signed = signed.filter(|word| !word.is_past_in(view));

@@ -249,9 +249,8 @@ fn a_former_admins_orders_do_not_outlast_a_recovery() {
 }
 
 #[test]
-#[ignore]
 fn new_admins_revoke_on_a_registry_that_has_forgotten_them_until_the_nodes_bear_it_out() {
-    for is_borne_out in [false, true] {
+    for (is_borne_out, nodes_forget) in [(false, false), (false, true), (true, true)] {
         let mut world = with_app(3);
         write_up_to(&mut world, 10);
         let old = snapshot(&world);
@@ -265,8 +264,16 @@ fn new_admins_revoke_on_a_registry_that_has_forgotten_them_until_the_nodes_bear_
         }
         world.must(Action::Revoke(instance("thief")));
         world.must_refuse(Action::Restore(instance("thief")), "have more sign");
-        (0..3).for_each(|node| drop(world.reboot(node)));
-        let order = world.recovery(|_| {});
+        let order = world.recovery(|it| it.accept_loss = nodes_forget);
+        world.submit(&order, 2);
+        for (number, before) in old.nodes.into_iter().enumerate() {
+            let node = &mut world.nodes[number];
+            if nodes_forget {
+                (node.view, node.tip) = before;
+                node.applied = node.tip.as_ref().map(Header::head);
+            }
+            world.reboot(number);
+        }
         await_done(&mut world, &order);
         assert!(!admits(&world, "thief") && admits(&world, "web"));
     }
@@ -873,7 +880,7 @@ fn a_recovery_keeps_its_admins_when_the_one_node_that_showed_them_is_revoked() {
     go_back(&mut world, &old, 0..2);
     world.script(0..3, |it| it.opens = false);
     world.reboot(2);
-    let order = world.recovery(|_| {});
+    let order = world.recovery(|it| it.accept_loss = true);
     stays_pending(&mut world, &order, "data");
     world.must(Action::Revoke(Revocation::Node(world.nodes[2].id())));
     world.run(5000);
@@ -980,7 +987,6 @@ fn an_admins_slow_clock_does_not_let_an_absent_slots_disk_win_a_cold_start() {
 }
 
 #[test]
-#[ignore]
 fn a_recovery_under_slow_clocks_outranks_one_that_the_key_nodes_know_of() {
     outranks_an_absent_slot(3_600_000, false);
 }
