@@ -5,8 +5,12 @@
 **How it showed.** A rollback to the date of one write planned to hide a secret that had been written before it.
 
 **Cause.** A node reckons the time from the registry's last word and its own timer. When cluster time lags, the next word pulls
-that reckoning back by a part of a second, which can cross into the second before. This comes from reading: the failed run kept no
-dates.
+that reckoning back by a part of a second, which can cross into the second before. The failed run kept no dates.
+
+It was shown later on real processes, with one writer through the library. With the fix taken out, 46 of 21,550 writes were dated before
+the write before them, with or without pauses of servers. With it, none of 18,940 were. Three earlier tries showed nothing, with or
+without the fix: a starved core and paused replicas, both over plain HTTP, where each write confirms first and so keeps the reckoning from
+running ahead; and a few writes around each pause, which were too few.
 
 **Fix.** The sequencer gives no write an earlier date than the one before, unless the time has gone back by 3 s or more. That is a
 correction, and must not be inherited.

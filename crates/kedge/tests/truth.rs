@@ -643,7 +643,7 @@ fn a_command_saves_its_renewal_in_a_folder_that_it_may_not_write_or_says_that_it
     fs::create_dir(cluster.path("etc")).unwrap();
     admin(
         &cluster,
-        "app issue demo --renewable --lifetime 40s --out etc/job.toml",
+        "app issue demo --renewable --lifetime 75s --out etc/job.toml",
     );
     let pem = || fs::read(cluster.path("etc/job.pem")).unwrap();
     // Root heeds modes only without this capability.

@@ -179,6 +179,7 @@ fn inherit(view: &mut View, old: &Policy, registry_ca: &[u8], time_ms: u64) {
     }
     policy.generations.edit().branch(&mut rand::rng());
     policy.custody.edit().inherit(&old.custody);
+    (policy.custody.edit()).uphold_admins(&old.admins.keys, &policy.admins.keys);
     policy.custody.edit().end_undated_graces(time_ms);
     // Those that were allowed need the new admins' signatures, and a revocation stays.
     (policy.releases).retain(|_, state| *state == kedge_core::policy::ReleaseState::Revoked);
@@ -264,7 +265,11 @@ mod tests {
             old.apply(PolicyChange::Custody(change));
         }
 
+        let admin = PublicKey([2; 32]);
+        old.admins.keys.extend([admin]);
+
         inherit(&mut view, &old, b"new", 0);
+        assert!(view.policy.custody.can_dismiss(&admin));
         let renewers = |der| &view.policy.client_cas[&Hash::of_bytes(der)].renewers;
         assert_eq!(*renewers(b"old"), [&b"later"[..], b"new"]);
         assert_eq!(*renewers(&trust.client_ca), [b"new"]);
