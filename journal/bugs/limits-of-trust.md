@@ -40,7 +40,7 @@ instead need a majority of the guard's replicas to agree on each view, which is 
 | `keys destroy --wait 0s` is taken from any writer | It takes that option, and the same certificate can erase every secret of its app at once. A role without the right to manage keys can't. The default is 7 days, and it takes a second request. A least wait that admins set would be a new setting |
 | `app revoke APP` asks only at a terminal | It loses nothing, and the threshold undoes it. In an emergency a script must be able to. An `--instance` that is empty is refused, and never means the whole app |
 | An issuer's node does not leave on SIGTERM unless asked | With that default a restart, as in an upgrade, would remove the node, and after an `admin set` it could not come back. The install guide asks for it where nodes are spare |
-| `delete` and `restore --app --prune` erase a history unasked | That is what they are documented to do, and scripts lean on it. Vault's delete hides |
+| `delete` erases a history unasked | That is what it is documented to do, and scripts lean on it. Vault's delete hides |
 | No backup is taken, and nothing exports the audit trail | Only the operator has a place for either. `status` names a missing backup |
 | A derive uses generation 0 | Derived keys must never change |
 | A certificate without a role has all of its app's rights | So have those of earlier releases, and it gets nothing of another app's |
