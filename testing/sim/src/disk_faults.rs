@@ -183,7 +183,7 @@ fn a_node_that_can_read_none_of_its_files_copies_from_the_only_other_one() -> Ch
     (dead..=worn).for_each(|machine| world.end_all(machine, Ending::Kill));
     let disk = &world.machines[worn].disk;
     let names = disk.list().unwrap().into_iter();
-    (names.filter(|it| it.contains("-v1-"))).for_each(|name| disk.wear_out(&name, 0));
+    (names.filter(|it| it.contains("-v1-"))).for_each(|name| disk.wear_out(&name, 9));
     world.machines[worn].tampered_at = Some(world.now);
     world.set_load(None);
     world.boot(worn);
