@@ -29,6 +29,8 @@ pub(crate) struct Asides {
     cleared: Vec<String>,
     /// True at first, since an earlier process may have left some.
     may_have_copies: bool,
+    /// The log's position and the height since which the state has been whole, while something waits to be tidied.
+    pub whole_at: Option<(u64, u64)>,
 }
 
 /// Removes what has been superseded.
@@ -61,6 +63,7 @@ impl Asides {
             in_doubt: None,
             cleared: Vec::new(),
             may_have_copies: true,
+            whole_at: None,
         }
     }
 
@@ -89,6 +92,7 @@ impl Asides {
     /// `header` is anchored in the present era.
     pub fn on_reached(&mut self, header: &Header) {
         let cleared = (self.in_doubt).take_if(|(_, digest)| *digest == header.digest);
+        self.whole_at.take_if(|_| cleared.is_some());
         self.cleared.extend(cleared.map(|(label, _)| label));
     }
 

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use kedge_core::session::Stamp;
 use kedge_store::{DiskError, Tolerate};
 
 use crate::context::Context;
@@ -15,16 +14,13 @@ const RETRY: Duration = Duration::from_secs(1);
 const TRIES_WITH_MAJORITY: u32 = 5;
 /// Without one, every disk may have bad sectors of its own, and the nodes then pool their records.
 const TRIES_ALONE: u32 = 120;
-/// Longer than a term lasts that can anchor nothing.
-const LATELY: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Opening {
     is_started: bool,
     failure: Option<Failure>,
-    /// When the registry last named another node to sequence, which it does only if that has the whole state.
-    whole_peer_at: Option<Duration>,
-    term: u64,
+    /// When a sequencer was last heard, which has the whole anchored state. The registry goes on naming a dead one.
+    sequenced_at: Option<Duration>,
     /// Of a file that must be read or written first.
     pub obstacle: Option<DiskError>,
 }
@@ -48,7 +44,7 @@ impl Opening {
             return None;
         }
         self.is_started = true;
-        let has_whole_peer = self.whole_peer_at.is_some_and(|at| cx.now < at + LATELY);
+        let has_whole_peer = self.sequenced_at.is_some_and(|at| cx.now < at + 5 * RETRY);
         Some(match &self.failure {
             Some(it) if it.tries >= TRIES_WITH_MAJORITY && stored > it.stored => {
                 Tolerate::AllFailedReads
@@ -72,11 +68,8 @@ impl Opening {
         });
     }
 
-    pub fn on_stamp(&mut self, stamp: &Stamp, cx: &Context) {
-        let is_new = std::mem::replace(&mut self.term, stamp.term) < stamp.term;
-        if is_new && stamp.sequencer.is_some_and(|it| it != cx.me) {
-            self.whole_peer_at = Some(cx.now);
-        }
+    pub fn on_spread(&mut self, now: Duration) {
+        self.sequenced_at = Some(now);
     }
 
     pub fn is_started(&self) -> bool {

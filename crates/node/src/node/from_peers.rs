@@ -152,7 +152,6 @@ impl Node {
 
     /// For what its own disk has, and the store does not use.
     pub(super) fn pass_damaged_block(&mut self) {
-        self.opening.on_stamp(&self.knowledge.stamp, &self.cx);
         // A job's result is for the store that began it.
         if (self.ledger.as_mut()).is_some_and(|it| it.yields_to_strangers(&mut self.cx))
             && self.cx.jobs == 0
@@ -184,6 +183,7 @@ impl Node {
             return;
         }
         self.hear_of_term(spread.term);
+        self.opening.on_spread(self.cx.now);
         let is_heard = |seat| parent.is_none() || spread.route.heard.contains(seat);
         let is_heard = self.cx.seat.is_some_and(is_heard);
         self.published

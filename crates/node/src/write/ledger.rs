@@ -337,7 +337,7 @@ impl Ledger {
     /// A recovery may have moved the head anywhere.
     pub fn on_era(&mut self) {
         self.anchored.clear();
-        self.on_chain = false;
+        (self.on_chain, self.asides.whole_at) = (false, None);
     }
 
     /// Call it before acting on anything from a view of this era.
@@ -411,6 +411,7 @@ impl Ledger {
 
     fn on_jumped(&mut self, header: &Header) {
         self.asides.on_reached(header);
+        self.asides.whole_at = None;
         (self.first_height, self.is_readable) = (header.height, false);
         self.reach(header.head());
     }
@@ -514,6 +515,7 @@ impl Ledger {
             .counters
             .applied_height
             .store(self.applied.height, Relaxed);
+        self.tidy(cx);
         // It must take blocks to end the pause, and no sync would clear this.
         self.failure.take_if(|_| self.store.has_strangers());
         if self.syncing.is_some()
@@ -534,15 +536,21 @@ impl Ledger {
             cx.start(Work::Sync(job));
         }
         let is_synced = self.store.is_synced();
-        if self.asides.may_tidy()
-            && is_synced
-            && self.on_chain
-            && claim.whole
-            && !self.store.has_lost_values()
-        {
-            cx.start(Work::Tidy(self.asides.tidy(self.applied.height)));
-        }
         self.news(is_synced.then_some(claim)?)
+    }
+
+    /// Removes what was set aside once a whole state is durable. Under load, no moment may come at which all is.
+    fn tidy(&mut self, cx: &mut Context) {
+        let (store, asides) = (&mut self.store, &mut self.asides);
+        if !(asides.may_tidy() && self.on_chain && store.is_whole()) || store.has_lost_values() {
+            return asides.whole_at = None;
+        }
+        let now = || (store.require_applied(), self.applied.height);
+        let (position, height) = *asides.whole_at.get_or_insert_with(now);
+        if store.is_durable(position) && !store.is_setting_aside() {
+            asides.whole_at = None;
+            cx.start(Work::Tidy(asides.tidy(height)));
+        }
     }
 
     fn news(&mut self, ack: Ack) -> Option<Ack> {

@@ -73,6 +73,26 @@ fn a_state_stays_set_aside_until_the_copy_over_it_is_whole() {
 }
 
 #[test]
+fn the_state_before_a_copy_goes_once_the_new_one_is_durable_although_blocks_keep_coming() {
+    let mut script = Script::serving();
+    let mut far = child_of(&script.header).header().clone();
+    far.height += 100;
+    script.anchor(&block(far));
+    script.confirm();
+    let (peer, id, _) = script.await_question();
+    script.held_syncs = Some(Vec::new());
+    let answer = Answer::CopyFrom(script.header.clone());
+    script.hear(peer, Message::Answer { id, answer });
+    let counts = [(); 4].map(|()| {
+        script.commit();
+        script.finish_syncs();
+        script.pass(MOMENT);
+        labels(&script).len()
+    });
+    assert_eq!(counts[3], 0, "{counts:?}");
+}
+
+#[test]
 fn a_node_reports_what_stays_set_aside() {
     let mut script = Script::serving();
     script.spread(&with_writes(&script));

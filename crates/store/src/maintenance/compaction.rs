@@ -30,10 +30,22 @@ impl Store {
             return None;
         }
         if self.maintenance.compaction.round.is_none() {
+            if self.awaits_retirement() {
+                return None;
+            }
             self.maintenance.compaction.round = Some((self.segments_to_empty()?, Vec::new()));
         }
         let (segments, start) = self.maintenance.compaction.round.clone()?;
         Some(Task::Compact { start, segments })
+    }
+
+    /// Whether upkeep that takes room must wait, since there is little and the next sync frees some.
+    pub(super) fn awaits_retirement(&self) -> bool {
+        let retiring = self.maintenance.compaction.retiring.as_ref();
+        retiring.is_some_and(|it| !self.log.is_durable(it.1))
+            && self.maintenance.checkpoints.is_sound()
+            && self.may_remove_files()
+            && self.would_be_short(self.shared.tuning.slack_bytes)
     }
 
     pub(super) fn compacted(&mut self, sweep: Sweep) {

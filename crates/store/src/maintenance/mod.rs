@@ -164,7 +164,13 @@ impl Store {
                 (self.maintenance.strangers.known).extend((!is_ok).then(|| file.name.clone()));
                 self.checkpoint_committed(file, is_ok);
             }
-            Outcome::Removed(is_ok) => self.maintenance.note_outcome(is_ok),
+            Outcome::Removed(is_ok) => {
+                self.maintenance.note_outcome(is_ok);
+                // A file that is also set aside gives no room back.
+                if is_ok {
+                    self.maintenance.audit_due = 0;
+                }
+            }
             Outcome::Compacted(sweep) => self.compacted(sweep),
             Outcome::Glanced(count, header) => self.maintenance.strangers.glanced(count, header),
             Outcome::Retried(retried) => self.retried(retried),

@@ -143,7 +143,7 @@ impl Store {
 
     pub(super) fn next_search(&mut self) -> Option<Search> {
         let now = self.maintenance.ticks;
-        let is_idle = self.is_disk_behind();
+        let is_idle = self.is_disk_behind() || self.awaits_retirement();
         let is_urgent = !self.maintenance.salvage.is_in_vain && self.is_short_of_room();
         let (salvage, state) = (&mut self.maintenance.salvage, self.shared.state.read());
         if is_idle || !state.is_verified() || (now < salvage.due && !is_urgent) {

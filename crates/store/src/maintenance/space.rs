@@ -74,12 +74,14 @@ impl Store {
                 round: u64::MAX,
             };
         };
+        let stats = self.stats();
+        let taken = stats.disk_bytes + stats.unsynced_bytes;
         let least = self.shared.tuning.slack_bytes / 8;
         Allowance {
             garbage: (usable / 16)
                 .max(usable.saturating_sub(live) / 6)
                 .max(least),
-            round: (space.saturating_sub(self.stats().disk_bytes) / 2).max(1),
+            round: (space.saturating_sub(taken) / 2).max(1),
         }
     }
 

@@ -283,3 +283,26 @@ fn what_a_copy_could_not_write_is_collected() {
     node.assert_holds(&truth);
     assert_eq!(node.disk.used_bytes(), node.store.stats().disk_bytes);
 }
+
+#[test]
+fn upkeep_takes_no_more_room_than_slow_syncs_give_back() {
+    let mut truth = Truth::default();
+    (0..600).for_each(|n| drop(truth.block(&[Write::Put(n, 2000)])));
+    let mut node = Node::with(1, &truth);
+    let size = node.disk.used_bytes() * 5 / 4;
+    node.disk.set_size(size);
+    node.settle();
+    truth.block(&Vec::from_iter((0..600).step_by(2).map(Write::Delete)));
+    node.follow(&truth);
+    for _ in 0..20 {
+        for _ in 0..500 {
+            if let Some(job) = node.store.maintain() {
+                node.store.finish(job.run());
+            }
+        }
+        node.sync();
+        assert!(node.disk.used_bytes() < size);
+    }
+    assert!(node.disk.used_bytes() < size * 2 / 3);
+    node.assert_holds(&truth);
+}
