@@ -40,6 +40,7 @@ const PATIENCE: Duration = Duration::from_secs(15);
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(30);
 /// No host can stop this clock, and what follows fits in the rest of a revocation's 10 s.
 const INSIST_AFTER: Duration = Duration::from_secs(4);
+const FIRST_ANCHOR_WITHIN: Duration = Duration::from_secs(10);
 const NOTICEABLE: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(50);
 
@@ -58,13 +59,22 @@ pub fn is_serving(status: &Status) -> bool {
 }
 
 impl Operator {
-    /// Asks the registry once, and else goes by the profile. Only the present admins' papers admit a new server.
+    /// Asks the registry, and else goes by the profile. Only the present admins' papers admit a new server.
     pub fn present_successions(&mut self) -> Result<Vec<Succession>> {
-        match self.confirmed_status()? {
+        let deadline = Instant::now() + FIRST_ANCHOR_WITHIN;
+        while let Some(status) = self.confirmed_status()? {
             // The profile may know of an `admin set` that a recovery has lost.
-            Some(status) if is_serving(&status) => Ok(status.view.policy.successions.clone()),
-            _ => self.successions(),
+            let present = &status.view.policy.successions;
+            if is_serving(&status) {
+                return Ok(present.clone());
+            }
+            // That recovery may have ended only now.
+            if *present == self.successions()? || Instant::now() > deadline {
+                break;
+            }
+            thread::sleep(PAUSE);
         }
+        self.successions()
     }
 
     /// Asks the registry once.
