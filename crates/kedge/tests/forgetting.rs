@@ -117,6 +117,52 @@ fn replicas_that_were_all_replaced_form_a_group_from_empty_disks() {
     recover(&cluster);
 }
 
+#[test]
+fn a_replacement_that_a_recovery_has_lost_is_named_until_it_is_repeated() {
+    let mut cluster = Cluster::start();
+    cluster.curl("demo", 0).put("kept", "value").ok();
+    let (nodes, replicas) = (
+        cluster.manifest.nodes.clone(),
+        cluster.manifest.registry.clone(),
+    );
+    nodes.iter().for_each(|it| cluster.kill(it));
+    cluster.stop(&replicas[0], Signal::TERM);
+    let replace = |cluster: &Cluster, out| {
+        let line = format!("registry replace 0 --region a --out {out} --json");
+        admin(cluster, &line).json()["saved"].take()
+    };
+    assert_eq!(replace(&cluster, "lost"), false);
+    let folder = cluster.path("lost");
+    let running = Running::serve("registry", &folder);
+    let mut folders = Vec::from_iter(replicas[1..].iter().map(|it| it.data.parent().unwrap()));
+    folders.push(&folder);
+    await_memos(&cluster, &folders, |it| {
+        !it.roots.former_replicas.is_empty()
+    });
+
+    drop(running);
+    replicas[1..].iter().for_each(|it| cluster.kill(it));
+    folders
+        .iter()
+        .for_each(|it| fs::remove_dir_all(it.join("data")).unwrap());
+    let running = Running::serve("registry", &folder);
+    replicas[1..]
+        .iter()
+        .chain(&nodes)
+        .for_each(|it| cluster.restart(it));
+    recover(&cluster);
+    wait_until("the finding", || {
+        admin(&cluster, "status")
+            .text()
+            .contains("a recovery has lost")
+    });
+
+    drop(running);
+    assert_eq!(replace(&cluster, "again"), true);
+    let _running = Running::serve("registry", &cluster.path("again"));
+    cluster.await_safe();
+}
+
 fn lay_out(home: &Path) {
     let mut init = Command::new(common::KEDGE);
     init.arg("init").arg(home);
