@@ -10,8 +10,8 @@
 
 **What failed.** I made the node object in both, since a stop can be mended and a silent loss can't. A known case then failed, in which no disk goes back: a site is lost, the admins accept the loss, and one of its machines is mended. It stopped the healthy cluster.
 
-**Fix.** Each branch notes when it began: a recovery by the admin's clock, and a cold start by the latest clock of a replica. A node dates what it remembers by its own view, and a loss covers only what is older than its order. A node that can't date it objects.
-So a clock can only add an objection, or leave things as they were.
+**Fix.** Each branch notes when it began by the latest clock, of the replicas' and the admin's, and a loss notes its order by the earliest. A node dates what it remembers by its own view, and a loss covers only what is older than its order. A node that can't date it objects.
+So while one clock is right, a wrong one can only add an objection. At first the admin's clock alone dated a recovery, and a model tester showed that a fast one hid later writes.
 
 **What no design removes.** If every replica's clock is set back as well, the two runs are the same again. `known_issue_a_loss_covers_later_writes_of_its_silent_nodes_if_every_replicas_clock_was_behind` shows it.
 A running client follows any accepted loss. It can't stop the cluster, and would otherwise refuse until its restart after every `kedge restore`.

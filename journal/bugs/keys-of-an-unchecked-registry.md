@@ -16,7 +16,7 @@ the noted keys, the node links its folder aside and starts empty, running or not
 node's keys, with any `admin set` behind them.
 
 The fix also made a worse bug. With an `admin set` in both histories, `--accept-loss` could adopt the registry's, go on from disks that running nodes could still read, and so make every node set its data aside.
-A disk whose keys the adopted view lacks now counts as not shown, so that recovery waits. With `--accept-loss` it [now takes the nodes' history](rival-admins-left-no-way-on.md).
+A disk whose keys the adopted view lacks now counts as not shown, so that recovery waits. [Taking the nodes' history instead](rival-admins-left-no-way-on.md) was tried, and undone.
 
 **Cost.** A node whose keys were given up copies all the data again. A booted node reseals its secret one confirm later. Not timed.
 

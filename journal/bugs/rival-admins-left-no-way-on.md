@@ -1,17 +1,20 @@
-# Two histories with an `admin set` each left no way on
+# Two histories with an `admin set` each leave no way on (open)
 
 **Found by** a model tester of the disks' keys, in two forms.
 
 **How it showed.** The replicas got the disks of an abandoned history, which had newer admins. With every member running, `recover --accept-loss` waited for ever for a disk of that history. And a folder that was set aside
 under a given-up `admin set` could not be put back once the admins had made another.
 
-**Cause.** A recovery always took the newer admins, whose keys open no disk of the other history. I had thought that any other choice would let former admins win while the true nodes are off.
+**Cause.** A recovery takes the newer admins, whose keys open no disk of the other history.
 
-**Fix.** That was the wrong guess. Former admins who can make one `admin set` on old disks can make the newest too, so the rule only ever beat those who had made none. It still does. But with `--accept-loss`, a history does not win if every node that answers is
-under an `admin set` that it has another in the place of. The registry's admins must give the order, the other history's must have signed it too, and the loss is shown.
+**A fix that was undone** (f3cc9d33). Former admins who can make one `admin set` on old disks can make the newest too, so I thought that another choice could give them nothing. With `--accept-loss`, a history did not win if every node that answered was
+under a rival `admin set`. Both forms then ended, on real processes too.
 
-A profile and a server's folder also kept the longest line of admins that they had ever seen. After such a recovery, new nodes were certified through the abandoned line, and turned away. Both now follow the registry where the two lines part.
+**Why it was undone.** That argument covers attackers, and not accidents. A model tester had one node return from a given-up history while the others were down. `--accept-loss` then made a dismissed admin an admin again, with no loss shown if nobody had written.
+And since the rival's admins ruled from the adoption on, that admin alone could agree to the loss. An outage that names its cure is the milder fault.
 
-**Cost.** None.
+**What a second try needs.** The admins in office must agree by name to the change of admins, before any adoption. Today an order can name only a loss of writes, which is known only afterwards.
 
-**Tests.** `a_loss_goes_on_with_the_only_history_whose_disks_open` and `no_recovery_goes_on_from_a_disk_whose_keys_it_gives_up` in `registry/tests/rules/branches.rs`.
+A profile and a server's folder also kept the longest line of admins that they had ever seen. Both now follow the registry where the two lines part, and that stays.
+
+**Tests.** `known_issue_a_recovery_waits_for_a_disk_of_the_history_with_the_newer_admins` and `known_issue_no_way_leads_back_to_a_given_up_admin_set_after_another` in `registry/tests/rules/branches.rs`.

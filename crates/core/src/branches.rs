@@ -43,7 +43,7 @@ pub struct Branch {
     pub cause: Cause,
     /// The number of the registry's group.
     pub group: u64,
-    /// By the admin's clock for a recovery, and else by the latest replica's. A late one can only make a node object.
+    /// By the latest clock, of the replicas' and any admin's who ordered it.
     pub began_ms: u64,
     /// The view's, when it began.
     pub key_generation: u32,
@@ -70,6 +70,8 @@ pub struct Weighed {
     pub chain: Vec<TermEnd>,
     /// The nodes that answered, if it accepted a loss.
     pub heard: Vec<NodeId>,
+    /// By the earliest of those clocks. So while one is right, a wrong one can only make a node object.
+    pub ordered_ms: u64,
     /// The kept blocks above this version may never have been anchored, and so may have rivals.
     pub sure_version: u64,
     /// The revocations and restorations that it has repeated or dropped, each by the start of its hash.
@@ -242,7 +244,8 @@ impl Branches {
     pub fn has_given_up(&self, node: &NodeId, seen: &Mark) -> bool {
         self.losses_after(seen).any(|it| {
             // † The hosts may have let it write on older disks after that loss.
-            seen.began_ms.is_some_and(|at| at < it.began_ms) && !it.weighed.heard.contains(node)
+            seen.began_ms.is_some_and(|at| at < it.weighed.ordered_ms)
+                && !it.weighed.heard.contains(node)
         })
     }
 

@@ -174,6 +174,7 @@ fn recover(script: &mut Script, cause: Cause) {
     (script.view.era, script.stamp.era) = (90, 90);
     let branch = script.view.branches.0.last_mut().unwrap();
     (branch.cause, branch.era) = (cause, 90);
+    branch.weighed.ordered_ms = script.unix_ms;
     branch.weighed.heard = vec![script.view.slots[&ME].node];
 }
 

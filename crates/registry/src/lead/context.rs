@@ -33,6 +33,13 @@ impl Context<'_> {
         self.now.saturating_sub(then)
     }
 
+    /// Of this replica, and of each that has told it.
+    pub fn wall_clocks(&self) -> impl Iterator<Item = u64> {
+        let heard = self.fellows.iter().filter_map(|(_, it)| it.wall);
+        let heard = heard.map(|(ms, at)| ms.saturating_add(self.since(at).as_millis() as u64));
+        heard.chain([self.wall_ms])
+    }
+
     pub fn needs_branch(&self) -> bool {
         self.state().needs_branch(self.group.group())
     }

@@ -273,13 +273,8 @@ impl Leader {
         } else {
             Cause::ColdStart
         };
-        let walls = cx.fellows.iter().filter_map(|(_, it)| Some(it.wall?.0));
         Some(Command::Branch(
-            Leap::new(
-                cx.group.group()?,
-                walls.fold(cx.wall_ms, u64::max),
-                &mut self.rng,
-            ),
+            Leap::new(cx.group.group()?, cx.wall_clocks().max()?, &mut self.rng),
             cause,
         ))
     }

@@ -3,8 +3,6 @@
 use kedge_core::{
     branches::Mark,
     format::Format,
-    keying::are_rivals,
-    session::DiskReport,
     view::{View, ViewSeal},
 };
 
@@ -34,10 +32,7 @@ impl<'a> Histories<'a> {
         all.extend(own.filter(|_| all.is_empty() || self.is_own_true()));
         let is_anchored = all.iter().any(|it| it.1.secret.is_anchored());
         all.retain(|it| it.1.secret.is_anchored() == is_anchored);
-        let is_passed = |view| {
-            let mut later = (all.iter()).filter(|it| follows(it.1, view) && !follows(view, it.1));
-            later.any(|it| self.is_open_to_a_disk(it.1))
-        };
+        let is_passed = |view| (all.iter()).any(|it| follows(it.1, view) && !follows(view, it.1));
         let ends = Vec::from_iter(all.iter().filter(|it| !is_passed(it.1)));
         let rivals_of = |view| {
             ends.iter()
@@ -48,7 +43,6 @@ impl<'a> Histories<'a> {
             let views = self.panel.witnesses.values().filter_map(|it| it.view);
             let votes = views.filter(|it| self.panel.view(it).is_some_and(|it| follows(view, it)));
             (
-                self.is_open_to_a_disk(view),
                 // † Former admins and their hosts can make a history, with any number of writes.
                 view.policy.admins.generation,
                 rivals_of(view).any(|rival| self.may_have_writes(view, rival)),
@@ -58,25 +52,6 @@ impl<'a> Histories<'a> {
         })?;
         let rivals = rivals_of(view).collect();
         Some(Choice { seal, view, rivals })
-    }
-
-    /// † False if a loss is accepted, and every disk is under an `admin set` that this history has others in the place of.
-    /// That gives former admins nothing: those who can make one such set can make the newest too.
-    fn is_open_to_a_disk(&self, view: &View) -> bool {
-        let is_empty = |disk: &DiskReport| {
-            let tip = disk.tip.as_ref().or(disk.damaged_tip.as_ref());
-            tip.is_none_or(|it| it.height == 0)
-        };
-        let witnesses = self.panel.witnesses.values();
-        let lines = witnesses
-            .filter(|it| !it.disk.as_ref().is_some_and(is_empty))
-            .filter_map(|it| {
-                let saved = || Some(&self.panel.view(&it.view?)?.policy.successions);
-                (it.keying.as_ref().map(|it| &it.successions)).or_else(saved)
-            });
-        let is_shut =
-            (lines.map(|it| are_rivals(it, &view.policy.successions))).min() == Some(true);
-        !(is_shut && self.recovery.accept_loss && view.format >= Format::V4)
     }
 
     /// Whether anything may have been written on `side` since it left `other`.

@@ -74,6 +74,7 @@ impl Review<'_> {
                 chain: earlier.chain([TermEnd { term, height }]).collect(),
                 extents: self.extents(choice.view, &evidence),
                 heard: heard.filter(|_| self.inquiry.may_lose).collect(),
+                ordered_ms: self.cx.wall_clocks().fold(self.clock_ms(), u64::min),
                 sure_version,
                 orders: state.word_ids(),
             };
@@ -260,8 +261,8 @@ impl Review<'_> {
         if let Some(it) = (self.panel.witnesses.values()).find(|it| self.loses_its_keys(it)) {
             return Err(format!(
                 "node {} has its data under the keys of another history's `admin set`, and no member \
-                 that answers has this history's: bring one back, or run `kedge recover --accept-loss` \
-                 to go on with the other",
+                 that answers has this history's: bring one back, or the registry's disks of the \
+                 other history (see docs/recovery.md)",
                 it.node
             ));
         }
@@ -393,7 +394,11 @@ impl Review<'_> {
             time_ms: self.least_time(),
             corrected_ms: self.corrected_time(),
             branch: group.map(|it| NewBranch {
-                leap: Leap::new(it, self.clock_ms(), &mut self.chance("leap")),
+                leap: Leap::new(
+                    it,
+                    self.cx.wall_clocks().fold(self.clock_ms(), u64::max),
+                    &mut self.chance("leap"),
+                ),
                 cause: match self.inquiry.may_lose {
                     true => Cause::Loss,
                     false => Cause::Recovery,

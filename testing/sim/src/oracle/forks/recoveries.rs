@@ -24,6 +24,8 @@ pub(super) struct Recoveries {
     pub losses_accepted_at: Vec<Duration>,
     /// When the last ended, if a majority vouched and no loss was shown.
     pub vouched_at: Option<Duration>,
+    /// Whether the admins' last order accepted a loss.
+    has_leave: bool,
     orders: HashMap<Nonce, Recover>,
     fence: Option<Fence>,
     /// The first epoch of each recovery's branch that has been judged.
@@ -49,13 +51,14 @@ impl Recoveries {
 
 impl Forks {
     pub fn recovery_is_ordered(&mut self, nonce: Nonce, recover: Recover) {
+        self.recoveries.has_leave = recover.accept_loss;
         self.recoveries.orders.insert(nonce, recover);
     }
 
     /// A loss may be committed just as a disaster takes its leader, and show only afterwards.
     fn see_losses(&mut self, view: &View, now: Duration) {
         for loss in view.branches.0.iter().filter(|it| it.cause == Cause::Loss) {
-            if self.recoveries.judged.insert(loss.epoch) {
+            if self.recoveries.has_leave && self.recoveries.judged.insert(loss.epoch) {
                 self.count("losses whose end was not seen");
                 self.recoveries.losses_accepted_at.push(now);
                 for (fact, standing) in &mut self.facts {
