@@ -67,7 +67,7 @@ pub enum Command {
         /// Its hash or its name, as `ca list` prints them
         id: String,
         // Lets one of two overlapping CAs go. Off, since the admin may think that all its clients are cut off. Use it
-        // when the other is meant to go on. No journal entry.
+        // when the other is meant to go on. See journal/switches-that-stay-off.md.
         /// Even though another listed CA goes on admitting some of its clients
         #[arg(long)]
         only: bool,

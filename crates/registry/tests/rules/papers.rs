@@ -154,6 +154,18 @@ fn nodes_certificates_follow_a_step_of_most_replicas_and_most_members_clocks() {
     }
 }
 
+/// To every server this is a true step, after which clients need such a certificate.
+#[test]
+#[should_panic(expected = "it lasts for a year")]
+fn known_issue_most_replicas_and_members_clocks_together_prolong_a_nodes_certificate() {
+    let mut world = World::serving(3);
+    crate::time::set_clocks(&mut world, 0, 365 * 86_400_000);
+    world.run(2000);
+    let now_ms = world.unix_ms();
+    let from_ms = world.process(0).unwrap().certificates_from_ms(now_ms);
+    assert!(from_ms < now_ms + 86_400_000, "it lasts for a year");
+}
+
 #[test]
 fn the_only_replica_is_not_replaced() {
     let mut world = World::with_replicas(1).with_members(3);

@@ -580,5 +580,7 @@ fn a_registry_that_is_not_in_doubt_takes_no_revocation_from_admins_who_were_only
         0,
         Action::Revoke(Revocation::Node(NodeId([1; 16]))),
     );
-    assert!(why.is_some());
+    let why = why.unwrap();
+    assert!(why.contains("admin"), "{why}");
+    assert!(world.view().policy.banned_platforms.is_empty());
 }
