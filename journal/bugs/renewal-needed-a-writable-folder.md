@@ -8,6 +8,9 @@
 
 **Fix.** A renewal is then written in place. If that fails too, the command says so on standard error.
 
-**Cost.** In such a folder the write is not atomic. Other files, such as an admin's, are still replaced or left alone.
+**Cost.** In such a folder the write is not atomic to other programs, or to a power loss. Other files, such as an admin's, are still replaced or left alone.
 
 **Test.** `a_command_saves_its_renewal_in_a_folder_that_it_may_not_write_or_says_that_it_cannot`.
+
+**The first fix let a command read a mixture,** about once in 3,500 starts beside renewals in a loop, as a model tester showed. By reading, two writers could also have cut
+the key's end off for good. The writer now locks the file, and a reader waits for that, each for a second at most. `readers_and_writers_wait_for_whoever_overwrites_a_file` shows it.

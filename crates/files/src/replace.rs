@@ -1,10 +1,12 @@
 //! Replacing a file so that a reader, or a crash, finds all of the old one or all of the new.
 
 use std::{
-    fs::{File, Metadata, Permissions},
+    fs::{File, Metadata, Permissions, TryLockError},
     io::{self, Write},
     os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::Path,
+    thread,
+    time::Duration,
 };
 
 pub fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
@@ -31,7 +33,7 @@ pub fn rewrite(path: &Path, contents: &[u8], most: u32) -> io::Result<()> {
     }
 }
 
-/// Like [`rewrite`], also for a user who may write the file, but not its folder. It is then not atomic.
+/// Like [`rewrite`], also for a user who may write the file, but not its folder.
 pub fn rewrite_or_overwrite(path: &Path, contents: &[u8]) -> io::Result<()> {
     use io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem, ResourceBusy};
     rewrite(path, contents, 0o777).or_else(|error| match error.kind() {
@@ -53,15 +55,32 @@ fn hand_over(file: &File, old: &Metadata, mode: u32) -> io::Result<bool> {
     Ok(mode & 0o004 != 0 || (serves_group && (keeps_owner || old.uid() == 0)))
 }
 
-/// Not atomic, but the only way for an owner to keep a group that it is not in.
+/// For a file that is being overwritten. Its holder may be paused, so this waits for only a second.
+/// A file system without locks passes.
+pub(crate) fn take_turn(try_lock: impl Fn() -> Result<(), TryLockError>) -> bool {
+    (0..200).any(|_| {
+        let is_held = matches!(try_lock(), Err(TryLockError::WouldBlock));
+        if is_held {
+            thread::sleep(Duration::from_millis(5));
+        }
+        !is_held
+    })
+}
+
+/// Atomic only to those who lock, but the only way for an owner to keep a group that it is not in.
 fn overwrite(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
     let mut file = File::options().write(true).open(path).map_err(|error| {
         let why = "this user can neither write it, nor give a new file its owner and group";
         io::Error::new(error.kind(), why)
     })?;
     file.set_permissions(Permissions::from_mode(mode))?;
+    // Or one writer could cut another's longer text to its own length.
+    if !take_turn(|| file.try_lock()) {
+        return Err(io::Error::other("another process keeps it locked"));
+    }
     file.write_all(contents)?;
     file.set_len(contents.len() as u64)?;
+    let _ = file.unlock();
     file.sync_all()
 }
 
@@ -101,4 +120,29 @@ fn a_rewritten_file_stays_readable_by_the_same_users_and_no_others() {
     if std::os::unix::fs::lchown(&link, Some(64125), None).is_ok() {
         assert!(rewrite(&link, b"stolen", 0o640).is_err());
     }
+}
+
+#[test]
+fn readers_and_writers_wait_for_whoever_overwrites_a_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, texts) = (
+        folder.path().join("pem"),
+        ["a".repeat(9000), "b".repeat(500)],
+    );
+    replace(&path, texts[0].as_bytes(), 0o600).unwrap();
+    let (mut holder, began) = (
+        File::options().write(true).open(&path).unwrap(),
+        std::time::Instant::now(),
+    );
+    holder.lock().unwrap();
+    assert!(overwrite(&path, texts[1].as_bytes(), 0o600).is_err());
+    assert_eq!(std::fs::read_to_string(&path).unwrap(), texts[0]);
+
+    // A reader waits as long, and then takes what is there.
+    holder.write_all(b"half").unwrap();
+    assert!(crate::read_text(&path).unwrap().starts_with("half"));
+    assert!(began.elapsed() >= Duration::from_secs(2));
+    drop(holder);
+    overwrite(&path, texts[1].as_bytes(), 0o600).unwrap();
+    assert_eq!(*crate::read_text(&path).unwrap(), texts[1]);
 }
