@@ -15,11 +15,13 @@ That run was also killed after 540 s, and had taken 501. It now has 1,200.
 ## The excuses
 | It was | Now |
 |---|---|
-| A second rollback could call a restored secret lost, if the command said that the nodes had forgotten | Only while an earlier release runs. Most nodes run throughout, so one must remember |
+| A second rollback could call a restored secret lost, if the command said that the nodes had forgotten | Only for an earlier release's command. Most nodes run throughout, so one must remember |
 | A revoked node's samples did not span the moment at which held bytes arrive | They do. It may gain no block that the others lacked 10 s after the revocation, and count no more answers than there were requests on their way between its cut and that order. In 8 runs it gained 0 to 2 blocks, and no answer |
 | With every node rolled back, derives with `Kedge-Time` had 8 s more | They must stop with the rest |
 | An upgrade waited for `/readyz`, which hid a false `SAFE` | It still does, as the guide says. But a replica of this release must be ready as soon as `status` says `SAFE` |
 | The short run left the rollback out | It is back |
+
+An upgrade from 0.3.0 had never been checked so, and the check took its apps for ones that keep two versions. It now goes by the format that the upgrade began with.
 
 The one late answer of [the first runs](../an-independent-check.md) did not come again, so its cause is still by reading: a confirm from before the revocation, held back.
 

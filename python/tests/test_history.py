@@ -149,6 +149,18 @@ def test_a_plain_secret_stays_plain_although_it_once_was_that_json(
     assert direct.get(folder).value == b"on"
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it is the very request of a rollback"
+)
+def test_a_json_secret_stays_json_although_it_once_was_that_plain_value(
+    agent, direct, folder
+):
+    direct.put(folder, "on")
+    direct.put(folder, '{"value":"off"}')
+    put(agent, folder, {"value": "on"}, cas=2).raise_for_status()
+    assert direct.get(folder).value == b'{"value":"on"}'
+
+
 def test_a_plain_secret_stays_plain_or_is_left_alone(agent, direct, folder):
     direct.put(folder, "one")
     assert send(agent, "PATCH", f"data/{folder}", {"data": {"value": "two"}}).ok

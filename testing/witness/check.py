@@ -158,7 +158,7 @@ def _versions_kept(
     record: Record, history: History, gaps: list[Gap], verdict: Verdict
 ) -> None:
     """A history is the last puts since a delete, each with the client that made it."""
-    most = KEPT_BEFORE if record.raised else KEPT
+    most = KEPT_BEFORE if record.raised and record.raised_from < 3 else KEPT
     for call in (call for call in record.calls if call.writers):
         changes = history.secrets[call.app, call.name].changes
         earlier = sorted((v for v in changes if v <= call.version), reverse=True)
@@ -176,7 +176,7 @@ def _versions_kept(
         for version, writer in call.writers:
             if write := changes[version].write:
                 due_writers = {attempt.client for attempt in write.attempts}
-                if write.asked.sent < record.raised:
+                if write.asked.sent < record.raised and record.raised_from < 3:
                     due_writers.add("")
                 named = writer in due_writers
                 verdict.require("history", named, call, version, "is not by", writer)

@@ -119,10 +119,8 @@ async def undo_a_deploy_while_leaders_die(hosts: Hosts) -> None:
         hosts.load.spawn(harm(), hosts.load.requests)
 
     lost = {"too old", "erased"}
-
-    def remembers(report: dict[str, Any]) -> bool:
-        """Most nodes run throughout, so only one of an earlier release can be short of the changes."""
-        return report["shows_all_erased"] or cluster.format == NEWEST_FORMAT
+    # Most nodes run throughout, so one remembers every change. But until the raise the command is the old one.
+    is_old = cluster.format < NEWEST_FORMAT
 
     async def note(by: str, report: dict[str, Any] | None, was: dict[str, str]) -> None:
         await sleep(0.3)
@@ -136,7 +134,9 @@ async def undo_a_deploy_while_leaders_die(hosts: Hosts) -> None:
             entry = Undone(by, name, due, before, latest, shown, listed.get(name, ""))
             if report:
                 entry.is_lost = kinds[name] in lost
-                entry.must_say = kinds[name] != "erased" or remembers(report)
+                entry.must_say = (
+                    kinds[name] != "erased" or not is_old or report["shows_all_erased"]
+                )
             hosts.record.undone.append(entry)
             secrets.values[name] = shown[0]
 
@@ -154,7 +154,7 @@ async def undo_a_deploy_while_leaders_die(hosts: Hosts) -> None:
         raise Stuck(f"a second rollback failed: {again.stderr}")
     report = json.loads(again.stdout)
     # Its own write has pushed that version out, so only the nodes' memory of the changes can vouch for it.
-    if not remembers(report):
+    if is_old:
         lost.add("oldest kept")
     await note("a second rollback", report, dict(secrets.values))
     await secrets.put(f"{PREFIX}new0")

@@ -20,6 +20,7 @@ class Upgrade:
 
     async def begin(self) -> None:
         cluster = self.cluster
+        cluster.record.raised_from = cluster.format
         allowed = json.loads(await cluster.admin("release", "allow", self.new))
         for host in cluster.servers:
             shutil.copy(allowed["file"], host.folder / "releases")

@@ -403,6 +403,24 @@ mod tests {
         assert_eq!(problems(0, None), [Problem::Short { found: 0, last: 6 }]);
     }
 
+    /// A known issue: see journal/bugs/one-host-evicts-audit-heads.md.
+    #[test]
+    #[should_panic(expected = "the chain is gone unseen")]
+    fn known_issue_records_that_the_registry_never_heard_of_make_up_for_a_summed_chain() {
+        let (unreported, batches, head) = chain("junk", 0);
+        let sum_of_a_removed_chain = AuditHead {
+            chain: AuditHead::chain_of_sum(NODE),
+            batches: 1,
+            ..head
+        };
+        let (scratch, mut folder) = (tempfile::tempdir().unwrap(), Folder::default());
+        fs::write(scratch.path().join(unreported), batches.concat()).unwrap();
+        folder.add(scratch.path()).unwrap();
+        let chains = folder.read(NODE, &[key()], &[sum_of_a_removed_chain], |_| {});
+        let shows = chains.unwrap().iter().any(|it| !it.problems.is_empty());
+        assert!(shows, "the chain is gone unseen");
+    }
+
     #[test]
     fn no_name_is_readable_and_any_changed_or_cut_byte_shows() {
         let (name, batches, head) = chain("db/password", 0);
