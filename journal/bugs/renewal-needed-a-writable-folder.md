@@ -13,4 +13,4 @@
 **Test.** `a_command_saves_its_renewal_in_a_folder_that_it_may_not_write_or_says_that_it_cannot`.
 
 **The first fix let a command read a mixture,** about once in 3,500 starts beside renewals in a loop, as a model tester showed. By reading, two writers could also have cut
-the key's end off for good. The writer now locks the file, and a reader waits for that, each for a second at most. `readers_and_writers_wait_for_whoever_overwrites_a_file` shows it.
+the key's end off for good. The writer now locks the file, and a reader waits for that, each for a second at most. `no_file_is_overwritten_under_another_writer` and `a_reader_waits_for_a_writer_but_not_for_ever` show it.

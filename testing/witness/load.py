@@ -30,8 +30,8 @@ MARK = "kingfisher"
 HOT = [f"hot/{MARK}{end}" for end in ("", "/a b", "/a+b", "/100%41", "/é鍵", "2")]
 MOST_IN_FLIGHT = 12  # on one route
 LONGEST_TTL = 4
-# Long enough for a new leader and a new sequencer, on a busy machine.
-LONGEST_STALL = 15
+# In the whole read-back, each after a pause of 0.2 s.
+MOST_REPEATS = 15
 
 Ask = Callable[[Route], Coroutine[None, None, None]]
 
@@ -421,30 +421,40 @@ class Load:
             self.record.samples.append(Sample(node.name, at, *own, answers))
 
     async def read_back(self) -> None:
-        """Reads each secret once more, and lists them all at every node."""
+        """Reads each secret once more, and lists them all at every node.
+
+        A busy machine stalls the proxies, which to a node is a cut. So a refusal is only late, while there are few.
+        """
+        repeats = 0
+
+        async def insist(asks: Sequence[Callable[[], Awaitable[Call]]]) -> None:
+            nonlocal repeats
+            while True:
+                calls = await asyncio.gather(*(ask() for ask in asks))
+                refused = [
+                    it for it in zip(asks, calls) if it[1].status not in (200, 404)
+                ]
+                if not refused:
+                    return
+                asks, repeats = [ask for ask, _ in refused], repeats + 1
+                what = f"refusals by the calm cluster, such as {refused[0][1]}"
+                if repeats > MOST_REPEATS:
+                    raise Stuck(f"there is no end of {what}")
+                self.record.figures.append(Figure("timely", what, len(asks), most=0))
+                await asyncio.sleep(0.2)
+
         for app in APPS:
             routes = [self.route(f"{app}-plain", node) for node in self.cluster.nodes]
-            lists = (partial(self.list, route, "", 100) for route in routes)
-            await asyncio.gather(*map(self._insist, lists))
+            await insist([partial(self.list, route, "", 100) for route in routes])
             names = [name for owner, name in self.names if owner == app]
             for start in range(0, len(names), 50):
                 some = names[start : start + 50]
-                reads = (
-                    partial(self.read, self.rng.choice(routes), "get", n) for n in some
+                await insist(
+                    [
+                        partial(self.read, self.rng.choice(routes), "get", n)
+                        for n in some
+                    ]
                 )
-                await asyncio.gather(*map(self._insist, reads))
-
-    async def _insist(self, ask: Callable[[], Awaitable[Call]]) -> None:
-        """A busy machine stalls the proxies, which to a node is a cut. So a refusal is late, unless it lasts."""
-        deadline, refusals = monotonic() + LONGEST_STALL, 0
-        while (call := await ask()).status not in (200, 404):
-            if monotonic() > deadline:
-                raise Stuck(f"the calm cluster keeps refusing {call}")
-            refusals += 1
-            await asyncio.sleep(0.2)
-        if refusals:
-            what = f"refusals by the calm cluster before {call}"
-            self.record.figures.append(Figure("timely", what, refusals, most=0))
 
     async def measure_own_delays(self) -> None:
         while True:

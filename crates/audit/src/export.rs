@@ -84,10 +84,12 @@ impl Unseen {
     }
 
     /// The node may have made room meanwhile, and moved what it kept of unsent files into new ones. Those can
-    /// reach past what was sent of any other, so all go on.
+    /// reach past what was sent of a file that has grown, so that goes on too. Newer files are for the next
+    /// export, or a flood would keep this one from ending.
     fn next_file(&mut self) -> io::Result<Option<Name>> {
         if self.files.len() == 0 {
-            let files = self.unread()?;
+            let mut files = self.unread()?;
+            files.retain(|it| it.is_kept || self.sent.contains_key(it));
             if (files.iter()).any(|it| it.is_kept && !self.sent.contains_key(it)) {
                 self.take_on(files);
             }

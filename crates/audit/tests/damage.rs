@@ -158,7 +158,8 @@ fn an_export_takes_in_what_its_node_keeps_while_it_makes_room() {
     fs::remove_file(node.path().join(file(2))).unwrap();
     write(file(3), batches(3, 3));
     pieces.for_each(|it| _ = spool(copy.path(), &it.unwrap()).unwrap());
-    for name in [file(0), kept_name, file(3)] {
+    assert!(!copy.path().join(file(3)).exists(), "it chases a flood");
+    for name in [file(0), kept_name] {
         let [sent, kept] = [&copy, &node].map(|it| fs::read(it.path().join(&name)).ok());
         assert!(sent == kept, "{name}");
     }

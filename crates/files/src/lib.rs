@@ -154,6 +154,17 @@ mod tests {
     }
 
     #[test]
+    fn a_reader_waits_for_a_writer_but_not_for_ever() {
+        let (file, began) = (
+            tempfile::NamedTempFile::new().unwrap(),
+            std::time::Instant::now(),
+        );
+        file.as_file().lock().unwrap();
+        assert_eq!(*read_text(file.path()).unwrap(), "");
+        assert!(began.elapsed().as_secs() >= 1);
+    }
+
+    #[test]
     fn a_file_that_never_ends_is_refused() {
         let error = read_text(Path::new("/dev/zero")).unwrap_err();
         assert!(matches!(error, FileError::TooLarge(_, 1)));

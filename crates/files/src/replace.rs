@@ -123,26 +123,12 @@ fn a_rewritten_file_stays_readable_by_the_same_users_and_no_others() {
 }
 
 #[test]
-fn readers_and_writers_wait_for_whoever_overwrites_a_file() {
-    let folder = tempfile::tempdir().unwrap();
-    let (path, texts) = (
-        folder.path().join("pem"),
-        ["a".repeat(9000), "b".repeat(500)],
-    );
-    replace(&path, texts[0].as_bytes(), 0o600).unwrap();
-    let (mut holder, began) = (
-        File::options().write(true).open(&path).unwrap(),
-        std::time::Instant::now(),
-    );
-    holder.lock().unwrap();
-    assert!(overwrite(&path, texts[1].as_bytes(), 0o600).is_err());
-    assert_eq!(std::fs::read_to_string(&path).unwrap(), texts[0]);
-
-    // A reader waits as long, and then takes what is there.
-    holder.write_all(b"half").unwrap();
-    assert!(crate::read_text(&path).unwrap().starts_with("half"));
-    assert!(began.elapsed() >= Duration::from_secs(2));
-    drop(holder);
-    overwrite(&path, texts[1].as_bytes(), 0o600).unwrap();
-    assert_eq!(*crate::read_text(&path).unwrap(), texts[1]);
+fn no_file_is_overwritten_under_another_writer() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    file.as_file().lock().unwrap();
+    assert!(overwrite(file.path(), b"new", 0o600).is_err());
+    assert_eq!(std::fs::read(file.path()).unwrap(), b"");
+    file.as_file().unlock().unwrap();
+    overwrite(file.path(), b"new", 0o600).unwrap();
+    assert_eq!(std::fs::read(file.path()).unwrap(), b"new");
 }
