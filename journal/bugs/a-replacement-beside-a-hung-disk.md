@@ -8,8 +8,10 @@
 
 **Fix.** It leaves out those whose disks hang, and needs one of the rest to have links with a majority.
 
-**What is left.** A hang shows only after 3 s, and only from format 4.
+**The first fix held only from format 4,** as another model tester found: before that, replicas have no word for a hung disk. They do say whether they are fit to lead, so there one that is not counts as hung.
 
-**Cost.** None.
+**What is left.** A hang shows only after up to 3 s.
+
+**Cost.** Before format 4, the order is also refused beside a replica whose clock is frozen, or for 10 s after its links have broken.
 
 **Test.** `no_slot_is_replaced_beside_one_whose_disk_hangs` in `registry/tests/rules/confirms.rs`. The cut link has only the tester's script.

@@ -124,6 +124,8 @@ pub struct ProcessStatus {
     pub round_trip: Option<Duration>,
     /// The slots from which it hears a process.
     pub hears: Vec<Slot>,
+    /// Its disk, clock and links work, and it is not about to stop.
+    pub is_fit: bool,
 }
 
 /// A process's part in its group.

@@ -294,6 +294,7 @@ impl<M: StateMachine> Replica<M> {
                 },
                 applied: report.applied,
                 stored: report.stored,
+                is_fit: report.fit_to_lead,
                 round_trip: self.cx.peers.round_trip(peer),
                 hears: ((0..).zip(report.round_trips))
                     .filter_map(|(slot, heard)| heard.map(|_| slot))

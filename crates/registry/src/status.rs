@@ -89,8 +89,10 @@ impl Registry {
             && self.group.status().writing_for >= HUNG_AFTER
     }
 
+    /// The slots whose disks hang. At a format that has no word for that, all whose disks may.
     pub(crate) fn stalled(&self, processes: &[ProcessStatus]) -> Vec<u8> {
         let is_hung = |it: &&ProcessStatus| match IncarnationId(it.peer.incarnation) {
+            _ if self.state().view.format < kedge_core::format::Format::V4 => !it.is_fit,
             id if id == self.id => self.has_hung_disk(),
             id => self.census.hung.contains_key(&id),
         };
@@ -262,6 +264,7 @@ mod tests {
             stored: Some(stored),
             round_trip: None,
             hears: hears.into(),
+            is_fit: true,
         }
     }
 

@@ -179,13 +179,16 @@ fn a_replica_whose_disk_hangs_is_named_in_the_status() {
 
 #[test]
 fn no_slot_is_replaced_beside_one_whose_disk_hangs() {
-    let mut world = World::with_replicas(3).with_members(3);
-    let [hung, sound] = [1, 2].map(|it| (world.leader().unwrap() + it) % 3);
-    world.replicas[hung].sync_ms = 60_000;
-    world.run(5000);
-    let (slot, platform) = (sound as u8, kedge_core::ids::NodeId([7; 16]));
-    let replace = kedge_registry::admin::Action::ReplaceReplica { slot, platform };
-    world.must_refuse(replace, "quorum");
+    use kedge_core::format::Format;
+    for format in [Format::V3, Format::NEWEST] {
+        let mut world = World::at_format(3, format).with_members(3);
+        let [hung, sound] = [1, 2].map(|it| (world.leader().unwrap() + it) % 3);
+        world.replicas[hung].sync_ms = 60_000;
+        world.run(5000);
+        let (slot, platform) = (sound as u8, kedge_core::ids::NodeId([7; 16]));
+        let replace = kedge_registry::admin::Action::ReplaceReplica { slot, platform };
+        world.must_refuse(replace, "quorum");
+    }
 }
 
 /// The restarted process could be a clone, beside a first that still makes a quorum with the silent slot.
