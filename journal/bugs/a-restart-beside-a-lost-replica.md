@@ -27,6 +27,9 @@ Key nodes can't settle it either, unless every confirm waits for a majority of t
 - A replica that hung less than 500 ms before the stop still passed for running, so the stopping one went at once. It now waits until each other voter has answered a ping from after the signal, or has fallen silent.
   That holds for five slots too. While it is needed it waits up to 6 s, not 2: one run of the tester's script on a machine at load 500 lost the quorum, probably to that limit. Each planned stop takes one more round trip.
 
+**One gap is still open,** which a model tester found on real processes. A disk counts as hung only after a second, and a stop within that second ends the quorum until the disk returns.
+The stopping replica could wait out that second every time. Or the leader could let it go only once both others have stored an entry from after the signal, which takes a new message. Neither was tried.
+
 **Cost.** Format 4, for one message. A planned stop beside a silent slot waits for two more commits. On real processes on one busy machine, a write succeeded 0.1 to 0.2 s after each of 12 such restarts.
 
-**Test.** The last six in `consensus/src/tests/shrunk.rs`. The crash is `known_issue_a_replica_that_restarts_while_another_is_down…` in `registry/tests/rules/confirms.rs`.
+**Test.** The last seven in `consensus/src/tests/shrunk.rs`. The crash is `known_issue_a_replica_that_restarts_while_another_is_down…` in `registry/tests/rules/confirms.rs`.

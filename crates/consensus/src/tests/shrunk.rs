@@ -278,3 +278,18 @@ fn a_voter_with_a_frozen_clock_has_its_vote_again_soon_after_anothers_stop() {
     assert!(world.until(|world| world.replica(0).is_voting()) < ms(1000));
     world.commit();
 }
+
+/// A replica calls its disk stalled only after a second, and its reports say no more of it.
+#[test]
+#[should_panic(expected = "nothing is committed")]
+fn known_issue_a_stop_in_good_order_within_a_second_of_a_disks_hang_ends_the_quorum() {
+    let mut world = World::running(3, 0);
+    world.hosts[2].sync_time = ms(60_000);
+    world.commit();
+    stop(&mut world, 0);
+    world.restart(0);
+    let (leader, before) = (world.leader().unwrap(), world.history.len());
+    world.propose(leader, 1, 0);
+    world.run(ms(10_000));
+    assert!(world.history.len() > before, "nothing is committed");
+}
