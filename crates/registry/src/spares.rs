@@ -24,7 +24,7 @@ impl Registry {
                     .then_some(&self.me)
                     .or(self.fellows.get(&id));
                 matches!(it.role, Role::Voter | Role::Leader)
-                    && fellow.map(|it| &it.node) == pinned.get(usize::from(*slot))
+                    && fellow.map(|it| &it.node) == self.fellows.pinned().nth(usize::from(*slot))
             })
         };
         let (slots, hung) = (pinned.len(), self.stalled(&processes));
