@@ -10,11 +10,22 @@
 **Cause.** A key node noticed that its files were gone, and wrote them again. But it had begun to number them from 0, and a start goes by the highest numbers. A replica noticed nothing, and synced to the hidden file until its next snapshot.
 
 **Fix.** The audit now looks for files of this node that the store has never seen. While there are any, or a sync has found its file gone and no audit has looked yet, the store is not whole, and writes and removes nothing. Once it has the anchored state, it writes a checkpoint
-with a higher number. If those files may be of a later or another history, or a value is missing, it first links them into `set-aside/found-HEIGHT`. A node that can't reach the anchored state in 3 s opens the folder anew, unless its own state is further.
+with a higher number. It does so only if they hold an earlier state of its own history. If it is behind or lacks a value, it first links them into `set-aside/found-HEIGHT`. For any other state it opens the folder anew.
 
 The first fix looked only for files with numbers above its checkpoint's, and let the log go on. But low numbers can hold the later state, and one new segment that says "applied: the older header" would have broken that state at the next start.
 
 After each sync, a replica checks that `registry.log` is still its file, and has its last bytes. If not, it writes the log again from memory before the write counts. What was there is kept as `registry.log.unreadable-…`.
+
+**The second fix passed a later state on the registry's word.** A model tester left old files under every mount point. The whole cluster started on those, and when the volumes came, each node set the true state aside and each replica renamed its true log.
+So a replica that began on a log now leaves another one alone. The same tester showed that one failed read of the new files was final. It is now tried again.
+
+**What is left.**
+- Such a replica writes to the hidden file until its next snapshot, so a power loss rolls it back. Stopping it would be right, but was not tried against the hosts that swap a running replica's log.
+  `known_issue_a_replica_that_began_on_an_old_log_writes_to_it_under_a_late_mount` shows it.
+- A volume without room for both states fills, and its node stays down until it is emptied: `known_issue_a_late_volume_must_hold_two_states`.
+- A lost value that only the volume has is found at the next start: `known_issue_a_lost_value_on_a_late_volume_is_found_only_after_a_restart`.
+
+The last two need the store to take the volume's segments in, as a start does. That was not tried.
 
 **What was weighed.** Numbers that grow with the log's height would order two sets of files with no audit. But they overlap when the height stands still, so the audit would still be needed. Removing the old files first would
 save room, but a crash would then leave the volume with neither state.

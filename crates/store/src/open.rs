@@ -103,6 +103,7 @@ impl Store {
             ballast: Default::default(),
             state: RwLock::new(state),
             damaged: Default::default(),
+            reads: Default::default(),
             snapshots: Default::default(),
         });
         for mut stored in chain.take(|_| true) {

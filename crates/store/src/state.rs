@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -26,6 +29,8 @@ pub struct Shared {
     pub state: RwLock<State>,
     /// Values that a reader could not read, until the store marks them as missing.
     pub damaged: Mutex<Vec<(PackedKey, Place)>>,
+    /// Of upkeep's reads, which go one by one.
+    pub(crate) reads: AtomicU64,
     /// Taken before `state`.
     pub(crate) snapshots: Mutex<Snapshots>,
 }
@@ -50,6 +55,14 @@ pub struct Located {
 }
 
 impl Shared {
+    pub fn count_read(&self) {
+        self.reads.fetch_add(1, Relaxed);
+    }
+
+    pub fn reads_ended(&self) -> u64 {
+        self.reads.load(Relaxed)
+    }
+
     /// Reads a value, or reports it for repair.
     pub fn read(&self, key: &[u8], located: &Located) -> Option<Bytes> {
         let value = located.read();

@@ -405,8 +405,15 @@ impl Ledger {
             self.strangers_since = None;
             return false;
         }
+        self.judge_strangers(&cx.view);
         cx.due(*self.strangers_since.get_or_insert(cx.now) + CATCHES_UP_WITHIN)
             && !self.store.outranks_strangers()
+    }
+
+    fn judge_strangers(&mut self, view: &View) {
+        (self.store).judge_strangers(|it| {
+            view.format < Format::V4 || view.branches.holds(it.term, it.head())
+        });
     }
 
     fn on_jumped(&mut self, header: &Header) {
@@ -487,6 +494,7 @@ impl Ledger {
         let is_due = std::mem::take(&mut self.has_just_maintained)
             || cx.every(&mut self.next_maintenance, MAINTENANCE_PERIOD);
         if self.on_chain && !self.lacks_anchored() {
+            self.judge_strangers(&cx.view);
             self.store.on_caught_up(self.is_checked);
         }
         if is_due && let Some(job) = self.store.maintain() {

@@ -74,6 +74,7 @@ struct Log {
     size: u64,
     /// The first bytes of the last file that this process opened or began.
     start: Vec<u8>,
+    began_on_a_log: bool,
 }
 
 /// Enough to take in the salt, which no two files share.
@@ -87,6 +88,15 @@ fn start_of(log: &[u8]) -> Vec<u8> {
     log[..log.len().min(START_BYTES)].to_vec()
 }
 
+/// Empty if there is no log.
+fn start_in(folder: &Folder) -> io::Result<Vec<u8>> {
+    let mut found = Vec::new();
+    if let Some(file) = if_found(folder.file(LOG))? {
+        file.take(START_BYTES as u64).read_to_end(&mut found)?;
+    }
+    Ok(found)
+}
+
 impl Log {
     fn new(data: PathBuf, start: Vec<u8>) -> Self {
         Self {
@@ -94,6 +104,7 @@ impl Log {
             file: None,
             records: Vec::new(),
             size: 0,
+            began_on_a_log: !start.is_empty(),
             start,
         }
     }
@@ -105,7 +116,7 @@ impl Log {
             let before = self.records.len();
             self.append(bytes)?;
             // † A volume that is mounted late hides the file, and a start would find none of this.
-            if self.is_in_place(before) {
+            if self.is_in_place(before) || self.must_leave_the_other() {
                 return Ok(());
             }
             tracing::warn!("its log was removed or replaced, so it writes it again");
@@ -113,6 +124,16 @@ impl Log {
         self.file = Some(self.replace(&self.records)?);
         (self.start, self.size) = (start_of(&self.records), 0);
         Ok(())
+    }
+
+    /// One that began on an old log, as the others may have, can't tell that a log which comes later is not the true one.
+    fn must_leave_the_other(&self) -> bool {
+        let found = || Folder::open(&self.data).and_then(|it| start_in(&it));
+        self.began_on_a_log && found().is_ok_and(|it| self.is_strange(&it))
+    }
+
+    fn is_strange(&self, start: &[u8]) -> bool {
+        !start.is_empty() && (self.start.is_empty() || !start.starts_with(&self.start))
     }
 
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -161,13 +182,8 @@ impl Log {
     }
 
     fn spare_a_strange_log(&self, folder: &Folder) -> io::Result<()> {
-        let mut found = Vec::new();
-        if let Some(file) = if_found(folder.file(LOG))? {
-            file.take(START_BYTES as u64).read_to_end(&mut found)?;
-        }
-        let is_known = !self.start.is_empty() && found.starts_with(&self.start);
         // † It may be damaged, or it may be a backup that someone has just put here.
-        if !is_known && !found.is_empty() {
+        if self.is_strange(&start_in(folder)?) {
             let aside = format!("{LOG}.unreadable-{:.8}", Nonce::random(&mut rand::rng()));
             folder.rename(LOG, &aside)?;
             tracing::warn!("keeps a log that it has not opened as {aside}");
@@ -238,6 +254,33 @@ mod tests {
             log.write(false, b"+3").unwrap();
             assert!(read(&data).unwrap().starts_with(b"first+1+2+3"));
         }
+    }
+
+    /// The log of one that began on an old log, and whose volume then came.
+    fn after_a_late_mount() -> Vec<u8> {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(log_path(folder.path()), "old").unwrap();
+        let mut log = Log::new(folder.path().into(), b"old".into());
+        log.write(true, b"ours").unwrap();
+        fs::remove_file(log_path(folder.path())).unwrap();
+        fs::write(log_path(folder.path()), "the volume's").unwrap();
+        log.write(false, b"+1").unwrap();
+        read(folder.path()).unwrap()
+    }
+
+    #[test]
+    fn a_log_that_may_be_the_later_one_keeps_its_name() {
+        assert_eq!(after_a_late_mount(), b"the volume's");
+    }
+
+    /// A known issue: see the README.
+    #[test]
+    #[should_panic(expected = "a start would not find it")]
+    fn known_issue_a_replica_that_began_on_an_old_log_writes_to_it_under_a_late_mount() {
+        assert!(
+            after_a_late_mount().starts_with(b"ours+1"),
+            "a start would not find it"
+        );
     }
 
     #[test]

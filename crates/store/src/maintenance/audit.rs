@@ -33,12 +33,19 @@ impl Audit {
         let all = self.files.iter().map(|(file, _)| file);
         // Lost ones too: they take room while they are open, and the store counts them.
         let ours = all.clone().map(|file| file.durable()).sum();
-        let reopened = all.filter(|it| it.reopen(disk)).cloned().collect();
+        let reopened = all
+            .inspect(|_| shared.count_read())
+            .filter(|it| it.reopen(disk))
+            .cloned()
+            .collect();
         let present = self.files.into_iter().filter(|(_, is_lost)| !is_lost);
         let mut files = Vec::from_iter(present.map(|(file, _)| file));
         let space = disk.free_bytes().map(|free| (free, ours));
         space.inspect(|it| shared.ballast.refill(disk, *it, &shared.tuning));
-        files.retain(|file| !file.is_on_disk(disk, &file.name, file.durable()));
+        files.retain(|file| {
+            shared.count_read();
+            !file.is_on_disk(disk, &file.name, file.durable())
+        });
         let is_gone = |error: std::io::Error| error.kind() == std::io::ErrorKind::NotFound;
         Audited {
             tick: self.tick,
@@ -57,7 +64,6 @@ impl Store {
         if tick < self.maintenance.audit_due {
             return None;
         }
-        self.maintenance.audit_due = tick + AUDIT_TICKS;
         let with_loss = |file: Arc<DataFile>| {
             let is_lost = match file.kind {
                 Kind::Segment => self.maintenance.lost.contains(&file.id),
@@ -70,6 +76,8 @@ impl Store {
     }
 
     pub(super) fn audited(&mut self, audited: Audited) {
+        // From its end, or a slow disk would get no other upkeep.
+        self.maintenance.audit_due = self.maintenance.ticks + AUDIT_TICKS;
         self.maintenance.asides = audited.asides.unwrap_or(self.maintenance.asides);
         // Its volume is back, and moving its values would take twice their room.
         for file in audited

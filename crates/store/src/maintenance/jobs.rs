@@ -55,8 +55,7 @@ pub(super) enum Task {
 }
 
 impl Task {
-    /// At most a few hundred reads.
-    pub fn is_brief(&self) -> bool {
+    pub fn counts_reads(&self) -> bool {
         matches!(
             self,
             Self::Audit(_) | Self::ScrubValues(_) | Self::ScrubFrames(..)
@@ -137,6 +136,7 @@ impl MaintenanceJob {
             }
             Task::ScrubFrames(file, offset) => {
                 let step = |offset, _| {
+                    shared.count_read();
                     if offset < file.durable() {
                         Some(file.read_frame(offset)?.end)
                     } else {
@@ -220,6 +220,7 @@ pub(crate) fn sweep(
         });
         drop(state);
         for (key, located) in found {
+            shared.count_read();
             match located.read() {
                 Some(value) => {
                     sweep.read.push((key, located.placed.value));

@@ -64,8 +64,8 @@ pub(crate) struct Maintenance {
     audit_due: u64,
     checkpoint_due: u64,
     is_running: bool,
-    /// The tick at which the running job began, if it only reads a little.
-    reading_since: Option<u64>,
+    /// If the running job counts its reads: the tick at which one last ended, and their count then.
+    reading_since: Option<(u64, u64)>,
     has_just_finished: bool,
 }
 
@@ -124,6 +124,15 @@ impl Store {
         self.take_damage_reports();
         self.save_losses();
         if self.maintenance.is_running {
+            let (now, ended) = (self.maintenance.ticks, self.shared.reads_ended());
+            if let Some(last) = self
+                .maintenance
+                .reading_since
+                .as_mut()
+                .filter(|it| it.1 != ended)
+            {
+                *last = (now, ended);
+            }
             return None;
         }
         let task = if self.is_paused() {
@@ -140,7 +149,9 @@ impl Store {
             self.next_task()?
         };
         self.maintenance.is_running = true;
-        self.maintenance.reading_since = task.is_brief().then_some(self.maintenance.ticks);
+        self.maintenance.reading_since = task
+            .counts_reads()
+            .then_some((self.maintenance.ticks, self.shared.reads_ended()));
         Some(MaintenanceJob {
             shared: self.shared.clone(),
             task,
@@ -172,7 +183,11 @@ impl Store {
                 }
             }
             Outcome::Compacted(sweep) => self.compacted(sweep),
-            Outcome::Glanced(count, header) => self.maintenance.strangers.glanced(count, header),
+            Outcome::Glanced(count, header) => {
+                self.maintenance
+                    .strangers
+                    .glanced(count, header, self.maintenance.ticks)
+            }
             Outcome::Retried(retried) => self.retried(retried),
             Outcome::Searched(searched) => self.searched(searched),
             Outcome::ValuesScrubbed(sweep, misdigested) => {
@@ -191,13 +206,13 @@ impl Store {
         self.log.set_aside(label, names.collect());
     }
 
-    /// Whether the disk has left a few reads unanswered for so long that clients' reads must be stuck too.
+    /// Whether the disk has left one read unanswered for so long that clients' reads must be stuck too.
     pub fn is_hung(&self) -> bool {
         let it = &self.maintenance;
         it.is_running
             && it
                 .reading_since
-                .is_some_and(|at| it.ticks >= at + HUNG_TICKS)
+                .is_some_and(|(at, _)| it.ticks >= at + HUNG_TICKS)
     }
 
     pub fn is_setting_aside(&self) -> bool {
@@ -223,7 +238,7 @@ impl Store {
 
     /// For when no later block is anchored. A store that must be saved anew to be whole can't wait for one, since that may need its ack.
     pub fn on_caught_up(&mut self, is_confirmed: bool) {
-        self.pass_strangers_if_settled(is_confirmed);
+        self.pass_strangers_if_settled();
         let must_save = !self.maintenance.checkpoints.is_sound();
         if must_save {
             self.maintenance.doubted = None;

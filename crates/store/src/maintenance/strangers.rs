@@ -9,13 +9,20 @@ use kedge_core::log::{ERA_SHIFT, Header};
 
 use crate::{Store, file::DataFile};
 
+/// After a failed read.
+const RETRY_TICKS: u64 = 10;
+
 #[derive(Default)]
 pub(super) struct Strangers {
     /// Those that the open has seen, or that the store has made or passed.
     pub known: BTreeSet<String>,
     names: BTreeSet<String>,
-    /// How many of them were looked at, and their last header, if that could be read.
-    glanced: (usize, Option<Header>),
+    /// How many of them were read, and their last header.
+    glanced: (usize, Header),
+    /// The first tick at which they may be read again.
+    glance_due: u64,
+    /// Whether that header is of another history.
+    are_foreign: bool,
     /// The tick at which a sync found its file gone, until an audit has looked for others in its place.
     pub suspected_at: Option<u64>,
 }
@@ -32,8 +39,11 @@ impl Strangers {
         self.names.is_empty() && self.suspected_at.is_none()
     }
 
-    pub fn glanced(&mut self, count: usize, header: Option<Header>) {
-        self.glanced = (count, header);
+    pub fn glanced(&mut self, count: usize, header: Option<Header>, now: u64) {
+        match header {
+            Some(header) => (self.glanced, self.are_foreign) = ((count, header), false),
+            None => self.glance_due = now + RETRY_TICKS,
+        }
     }
 }
 
@@ -54,7 +64,9 @@ impl Store {
 
     pub(super) fn strangers_to_glance_at(&self) -> Option<Vec<DataFile>> {
         let Strangers { names, glanced, .. } = &self.maintenance.strangers;
-        (names.len() != glanced.0).then(|| self.strange_files().collect())
+        (names.len() != glanced.0
+            && self.maintenance.ticks >= self.maintenance.strangers.glance_due)
+            .then(|| self.strange_files().collect())
     }
 
     fn strange_files(&self) -> impl Iterator<Item = DataFile> {
@@ -72,31 +84,41 @@ impl Store {
         !names.is_empty() && names.len() == glanced.0
     }
 
-    fn has_a_state(&self) -> bool {
-        self.applied.height > 0 && self.has_all_records()
+    /// Tells it, by their last header, whether they are of the present history.
+    pub fn judge_strangers(&mut self, is_held: impl FnOnce(&Header) -> bool) {
+        let has_some = self.has_strangers();
+        let it = &mut self.maintenance.strangers;
+        it.are_foreign = has_some && it.glanced.1.height > 0 && !is_held(&it.glanced.1);
+    }
+
+    /// † Any other state may be the true one, whatever the registry says: it may have started on old files too.
+    fn is_past_strangers(&self) -> bool {
+        let (ours, it) = (&self.applied, &self.maintenance.strangers);
+        let theirs = &it.glanced.1;
+        let is_earlier = theirs.height <= ours.height && theirs.version <= ours.version;
+        let is_akin =
+            theirs.height == 0 || theirs.version >> ERA_SHIFT == ours.version >> ERA_SHIFT;
+        self.has_strangers()
+            && ours.height > 0
+            && self.has_all_records()
+            && is_earlier
+            && is_akin
+            && !it.are_foreign
     }
 
     /// For when no later block is anchored.
-    pub(super) fn pass_strangers_if_settled(&mut self, is_confirmed: bool) {
-        if !self.has_strangers() || !self.has_a_state() {
-            return;
-        }
-        let (ours, theirs) = (&self.applied, &self.maintenance.strangers.glanced.1);
-        let is_earlier = theirs.as_ref().is_some_and(|theirs| {
-            (theirs.height <= ours.height && theirs.version <= ours.version)
-                && theirs.version >> ERA_SHIFT == ours.version >> ERA_SHIFT
-        });
-        if is_earlier || is_confirmed {
-            // They may have the last of a later history, or of a value that is missing.
-            self.pass_strangers(!is_earlier || self.missing_values() > 0);
+    pub(super) fn pass_strangers_if_settled(&mut self) {
+        if self.is_past_strangers() {
+            // They may have read as zeros, or have the last of a value that is missing.
+            let is_blank = self.maintenance.strangers.glanced.1.height == 0;
+            self.pass_strangers(is_blank || self.missing_values() > 0);
         }
     }
 
-    /// For when it [has strangers](Self::has_strangers) and can't catch up. Returns false if theirs is the better state to go on from.
+    /// For when it [has strangers](Self::has_strangers) and has not passed them. Returns false if theirs is the state to go on from.
     pub fn outranks_strangers(&mut self) -> bool {
-        let theirs = self.maintenance.strangers.glanced.1.as_ref();
-        let outranks =
-            self.has_a_state() && theirs.is_none_or(|it| it.height < self.applied.height);
+        let theirs = self.maintenance.strangers.glanced.1.height;
+        let outranks = self.is_past_strangers() && (1..self.applied.height).contains(&theirs);
         if outranks {
             self.pass_strangers(true);
         }
@@ -111,7 +133,7 @@ impl Store {
             (self.log).set_aside(label, strangers.names.iter().cloned().collect());
         }
         strangers.known.append(&mut strangers.names);
-        strangers.glanced(0, None);
+        strangers.glanced.0 = 0;
         // † A start goes by the highest numbers, and removes the files below them.
         self.log.skip_past(highest);
         self.rewrite();

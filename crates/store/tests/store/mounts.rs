@@ -6,7 +6,7 @@ use std::{
 };
 
 use kedge_store::{Disk, File, Store, Tuning};
-use kedge_testkit::{MemDisk, store::*};
+use kedge_testkit::{BadReads, MemDisk, store::*};
 
 /// The store has begun on an empty folder, and now finds the files of `volume` there instead of its own.
 fn mounted_late(volume: &Node, truth: &Truth) -> Node {
@@ -39,26 +39,86 @@ fn a_volume_that_is_mounted_late_does_not_bring_its_old_state_back() {
 }
 
 #[test]
-fn a_volume_with_a_later_state_opens_at_a_start_or_is_set_aside() {
+fn no_registry_lets_a_store_pass_a_later_state_or_one_of_another_history() {
+    for is_foreign in [false, true] {
+        let early = history(20, 100);
+        let mut late = early.clone();
+        late.block(&puts([1]));
+        let (ours, theirs) = if is_foreign {
+            (late, early)
+        } else {
+            (early, late)
+        };
+        let mut node = mounted_late(&Node::with(1, &theirs), &ours);
+        node.store.judge_strangers(|_| !is_foreign);
+        node.store.on_caught_up(true);
+        node.settle();
+        assert!(!node.store.outranks_strangers());
+        node.crash();
+        node.assert_holds(&theirs);
+    }
+}
+
+#[test]
+fn files_that_could_not_be_read_at_first_are_read_again() {
     let early = history(20, 100);
     let mut late = early.clone();
     late.block(&puts([1]));
-    let volume = Node::with(1, &late);
-    let mut node = mounted_late(&volume, &early);
-    node.store.on_caught_up(false);
+    let mut node = Node::with(1, &early);
+    let mut volume = Node::new(1);
+    volume.reopen();
+    volume.follow(&late);
+    volume.settle();
+    node.disk.restore(&volume.disk);
+    node.disk.set_bad_reads(Some(BadReads::Fail));
     node.settle();
-    node.crash();
-    node.assert_holds(&late);
+    assert!(node.store.is_paused() && !node.store.has_strangers());
+    node.disk.set_bad_reads(None);
+    node.settle();
+    assert!(node.store.has_strangers() && !node.store.outranks_strangers());
+}
 
-    let mut node = mounted_late(&volume, &early);
+/// A known issue: see the README.
+#[test]
+#[should_panic(expected = "it does not fit")]
+fn known_issue_a_late_volume_must_hold_two_states() {
+    let mut truth = history(600, 1);
+    let volume = Node::with(1, &truth);
+    truth.block(&puts([1]));
+    let mut node = mounted_late(&volume, &truth);
     node.store.on_caught_up(true);
-    node.settle();
-    node.crash();
-    node.assert_holds(&early);
-    let label = node.disk.list_aside().unwrap().remove(0);
-    node.disk.restore(&node.disk.aside(&label).unwrap());
+    for _ in 0..3000 {
+        (node.store.maintain().into_iter()).for_each(|job| node.store.finish(job.run()));
+        node.sync();
+        assert!(
+            node.disk.used_bytes() < volume.disk.used_bytes() * 8 / 5,
+            "it does not fit"
+        );
+    }
+}
+
+/// A known issue: see the README.
+#[test]
+#[should_panic(expected = "it stays lost")]
+fn known_issue_a_lost_value_on_a_late_volume_is_found_only_after_a_restart() {
+    let truth = history(15, 1);
+    let (volume, mut node) = (Node::with(1, &truth), Node::new(1));
     node.reopen();
-    node.assert_holds(&late);
+    node.follow(&truth);
+    node.sync();
+    node.disk.corrupt(&node.files("log")[0], 1500);
+    node.settle();
+    assert_eq!(node.check(&truth), 1);
+    node.disk.restore(&volume.disk);
+    for _ in 0..2 {
+        node.settle();
+        node.store.on_caught_up(true);
+    }
+    let failed = node.check(&truth);
+    node.crash();
+    node.settle();
+    assert_eq!(node.check(&truth), 0);
+    assert!(failed == 0, "it stays lost");
 }
 
 #[test]

@@ -331,3 +331,25 @@ fn a_read_that_does_not_end_is_noticed() {
     node.store.finish(job.run());
     assert!(!node.store.is_hung());
 }
+
+#[test]
+fn reads_that_are_slow_do_not_count_as_hung() {
+    let mut node = Node::with(1, &history(300, 1));
+    let (began, reads) = std::sync::mpsc::sync_channel(0);
+    node.disk.make_cold(move || _ = began.send(()));
+    for _ in 0..300 {
+        let Some(job) = node.store.maintain() else {
+            continue;
+        };
+        let thread = std::thread::spawn(|| job.run());
+        // Each read takes a second.
+        while !thread.is_finished() {
+            if reads.try_recv().is_ok() {
+                (0..10).for_each(|_| assert!(node.store.maintain().is_none()));
+                assert!(!node.store.is_hung());
+            }
+            std::thread::yield_now();
+        }
+        node.store.finish(thread.join().unwrap());
+    }
+}

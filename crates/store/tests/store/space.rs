@@ -289,10 +289,11 @@ fn upkeep_takes_no_more_room_than_slow_syncs_give_back() {
     let mut truth = Truth::default();
     (0..600).for_each(|n| drop(truth.block(&[Write::Put(n, 2000)])));
     let mut node = Node::with(1, &truth);
-    let size = node.disk.used_bytes() * 5 / 4;
+    let size = node.disk.used_bytes() * 8 / 7;
     node.disk.set_size(size);
     node.settle();
-    truth.block(&Vec::from_iter((0..600).step_by(2).map(Write::Delete)));
+    // Not every third, which would be one app's, and empty whole segments.
+    truth.block(&Vec::from_iter((0..600).step_by(5).map(Write::Delete)));
     node.follow(&truth);
     for _ in 0..20 {
         for _ in 0..500 {
@@ -303,6 +304,6 @@ fn upkeep_takes_no_more_room_than_slow_syncs_give_back() {
         node.sync();
         assert!(node.disk.used_bytes() < size);
     }
-    assert!(node.disk.used_bytes() < size * 2 / 3);
+    assert!(node.disk.used_bytes() < size * 4 / 5);
     node.assert_holds(&truth);
 }
