@@ -15,4 +15,4 @@
 **Test.** `an_export_takes_in_what_its_node_keeps_while_it_makes_room` in `crates/audit/tests/damage.rs`.
 
 **The first fix also sent every newer file,** and so chased a flood, as a model tester showed. With 10 MB of records a second and a fetch at 25, each run passed 1.25 GiB and was thrown away.
-Newer files now wait for the next run. By reading, a gap can still be called where the node has the records, if the whole trail turns over during one fetch, and a new file in between has none of the flood's.
+Newer files now wait for the next run. A gap can still be called, and passed, where the node has the records, if the whole trail turns over during one fetch, and a new file in between has none of the flood's. `known_issue_a_trail_that_turns_over_during_a_fetch_can_leave_a_file_behind` shows it.

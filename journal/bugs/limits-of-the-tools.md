@@ -11,6 +11,7 @@
 | A Vault write of `value=X` with `cas` makes a JSON secret plain, if a kept version was the plain `X` | It is [the very request of a rollback](cas-write-turned-a-secret-json.md) to that version | `test_a_json_secret_stays_json_although_it_once_was_that_plain_value` |
 | A script's `restore --out` without `--old-is-dead` leaves the old cluster taking writes | It [can't be told from a drill](old-cluster-after-a-restore.md) | `known_issue_a_restore_from_a_script_leaves_the_old_cluster_taking_writes` |
 | After thousands of reboots, a host can hide a cut in its oldest audit chains | The registry has [only their sum](one-host-evicts-audit-heads.md) | `known_issue_records_that_the_registry_never_heard_of_make_up_for_a_summed_chain` |
+| An export can pass a file, and call it a gap, if the whole trail turns over during one fetch | Sending every new file [kept exports from ending](export-skipped-what-was-kept.md) | `known_issue_a_trail_that_turns_over_during_a_fetch_can_leave_a_file_behind` |
 | `import` stores a wrapper that has the shape of ordinary secrets, with a note | [No rule can tell them apart](import-of-unknown-wrappers.md) | `known_issue_a_wrapper_that_looks_like_a_json_secret_is_imported_as_one` |
 
 A name that can't be a file, such as one with a part of over 255 bytes, keeps a rendered folder as it is. That is meant: a folder is whole and current, or the agent is

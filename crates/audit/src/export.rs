@@ -183,3 +183,63 @@ pub fn spool(folder: &Path, piece: &[u8]) -> io::Result<Name> {
     (OpenOptions::new().append(true).create(true).open(path)?).write_all(bytes)?;
     Ok(name)
 }
+
+#[cfg(test)]
+mod tests {
+    use kedge_core::{audit::AuditKey, crypto::SecretKey, ids::NodeId};
+
+    use super::*;
+    use crate::{
+        Event, Record, Sealer,
+        kept::{Draft, Remnant},
+    };
+
+    /// A known issue: see journal/bugs/export-skipped-what-was-kept.md.
+    #[test]
+    #[should_panic(expected = "its cursor has passed a record that the node has")]
+    fn known_issue_a_trail_that_turns_over_during_a_fetch_can_leave_a_file_behind() {
+        let (id, chain, key) = (
+            NodeId([1; 16]),
+            Nonce([3; 16]),
+            SecretKey::from_bytes([2; 32]),
+        );
+        let (key, [node, copy]) = (
+            AuditKey { generation: 0, key },
+            [(); 2].map(|()| tempfile::tempdir().unwrap()),
+        );
+        let (mut sealer, event) = (Sealer::new(id, &key, chain), Event::Derives { keys: 1 });
+        let record = wire::encode(&Record {
+            time_ms: 5,
+            app: "pay",
+            instance: "web",
+            event,
+        });
+        let mut add_file = || {
+            let (header, batch) = sealer.seal(&record, 1, 0);
+            std::fs::write(node.path().join(Name::of(&header).to_string()), batch).unwrap();
+        };
+        add_file();
+        let pieces = Unseen::new(node.path(), Seen::default()).unwrap();
+        // The third record's file is thinned, and the second's is not.
+        add_file();
+        let mut draft = Draft::new(node.path(), id, &key).unwrap();
+        let thinned = Remnant {
+            chain,
+            numbers: 3..4,
+            closes: false,
+            from_ms: 5,
+            records: Vec::new(),
+        };
+        draft.add(thinned).and_then(|()| draft.finish()).unwrap();
+        pieces.for_each(|it| _ = spool(copy.path(), &it.unwrap()).unwrap());
+
+        let (mut files, mut shown) = (crate::Folder::default(), Vec::new());
+        files.add(copy.path()).unwrap();
+        let chains = files.read(id, &[key], &[], |it| shown.push(it.number));
+        let is_due = chains.unwrap()[0].end.records < 2;
+        assert!(
+            is_due || shown.contains(&2),
+            "its cursor has passed a record that the node has"
+        );
+    }
+}
