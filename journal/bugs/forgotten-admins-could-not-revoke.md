@@ -1,17 +1,16 @@
-# New admins could not revoke on a registry that had forgotten them
+# New admins can't revoke on a registry that has forgotten them (open)
 
 **Found by** a model tester of recoveries, by reading.
 
 **How it showed.** The registry went back to before an `admin set`. Former admins could revoke there, and the present ones only once their `recover` had adopted a view. So a stolen client could be served for a moment when it ended.
 
-**Cause.** Only `recover` was judged by the line of admins that its signer brings.
+**Cause.** Only `recover` is judged by the line of admins that its signers bring, and it takes their threshold.
 
-**Fix.** While the registry is on probation or closed, a revocation is too. The recovery keeps it if the admins whom it adopts include that signer, or have named that signer's set.
+**A fix that was undone** (e12d6fe8). While the registry was on probation or closed, one such admin's revocation counted too. The simulator then found that a recovery dropped it where no node knew of those admins either, so it was kept.
 
-**What failed.** At first it kept only the former. Where no node knew of the new admins either, their revocation was taken and then dropped. The simulator found that in 3 of 250 seeds.
+**Why it was undone.** A model tester had an `admin set` given up by an accepted loss. At any later power cycle, while the replicas were up before the nodes, its admin could revoke an app, and that stood. Until it hears a key node, a registry
+can't tell admins whom it has forgotten from ones who never took office. The wait for `recover` is the milder fault.
 
-**What I rejected.** Taking it at any time. An `admin set` that was signed and then withdrawn would give each of its keys that right for good.
+**What a second try needs.** Such a revocation must lapse unless a key node bears those admins out, and the command must say so. Today the end of a probation undoes nothing.
 
-**Cost.** Format 4.
-
-**Test.** `new_admins_revoke_on_a_registry_that_has_forgotten_them_until_the_nodes_bear_it_out` in `registry/tests/rules/branches.rs`.
+**Test.** `known_issue_new_admins_cannot_revoke_on_a_registry_that_has_forgotten_them` in `registry/tests/rules/branches.rs`.

@@ -2,26 +2,10 @@
 //!
 //! It can't be made at once: the registry may have gone back to former admins, and nodes would take their guard.
 
-use kedge_core::{format::Format, ids::PublicKey};
-
 use super::{SignedOrder, State, orders::enough};
 use crate::admin::Action;
 
 impl State {
-    pub(super) fn may_have_gone_back(&self) -> bool {
-        self.is_on_probation() || !self.is_open()
-    }
-
-    /// † Whether it is a revocation that counts only if this signer is of later admins than the registry knows.
-    /// Once the key nodes have borne the registry out, their `admin set` is one that was never made.
-    pub fn needs_heirs(&self, order: &SignedOrder, signer: &PublicKey) -> bool {
-        matches!(order.order.action, Action::Revoke(_))
-            && self.view.format >= Format::V4
-            && self.may_have_gone_back()
-            && order.signers.contains(signer)
-            && order.check_signers(&self.view.policy).is_err()
-    }
-
     /// Whether it is such a change, and not yet noted.
     pub(super) fn names_heirs(&self, action: &Action) -> bool {
         matches!(action, Action::ReplaceAdmins(it) if self.descent.heirs.as_ref() != Some(&it.admins))

@@ -32,8 +32,8 @@ const MAX_ADMINS: usize = 64;
 pub(crate) struct SignedOrder {
     pub order: Order,
     pub(super) signers: Vec<PublicKey>,
-    /// For a recovery that some admin set endorses, or one's revocation: the registry may have forgotten that set.
-    pub heirs: Option<Lineage>,
+    /// For a recovery that some admin set endorses: the registry may have forgotten that set.
+    heirs: Option<Lineage>,
     /// For a succession or an escrow: who signed the new set.
     pub(super) appointers: Vec<PublicKey>,
     /// For a raise of the format: the releases that are known to read it.
@@ -198,14 +198,13 @@ impl State {
         let before = self.view.policy.clone();
         let (said, needs_one_admin) = (self.said_meanwhile.len(), signed.needs_one_admin());
         let is_outside_the_view = matches!(action, Action::Withdraw(_) | Action::SetTime(_));
-        let heirs = signed.heirs.clone();
         let refusal = self.act(signed, order).err();
         // Key nodes save only views, and a registry that forgets this order must be seen to be behind.
         if is_outside_the_view && refusal.is_none() && self.view.format >= Format::V4 {
             self.next_epoch();
         }
         self.date_dismissals();
-        self.sign_words(said, &signers, needs_one_admin, heirs);
+        self.sign_words(said, &signers, needs_one_admin);
         self.settle_shares(&before, &signers);
         self.close_batch();
         if cuts_clients && !is_format_1 {

@@ -68,10 +68,8 @@ impl State {
             // † One admin leaves as much as he takes, or nobody could ever revoke again.
             own <= list.reserve() || free.is_some_and(|free| is_threshold || own <= free)
         };
-        // With no admin among them, they are heirs whom the registry has forgotten.
-        let is_heirs = admins.is_empty() && signers.iter().any(|it| may_add(&it));
         require(
-            admins.iter().any(may_add) || is_heirs,
+            admins.iter().any(may_add),
             format!(
                 "this key has had its share of the {capacity} such revocations that are kept: have another admin revoke this, or the admins restore or prune some"
             ),
@@ -93,8 +91,6 @@ impl State {
                 *share = share.saturating_sub(had.saturating_sub(has));
             }
         }
-        let takes_heirs = self.may_have_gone_back();
-        let counts = |key| takes_heirs || policy.admins.keys.contains(&key);
-        (self.shares).retain(|(key, _), share| *share > 0 && counts(*key));
+        (self.shares).retain(|(key, _), share| *share > 0 && policy.admins.keys.contains(key));
     }
 }

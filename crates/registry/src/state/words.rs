@@ -12,7 +12,6 @@ use kedge_core::{
 use serde::{Deserialize, Serialize};
 
 use super::{State, orders::enough};
-use crate::candidate::Lineage;
 
 /// What one order revoked or restored, while the registry could not know that its admins were the present ones.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -24,8 +23,6 @@ pub(super) struct Word {
     is_in_history: bool,
     signers: Vec<PublicKey>,
     needs_one_admin: bool,
-    /// Of a signer whom the registry had forgotten. No key node may know of those admins either.
-    heirs: Option<Lineage>,
     changes: Vec<PolicyChange>,
 }
 
@@ -51,7 +48,6 @@ impl State {
         known: usize,
         signers: &[PublicKey],
         needs_one_admin: bool,
-        heirs: Option<Lineage>,
     ) {
         if self.view.format >= Format::V4 && self.said_meanwhile.len() > known {
             self.descent.words.push(Word {
@@ -60,7 +56,6 @@ impl State {
                 is_in_history: self.is_open(),
                 signers: signers.into(),
                 needs_one_admin,
-                heirs,
                 changes: self.said_meanwhile.split_off(known),
             });
         }
@@ -100,7 +95,6 @@ impl State {
                 policy.admins.threshold
             };
             enough(&word.signers, needed, policy, "").is_ok()
-                || (word.heirs.as_ref()).is_some_and(|it| it.is_current(policy))
         });
         // † Old disks bring back old words, and the admins may have said otherwise since.
         let signed = signed.filter(|word| !word.is_past_in(view));
