@@ -1029,3 +1029,24 @@ fn a_recovery_that_old_disks_bring_back_repeats_no_versions() {
     });
     assert!(second > first);
 }
+
+/// A known issue: see docs/recovery.md. To the registry they are admins whom it may have forgotten.
+#[test]
+#[should_panic(expected = "given-up admins have recovered the cluster")]
+fn known_issue_an_admin_set_that_was_given_up_still_orders_a_recovery() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let (old, first) = (snapshot(&world), world.keys.admins.clone());
+    replace_admins(&mut world);
+    let given_up = (world.keys.admins.clone(), world.keys.successions.clone());
+    (world.keys.admins, world.keys.successions) = (first, Vec::new());
+    go_back(&mut world, &old, 0..2);
+    write_up_to(&mut world, 10);
+    accept_loss(&mut world);
+    write_up_to(&mut world, 5);
+    let order = world.recovery(|it| it.accept_loss = true).statement;
+    (world.keys.admins, world.keys.successions) = given_up;
+    let answer = world.submit(&world.keys.endorse(order), 40);
+    let is_done = matches!(answer, Answer::Done { .. });
+    assert!(!is_done, "given-up admins have recovered the cluster");
+}
