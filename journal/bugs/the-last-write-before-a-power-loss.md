@@ -21,6 +21,7 @@ A hung disk must not hold its node's writes. After 100 ms the node also answers 
 - Objecting to every unmarked block. Each power loss under load would need an admin.
 - Holding reads for the mark too. Under a load of writes, every read would wait for a sync. So a write that was read, and never acknowledged, can still be undone in this way.
 
-**Cost.** Every write waits for one more sync of the node that took it. Not yet timed. No format changes.
+**Cost.** Every write waits for one more sync of the node that took it. `kedge-lab bench --seconds 2 --only put` ran three times on each side of the fix, in turn, on an idle 32-core machine. Writes a second fell by 12%, from 51,100 (50,900 to 52,900)
+to 44,900 (44,400 to 45,300), and the median wait rose from 7.1 to 8.4 ms. A lone write was not timed. No format changes.
 
 **Tests.** `the_last_write_outlasts_a_power_loss_in_which_the_registry_goes_back_a_moment` in the simulator's scripts. `a_result_waits_until_the_disk_says_…` and `a_hung_disk_holds_a_result_only_…` in `node/tests/rules/writes.rs`.
