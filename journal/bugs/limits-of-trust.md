@@ -52,4 +52,4 @@ instead need a majority of the guard's replicas to agree on each view, which is 
 ## Smaller things
 - [A script's restore](old-cluster-after-a-restore.md) stops no old cluster, and issuers from before 0.4.0 keep [the one default audience](default-audience.md). Each file says why.
 - A CA that was revoked at format 1 left only its hash, so an intermediate of that kind still comes in by a listed root, as it did before the raise. Add it and revoke it again.
-- A registry that has gone back to before an `admin set` takes a new admin's revocation only while it is on probation or closed. Otherwise any signed change that was never carried out would let one of its keys give orders.
+- A registry that has gone back to before an `admin set` [takes no revocation from a new admin](forgotten-admins-could-not-revoke.md) until `recover`. Otherwise any signed change that was never carried out would let one of its keys give orders.

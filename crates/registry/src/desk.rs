@@ -184,13 +184,7 @@ impl Registry {
         if wire::encode(&endorsed).len() > MAX_ORDER_BYTES {
             return Err("an order is at most 1 MiB: split it".into());
         }
-        let mut order = Pending::new(SignedOrder::verify(&endorsed, &self.trust));
-        let lines = [&session.successions, &self.desk.remembered];
-        if self.state().needs_heirs(&order.signed, &session.admin)
-            && let Some(line) = (lines.into_iter()).find(|it| self.is_heir(&session.admin, it))
-        {
-            order.signed.heirs = Some(Lineage::of(line));
-        }
+        let order = Pending::new(SignedOrder::verify(&endorsed, &self.trust));
         if let Action::Recover(recover) = &endorsed.statement.action
             && self.state().record_of(&order.hash).is_none()
         {

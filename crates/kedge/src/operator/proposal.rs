@@ -131,16 +131,7 @@ pub fn order(operator: &mut Operator, action: Action) -> Result<Report> {
 
 /// Like [`order`], for an action that was made from `status`.
 pub fn order_at(operator: &mut Operator, action: Action, status: &Status) -> Result<Report> {
-    let (mut order, known) = (draft(action, status), operator.successions()?);
-    let is_admin = (status.view.policy.admins.keys).contains(&operator.key()?.signer().public());
-    // A registry that has gone back takes a revocation from the admins whom it has forgotten.
-    if matches!(order.statement.action, Action::Revoke(_))
-        && !is_admin
-        && known.len() > order.successions.len()
-    {
-        order.successions = known;
-    }
-    propose(operator, Change::Order(order), None)
+    propose(operator, Change::Order(draft(action, status)), None)
 }
 
 pub fn draft(action: Action, status: &Status) -> Endorsed<Order> {
