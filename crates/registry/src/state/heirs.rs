@@ -6,12 +6,6 @@ use super::{SignedOrder, State, orders::enough};
 use crate::admin::Action;
 
 impl State {
-    /// Never. It goes with its caller.
-    #[allow(dead_code)]
-    pub fn needs_heirs(&self, _: &SignedOrder, _: &kedge_core::ids::PublicKey) -> bool {
-        false
-    }
-
     /// Whether it is such a change, and not yet noted.
     pub(super) fn names_heirs(&self, action: &Action) -> bool {
         matches!(action, Action::ReplaceAdmins(it) if self.descent.heirs.as_ref() != Some(&it.admins))

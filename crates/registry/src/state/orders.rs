@@ -33,7 +33,7 @@ pub(crate) struct SignedOrder {
     pub order: Order,
     pub(super) signers: Vec<PublicKey>,
     /// For a recovery that some admin set endorses: the registry may have forgotten that set.
-    pub heirs: Option<Lineage>,
+    heirs: Option<Lineage>,
     /// For a succession or an escrow: who signed the new set.
     pub(super) appointers: Vec<PublicKey>,
     /// For a raise of the format: the releases that are known to read it.
