@@ -79,7 +79,7 @@ impl Node {
             // It may go on without what it can't read, but only with a slot can it learn that others have that.
             let pause = STAY_OUT_FOR * (1 << self.probation.returns.min(MAX_DOUBLINGS));
             let is_time = (self.probation.out_since).is_some_and(|at| self.cx.now >= at + pause);
-            if is_time && self.opening.error().is_some() {
+            if is_time && error.is_some() {
                 return None;
             }
             return error.map(failed).or(is_opening.then_some(Refusal::Opening));

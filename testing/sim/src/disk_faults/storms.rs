@@ -102,3 +102,9 @@ fn no_storm_of_disk_faults_loses_anything() {
     let failed = Vec::from_iter(failed);
     assert!(failed.is_empty(), "{}", failed.join("\n"));
 }
+
+/// Its seed did that when this was written.
+#[test]
+fn a_joiner_that_was_sent_back_before_it_could_save_its_secret_asks_again() -> Checked {
+    storm(13105)
+}
