@@ -17,7 +17,7 @@ The first fix looked only for files with numbers above its checkpoint's, and let
 After each sync, a replica checks that `registry.log` is still its file, and has its last bytes. If not, it writes the log again from memory before the write counts. What was there is kept as `registry.log.unreadable-…`.
 
 **The second fix passed a later state on the registry's word.** A model tester left old files under every mount point. The whole cluster started on those, and when the volumes came, each node set the true state aside and each replica renamed its true log.
-So a replica that began on a log now leaves another one alone. The same tester showed that one failed read of the new files was final. It is now tried again.
+So a replica that began on a log now leaves another one alone. The same tester showed that one failed read of the new files was final. It is now tried again. And a replica whose volume dropped for a moment exited if it could not write its log in the folder beneath. It now goes on in its old file, and tries at each write.
 
 **What is left.**
 - Such a replica writes to the hidden file until its next snapshot, so a power loss rolls it back. Stopping it would be right, but was not tried against the hosts that swap a running replica's log.

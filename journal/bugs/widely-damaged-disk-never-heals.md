@@ -12,6 +12,12 @@ if some value has no place at all.
 
 **What was weighed.** Removing segments with doubted values for room, as a copy may, would destroy the last copies in an outage.
 
+**What is left.** If the damage is found little by little, each value is fetched at once, and the disk can be nearly full before the repair turns to segments. It then waits for ever, as a model tester showed:
+`known_issue_damage_that_is_found_late_leaves_no_room_to_mend_it`. Emptying that disk mends it.
+
+**A second fix was not kept.** It went by segments whenever the values would not fit twice, the emptiest first. That healed four runs of four. But two nodes that both lacked most values then did not write them off within 40 s, in five runs of five,
+and so served nothing. Why was not traced.
+
 **Cost.** Such a repair walks the index once for each segment. Not measured.
 
 **Test.** The store's `outages::a_disk_of_the_documented_size_is_mended_when_all_its_values_are_damaged`.

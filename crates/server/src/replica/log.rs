@@ -119,9 +119,16 @@ impl Log {
             if self.is_in_place(before) || self.must_leave_the_other() {
                 return Ok(());
             }
-            tracing::warn!("its log was removed or replaced, so it writes it again");
         }
-        self.file = Some(self.replace(&self.records)?);
+        match self.replace(&self.records) {
+            Ok(file) => self.file = Some(file),
+            // Its volume may be away for a moment. The old file has the write, and the next one tries again.
+            Err(_) if !replace => return Ok(()),
+            Err(error) => return Err(error),
+        }
+        if !replace {
+            tracing::warn!("its log was removed or replaced, so it has written it again");
+        }
         (self.start, self.size) = (start_of(&self.records), 0);
         Ok(())
     }
@@ -254,6 +261,22 @@ mod tests {
             log.write(false, b"+3").unwrap();
             assert!(read(&data).unwrap().starts_with(b"first+1+2+3"));
         }
+    }
+
+    #[test]
+    fn a_volume_that_is_away_for_a_moment_fails_no_write() {
+        let folder = tempfile::tempdir().unwrap();
+        let [data, away] = ["data", "away"].map(|it| folder.path().join(it));
+        let mut log = Log::new(data.clone(), Vec::new());
+        log.write(true, b"first").unwrap();
+        fs::rename(&data, &away).unwrap();
+        // Nothing can be made under the draft's name there.
+        fs::create_dir_all(data.join(DRAFT).join("full")).unwrap();
+        log.write(false, b"+1").unwrap();
+        fs::remove_dir_all(&data).unwrap();
+        fs::rename(&away, &data).unwrap();
+        log.write(false, b"+2").unwrap();
+        assert!(read(&data).unwrap().starts_with(b"first+1+2"));
     }
 
     /// The log of one that began on an old log, and whose volume then came.

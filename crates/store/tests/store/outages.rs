@@ -316,6 +316,44 @@ fn a_disk_of_the_documented_size_is_mended_when_all_its_values_are_damaged() {
     }
 }
 
+/// A known issue: see the README.
+#[test]
+#[should_panic(expected = "it is never mended")]
+fn known_issue_damage_that_is_found_late_leaves_no_room_to_mend_it() {
+    let mut truth = Truth::default();
+    let writes = Vec::from_iter((0..3000).map(|n| Write::Put(n * 1237 % 3000, 300)));
+    writes.chunks(10).for_each(|it| drop(truth.block(it)));
+    let (source, mut node) = (Node::with(1, &truth), Node::with(2, &truth));
+    let size = node.disk.used_bytes() * 8 / 5;
+    node.disk.set_size(size);
+    node.settle();
+    for name in node.files("log") {
+        node.disk.edit(&name, |log| log[8..].fill(0));
+    }
+    let fetch = |node: &mut Node| {
+        while let Some(request) = node.store.next_copy_request() {
+            let (reply, _) = source.answer(&request).unwrap();
+            node.store.merge(request, reply);
+        }
+        node.sync();
+    };
+    // Clients find it before upkeep has a turn.
+    for n in 0..3000 {
+        let _ = node
+            .store
+            .reader()
+            .get(&key(n), kedge_store::Which::Current);
+        if node.disk.used_bytes() < size * 9 / 10 {
+            fetch(&mut node);
+        }
+    }
+    for _ in 0..3000 {
+        fetch(&mut node);
+        node.tick();
+    }
+    assert!(node.store.is_whole(), "it is never mended");
+}
+
 #[test]
 fn a_read_that_does_not_end_is_noticed() {
     let mut node = Node::with(1, &history(10, 1));
