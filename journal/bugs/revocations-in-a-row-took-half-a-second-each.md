@@ -10,6 +10,6 @@
 
 **What is left.** With a million revoked clients that is 4 s for each order in a row. The order holds at once, and only its command waits. A file of clients is one command.
 
-**Cost.** During a storm of revocations a node rewrites a short view as often as its disk allows.
+**Cost.** Six loops now give 110 orders a second where 0.3.0 gives about 160, in one run side by side on a busy machine. During a storm of revocations a node rewrites a short view as often as its disk allows.
 
 **Test.** `revocations_in_a_row_are_saved_without_a_pause` in `node/tests/rules/saving.rs`.
