@@ -351,6 +351,24 @@ fn a_history_with_orders_of_its_own_is_not_dropped_unasked() {
 }
 
 #[test]
+fn a_history_that_shows_only_after_the_adoption_is_not_dropped_unasked() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    world.must(create(&["later"]));
+    world.run(1000);
+    go_back(&mut world, &old, 0..2);
+    write_up_to(&mut world, 20);
+    world.script(0..2, |it| it.opens = false);
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "data");
+    world.reboot(2);
+    world.run(2000);
+    world.script(0..2, |it| it.opens = true);
+    stays_pending(&mut world, &order, "more than one history");
+}
+
+#[test]
 fn of_two_histories_that_of_the_newer_admins_goes_on() {
     let mut world = parted_by(replace_admins, 20);
     assert_eq!(accept_named_loss(&mut world).version, 10);
