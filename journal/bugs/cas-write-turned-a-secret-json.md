@@ -11,3 +11,6 @@
 **Cost.** Vault's rollback from a plain value to JSON of that one field gives the plain value. `kedge rollback` gives the bytes. The other way round, such a write to a JSON secret still counts as a rollback to an equal plain version, since that is how a secret that turned JSON by mistake is mended.
 
 **Test.** `test_a_plain_secret_stays_plain_although_it_once_was_that_json`.
+
+**The fix refused a good rollback,** as a model tester showed: to `{"value": 5432}`, which no plain value reads as. Such a document now goes on to the search of the kept
+versions. `test_a_plain_secret_goes_back_to_json_that_no_plain_value_reads_as` shows it.

@@ -11,3 +11,6 @@
 | A name of over 16 KiB gave Python `OutcomeUnknown` | A server hangs up on such a head | It is `Invalid`, and not sent | `test_a_name_that_is_too_long_to_send_is_invalid` |
 
 **Cost.** A keeper with such a certificate holds a lease.
+
+**The fix of the labels' race made writes of settings queue in an outage,** for up to 35 s, as a model tester showed. They read nothing, so they could not share the outage's error.
+They now take no turn. `writes_of_a_secrets_settings_do_not_wait_for_each_other` shows it.

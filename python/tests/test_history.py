@@ -161,6 +161,15 @@ def test_a_json_secret_stays_json_although_it_once_was_that_plain_value(
     assert direct.get(folder).value == b'{"value":"on"}'
 
 
+def test_a_plain_secret_goes_back_to_json_that_no_plain_value_reads_as(
+    agent, direct, folder
+):
+    direct.put(folder, '{"value": 5432}')
+    direct.put(folder, "off")
+    put(agent, folder, {"value": 5432}, cas=2).raise_for_status()
+    assert direct.get(folder).value == b'{"value": 5432}'
+
+
 def test_a_plain_secret_stays_plain_or_is_left_alone(agent, direct, folder):
     direct.put(folder, "one")
     assert send(agent, "PATCH", f"data/{folder}", {"data": {"value": "two"}}).ok

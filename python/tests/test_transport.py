@@ -57,7 +57,8 @@ def refusal(status, code, **headers):
 
 
 def events(*all_events):
-    return 200, "".join(f"data: {json.dumps(it)}\n\n" for it in all_events).encode(), {}
+    body = "".join(f"data: {json.dumps(it)}\n\n" for it in all_events)
+    return 200, body.encode(), {"Kedge-App": "test"}
 
 
 def put(name, version):
@@ -177,7 +178,7 @@ def test_a_watch_leaves_a_silent_node_as_soon_as_a_request_does(tmp_path):
             urls, lambda it: HTTPConnection(it.removeprefix("http://")), {}, 5.5
         )
         transport._servers._order.sort(key=lambda it: urls.index(it.url))
-        assert kedge.Client(transport)._now("", App()) == 4
+        assert kedge.Client(transport)._now("", App(lambda: "test")) == 4
 
 
 AFTER_MAIN = """
@@ -204,6 +205,22 @@ def test_a_watch_goes_by_the_app_of_the_server_that_streams_it(tmp_path):
             return 200, {"app": "test"}, {}
         version, headers = next(streams, (9, {}))
         return *events({"name": "a", "version": version, "deleted": False})[:2], headers
+
+    with client_of(answer, tmp_path) as client:
+        changes = client.watch(after=0)
+        assert [next(changes).version for _ in range(2)] == [1, 2]
+        with pytest.raises(kedge.TooOld, match="another app's"):
+            next(changes)
+
+
+def test_a_watch_asks_for_its_app_if_its_server_names_none(tmp_path):
+    apps, versions = iter(["test", "test", "prod"]), iter(range(1, 9))
+
+    def answer(request):
+        if request.path == "/v1/status":
+            return 200, {"app": next(apps)}, {}
+        change = {"name": "a", "version": next(versions), "deleted": False}
+        return *events(change)[:2], {}
 
     with client_of(answer, tmp_path) as client:
         changes = client.watch(after=0)

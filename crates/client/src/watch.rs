@@ -43,6 +43,16 @@ impl Client {
         let started = Watch::start(self.clone(), prefix, after).await;
         started.map_err(|it| self.session.explain(it))
     }
+
+    /// As the nodes take its certificate, if that can change.
+    async fn app_by_status(&self) -> Result<Option<Box<str>>, Error> {
+        if !self.session.may_change_app() {
+            return Ok(None);
+        }
+        let status = self.status().await?.json;
+        let rest = status.split_once(r#""app":""#).map(|it| it.1);
+        Ok(rest.and_then(|it| it.split('"').next()).map(Box::from))
+    }
 }
 
 impl Watch {
@@ -58,6 +68,11 @@ impl Watch {
             Some(change) => change.version.saturating_sub(1),
             None => first.through,
         });
+        // A node before 0.4.0 does not name it.
+        let app = match app {
+            None => client.app_by_status().await?,
+            named => named,
+        };
         Ok(Self {
             app,
             refused_at: None,
@@ -78,7 +93,7 @@ impl Watch {
         self.through
     }
 
-    /// Whose secrets it follows. A node before 0.4.0 does not say.
+    /// Whose secrets it follows.
     #[doc(hidden)]
     pub fn app(&self) -> Option<&str> {
         self.app.as_deref()

@@ -127,3 +127,28 @@ fn a_member_whose_release_is_revoked_has_given_no_trail_and_lost_none() {
     );
     assert_eq!(exported.code, Some(5));
 }
+
+#[test]
+#[should_panic(expected = "the same damage fails every export")]
+fn known_issue_a_torn_end_of_an_audit_file_fails_every_later_export() {
+    let mut cluster = Cluster::start();
+    let export = |cluster: &Cluster| {
+        let cursor = cluster.path("place");
+        cluster.admin(&["audit", "export", "--cursor", cursor.to_str().unwrap()])
+    };
+    cluster.curl("demo", 0).derive("db/main").ok();
+    wait_until("a record", || export(&cluster).text().contains("db/main"));
+    let node = cluster.manifest.nodes[0].clone();
+    cluster.stop(&node, Signal::KILL);
+    for file in fs::read_dir(node.data.join("audit")).unwrap() {
+        let path = file.unwrap().path();
+        fs::write(&path, [fs::read(&path).unwrap(), vec![0; 300]].concat()).unwrap();
+    }
+    cluster.restart(&node);
+    cluster.await_safe();
+    let last = [(); 3].map(|()| export(&cluster).text())[2].clone();
+    assert!(
+        !last.contains("damaged at byte"),
+        "the same damage fails every export"
+    );
+}

@@ -245,27 +245,38 @@ fn an_agent_whose_role_is_gone_is_not_healthy() {
 
 #[test]
 fn patches_that_wait_for_each_other_share_an_outage() {
+    let statuses = six_in_an_outage("PATCH", "data/a", r#"{"data": {"a": 1}}"#);
+    assert_eq!(statuses, ["503"; 6]);
+}
+
+#[test]
+fn writes_of_a_secrets_settings_do_not_wait_for_each_other() {
+    let statuses = six_in_an_outage("POST", "metadata/a", r#"{"max_versions": 3}"#);
+    assert!(statuses.iter().all(|it| it.starts_with('5')));
+}
+
+fn six_in_an_outage(method: &str, path: &str, body: &str) -> [String; 6] {
     let cluster = Cluster::start();
     let _agent = agent(&cluster, "");
     let send = |method: &str| {
-        let body = r#"-H 'Content-Type: application/merge-patch+json' -d '{"data": {"a": 1}}'"#;
-        let target = "--unix-socket socket http://agent/v1/secret/data/a";
+        let body = format!("-H 'Content-Type: application/merge-patch+json' -d '{body}'");
+        let target = format!("--unix-socket socket http://agent/v1/secret/{path}");
         let line = format!("curl -s -o /dev/null -w '%{{http_code}}' -X {method} {body} {target}");
         shell(&cluster, &line).run().text()
     };
-    wait_until("the agent", || send("POST") == "200");
+    wait_until("the agent", || send("POST").starts_with('2'));
     (cluster.manifest.nodes.iter()).for_each(|it| signal(it.pid, Signal::STOP));
     let began = std::time::Instant::now();
     let statuses = thread::scope(|scope| {
         [(); 6]
-            .map(|()| scope.spawn(|| send("PATCH")))
+            .map(|()| scope.spawn(|| send(method)))
             .map(|it| it.join().unwrap())
     });
     let took = began.elapsed();
     (cluster.manifest.nodes.iter()).for_each(|it| signal(it.pid, Signal::CONT));
-    assert_eq!(statuses, ["503"; 6]);
     // In turn they take 29 s.
     assert!(took.as_secs() < 22, "{took:?}");
+    statuses
 }
 
 #[test]

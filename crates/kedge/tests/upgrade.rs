@@ -345,6 +345,24 @@ fn a_new_agent_on_the_first_releases_nodes_names_the_cause_and_is_not_healthy() 
 }
 
 #[test]
+fn a_new_agents_folder_follows_its_certificate_into_another_app_at_the_last_releases_nodes() {
+    let cluster = Cluster::of_release(&Old::last().executable);
+    let apps = ["demo", "other"].map(|app| {
+        cluster.curl(app, 0).put("db/key", app).ok();
+        &cluster.manifest.apps[app]
+    });
+    let (mut command, folder) = (cluster.kedge("demo"), cluster.path("db"));
+    command.args(["agent", "--render", &format!("db/={}", folder.display())]);
+    command.arg("--socket").arg(cluster.path("agent.sock"));
+    let _agent = Running::start(&mut command, &cluster.path("agent.log"));
+    let has = |value| fs::read_to_string(folder.join("key")).is_ok_and(|it| it == value);
+    wait_until("the first app's file", || has("demo"));
+    let [first, second] = apps.map(|it| it.profile.with_extension("pem"));
+    fs::rename(second, first).unwrap();
+    wait_until("the second app's file", || has("other"));
+}
+
+#[test]
 fn a_chain_that_the_last_release_took_past_a_change_of_holders_ends() {
     let old = Old::last();
     let cluster = Cluster::of_release(&old.executable);

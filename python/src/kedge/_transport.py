@@ -68,11 +68,13 @@ class Directory(Protocol):
 class App:
     """Whose secrets a watch follows. Its version would be as good in any other app."""
 
-    _name: str | None = None
+    def __init__(self, ask: Callable[[], str]) -> None:
+        """`ask` is for servers before 0.4.0, whose streams do not name it."""
+        self._ask = ask
+        self._name: str | None = None
 
     def stays(self, response: HTTPResponse) -> bool:
-        """A server before 0.4.0 does not say."""
-        name = response.headers.get("Kedge-App", self._name)
+        name = response.headers.get("Kedge-App") or self._ask()
         self._name = self._name or name
         return name == self._name
 

@@ -60,10 +60,14 @@ pub(super) async fn write(backend: &Backend, name: &str, mut fields: Fields) -> 
     if labels.is_none() && change == SettingsChange::default() {
         return Ok(answer::done());
     }
-    let mut turn = backend.turn_to_patch(name).await?;
+    // Only labels need a read first.
+    let mut turn = match labels {
+        Some(_) => Some(backend.turn_to_patch(name).await?),
+        None => None,
+    };
     for attempt in 1..=PATCH_ATTEMPTS {
-        let history = match labels {
-            Some(_) => turn.share(backend.client.history(name, Values::None).await)?,
+        let history = match &mut turn {
+            Some(turn) => turn.share(backend.client.history(name, Values::None).await)?,
             None => None,
         };
         let marked = (labels.as_ref().zip(history.as_ref())).map(|it| plain::keep_mark(it.0, it.1));

@@ -50,15 +50,18 @@ pub(super) fn bytes_for(
     let mut kept = (history.revisions.iter().rev()).filter_map(|it| it.value.as_ref());
     let is_plain = has_plain_readers(history);
     // It may also be a rollback to JSON of that one field. The two look the same, and the present readers want bytes.
-    if is_plain && is_like(document) {
-        return value_of(document);
+    if is_plain
+        && is_like(document)
+        && let Ok(value) = value_of(document)
+    {
+        return Ok(value);
     }
     if is_edit
         && let Some(same) = kept.find(|it| document::is_same(&document::from_value(it), document))
     {
         return Ok(same.clone());
     }
-    match is_plain && is_edit && has_field(document) {
+    match is_plain && (is_like(document) || is_edit && has_field(document)) {
         true => value_of(document),
         false => Ok(document::to_value(document).into()),
     }
