@@ -33,3 +33,7 @@ The stopping replica could wait out that second every time. Or the leader could 
 **Cost.** Format 4, for one message. A planned stop beside a silent slot waits for two more commits. On real processes on one busy machine, a write succeeded 0.1 to 0.2 s after each of 12 such restarts.
 
 **Test.** The last seven in `consensus/src/tests/shrunk.rs`. The crash is `known_issue_a_replica_that_restarts_while_another_is_down…` in `registry/tests/rules/confirms.rs`.
+
+**Standing alone beside an unfit voter demoted a sound one,** as one run of the tests showed: `registry replace` was refused in the middle of a quick roll. The last
+replica had seen its links to both others break within 2 s, and called itself unfit. The leader still had the stopped one's last report, and so stood alone for a moment. It
+now does so only while the one that stops still runs. `a_voter_with_bad_links_keeps_its_vote_once_the_one_that_stopped_has_gone` shows it.

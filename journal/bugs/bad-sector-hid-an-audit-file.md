@@ -17,3 +17,6 @@ gives a read error: that may pass, and the cursor would have moved. The export f
 **Cost.** An export reads the whole of the file that it resumes in, 64 MiB at most. Not measured.
 
 **Test.** `crates/audit/tests/damage.rs`.
+
+**The fix could panic,** as the fuzz target `audit` showed: a header within the first bytes of another left a piece that was shorter than its prefix. Such a piece now
+counts as damage. `no_input_breaks_a_parser` shows it.

@@ -361,7 +361,9 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let left = folder.path().join(format!("{VERSION}left"));
         fs::create_dir(&left).unwrap();
-        assert!(install(folder.path(), &files(&[(&"n".repeat(300), "x")])).is_err());
+        // Only the kernel refuses so long a path.
+        let name = vec!["n".repeat(200); 30].join("/");
+        assert!(install(folder.path(), &files(&[(&name, "x")])).is_err());
         assert!(!left.exists());
     }
 

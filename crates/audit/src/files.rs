@@ -117,7 +117,7 @@ impl Batches {
     }
 
     fn authentic(&self, header: Header, bytes: &[u8]) -> Option<Batch> {
-        let length = u32::try_from(bytes.len() - PREFIX_BYTES).ok()?;
+        let length = u32::try_from(bytes.len().checked_sub(PREFIX_BYTES)?).ok()?;
         let is_whole = bytes.starts_with(&length.to_le_bytes());
         let mut keys = self.keys.iter();
         let key = keys.find(|key| is_whole && key.generation == header.generation)?;

@@ -136,7 +136,7 @@ fn known_issue_a_torn_end_of_an_audit_file_fails_every_later_export() {
         let cursor = cluster.path("place");
         cluster.admin(&["audit", "export", "--cursor", cursor.to_str().unwrap()])
     };
-    cluster.curl("demo", 0).derive("db/main").ok();
+    cluster.curl("demo", 0).get("db/main");
     wait_until("a record", || export(&cluster).text().contains("db/main"));
     let node = cluster.manifest.nodes[0].clone();
     cluster.stop(&node, Signal::KILL);

@@ -113,7 +113,9 @@ pub(super) fn next_change<M: StateMachine>(
     let stand_alone = || {
         let others =
             Vec::from_iter((membership.voters.iter().copied()).filter(|&id| id != group.raft.id));
-        let is_due = is_alone && others.iter().any(|&id| cx.is_leaving(id));
+        // Once that one has gone, the change would need the very voter that it demotes.
+        let is_stopping = |&id: &NodeId| cx.is_leaving(id) && !peers.has_ended(id);
+        let is_due = is_alone && others.iter().any(is_stopping);
         (is_due && !cx.retiring).then(|| Change::BeginDemotion(others[0], others.get(1).copied()))
     };
     let add = || {

@@ -293,3 +293,19 @@ fn known_issue_a_stop_in_good_order_within_a_second_of_a_disks_hang_ends_the_quo
     world.run(ms(10_000));
     assert!(world.history.len() > before, "nothing is committed");
 }
+
+/// In a quick roll, the last replica sees its links to both others break, and takes that for its own fault.
+#[test]
+fn a_voter_with_bad_links_keeps_its_vote_once_the_one_that_stopped_has_gone() {
+    for (unfit, step) in (0..6).map(|it| (it % 3, 1 + it / 3)) {
+        let (stopping, mut world) = ((unfit + step) % 3, World::running(3, 0));
+        stop(&mut world, stopping);
+        world.run(ms(300));
+        world.kill_and_close(stopping);
+        world.replica(unfit).set_bad_links(true);
+        for _ in 0..2000 {
+            world.run(ms(1));
+            assert!(world.replica(unfit).is_voting(), "{unfit}, {stopping}");
+        }
+    }
+}
