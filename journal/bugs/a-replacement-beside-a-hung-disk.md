@@ -15,3 +15,6 @@
 **Cost.** Before format 4, the order is also refused beside a replica whose clock is frozen, or for 10 s after its links have broken.
 
 **Test.** `no_slot_is_replaced_beside_one_whose_disk_hangs` in `registry/tests/rules/confirms.rs`. The cut link has only the tester's script.
+
+**Counting an unfit replica as hung, below format 4, let its own replacement pass unchecked,** as a model tester showed: it still voted, beside a dead one. Only a slot that does not vote
+is now replaced without the check. `a_voter_that_is_only_unfit_to_lead_is_not_replaced_beside_a_dead_one` shows it.

@@ -34,3 +34,14 @@ save room, but a crash would then leave the volume with neither state.
 
 **Tests.** The store's `mounts`, the simulator's `disk_faults::volumes_that_are_mounted_late_bring_the_last_write_back_without_a_restart`, and the server's
 `replica::log::tests::a_log_that_is_hidden_removed_or_overwritten_is_written_again`.
+
+**The era was a wrong test of kinship,** as a model tester showed. After a recovery without loss, the returning volumes had an earlier state of an earlier era, and every node dropped the
+anchored state for it. Below format 4, where no branches tell, another history's files passed for earlier ones and were removed. Now the branches alone decide where there are any, and files
+for which nothing vouches are set aside, which costs their room. `a_late_volume_whose_history_nothing_tells_is_kept` and `an_earlier_eras_files_are_passed_only_if_the_history_holds_them` show it.
+
+**Two more forms are open,** which that tester found too. Neither has had an attempt.
+- If the files under the mount point are a copy that was taken while the node ran, the volume's files have the same names, and are only longer. Strangers are known by name alone, so the
+  store takes them for damaged files of its own, saves its older state, and removes them. A file whose identity has changed should count as a stranger too.
+  `known_issue_a_late_volume_whose_files_have_known_names_is_erased` shows it.
+- A glance that fails is repeated for ever, so one bad sector keeps the store paused until a restart. That came with the fix for a glance that was given up too soon. After a few tries the node
+  should open the folder anew, since a start copes with bad sectors. `known_issue_a_bad_sector_on_a_late_volume_pauses_the_store_for_good` shows it.

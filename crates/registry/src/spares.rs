@@ -39,7 +39,7 @@ impl Registry {
                 > slots
         };
         // A lone replica is always needed, and waiting would not change that.
-        if slots == 1 || absent.contains(&slot) || rest().any(can_lead) {
+        if slots == 1 || !votes(&slot) || rest().any(can_lead) {
             return Ok(());
         }
         let why = match absent.is_empty() {

@@ -299,9 +299,13 @@ fn known_issue_a_stop_in_good_order_within_a_second_of_a_disks_hang_ends_the_quo
 fn a_voter_with_bad_links_keeps_its_vote_once_the_one_that_stopped_has_gone() {
     for (unfit, step) in (0..6).map(|it| (it % 3, 1 + it / 3)) {
         let (stopping, mut world) = ((unfit + step) % 3, World::running(3, 0));
+        let gone = world.peer(stopping);
         stop(&mut world, stopping);
-        world.run(ms(300));
-        world.kill_and_close(stopping);
+        // A link delivers its last messages before it ends.
+        world.run(ms(100));
+        for host in world.live() {
+            world.replica(host).unlinked(gone);
+        }
         world.replica(unfit).set_bad_links(true);
         for _ in 0..2000 {
             world.run(ms(1));

@@ -412,7 +412,7 @@ impl Ledger {
 
     fn judge_strangers(&mut self, view: &View) {
         (self.store).judge_strangers(|it| {
-            view.format < Format::V4 || view.branches.holds(it.term, it.head())
+            (view.format >= Format::V4).then(|| view.branches.holds(it.term, it.head()))
         });
     }
 

@@ -204,3 +204,15 @@ fn known_issue_a_replica_that_restarts_while_another_is_down_stops_the_registry(
     let is_ready = world.process(0).unwrap().is_ready();
     assert!(is_ready, "two of three replicas have no quorum");
 }
+
+#[test]
+fn a_voter_that_is_only_unfit_to_lead_is_not_replaced_beside_a_dead_one() {
+    let mut world = World::at_format(3, kedge_core::format::Format::V3).with_members(3);
+    let [unfit, dead] = [1, 2].map(|it| (world.leader().unwrap() + it) % 3);
+    world.break_links(unfit, 2);
+    world.kill_replica(dead);
+    world.run(3000);
+    let (slot, platform) = (unfit as u8, kedge_core::ids::NodeId([7; 16]));
+    let replace = kedge_registry::admin::Action::ReplaceReplica { slot, platform };
+    world.must_refuse(replace, "quorum");
+}

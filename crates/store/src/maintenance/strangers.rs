@@ -21,8 +21,8 @@ pub(super) struct Strangers {
     glanced: (usize, Header),
     /// The first tick at which they may be read again.
     glance_due: u64,
-    /// Whether that header is of another history.
-    are_foreign: bool,
+    /// Whether that header is of the present history, if anything tells.
+    are_held: Option<bool>,
     /// The tick at which a sync found its file gone, until an audit has looked for others in its place.
     pub suspected_at: Option<u64>,
 }
@@ -41,7 +41,7 @@ impl Strangers {
 
     pub fn glanced(&mut self, count: usize, header: Option<Header>, now: u64) {
         match header {
-            Some(header) => (self.glanced, self.are_foreign) = ((count, header), false),
+            Some(header) => (self.glanced, self.are_held) = ((count, header), None),
             None => self.glance_due = now + RETRY_TICKS,
         }
     }
@@ -85,10 +85,12 @@ impl Store {
     }
 
     /// Tells it, by their last header, whether they are of the present history.
-    pub fn judge_strangers(&mut self, is_held: impl FnOnce(&Header) -> bool) {
+    pub fn judge_strangers(&mut self, is_held: impl FnOnce(&Header) -> Option<bool>) {
         let has_some = self.has_strangers();
         let it = &mut self.maintenance.strangers;
-        it.are_foreign = has_some && it.glanced.1.height > 0 && !is_held(&it.glanced.1);
+        it.are_held = (has_some && it.glanced.1.height > 0)
+            .then(|| is_held(&it.glanced.1))
+            .flatten();
     }
 
     /// † Any other state may be the true one, whatever the registry says: it may have started on old files too.
@@ -96,22 +98,18 @@ impl Store {
         let (ours, it) = (&self.applied, &self.maintenance.strangers);
         let theirs = &it.glanced.1;
         let is_earlier = theirs.height <= ours.height && theirs.version <= ours.version;
-        let is_akin =
-            theirs.height == 0 || theirs.version >> ERA_SHIFT == ours.version >> ERA_SHIFT;
-        self.has_strangers()
-            && ours.height > 0
-            && self.has_all_records()
-            && is_earlier
-            && is_akin
-            && !it.are_foreign
+        let is_akin = it.are_held.unwrap_or(
+            theirs.height == 0 || theirs.version >> ERA_SHIFT == ours.version >> ERA_SHIFT,
+        );
+        self.has_strangers() && ours.height > 0 && self.has_all_records() && is_earlier && is_akin
     }
 
     /// For when no later block is anchored.
     pub(super) fn pass_strangers_if_settled(&mut self) {
         if self.is_past_strangers() {
-            // They may have read as zeros, or have the last of a value that is missing.
-            let is_blank = self.maintenance.strangers.glanced.1.height == 0;
-            self.pass_strangers(is_blank || self.missing_values() > 0);
+            // They may have read as zeros, be of another history, or have the last of a value that is missing.
+            let is_unknown = self.maintenance.strangers.are_held.is_none();
+            self.pass_strangers(is_unknown || self.missing_values() > 0);
         }
     }
 

@@ -5,6 +5,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
+use kedge_core::log::{Block, ERA_SHIFT, Notes};
 use kedge_store::{Disk, File, Store, Tuning};
 use kedge_testkit::{BadReads, MemDisk, store::*};
 
@@ -27,6 +28,7 @@ fn a_volume_that_is_mounted_late_does_not_bring_its_old_state_back() {
     let volume = Node::with(1, &truth);
     truth.block(&puts([1]));
     let mut node = mounted_late(&volume, &truth);
+    node.store.judge_strangers(|_| Some(true));
     node.store.on_caught_up(true);
     node.settle();
     truth.block(&puts([2]));
@@ -36,6 +38,36 @@ fn a_volume_that_is_mounted_late_does_not_bring_its_old_state_back() {
     assert_eq!(node.disk.used_bytes(), node.store.stats().disk_bytes);
     node.crash();
     node.assert_holds(&truth);
+}
+
+#[test]
+fn a_late_volume_whose_history_nothing_tells_is_kept() {
+    let mut truth = history(20, 100);
+    let volume = Node::with(1, &truth);
+    truth.block(&puts([1]));
+    let mut node = mounted_late(&volume, &truth);
+    node.store.judge_strangers(|_| None);
+    node.store.on_caught_up(true);
+    node.settle();
+    node.assert_holds(&truth);
+    let label = node.disk.list_aside().unwrap().remove(0);
+    assert!(node.disk.aside(&label).unwrap().contents() == volume.disk.contents());
+}
+
+#[test]
+fn an_earlier_eras_files_are_passed_only_if_the_history_holds_them() {
+    for is_held in [Some(true), Some(false), None] {
+        let mut truth = history(20, 100);
+        let volume = Node::with(1, &truth);
+        let (last, mut leap) = (truth.header.head(), truth.header.clone());
+        (leap.height, leap.parent, leap.version) = (last.height + 1, last.hash, 1 << ERA_SHIFT);
+        truth.blocks.push(Block::of(leap, &[], Notes::default()));
+        truth.header = truth.last().header().clone();
+        truth.block(&puts([1]));
+        let mut node = mounted_late(&volume, &truth);
+        node.store.judge_strangers(|_| is_held);
+        assert_eq!(node.store.outranks_strangers(), is_held == Some(true));
+    }
 }
 
 #[test]
@@ -50,7 +82,7 @@ fn no_registry_lets_a_store_pass_a_later_state_or_one_of_another_history() {
             (early, late)
         };
         let mut node = mounted_late(&Node::with(1, &theirs), &ours);
-        node.store.judge_strangers(|_| !is_foreign);
+        node.store.judge_strangers(|_| Some(!is_foreign));
         node.store.on_caught_up(true);
         node.settle();
         assert!(!node.store.outranks_strangers());
@@ -86,6 +118,7 @@ fn known_issue_a_late_volume_must_hold_two_states() {
     let volume = Node::with(1, &truth);
     truth.block(&puts([1]));
     let mut node = mounted_late(&volume, &truth);
+    node.store.judge_strangers(|_| Some(true));
     node.store.on_caught_up(true);
     for _ in 0..3000 {
         (node.store.maintain().into_iter()).for_each(|job| node.store.finish(job.run()));
@@ -119,6 +152,49 @@ fn known_issue_a_lost_value_on_a_late_volume_is_found_only_after_a_restart() {
     node.settle();
     assert_eq!(node.check(&truth), 0);
     assert!(failed == 0, "it stays lost");
+}
+
+/// A known issue: see the README.
+#[test]
+#[should_panic(expected = "the later state is gone")]
+fn known_issue_a_late_volume_whose_files_have_known_names_is_erased() {
+    let mut truth = history(20, 100);
+    let (mut volume, mut node) = (Node::tuned(1, Tuning::default()), Node::new(1));
+    volume.reopen();
+    volume.follow(&truth);
+    volume.sync();
+    node.disk.restore(&volume.disk);
+    node.reopen();
+    node.settle();
+    truth.block(&puts([1]));
+    volume.follow(&truth);
+    volume.store.require_applied();
+    volume.sync();
+    node.disk.restore(&volume.disk);
+    for _ in 0..3 {
+        node.settle();
+        node.store.on_caught_up(true);
+    }
+    node.crash();
+    let is_kept = node.store.applied().height == truth.header.height;
+    assert!(is_kept, "the later state is gone");
+}
+
+/// A known issue: see the README.
+#[test]
+#[should_panic(expected = "it waits for good")]
+fn known_issue_a_bad_sector_on_a_late_volume_pauses_the_store_for_good() {
+    let truth = history(20, 100);
+    let (volume, mut node) = (Node::with(1, &truth), Node::new(1));
+    node.reopen();
+    node.reopen();
+    node.disk.restore(&volume.disk);
+    for (name, bytes) in node.disk.contents() {
+        node.disk.wear_out(&name, bytes.len().saturating_sub(1));
+    }
+    (0..100).for_each(|_| node.settle());
+    let is_decided = node.store.has_strangers() || !node.store.is_paused();
+    assert!(is_decided, "it waits for good");
 }
 
 #[test]
