@@ -135,44 +135,73 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A cold start gave up on each log before it had arrived](bugs/a-cold-start-gave-up-on-each-log.md)
 - [A replica with a disk from an abandoned recovery never voted again](bugs/a-disk-from-an-abandoned-recovery.md)
 - [A fenced node stuck to a dead replica](bugs/a-fenced-node-stuck-to-a-dead-replica.md)
+- [A guard that was given up barred every later replica](bugs/a-given-up-guard-barred-new-replicas.md)
+- [A node that had only glimpsed old disks brought a given-up admin back](bugs/a-glimpse-of-old-disks-revived-an-admin.md)
+- [A mount that hung stopped derives](bugs/a-hung-mount-stopped-derives.md)
 - [A joiner with one unreadable file never asked again](bugs/a-joiner-with-a-bad-file-stays-out.md)
 - [A plain recovery dropped writes that only a joiner had](bugs/a-joiners-writes-were-dropped.md)
 - [A node that missed a recovery gave up its writes unasked](bugs/a-late-node-gave-up-unasked.md)
 - [A recovery dropped a revocation that a node showed](bugs/a-later-revocation-of-a-probation.md)
+- [A registry leader whose clock kept leaping stopped all writes](bugs/a-leaders-leaping-clock-stopped-writes.md)
+- [`root retire` could cut off clients that log in](bugs/a-login-profile-moved-clients-unnoted.md)
+- [An accepted loss covered writes that were made after it](bugs/a-loss-covered-later-writes.md)
+- [An `admin set` that a recovery had lost could not be repeated](bugs/a-lost-admin-set-could-not-be-repeated.md)
+- [A replacement that a recovery had lost looked done](bugs/a-lost-replacement-looked-done.md)
 - [A seed that a recovery had given up lived on in one node's memory](bugs/a-lost-seed-lived-on-in-memory.md)
+- [A majority in one region refused even derives](bugs/a-majority-in-one-region-stopped.md)
 - [A name's first address hid its second](bugs/a-names-first-address-hid-its-second.md)
 - [A new node that reached no peer stopped writes at each try](bugs/a-needed-joiner-that-reaches-no-peer.md)
 - [A node without news refused good certificates](bugs/a-node-without-news-refused-certificates.md)
+- [A promise that was called off barred a replica's restart for good](bugs/a-promise-that-was-called-off.md)
 - [A refused replacement certificate locked out a quiet client](bugs/a-refused-replacement-locks-a-client-out.md)
+- [`registry replace` counted a replica whose disk hung](bugs/a-replacement-beside-a-hung-disk.md)
 - [A replica that restarted while another of three was down stopped the registry](bugs/a-restart-beside-a-lost-replica.md)
+- [A restored cluster could not dismiss the old one's certifiers](bugs/a-restored-certifier-stayed.md)
+- [Revoking a node froze servers whose disks hung](bugs/a-revocation-waited-for-a-hung-disk.md)
+- [A script's `time set` took any clock](bugs/a-script-set-a-wrong-time.md)
+- [A second recovery hid the first one's loss from a running client](bugs/a-second-recovery-hid-the-firsts-loss.md)
 - [A session that was probed too soon was lost, and its client stayed on TLS](bugs/a-session-probed-too-soon.md)
 - [A shut HTTP/2 window had no timer](bugs/a-shut-http2-window-had-no-timer.md)
 - [A name that did not resolve stalled a server's other work](bugs/a-silent-name-stalled-other-work.md)
 - [An admin's slow clock could make a recovery needed twice](bugs/a-slow-admin-numbered-the-group.md)
 - [A replica's slow clock was never outvoted](bugs/a-slow-clock-was-never-outvoted.md)
+- [A stalled reader of the log froze a server](bugs/a-stalled-log-reader-froze-a-server.md)
 - [A stopping leader handed over to nobody](bugs/a-stopping-leader-had-no-heir.md)
+- [A storm of joins that was short of CPU fed itself](bugs/a-storm-of-joins-fed-itself.md)
 - [One admin could prolong a probation, and so stay in office](bugs/a-thief-prolonged-the-probation.md)
+- [A torn audit file fails every export](bugs/a-torn-audit-file-fails-every-export.md)
 - [A client without a lease yet read behind itself](bugs/a-vouched-client-read-behind-itself.md)
+- [A recovery that only waited let another history's admins rule](bugs/a-waiting-recovery-gave-another-history-the-rule.md)
 - [A write was dated before its sequencer's machine slept](bugs/a-write-dated-before-a-suspension.md)
 - [Nodes signed for callers who had gone](bugs/abandoned-batches.md)
 - [`admin set` said that the registry refused, although it was carried out](bugs/admin-set-refused-but-applied.md)
 - [A recovery adopted two views in turn for ever](bugs/adoptions-without-end.md)
 - [The agent aborted if it could not write its log](bugs/agent-dies-of-its-log.md)
 - [The agent dated a repeated write anew](bugs/agent-dropped-a-writes-date.md)
+- [An agent was healthy without a role, and its patches queued through an outage](bugs/agent-healthy-without-a-role.md)
+- [With a million revoked clients, writes stalled at every snapshot](bugs/all-replicas-wrote-their-snapshots-at-once.md)
+- [One old entry let replicas follow their clocks' step back](bugs/an-old-entry-bore-out-a-step-back.md)
+- [An order for a new mapping brought back withdrawn keys](bugs/an-old-file-undid-a-keepers-keys.md)
 - [Long answers were charged only once they were ready to send](bugs/answers-were-charged-too-late.md)
 - [A backup held the policy of one moment and the records of an earlier one](bugs/backup-of-two-moments.md)
+- [One bad sector hid the rest of an audit file](bugs/bad-sector-hid-an-audit-file.md)
 - [A bundle dropped a root whose key another had](bugs/bundle-drops-a-renamed-root.md)
 - [The agent's cache outlasted a suspension](bugs/cache-outlasted-a-suspension.md)
+- [The agent's caches had no upper bound](bugs/caches-without-a-bound.md)
+- [A conditional write turned a plain secret into JSON](bugs/cas-write-turned-a-secret-json.md)
 - [A client whose certificate named no master secret got keys of a second](bugs/certificate-that-names-no-secret.md)
 - [A running client read behind its own write](bugs/client-reads-behind-itself.md)
 - [Running clients lost their certificates](bugs/clients-lost-their-certificates.md)
+- [Five small oversights in the clients](bugs/clients-small-oversights.md)
 - [Small ways in which clients stuck](bugs/clients-small-stalls.md)
 - [Library clients that were not answered sent more](bugs/clients-that-are-not-answered-send-more.md)
 - [Custody left the first admin's CAs and delegates](bugs/custody-leaves-a-way-in.md)
+- [A node that was cut off stranded the clients of a new app](bugs/cut-off-node-stranded-a-new-app.md)
 - [With over seven nodes, `status` missed large cuts](bugs/cuts-unseen-in-a-large-cluster.md)
 - [One altered byte in a replica's log kept it down](bugs/damaged-format-byte-stops-a-replica.md)
 - [A write was dated after a later one](bugs/dates-fell-along-the-log.md)
 - [A dead boot took the running one's slot](bugs/dead-boot-takes-the-slot.md)
+- [A recovery went by the clocks of dead processes](bugs/dead-processes-kept-a-wrong-time.md)
 - [After one pause, a dead source held up a copy for minutes](bugs/dead-source-holds-a-copy.md)
 - [A registry from before the raise was deaf to an objection](bugs/deaf-from-before-the-raise.md)
 - [Two clusters took each other's tokens](bugs/default-audience.md)
@@ -186,20 +215,29 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [`admin set` did not end earlier issuers](bugs/ended-issuer-revived.md)
 - [Two recoveries gave out one era](bugs/era-given-out-twice.md)
 - [One app's expiries made a block that no link carried](bugs/expiries-make-too-large-a-block.md)
+- [An export called a stopped member's records lost](bugs/export-cried-gap-for-a-stopped-member.md)
+- [After 2,000 boots of a node, no export with a cursor got its trail](bugs/export-died-after-a-crash-loop.md)
+- [An export skipped for good the records that its node had kept](bugs/export-skipped-what-was-kept.md)
 - [The audit export skipped records, and exited with 0](bugs/export-skips.md)
+- [A failed read made the store forget where a value is](bugs/failed-read-forgets-the-place.md)
+- [A copy crawled when only a far joiner had the state](bugs/far-joiner-is-the-only-source.md)
 - [Disks that something else had filled took no delete](bugs/filled-disks-take-no-delete.md)
 - [A revoked node could pose as a key node to library clients](bugs/first-root-signs-leases.md)
 - [A rendered folder lacked its new names for a moment](bugs/folder-lacked-its-new-names.md)
+- [New admins can't revoke on a registry that has forgotten them (open)](bugs/forgotten-admins-could-not-revoke.md)
 - [One former admin and one node's host read secrets from after custody](bugs/former-admin-opens-a-new-node.md)
 - [A recovery kept the wrong orders](bugs/former-admin-outlasts-recovery.md)
 - [A client with four silent links looked no further](bugs/four-silent-links-ended-the-search.md)
 - [At a frozen node, a revoked client decrypted and signed](bugs/frozen-node-named-keys.md)
 - [A node with a full disk asked for the same blocks without a pause](bugs/full-disk-asks-without-pause.md)
 - [One admin could end all revocation of clients](bugs/full-revocation-table.md)
+- [Admins whose `admin set` was given up can still order a recovery (open)](bugs/given-up-admins-can-recover.md)
 - [A suspended node applied an old write over a newer one](bugs/held-write-applies-again.md)
 - [A held write applied again if it had no `Date`, or a new one](bugs/held-write-without-a-date.md)
 - [A new kind of frame was taken for the answer](bugs/hints-taken-for-answers.md)
 - [HTTP/1.1 went on after a framing error, and `x#old` erased `x`](bugs/http1-goes-on-after-an-error.md)
+- [A node whose reads hung stayed ready](bugs/hung-reads-stay-ready.md)
+- [`import --vault` said nothing of a deletion that was still to come](bugs/import-dropped-a-scheduled-deletion.md)
 - [`import` skipped secrets, or took other teams', and exited with 0](bugs/import-misreads.md)
 - [`import` stored an unknown tool's wrapper as a secret](bugs/import-of-unknown-wrappers.md)
 - [Backups that the present holders could not restore](bugs/increment-after-escrow-change.md)
@@ -211,6 +249,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [One keeper locked out another CA's clients](bugs/keeper-locks-out-others.md)
 - [A key's change ignored `If-Match`](bugs/key-change-ignores-its-condition.md)
 - [Key nodes' clocks, or one replica's, held time back](bugs/key-nodes-held-time-back.md)
+- [A keyed rotation kept its 429 after room was made](bugs/keyed-rotation-keeps-its-429.md)
 - [A node wrote under keys that the cluster had given up](bugs/keys-of-an-unchecked-registry.md)
 - [A disk got keys that no saved view led to](bugs/keys-that-no-view-led-to.md)
 - [The signatures of a lapsed proposal still allowed its release](bugs/lapsed-proposal-allows-its-release.md)
@@ -219,7 +258,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A late body got 400, which a client in doubt took as settled](bugs/late-body-got-400.md)
 - [A late repeat of a put brought an expired value back](bugs/late-repeat-revives-an-expired-value.md)
 - [After a planned stop and start, nodes were thrown out and looked healthy](bugs/leaver-removed-after-its-restart.md)
+- [A lifetime that began while time was ahead outlives `time set`](bugs/lifetimes-outlived-a-correction.md)
 - [What the clients and tools still get wrong](bugs/limits-of-the-tools.md)
+- [What is left under the limits of cluster time, and why](bugs/limits-of-time.md)
 - [What is left under the trust model's limits, and why](bugs/limits-of-trust.md)
 - [A link under `data/` gave away the platform key](bugs/links-under-data.md)
 - [After many changes of admins, whoever had been away was locked out for good](bugs/locked-out-after-many-admin-sets.md)
@@ -230,10 +271,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A page of over 1,000 names was of several moments](bugs/long-page-of-two-moments.md)
 - [A client stayed on datagrams that could not carry its secrets](bugs/long-secrets-stuck-on-datagrams.md)
 - [`status` advised a loss on one node's word](bugs/loss-advised-on-one-word.md)
-- [A key whose stored answer was lost kept the cluster degraded (open)](bugs/lost-key-answer-stays.md)
+- [A key whose stored answer was lost kept the cluster degraded](bugs/lost-key-answer-stays.md)
 - [A lost value failed every read by prefix around it](bugs/lost-value-hides-its-neighbours.md)
+- [A damaged value in the very last block stopped all reads and writes](bugs/lost-value-in-the-last-block.md)
 - [A value that no disk had could not be replaced or destroyed](bugs/lost-value-stops-its-own-cure.md)
 - [A lost value let its last holder be removed, and kept a survivor from going on](bugs/lost-values-and-removals.md)
+- [A node with many bad sectors never opened beside a dead one](bugs/many-bad-sectors-beside-a-dead-node.md)
 - [`admin set` took a key that was no key](bugs/mistyped-admin-key.md)
 - [A mistyped revocation said "Done"](bugs/mistyped-revocation.md)
 - [When most key nodes are killed outright, the rest wait for an admin](bugs/most-nodes-killed-outright.md)
@@ -246,7 +289,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [An authority that was not upgraded attested nobody after the next `admin set`](bugs/old-authority-after-the-raise.md)
 - [After a restore, the old cluster could still acknowledge writes](bugs/old-cluster-after-a-restore.md)
 - [Old registry disks gave old orders again](bugs/old-disks-gave-old-orders-again.md)
-- [Far past capacity, one app's crowd costs other apps their sessions](bugs/one-apps-crowd-costs-others-their-sessions.md)
+- [Far past capacity, one app's crowd cost other apps their sessions](bugs/one-apps-crowd-costs-others-their-sessions.md)
 - [One replica's clock made key nodes' certificates last for years](bugs/one-clock-lengthened-node-certificates.md)
 - [One wrong clock took an app's idempotency keys until its time came](bugs/one-date-ahead-locks-the-keys.md)
 - [One host could push every node's audit heads out of the registry](bugs/one-host-evicts-audit-heads.md)
@@ -265,9 +308,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [`restore --app --prune` erased a secret whose value the backup lacked](bugs/prune-erased-what-the-backup-lacked.md)
 - [Python called an applied write invalid](bugs/python-doubt.md)
 - [After a fork, Python's `get` gave another secret's value](bugs/python-fork.md)
+- [Python's direct client kept its first certificate, and hid a refusal](bugs/python-kept-its-first-certificate.md)
 - [Python's `Client.login` let its certificate and its nodes run out](bugs/python-login-upkeep.md)
 - [One rate's 429 stopped all of Python's requests](bugs/python-one-rate.md)
 - [Python's watch needed the right to list, and a long read failed after `main`](bugs/python-small-faults.md)
+- [A Python client that only watched learnt of no other node](bugs/python-watcher-had-no-standby.md)
 - [The quota's alert never fired for library clients](bugs/quota-alert-never-fires.md)
 - [`status` understated what the quotas promise](bugs/quotas-promised-too-little.md)
 - [The raise left alive the issuers that an earlier `admin set` was to end](bugs/raise-leaves-ended-issuers.md)
@@ -277,7 +322,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Nothing checked that a node's records had the digest that it claimed](bugs/records-taken-on-trust.md)
 - [`recover` counted nodes that could not know, and missed some that did](bugs/recover-took-any-witness.md)
 - [An order was refused, and then carried out](bugs/refused-but-applied.md)
+- [A volume that was mounted again was never read again](bugs/remounted-volume-is-never-read-again.md)
 - [A renewal replaced a good certificate with one that no node took](bugs/renewal-locks-out.md)
+- [A renewal was dropped unless its folder could be written](bugs/renewal-needed-a-writable-folder.md)
 - [Short runs never renewed, and a renewal took the file from its service](bugs/renewals-lock-out.md)
 - [Renewals were dropped after a new profile, or ended at one error](bugs/renewals-that-stop.md)
 - [A dismissed certifier got new certificates by repeating an order](bugs/repeated-certify.md)
@@ -292,15 +339,19 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Each restart left a segment open](bugs/restarts-use-up-the-files.md)
 - [A restore revived a retired root's certificates, and broke renewals](bugs/restore-and-renewals.md)
 - [`restore --app` took another cluster's file, and left lifetimes](bugs/restore-app.md)
+- [`restore --app` could never pass a name that a share had taken](bugs/restore-stopped-at-a-shadowed-name.md)
 - [`ca restore` brought back renewals that had been turned off](bugs/restored-ca-renews-again.md)
 - [A node that was restored during a recovery did not come back](bugs/restored-during-a-recovery.md)
 - [`node restore` did not bring a node back after `admin set`](bugs/restored-node-stays-out.md)
+- [Sixteen restores took versions past 2^53](bugs/restores-used-up-the-versions.md)
 - [`root retire` cut off the clients that had moved](bugs/retire-cuts-off-the-moved.md)
 - [`root retire` from another admin's folder cut off moved clients](bugs/retire-from-another-folder.md)
 - [One write id applied twice](bugs/retry-applied-twice.md)
 - [A returning node dropped blocks that it had acknowledged](bugs/returning-node-drops-its-blocks.md)
+- [Revocations in a row took half a second each](bugs/revocations-in-a-row-took-half-a-second-each.md)
 - [A revoked issuer's node came back with another certificate](bugs/revoked-issuers-node-returns.md)
 - [Replicas could not roll off a release that was revoked first](bugs/revoked-release-blocks-the-roll.md)
+- [Two histories with an `admin set` each leave no way on (open)](bugs/rival-admins-left-no-way-on.md)
 - [`rollback` trusted dates that `time set` had made wrong](bugs/rollback-across-a-correction.md)
 - [`rollback` kept a bad deploy's lifetime](bugs/rollback-kept-a-bad-lifetime.md)
 - [`rollback` left bad values, revived hidden ones, and exited with 0](bugs/rollback-misjudges.md)
@@ -309,7 +360,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Three ways in which room was miscounted](bugs/room-is-miscounted.md)
 - [`status` said SAFE when one failure would stop the cluster](bugs/safe-when-it-was-not.md)
 - [A new generation's seed passed through the registry under generation 0](bugs/seed-passes-through-the-registry.md)
+- [A joiner that was sent back kept a disk error for ever](bugs/sent-back-joiner-keeps-its-error.md)
 - [A new mapping revived a certificate that was revoked by its serial number](bugs/serial-revived-by-mapping.md)
+- [The servers' clocks alone could end the wait before a key's destruction](bugs/servers-clocks-ended-a-keys-wait.md)
 - [Servers' clocks and an unrelated write erased live secrets](bugs/servers-clocks-erased.md)
 - [A service never heard of its new secret](bugs/service-never-told.md)
 - [A returning node with a disk of the documented size never caught up](bugs/set-aside-fills-the-disk.md)
@@ -323,14 +376,18 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A replica that was cut off refused a new admin for everyone](bugs/stale-replica-refuses-the-admin.md)
 - [After an outage, the time at which it began passed for the present](bugs/stale-time-passed-for-the-present.md)
 - [Suspended replicas left time behind for good](bugs/suspended-replicas-left-time-behind.md)
+- [Sweeps of expiries slow other apps, and make none late](bugs/sweeps-of-expiries-slow-others.md)
 - [The shipped HAProxy file never failed over to another region](bugs/the-balancer-never-went-abroad.md)
 - [A cut-off node lost its last refusal over HTTP/2](bugs/the-last-refusal-over-http2-was-lost.md)
-- [The last acknowledged write can go when the registry goes back a moment (open)](bugs/the-last-write-before-a-power-loss.md)
+- [The last acknowledged write went when the registry went back a moment](bugs/the-last-write-before-a-power-loss.md)
+- [Replacing the only replica lost every later root](bugs/the-only-replica-was-replaced.md)
 - [Cluster time stopped for good after `time set`](bugs/time-stopped-after-a-correction.md)
 - [After `root replace`, the command said to replace the root](bugs/told-to-replace-the-root-again.md)
 - [A watch was too old although nodes remembered](bugs/too-old-although-a-node-remembers.md)
+- [What a copy could not write stayed, uncounted](bugs/torn-copy-stays.md)
 - [Nodes with torn logs waited for a block that needed their acks](bugs/torn-logs-wait-for-a-block.md)
 - [Transit dropped settings and contexts, and said 200](bugs/transit-drops-fields.md)
+- [Nodes refused the registry's true disks](bugs/true-disks-were-not-believed.md)
 - [Replicas diverged after two cold starts from the same disks](bugs/two-groups-of-one-number.md)
 - [Two prefixes in one folder replaced each other's files](bugs/two-prefixes-one-folder.md)
 - [Two recoveries gave out the same versions, or falling ones](bugs/two-recoveries-one-era.md)
@@ -340,12 +397,17 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A used proposal for a rotation said "Done" again](bugs/used-rotation-says-done.md)
 - [Patches crowded each other out, and a refused encryption made a key](bugs/vault-small-faults.md)
 - [A token that was asked for with limits had every right, for ever](bugs/vault-token-limits.md)
+- [A volume that was mounted late lost the writes that followed](bugs/volume-mounted-late.md)
 - [A watch that resumed from before a share didn't tell of it](bugs/watch-from-before-a-share.md)
 - [A watch skipped its first changes after a lapsed lease](bugs/watch-skips.md)
 - [A watch went on in another app](bugs/watch-went-on-in-another-app.md)
+- [A half-full disk with wide damage was never mended](bugs/widely-damaged-disk-never-heals.md)
 - [A withdrawal said "Done" in vain, or cut off nodes that served](bugs/withdrawals-that-misfire.md)
 - [A withdrawn proposal still gave away a root, a release or a backup](bugs/withdrawn-proposals.md)
 - [A withdrawn recovery was carried out, and lost a write](bugs/withdrawn-recovery.md)
 - [A replica whose proposal had been withdrawn could get a slot that no folder believed](bugs/withdrawn-replica-gets-a-slot.md)
+- [The independent check excused too much, and once failed by chance](bugs/witness-excused-too-much.md)
+- [A recovery went on without a node that it had itself turned away](bugs/witnesses-that-cannot-speak.md)
+- [One lost value stopped disks that something else had filled](bugs/write-off-stops-full-disks.md)
 - [Writes whose bodies had no clear end were carried out](bugs/writes-without-a-clear-end.md)
 - [What a wrong time had dated outlived `time set`](bugs/wrong-time-outlived-its-correction.md)
