@@ -103,12 +103,14 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Names that set variables](names-that-set-variables.md)
 - [Ports for a development cluster](ports-for-a-development-cluster.md)
 - [A verdict that follows what clients see](what-clients-see.md)
+- [Switches that stay off, and defaults that stay](switches-that-stay-off.md)
 
 ## Testing
 - [Hostile hosts around an unmodified binary](hostile-hosts.md)
 - [Fault tests on real processes](fault-tests-on-real-processes.md)
 - [What the simulator found](what-the-simulator-found.md)
 - [Rounds of rollbacks in the simulator](rounds-of-rollbacks.md)
+- [The long runs before 0.4.0](long-runs-before-0.4.0.md)
 - [What the models found](what-the-models-found.md)
 - [Which checks can fail](which-checks-can-fail.md)
 - [An independent check](an-independent-check.md)

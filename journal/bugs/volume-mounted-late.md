@@ -45,3 +45,5 @@ for which nothing vouches are set aside, which costs their room. `a_late_volume_
   `known_issue_a_late_volume_whose_files_have_known_names_is_erased` shows it.
 - A glance that fails is repeated for ever, so one bad sector keeps the store paused until a restart. That came with the fix for a glance that was given up too soon. After a few tries the node
   should open the folder anew, since a start copes with bad sectors. `known_issue_a_bad_sector_on_a_late_volume_pauses_the_store_for_good` shows it.
+
+Below format 4, if every server starts on old files, the true state is now kept in `set-aside/`, but the old one is still served: nothing there tells the histories apart.

@@ -1,0 +1,49 @@
+# The long runs before 0.4.0
+
+All ran on one 32-core machine that other work kept at a load of 100 to 500, and at commit f602a0b4 unless another is named. Many fixes came after that commit, and a seed's run moves with the code.
+
+## 100,000 seeds
+Seeds 0 to 99,999 took 505 simulated hours. Seven failed. None lost a write or gave a wrong value.
+
+| Seed | What failed | Cause | End |
+|---|---|---|---|
+| 7666 | A read was judged by a time 3.9 s old | [One old entry bore out a step back](bugs/an-old-entry-bore-out-a-step-back.md) | Fixed. With that change alone on f602a0b4, the seed passes |
+| 17521 | An undated lifetime was 92 ms short, at format 3 | One replica was cut off, and another's clock had stood for 4 s. Below format 4 nodes hear of no doubt. The oracle excuses that beside a replica that is down, but not one that is cut off | A listed risk before the raise. The oracle was left strict |
+| 42306 | Cluster time was 971 ms ahead | One replica was cut off, one was outvoted for a wrong clock, and the third's clock stepped 1.2 s. The oracle counts only the third as lying | Two wrong clocks of three are outside the promise. The oracle was left strict |
+| 62120, 70929 | No majority of members | One of the first two members was revoked just after the genesis. The simulated admin does not run `node remove` then | The scenario went past its own budget. Left |
+| 98630 | A read was judged by a time 2.5 s old, against a bound of 2.5 | Cuts delivered two slots' votes late, and a vote is aged from its arrival. From the trace, one was a dead process's, and took the place of its successor's | **Open** |
+| 67878 | `recover --accept-loss` waited for one node that never opened its disk. `status` named it, and said to stop it | Not found | **Open** |
+
+In seeds 21871, 34893, 65311 and 72931 the admin overruled a doubt, and nothing was lost. That is within the allowed one in 20,000. They were not traced.
+
+## Rounds of rollbacks
+Only 4,750 seeds ran on the present design (5,000 to 9,749, near commit 74f39f05), for want of CPU. Three fail, and are **open**:
+- 8072: every disk is damaged, empty, or under keys that a loss gave up. All nodes wait for the secret, and `status` names no way out.
+- 6996: a node that had objected still refuses 3 s after the replicas' next rollback, and no objection is recorded. The cause was not found.
+- 8232: a node "follows no block" after a recovery from a damaged disk whose nodes wrote a value off. The oracle may never have seen that block applied.
+
+## Mutations
+Of 507, five survived, and two more were marked as having no test. In each of the five, later code had made the named test pass without the rule. For example, a filter by the issuer's name had come
+before the check of a client's chain, so that the test's unknown CA never reached it. `check` can't see that, since it builds nothing: run the whole suite after any large change. All seven now have a test.
+
+## Fuzzers and models
+Each of the 23 targets ran for 300 s without a failure. The brief run in the tests later caught a panic in [new code](bugs/bad-sector-hid-an-audit-file.md). Every large model was explored completely, with no invariant broken.
+
+## Two hours of soak, which say little about waits
+| | Seed 1, at f602a0b4 | Seed 2, at cba0be34 |
+|---|---|---|
+| On time | 42% | 62% |
+| Late requests that the load's own lag decided | 97% | 96% |
+| Longest lag of the load | 9 s | 58 s |
+| Wrong answers or lost writes | None | None |
+
+I blamed the disk for the first, and ran the second in memory at a raised priority. It was no better while the machine was busy, and rounded to 100% on time in its last twelve minutes, when it was not.
+
+The second run's check said that two revoked nodes had answered 14 and 53 s after their revocations. It dates an answer by when the load reads it, and the load was up to 58 s behind just then. In the
+record, every request that a revoked node answered was sent before the order had returned, and the probes that ask such a node got no answer. The check was left as it is. A soak needs a quiet machine.
+
+## 200 nodes, and loaded upgrades
+A genesis of 200 nodes, and 140 joining 60, broke no promise in three runs each on a quiet machine, at commit 88dbff3f. [Performance](../docs/evidence/performance.md#against-030) has the times.
+
+A model tester upgraded loaded clusters of the real 0.1.0, 0.2.0 and 0.3.0 by the manual's steps, under each release's own agent, command and watch, and rolled 0.3.0 forward, back and forward. None of
+36,000 requests failed, though a plain client had to move to another node. It read back 93,000 versions, and restored a chain of four backups that 0.3.0 wrote.
