@@ -20,7 +20,7 @@ from time import monotonic
 
 from .cluster import REGIONS, Cluster, Stuck
 from .host import DIRECT_PORT, METRICS_PORT, Host
-from .record import INFORMATIVE, Call, Figure, Record, Sample, Span, Stream
+from .record import INFORMATIVE, NO_ANSWER, Call, Figure, Record, Sample, Span, Stream
 from .recorder import digest, send, watch
 from .wire import BROKEN, Route
 
@@ -423,7 +423,7 @@ class Load:
     async def read_back(self) -> None:
         """Reads each secret once more, and lists them all at every node.
 
-        A busy machine stalls the proxies, which to a node is a cut. So a refusal is only late, while there are few.
+        A busy machine stalls the proxies, which to a node is a cut. So a 503 is only late, while there are few.
         """
         repeats = 0
 
@@ -436,6 +436,9 @@ class Load:
                 ]
                 if not refused:
                     return
+                for _, call in refused:
+                    if call.status > NO_ANSWER and call.status != 503:
+                        raise Stuck(f"no cut explains the refusal {call}")
                 asks, repeats = [ask for ask, _ in refused], repeats + 1
                 what = f"refusals by the calm cluster, such as {refused[0][1]}"
                 if repeats > MOST_REPEATS:
