@@ -243,7 +243,7 @@ fn of_lost_state(status: &Status, nodes: &[Node]) -> Option<Finding> {
         finding(
             Health::Down,
             "no running key node has the anchored data",
-            "bring back a node with a current disk, or accept the loss with `kedge recover`",
+            "bring back a node with a current disk, or accept the loss with `kedge recover --accept-loss`",
         )
     })
 }
