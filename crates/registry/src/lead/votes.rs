@@ -30,8 +30,10 @@ pub(super) struct Dissents {
 #[derive(Default, Clone, Copy)]
 struct BySlot([Option<Dissent>; MAX_SLOTS]);
 
-/// Each slot's process, its reading, and that reading's age.
-type Readings = BTreeMap<usize, (Option<IncarnationId>, u64, Duration)>;
+/// A process, what it read, and how long ago that was heard.
+type Reading = (Option<IncarnationId>, u64, Duration);
+/// By slot.
+type Readings = BTreeMap<usize, Reading>;
 
 #[derive(Clone, Copy)]
 struct Dissent {
@@ -48,12 +50,7 @@ impl Dissents {
         let mut by_slot = readings(cx, cx.vote_ms, |it| it.vote);
         let all = in_order(by_slot.values().map(|it| it.1));
         let minority = cx.state().view.policy.replicas.len() / 2;
-        // Each clock has gone on since its vote.
-        let aged = in_order(
-            by_slot
-                .values()
-                .map(|it| it.1.saturating_add(it.2.as_millis() as u64)),
-        );
+        let aged = in_order(by_slot.values().map(aged_ms));
         let (low, high) = (*all.iter().nth_back(minority)?, *aged.get(minority)?);
 
         self.votes.review(&by_slot, minority, cx);
@@ -107,15 +104,23 @@ impl BySlot {
 }
 
 fn readings(cx: &Context, own_ms: u64, of: fn(&Fellow) -> Option<(u64, Duration)>) -> Readings {
+    let heard = cx.fellows.iter().filter_map(|(id, fellow)| {
+        let (read_ms, at) = of(fellow).filter(|it| cx.since(it.1) < VOTE_COUNTS_FOR)?;
+        Some((usize::from(fellow.slot), (Some(id), read_ms, cx.since(at))))
+    });
+    let mut heard = Vec::from_iter(heard);
+    // † A slot's dead process may still be heard. Delay only makes a reading earlier, so the latest counts.
+    heard.sort_by_key(|(_, reading)| aged_ms(reading));
     let mut by_slot = Readings::new();
-    for (id, fellow) in cx.fellows.iter() {
-        if let Some((read_ms, at)) = of(fellow).filter(|it| cx.since(it.1) < VOTE_COUNTS_FOR) {
-            by_slot.insert(fellow.slot.into(), (Some(id), read_ms, cx.since(at)));
-        }
-    }
+    by_slot.extend(heard);
     by_slot.insert(cx.me.slot.into(), (None, own_ms, Duration::ZERO));
     by_slot.retain(|_, (_, read_ms, _)| *read_ms > 0);
     by_slot
+}
+
+/// Each clock has gone on since it was read.
+fn aged_ms(&(_, read_ms, age): &Reading) -> u64 {
+    read_ms.saturating_add(age.as_millis() as u64)
 }
 
 /// A vote of 0 is none.

@@ -1,10 +1,15 @@
 //! Cluster time under clocks that all lie together.
 
+use std::time::Duration;
+
 use kedge_core::{
     format::Format,
     session::{Confirmed, ToNode},
 };
-use kedge_registry::admin::{Action, Answer, SetTime};
+use kedge_registry::{
+    Clock, Output,
+    admin::{Action, Answer, SetTime},
+};
 
 use crate::{
     recovery::{await_done, disks, restart_from},
@@ -393,14 +398,48 @@ fn just_after_a_break_votes_that_may_be_late_do_not_outvote_a_replicas_own() {
 }
 
 #[test]
+fn late_votes_of_a_dead_process_do_not_take_the_place_of_its_successors() {
+    const LATE_MS: u64 = 6000;
+    let mut world = World::with_replicas(3).with_members(3);
+    let leader = world.leader().unwrap();
+    let (slot, slow) = ((leader + 1) % 3, (leader + 2) % 3);
+    // One wrong clock is allowed, and leaves the median to the other two.
+    world.replicas[slow].frozen_at = Some(world.now);
+    let hearer = world.replicas[leader].process.as_ref().unwrap().0;
+    let clock = |world: &World, ago_ms| Clock {
+        since_boot: Duration::from_millis(world.now - ago_ms),
+        unix_ms: world.unix_ms() - ago_ms,
+    };
+    // Processes have random ids, so either may be the first of the two.
+    for _ in 0..4 {
+        let (dead, mut process) = world.replicas[slot].process.take().unwrap();
+        world.start_replica(slot);
+        world.run(LATE_MS);
+        // A cut has held up the last that it sent.
+        for _ in 0..LATE_MS / 10 {
+            let (then, now) = (clock(&world, LATE_MS), clock(&world, 0));
+            while let Some(output) = process.poll(then) {
+                if let Output::ToReplica(to, message) = output
+                    && to == hearer
+                {
+                    (world.process(leader).unwrap()).receive_replica(now, dead, message);
+                }
+            }
+            world.run(10);
+            assert!(lead(&world) > -1500, "{} ms behind", -lead(&world));
+        }
+        assert_eq!(world.leader(), Some(leader));
+    }
+}
+
+#[test]
 fn time_catches_up_after_the_replicas_machines_were_suspended() {
     for slept in [5000, MINUTE] {
         let mut world = World::with_replicas(3).with_members(3);
         let back_ms = world.unix_ms() + slept as u64;
         set_clocks(&mut world, 0, slept);
         for slot in 0..3 {
-            (world.process(slot).unwrap())
-                .was_suspended(std::time::Duration::from_millis(slept as u64));
+            (world.process(slot).unwrap()).was_suspended(Duration::from_millis(slept as u64));
         }
         let earliest_ms = latest_times(&mut world, 3000).into_iter().min().unwrap();
         assert!(earliest_ms + 1500 > back_ms);
