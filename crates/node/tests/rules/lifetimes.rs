@@ -8,6 +8,7 @@ use kedge_core::{
     log::{Block, Effect},
     named::KeyChange,
     policy::{Caller, PolicyChange, Quota},
+    revise::{Revise, SettingsChange},
     session::{Confirmed, ToNode, ToRegistry},
     view::{Change, Slot, SlotState},
     write::{Action, Condition, Outcome, Write, WriteId},
@@ -525,6 +526,36 @@ fn a_put_keeps_the_history_of_a_secret_that_only_the_servers_clocks_have_ended()
         assert_eq!(scene.names(&["token"]), ["token"]);
         let previous = scene.permit().get(&caller(), "token", Which::Previous);
         assert_eq!(previous.is_ok(), is_kept);
+    }
+}
+
+#[test]
+fn vaults_writes_wait_for_a_secret_that_only_the_servers_clocks_have_ended() {
+    let add = Revise::Add {
+        value: "value".into(),
+        follows: None,
+    };
+    let configure = Revise::Configure {
+        change: SettingsChange::default(),
+        labels: None,
+        unchanged_since: None,
+    };
+    let hide = Revise::Delete(None);
+    for revise in [configure, add, hide, Revise::Destroy(vec![1])] {
+        let write = Write::new("token", Action::Revise(revise), Condition::Always);
+        let mut scene = Scene::new();
+        scene.write(put("token", Some(3600)));
+        scene.set_time(START + DAY);
+        scene.run();
+        assert_eq!(scene.write(write.clone()), Outcome::TimeInDoubt);
+        scene.set_time(START + 60_000);
+        scene.run();
+        assert_eq!(scene.names(&["token"]), ["token"]);
+
+        scene.set_time(START + DAY);
+        scene.run();
+        scene.clock_ms = Some(START + DAY);
+        assert!(scene.write(write).into_result().is_ok());
     }
 }
 

@@ -185,16 +185,14 @@ fn spare_keys(app: AppId, facts: &Facts<'_>) -> usize {
     facts.store.usage(app).idempotency_keys.saturating_sub(kept) as usize
 }
 
-/// Whether a put is to keep an expired secret's history, since by its writer's clock nothing has ended.
+/// Whether only the servers' clocks have ended this secret: by its writer's, it has yet to end.
 pub(super) fn outlives(expired: &Record, job: &ClientWrite) -> bool {
     let retried_ms = match job.hashed.write.idempotency_key {
         Some(_) => WINDOW_MS,
         None => LONGEST_RETRY_MS,
     };
     let clock_ms = job.id.clock_ms().map(|it| it + retried_ms);
-    matches!(job.hashed.write.action, Action::Put { .. })
-        && clock_ms.is_some()
-        && clock_ms < expired.expires_ms
+    clock_ms.is_some() && clock_ms < expired.expires_ms
 }
 
 impl Draft {

@@ -56,6 +56,15 @@ impl Draft {
         if !write.condition.holds(current) {
             return Some(Outcome::VersionMismatch { current });
         }
+        let disputed = old.as_ref().filter(|it| it.expired && outlives(it, job));
+        // † It would erase what a correction of the time is to bring back, or say that it had hidden it.
+        if disputed.is_some()
+            && matches!(write.action, Action::Revise(_))
+            && facts.format >= Format::V4
+        {
+            return Some(Outcome::TimeInDoubt);
+        }
+        let kept = seen.or(disputed.filter(|_| matches!(write.action, Action::Put { .. })));
         let version = self.header.version + 1;
         let bytes = write.action.value().cloned().unwrap_or_default();
         let value = ValueRef {
@@ -72,7 +81,7 @@ impl Draft {
             false => (value.shortened(), bytes),
         };
         let mut edit = Edit {
-            record: match old.as_ref().filter(|it| !it.expired || outlives(it, job)) {
+            record: match kept {
                 Some(kept) => Record {
                     expired: false,
                     ..kept.with_key(key)
