@@ -11,7 +11,7 @@
 **Tried and dropped.** The first fix kept the default, and noted in a file beside the issuer's keys which cluster had it. That missed clusters that are set up from different folders.
 No fix that keeps the default can catch those: they exchange no message and share no file, so each does what it would do alone, and takes the token.
 
-**Cost.** A script that adds a new issuer with no `--audience`, for tokens that say `kedge`, must now say so. Until then each login is refused, with the audience that it needs.
-Issuers from earlier releases keep `kedge` until their admins move them.
+**Cost.** A script that adds a new issuer with no `--audience`, for tokens that say `kedge`, must now say so. Until then each login is refused, with the audience that it needs and both ways to mend that.
+Issuers from earlier releases keep `kedge` until their admins move them. On real processes, one that 0.3.0 had listed took its tokens after the roll, the raise, and new keys.
 
 **Test.** `clusters_with_the_default_audience_take_none_of_each_others_tokens`, and `an_issuer_keeps_its_audience_when_its_keys_are_listed_again`.

@@ -93,7 +93,10 @@ fn signed_claims(token: &str, issuer: &Named, terms: &Tokens) -> Result<(Value, 
         } = terms;
         return Err(match error {
             ErrorKind::InvalidIssuer => format!("the token's issuer is not {issuer:?}"),
-            ErrorKind::InvalidAudience => format!("the token's audience is not {audience:?}"),
+            ErrorKind::InvalidAudience => format!(
+                "the token's audience is not {audience:?}: ask its issuer for a token with that one, \
+                 or have the admins run `kedge ca add-issuer` with the token's --audience, under a new name"
+            ),
             ErrorKind::MissingRequiredClaim(claim) => format!("the token has no `{claim}`"),
             _ => continue,
         });
