@@ -234,6 +234,19 @@ fn of_lost_state(status: &Status, nodes: &[Node]) -> Option<Finding> {
         let problem = "the registry is behind what the key nodes have seen";
         return Some(finding(Health::Down, problem, rolled_back.remedy()));
     }
+    let mut running = status.nodes.iter().filter(|it| it.live).peekable();
+    if running.peek().is_some()
+        && running.all(|it| {
+            (it.report.as_ref()).is_some_and(|it| it.refusal == Some(Refusal::AwaitingSecret))
+        })
+    {
+        return Some(finding(
+            Health::Down,
+            "no running key node has the master secret",
+            "bring back a node with its disk, or a folder from a node's `data/set-aside/` (see docs/recovery.md); \
+             if none is left, restore a backup as a new cluster (see docs/backup.md)",
+        ));
+    }
     let is_member = |node: &_| {
         let seat = status.view.seat_of_node(node);
         seat.is_some_and(|it| status.view.slots[&it].state == SlotState::Member)
