@@ -1,11 +1,27 @@
-# Admins whose `admin set` was given up can still order a recovery (open)
+# Admins whose `admin set` was given up could still order a recovery
 
 **Found by** a model tester of recoveries.
 
 **How it showed.** An accepted loss gave up the `admin set` that had added an admin. Later two nodes were off, and that admin alone ran `recover --accept-loss` and agreed to the loss. Acknowledged writes were gone.
 
-**Cause.** A registry that went back must take `recover` from admins whom it has forgotten. So any signed line that goes on from the present admins counts, and nothing notes that a loss has ended one. That loss may never have heard of it.
+**Cause.** A registry that went back must take `recover` from admins whom it has forgotten. So any signed line that went on from the present admins counted, and nothing noted that a loss had ended one. That loss may never have heard of it.
 
-**No fix was tried yet.** Refusing such a line unless the registry is in doubt would leave every power cycle. A change of admins would have to name the era that it was signed in, so that an accepted loss ends all earlier ones. Until then, another `admin set` ends the line.
+**Fix.** A loss that the admins in office accept ends every line that does not show that it was made afterwards. A new set shows that by eleven bits of the loss's epoch, in the top of its generation, which its predecessors sign.
+- A registry that serves refuses such an order. One in doubt takes it, since its own disks may be the dropped history's. The recovery then judges by the view that it would adopt, before it adopts anything.
+- The choice between two histories is unchanged: it compares generations without those bits. A cluster that never accepted a loss runs no new rule.
+- A loss that forgotten admins order ends nothing. They would lock themselves out, and the former admins' keys should be gone.
+- The profile of an admin in office may still list the given-up set. `recover` then signs for those in office.
 
-**Test.** `known_issue_an_admin_set_that_was_given_up_still_orders_a_recovery` in `registry/tests/rules/branches.rs`.
+**What I weighed and dropped.**
+- *The loss lists the lines that it heard of.* It often hears of none.
+- *No date, and a node must vouch for the heirs.* Then one loss at any time would lock out the next admins whenever every server goes back to before them.
+- *A count of losses as the date.* Two histories with one loss each have the same count, and the given-up admins pass. A name errs towards waiting.
+- *Dating a repeat too.* It would be another set, whose guard opens no disk of the first, so a state that was set aside could not be put back. The command repeats the very set that its profile has noted.
+- *Refusing their papers too.* A node that joined under them may have the only copy of what the recovery keeps, and gets its slot only afterwards.
+
+**Cost.** Format 4: a byte for each branch. To put back a state with a given-up `admin set`, the admins in office run `recover` first, and then its own. If every server goes back to before both a set and the loss that it names, and knows of an earlier loss,
+only the former admins can recover. So too for a repeated set. The simulator's admins needed that in about one seed in 300.
+
+**What stays.** Given-up admins can certify nodes, and can stop a registry that is in doubt until the admins in office run `recover`.
+
+**Tests.** `registry/tests/rules/given_up.rs`, with two expected failures, and `an_admin_whom_a_loss_gave_up_cannot_recover_and_the_one_in_office_can` in `kedge/tests/recover.rs`. On real processes, the tester's steps lost an acknowledged write before the fix, and none after it.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ids::NodeId,
     log::{ERA_SHIFT, Head, Header},
+    trust::LossTag,
 };
 
 /// How far epoch and term rise at a new branch.
@@ -76,6 +77,8 @@ pub struct Weighed {
     pub sure_version: u64,
     /// The revocations and restorations that it has repeated or dropped, each by the start of its hash.
     pub orders: Vec<u64>,
+    /// Whether the admins in office ordered it, and not later ones whom the history has forgotten.
+    pub is_by_admins_in_office: bool,
 }
 
 /// The last block of a term that a chain has.
@@ -247,6 +250,15 @@ impl Branches {
             seen.began_ms.is_some_and(|at| at < it.weighed.ordered_ms)
                 && !it.weighed.heard.contains(node)
         })
+    }
+
+    /// Of the last loss that the admins in office have accepted.
+    pub fn loss_tag(&self) -> Option<LossTag> {
+        let is_theirs = |it: &&Branch| it.cause == Cause::Loss && it.weighed.is_by_admins_in_office;
+        self.0
+            .iter()
+            .rfind(is_theirs)
+            .map(|it| LossTag::of(it.epoch))
     }
 
     pub(crate) fn losses_after(&self, seen: &Mark) -> impl Iterator<Item = &Branch> {

@@ -16,7 +16,7 @@ use crate::{
     log::ERA_SHIFT,
     policy::{self, Policy, PolicyChange},
     seats::{Seat, Seats},
-    trust::TrustRoot,
+    trust::{AdminSet, TrustRoot},
 };
 
 /// Cheap to clone. Waiting nodes have no slot.
@@ -196,6 +196,18 @@ impl View {
     /// shows neither: the recovery may not have heard of it, or the cluster may have gone back since.
     pub fn has_left(&self, seen: &Mark) -> bool {
         seen.era < self.era && !self.has_dropped(seen)
+    }
+
+    /// Of a set of admins that is to follow this view's.
+    pub fn next_admins_generation(&self) -> u32 {
+        let next = self.policy.admins.next_generation(self.format);
+        self.branches.loss_tag().map_or(next, |it| it.add_to(next))
+    }
+
+    /// † Whether the admins have accepted a loss, and nothing shows that this line of sets was made after it.
+    /// That loss has then given up those that the view lacks, even if it never heard of them.
+    pub fn has_ended<'a>(&self, line: impl IntoIterator<Item = &'a AdminSet>) -> bool {
+        (self.branches.loss_tag()).is_some_and(|tag| !line.into_iter().any(|it| tag.is_on(it)))
     }
 
     /// Whether that epoch is of a branch in this view's history, though it may be further on.

@@ -231,3 +231,60 @@ fn a_loss_is_shown_first_and_can_be_undone_from_what_a_node_has_set_aside() {
     restart(&mut cluster, &nodes[1..]);
     (0..3).for_each(|node| expect(&cluster, node, "name", "lost"));
 }
+
+/// Agrees to a loss, if one is shown.
+#[track_caller]
+fn accept_any_loss(profile: &Path) {
+    let recover = || {
+        let mut command = common::kedge(profile);
+        command.args(["recover", "--accept-loss"]);
+        command
+    };
+    let first = recover().run();
+    match first.stderr.split_once("--lose ") {
+        Some((_, said)) => (recover().args(["--lose", said.split('`').next().unwrap()])).run(),
+        None => first,
+    }
+    .ok();
+}
+
+#[test]
+fn an_admin_whom_a_loss_gave_up_cannot_recover_and_the_one_in_office_can() {
+    let mut cluster = Cluster::start();
+    let (noted, carol) = (cluster.manifest.admin.clone(), cluster.path("carol.toml"));
+    let unaware = noted.with_file_name("unaware.toml");
+    copy(&noted, &unaware);
+    let made = cluster.admin(&["admin", "new", "--out", "carol.toml", "--json"]);
+    let all = servers(&cluster);
+    kill(&mut cluster, &all);
+    keep_disks(&all);
+    restart(&mut cluster, &all);
+    cluster.await_safe();
+    let key = made.json()["key"].as_str().unwrap().to_owned();
+    (cluster.admin(&["admin", "set", &key, "--threshold", "1"])).ok();
+    let as_carol = |line: &str| common::kedge(&carol).args(line.split(' ')).run();
+    as_carol("status --wait 2m").ok();
+
+    let all = servers(&cluster);
+    kill(&mut cluster, &all);
+    roll_back(&all);
+    restart(&mut cluster, &all[..5]);
+    put(&cluster, "name", "old");
+    accept_any_loss(&unaware);
+    put(&cluster, "name", "new");
+    as_carol("recover --accept-loss").fails(1, "has given up the `admin set`");
+    expect(&cluster, 0, "name", "new");
+    cluster.admin(&["recover"]).ok();
+    expect(&cluster, 0, "name", "new");
+}
+
+#[test]
+fn status_names_a_backup_when_no_key_node_has_the_secret() {
+    let mut cluster = Cluster::start();
+    put(&cluster, "name", "value");
+    let nodes = cluster.manifest.nodes.clone();
+    kill(&mut cluster, &nodes);
+    (nodes.iter()).for_each(|node| fs::remove_dir_all(&node.data).unwrap());
+    restart(&mut cluster, &nodes);
+    await_advice(&cluster, "restore a backup");
+}

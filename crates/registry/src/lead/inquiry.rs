@@ -24,7 +24,7 @@ use witnesses::{Panel, Witness, Witnesses};
 
 use super::context::Context;
 use crate::{
-    admin::{Action, Loss, Recover},
+    admin::{Action, Loss, NEWER_ADMINS, Recover},
     state::{Adoption, Command, Recovery, SignedOrder, State, keep_foreign_revocations},
 };
 
@@ -145,11 +145,9 @@ impl Review<'_> {
             .ok_or_else(|| String::from("no key node has shown a view: start the key nodes"))?;
         let (source, view) = (choice.seal, choice.view);
         self.require_one_secret(view)?;
-        (self
-            .recovery
-            .order
-            .check_signers(&self.with_keys(view.clone()).policy))
-        .map_err(|why| format!("the key nodes know of newer admins: {why}"))?;
+        let (order, keyed) = (&self.recovery.order, self.with_keys(view.clone()));
+        (order.check_signers(&keyed.policy)).map_err(|why| format!("{NEWER_ADMINS}: {why}"))?;
+        order.check_not_given_up(&keyed)?;
         if self.recovery.adopted.as_ref() != Some(source) || self.has_new_revocations(&choice) {
             self.adoption(&choice).map(Command::Adopt)
         } else {

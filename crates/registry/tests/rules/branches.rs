@@ -25,13 +25,13 @@ use crate::{
 };
 
 /// Every disk, at a moment when all nodes have applied the head.
-struct Snapshot {
+pub struct Snapshot {
     registry: Vec<Vec<u8>>,
     nodes: Vec<(Option<SignedView>, Option<Header>)>,
 }
 
 /// The nodes that run make blocks with this many versions in all, and apply them.
-fn write_up_to(world: &mut World, version: u64) {
+pub fn write_up_to(world: &mut World, version: u64) {
     let all = 0..world.nodes.len();
     (world.version, world.written) = (Some(version), version);
     world.script(all.clone(), |it| it.anchors = true);
@@ -44,7 +44,7 @@ fn write_up_to(world: &mut World, version: u64) {
     }
 }
 
-fn snapshot(world: &World) -> Snapshot {
+pub fn snapshot(world: &World) -> Snapshot {
     let nodes = world
         .nodes
         .iter()
@@ -56,7 +56,7 @@ fn snapshot(world: &World) -> Snapshot {
 }
 
 /// The other nodes are off.
-fn go_back(world: &mut World, to: &Snapshot, nodes: std::ops::Range<usize>) {
+pub fn go_back(world: &mut World, to: &Snapshot, nodes: std::ops::Range<usize>) {
     world.stop_nodes(0..world.nodes.len());
     for number in nodes {
         let node = &mut world.nodes[number];
@@ -512,7 +512,7 @@ fn known_issue_former_admins_rule_again_if_every_server_goes_back_to_their_time(
 }
 
 /// Returns the version above which the cluster then writes.
-fn accept_loss(world: &mut World) -> u64 {
+pub fn accept_loss(world: &mut World) -> u64 {
     let order = world.recovery(|it| it.accept_loss = true);
     await_done(world, &order);
     world.view().first_version()
@@ -1046,25 +1046,4 @@ fn a_recovery_that_old_disks_bring_back_repeats_no_versions() {
         world.view().first_version()
     });
     assert!(second > first);
-}
-
-/// A known issue: see docs/recovery.md. To the registry they are admins whom it may have forgotten.
-#[test]
-#[should_panic(expected = "given-up admins have recovered the cluster")]
-fn known_issue_an_admin_set_that_was_given_up_still_orders_a_recovery() {
-    let mut world = with_app(3);
-    write_up_to(&mut world, 10);
-    let (old, first) = (snapshot(&world), world.keys.admins.clone());
-    replace_admins(&mut world);
-    let given_up = (world.keys.admins.clone(), world.keys.successions.clone());
-    (world.keys.admins, world.keys.successions) = (first, Vec::new());
-    go_back(&mut world, &old, 0..2);
-    write_up_to(&mut world, 10);
-    accept_loss(&mut world);
-    write_up_to(&mut world, 5);
-    let order = world.recovery(|it| it.accept_loss = true).statement;
-    (world.keys.admins, world.keys.successions) = given_up;
-    let answer = world.submit(&world.keys.endorse(order), 40);
-    let is_done = matches!(answer, Answer::Done { .. });
-    assert!(!is_done, "given-up admins have recovered the cluster");
 }

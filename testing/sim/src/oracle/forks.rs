@@ -31,8 +31,6 @@ pub(crate) struct Forks {
     pub outcasts: BTreeSet<MachineId>,
     /// Those of every view so far, with which disks' keys are mixed.
     pub(super) guards: Vec<Vec<Guard>>,
-    /// The first epoch of every branch so far, in the order in which they began.
-    branches: Vec<u64>,
     /// Every process that has had a slot, in any history.
     pub(super) registered: BTreeSet<IncarnationId>,
     /// What former admins' orders did, each with the generation of those admins.
@@ -52,9 +50,6 @@ pub(crate) struct Forks {
 impl Forks {
     pub(super) fn note_view(&mut self, view: &View) {
         (self.registered).extend(view.incarnations().map(|it| it.2.id));
-        if !self.branches.contains(&view.branches.since_epoch()) {
-            self.branches.push(view.branches.since_epoch());
-        }
         let guards = &view.policy.custody.guards;
         if !self.guards.contains(guards) {
             self.guards.push(guards.clone());

@@ -268,6 +268,40 @@ fn the_last_write_outlasts_a_power_loss_in_which_the_registry_goes_back_a_moment
     Ok(())
 }
 
+/// A known issue: see docs/recovery.md. Every disk is then as it was before that block's anchor.
+#[test]
+#[should_panic(expected = "the last write is gone")]
+fn known_issue_a_write_that_was_only_read_is_undone_if_the_registry_goes_back_a_moment() {
+    let play = |seed| {
+        let mut stage = cluster(3, seed)?;
+        stage.are_writing = false;
+        stage.pass(SECOND)?;
+        let (before, put) = (stage.mark(), stage.put());
+        let nodes = Vec::from_iter(stage.world.running_nodes());
+        let write = stage.world.begin(PROBE_CLIENT, put, Some(nodes[0]));
+        let is_read = |world: &World| {
+            let mut answers = world.clients.operations[write..]
+                .iter()
+                .map(|it| &it.answer);
+            answers.any(|it| matches!(it, Some(Served::Value(Some(_)))))
+        };
+        while !is_read(&stage.world) {
+            (stage.world).begin(PROBE_CLIENT, Kind::Get(name_of(write)), Some(nodes[1]));
+            stage.world.run_for(SECOND / 5000)?;
+        }
+        if stage.world.clients.operations[write].answer.is_some() {
+            return Ok(());
+        }
+        for machine in stage.world.nodes() {
+            stage.world.end_all(machine, Ending::PowerLoss);
+        }
+        stage.strike_as(before, "bbb rrr");
+        stage.demand_recovery()?;
+        stage.reads_back(write)
+    };
+    (0..30).try_for_each(play).unwrap();
+}
+
 /// The third node alone has the last writes, and is off during a plain recovery.
 fn recover_without_the_only_witness(stage: &mut Stage) -> Checked {
     stage.strike_as(0, "eee bbo");

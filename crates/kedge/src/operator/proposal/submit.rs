@@ -13,11 +13,13 @@ use kedge_core::{
     format::Format,
     ids::{Hash, NodeId},
     roots::RootChange,
-    trust::Endorsed,
+    trust::{Endorsed, Succession},
     view::SlotState,
     wire,
 };
-use kedge_registry::admin::{self, Action, Destruction, Loss, Order, Revocation};
+use kedge_registry::admin::{
+    self, Action, Destruction, GIVEN_UP, Loss, NEWER_ADMINS, Order, Revocation,
+};
 use kedge_server::overview::findings;
 use serde_json::json;
 
@@ -272,7 +274,24 @@ pub fn propose_recovery(
     status: &admin::Status,
 ) -> Result<Report> {
     let mut order = draft(Action::Recover(recover), status);
-    // A registry that was rolled back may know older admins than the profile does.
-    order.successions = operator.successions()?;
+    order.successions = signers_of_a_recovery(operator, status)?;
     propose(operator, Change::Order(order), None)
+}
+
+/// A registry that was rolled back may know older admins than the profile does. But the profile also keeps
+/// an `admin set` that a loss has given up.
+fn signers_of_a_recovery(operator: &Operator, status: &admin::Status) -> Result<Vec<Succession>> {
+    let noted = operator.successions()?;
+    let waits_for = |why| status.recovery.as_ref().is_some_and(|it| it.contains(why));
+    let in_office = if waits_for(NEWER_ADMINS) {
+        &noted[..]
+    } else if status.view.has_ended(noted.iter().map(|it| &it.admins)) {
+        &status.view.policy.successions
+    } else {
+        // Only the key nodes may know of that loss.
+        &noted[..noted.len().saturating_sub(waits_for(GIVEN_UP).into())]
+    };
+    let key = operator.key()?.signer().public();
+    let may_sign = operator.admins(in_office).keys.contains(&key);
+    Ok(if may_sign { in_office } else { &noted }.to_vec())
 }

@@ -44,7 +44,7 @@ impl<'a> Histories<'a> {
             let votes = views.filter(|it| self.panel.view(it).is_some_and(|it| follows(view, it)));
             (
                 // † Former admins and their hosts can make a history, with any number of writes.
-                view.policy.admins.generation,
+                view.policy.admins.number(),
                 rivals_of(view).any(|rival| self.may_have_writes(view, rival)),
                 votes.count(),
                 (view.era, view.epoch),

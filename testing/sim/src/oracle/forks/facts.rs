@@ -41,6 +41,8 @@ pub(super) struct Standing {
     pub is_in_registry: bool,
     /// When a recovery last had the right to give it up. A later write on top of it ends that.
     pub waived_at: Option<Duration>,
+    /// The write that last ended it. To a disk from before that one, the waiver still holds.
+    pub revived_by: Option<usize>,
     /// The generation of the former admins who have undone it. That holds only in a view of their time.
     pub undone_by: Option<u32>,
 }
@@ -57,7 +59,7 @@ impl Effect {
         let policy = &view.policy;
         match self {
             Self::App(name) => policy.apps.get(name).is_some(),
-            Self::Admins(generation) => policy.admins.generation >= *generation,
+            Self::Admins(generation) => policy.admins.number() >= *generation,
             Self::Generation(number, hash) => {
                 (policy.generations.anchored.get(number)).is_some_and(|it| it.hash == *hash)
             }
@@ -91,13 +93,14 @@ impl Standing {
             by: 0,
             is_in_registry: true,
             waived_at: None,
+            revived_by: None,
             undone_by: None,
         }
     }
 
     /// Whether the view has the order, or is of the admins who undid it.
     pub fn is_met(&self, effect: &Effect, view: &View) -> bool {
-        effect.is_in(view) || self.undone_by >= Some(view.policy.admins.generation)
+        effect.is_in(view) || self.undone_by >= Some(view.policy.admins.number())
     }
 }
 
@@ -129,9 +132,9 @@ impl World {
         for (effect, by) in &self.forks().trespasses {
             require!(
                 P3Sealed,
-                view.policy.admins.generation <= *by || !effect.is_in(view),
+                view.policy.admins.number() <= *by || !effect.is_in(view),
                 "a former admin's order counts: {effect:?} of admins {by}, under admins {}",
-                view.policy.admins.generation
+                view.policy.admins.number()
             );
         }
         Ok(())

@@ -27,8 +27,8 @@ pub(super) struct Memory {
     pub is_damaged: bool,
     /// Whether that damage has left it without its view, and without the note of its keys.
     pub has_lost: [bool; 2],
-    /// How many branches had begun when it was given this disk.
-    pub swapped_after: usize,
+    /// What it knows only since it was given another disk, with how many branches had a block by then.
+    pub swapped_in: BTreeMap<Fact, usize>,
     pub running_since: Option<Duration>,
     serving_since: Option<Duration>,
     /// The last that gave its disk keys.
@@ -97,7 +97,14 @@ impl Forks {
 
     pub fn node_goes_back(&mut self, machine: MachineId, past: &Past) {
         let mut then = past.nodes.get(&machine).cloned().unwrap_or_default();
-        (then.running_since, then.swapped_after) = (None, self.branches.len());
+        let before = self.nodes.remove(&machine).unwrap_or_default();
+        let since = |fact: &Fact| match before.has(fact) {
+            true => before.swapped_in.get(fact).copied(),
+            false => Some(self.tree.branches.len()),
+        };
+        let known = self.facts.keys().filter(|it| then.has(it));
+        let swapped_in = known.filter_map(|it| Some((it.clone(), since(it)?)));
+        (then.running_since, then.swapped_in) = (None, swapped_in.collect());
         self.nodes.insert(machine, then);
     }
 
@@ -246,7 +253,7 @@ impl World {
                         is_saved: false,
                         admins: 0,
                     });
-                    seen.admins = view.policy.admins.generation;
+                    seen.admins = view.policy.admins.number();
                     seen.serving_since = serves.then(|| seen.serving_since.unwrap_or(now));
                     seen.is_saved |= seen.serving_since.is_some_and(|it| now >= it + SAVED_AFTER);
                 } else if standing.waived_at.is_some() || (serves && standing.is_met(effect, view))

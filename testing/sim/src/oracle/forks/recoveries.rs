@@ -58,7 +58,7 @@ impl Forks {
     /// A loss may be committed just as a disaster takes its leader, and show only afterwards.
     fn see_losses(&mut self, view: &View, now: Duration) {
         for loss in view.branches.0.iter().filter(|it| it.cause == Cause::Loss) {
-            if self.recoveries.has_leave && self.recoveries.judged.insert(loss.epoch) {
+            if self.recoveries.judged.insert(loss.epoch) && self.recoveries.has_leave {
                 self.count("losses whose end was not seen");
                 self.recoveries.losses_accepted_at.push(now);
                 for (fact, standing) in &mut self.facts {
@@ -206,7 +206,7 @@ impl World {
             let witness = witnesses.clone().find(|(_, it)| match fact {
                 // Under other admins, its signers may not count.
                 Fact::Order(effect) if effect.is_revocation() => (it.orders.get(effect))
-                    .is_some_and(|seen| seen.admins == view.policy.admins.generation),
+                    .is_some_and(|seen| seen.admins == view.policy.admins.number()),
                 _ => it.has(fact),
             });
             let witness = witness.map(|it| it.0);
@@ -215,7 +215,7 @@ impl World {
                 Fact::Order(Effect::App(_) | Effect::Generation(..)) => order.accept_loss,
                 // No two sets of admins here share a key. To the adopted history, its signers may be former admins on old disks.
                 Fact::Order(effect) if effect.is_revocation() && witness.is_none() => {
-                    order.accept_loss && standing.by != view.policy.admins.generation
+                    order.accept_loss && standing.by != view.policy.admins.number()
                 }
                 Fact::Order(_) => false,
             };

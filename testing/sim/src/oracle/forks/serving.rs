@@ -127,7 +127,7 @@ impl World {
             let facts = &mut forks.facts;
             for (fact, standing) in facts.iter_mut() {
                 if standing.waived_at.is_some_and(|at| at < began) && !lacks(fact, standing) {
-                    standing.waived_at = None;
+                    (standing.waived_at, standing.revived_by) = (None, Some(*write));
                 }
             }
             facts.insert(Fact::Write(*write), new(*version));
@@ -155,7 +155,7 @@ impl World {
                 // It may have been ordered again just now, or by admins who have been replaced since.
                 let seen = memory.orders[effect];
                 seen.at < began
-                    && (!effect.is_revocation() || seen.admins >= view.policy.admins.generation)
+                    && (!effect.is_revocation() || seen.admins >= view.policy.admins.number())
             }
         });
         // A process that was told of its revocation stays out until its restart.
@@ -176,9 +176,10 @@ impl World {
             return Some(format!("machine {machine} runs, and remembers it"));
         }
         let members = self.members_of(view);
-        // A branch asks a majority when it begins. A disk that is put in later counts only once it is heard.
-        let branch = (forks.branches.iter()).position(|it| *it == view.branches.since_epoch());
-        let knowing = knowing.filter(|it| branch.is_none_or(|branch| it.1.swapped_after <= branch));
+        // A branch asks a majority for its first block. What a disk brings later counts only once it is heard.
+        let branch = (view.branches.last()).and_then(|it| forks.tree.branch_of(it.term));
+        let is_late = |since: &usize| branch.is_some_and(|it| it < *since);
+        let knowing = knowing.filter(|it| !it.1.swapped_in.get(fact).is_some_and(is_late));
         let knowing = Vec::from_iter(knowing.map(|it| it.0).filter(|it| members.contains(it)));
         (2 * knowing.len() >= members.len())
             .then(|| format!("every majority has one of {knowing:?}, which remember it"))
@@ -191,7 +192,7 @@ impl World {
             PlatformCertificate::ByAdmins(platform) => &platform.successions,
             PlatformCertificate::ByIssuer { issuer, .. } => &issuer.successions,
         };
-        admins.generation > 0
+        admins.number() > 0
             && !successions.iter().any(|it| it.admins == *admins)
             && view.seat_of_node(&host.node).is_none()
     }

@@ -1,16 +1,17 @@
 //! Every block that any node has applied, in any history.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     rc::Rc,
 };
 
 use kedge_core::{
+    branches::are_near,
     ids::Hash,
     log::{Block, Header},
 };
 
-use super::Fact;
+use super::{Fact, facts::Standing};
 use crate::{
     oracle::require,
     violation::Checked,
@@ -37,6 +38,10 @@ pub(super) struct Tree {
     children: HashMap<Hash, Hash>,
     /// By term and height.
     places: HashMap<(u64, u64), Hash>,
+    /// A term of each branch that has a block, in the order in which they got their first.
+    pub branches: Vec<u64>,
+    /// Where each process has stood.
+    visited: HashSet<(Pid, Hash)>,
     /// How many blocks have got a sibling.
     pub partings: u64,
     /// A term that has two chains, and a height at which they differ.
@@ -49,6 +54,8 @@ impl Default for Tree {
             writes: HashMap::from([(Header::genesis().head().hash, Writes::default())]),
             children: HashMap::new(),
             places: HashMap::new(),
+            branches: Vec::new(),
+            visited: HashSet::new(),
             partings: 0,
             split_term: None,
         }
@@ -58,6 +65,11 @@ impl Default for Tree {
 impl Tree {
     pub fn writes_through(&self, block: &Hash) -> Option<Writes> {
         self.writes.get(block).cloned()
+    }
+
+    /// Its place in [`Self::branches`].
+    pub fn branch_of(&self, term: u64) -> Option<usize> {
+        self.branches.iter().position(|it| are_near(*it, term))
     }
 
     fn add(&mut self, block: &Block) -> Checked {
@@ -81,6 +93,9 @@ impl Tree {
         if self.children.insert(header.parent, hash).is_some() {
             tracing::info!("the history parts at {block:?}");
             self.partings += 1;
+        }
+        if self.branch_of(header.term).is_none() {
+            self.branches.push(header.term);
         }
         let place = (header.term, header.height);
         if self.places.insert(place, hash).is_some() {
@@ -113,6 +128,7 @@ impl World {
         let Some(writes) = forks.tree.writes_through(&header.head().hash) else {
             return Ok(());
         };
+        let is_back = !forks.tree.visited.insert((pid, header.head().hash));
         let memory = forks.nodes.entry(machine).or_default();
         memory.is_blank = false;
         let before = std::mem::replace(&mut memory.writes, writes.clone());
@@ -123,13 +139,16 @@ impl World {
         let mut left = before.iter().filter(|it| !writes.contains_key(it.0));
         let dropped = left.find(|&(write, version)| {
             let standing = forks.facts.get(&Fact::Write(*write));
-            *version <= header.version && standing.is_some_and(|it| it.waived_at.is_none())
+            let is_due = |it: &Standing| {
+                it.waived_at.is_none() && it.revived_by.is_none_or(|it| before.contains_key(&it))
+            };
+            *version <= header.version && standing.is_some_and(is_due)
         });
-        // One that opens its store again is where a restart would have left it.
+        // One that opens its store again is back where a restart would have left it. A saved copy is no such place.
         let on_disk = || self.open(machine, &self.machines[machine].disk);
         require!(
             NothingLost,
-            dropped.is_none() || on_disk().is_some_and(|it| it.applied() == header),
+            dropped.is_none() || (is_back && on_disk().is_some_and(|it| it.applied() == header)),
             "a node drops a write: {name} had applied {dropped:?}, and goes on from {:?}",
             header.head()
         );

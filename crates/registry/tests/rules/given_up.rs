@@ -1,0 +1,173 @@
+//! Admins whom the registry does not know: it may have forgotten them, or a loss may have given them up.
+
+use kedge_core::{crypto::SigningKey, trust::Succession};
+use kedge_registry::admin::*;
+
+use crate::{
+    branches::{accept_loss, go_back, snapshot, write_up_to},
+    orders::replace_admins,
+    recovery::{await_done, disks, restart_from, stays_pending},
+    revocations::{instance, with_app},
+    world::World,
+};
+
+type Line = (Vec<SigningKey>, Vec<Succession>);
+
+/// Returns those who signed until now.
+fn sign_as(world: &mut World, (keys, successions): Line) -> Line {
+    (
+        std::mem::replace(&mut world.keys.admins, keys),
+        std::mem::replace(&mut world.keys.successions, successions),
+    )
+}
+
+/// The first admins have accepted a loss that never heard of these.
+fn with_given_up_admins() -> (World, Line) {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let (old, first) = (snapshot(&world), world.keys.admins.clone());
+    replace_admins(&mut world);
+    let given_up = sign_as(&mut world, (first, Vec::new()));
+    go_back(&mut world, &old, 0..2);
+    write_up_to(&mut world, 10);
+    accept_loss(&mut world);
+    write_up_to(&mut world, 5);
+    (world, given_up)
+}
+
+#[test]
+fn an_admin_set_that_was_given_up_orders_no_recovery() {
+    let (mut world, given_up) = with_given_up_admins();
+    sign_as(&mut world, given_up);
+    let order = world.recovery(|it| it.accept_loss = true);
+    let answer = world.submit(&order, 40);
+    assert!(
+        matches!(&answer, Answer::Refused(why) if why == GIVEN_UP),
+        "{answer:?}"
+    );
+    assert!(world.status().recovery.is_none());
+}
+
+#[test]
+fn nor_does_its_recovery_end_after_a_restart_or_on_a_registry_that_forgot_the_loss() {
+    for is_emptied in [false, true] {
+        let (mut world, given_up) = with_given_up_admins();
+        let first = sign_as(&mut world, given_up);
+        let (era, same) = (world.view().era, disks(&world));
+        restart_from(
+            &mut world,
+            if is_emptied {
+                vec![Vec::new(); 5]
+            } else {
+                same
+            },
+        );
+        let order = world.recovery(|it| (it.accept_loss, it.accept_empty) = (true, is_emptied));
+        let answer = world.submit(&order, 40);
+        assert!(
+            matches!(&answer, Answer::Pending(why) if why == GIVEN_UP),
+            "{answer:?}"
+        );
+
+        sign_as(&mut world, first);
+        let order = world.recovery(|it| it.accept_empty = is_emptied);
+        await_done(&mut world, &order);
+        assert_eq!(world.view().era, era + 1);
+    }
+}
+
+#[test]
+fn it_neither_revokes_nor_restores_on_a_registry_that_has_restarted() {
+    let (mut world, given_up) = with_given_up_admins();
+    world.must(Action::Revoke(instance("thief")));
+    sign_as(&mut world, given_up);
+    let same = disks(&world);
+    restart_from(&mut world, same);
+    world.must_refuse(Action::Revoke(instance("web")), "have more sign");
+    world.must_refuse(Action::Restore(instance("thief")), "have more sign");
+}
+
+#[test]
+fn forgotten_admins_restore_nothing_before_their_recovery() {
+    let mut world = with_app(3);
+    world.must(Action::Revoke(instance("thief")));
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    replace_admins(&mut world);
+    go_back(&mut world, &old, 0..0);
+    world.must_refuse(Action::Restore(instance("thief")), "have more sign");
+}
+
+/// A known issue: see docs/recovery.md. A node that joined under them may have the only copy of the data.
+#[test]
+#[should_panic(expected = "given-up admins have added a node")]
+fn known_issue_an_admin_set_that_was_given_up_still_certifies_nodes() {
+    let (mut world, given_up) = with_given_up_admins();
+    sign_as(&mut world, given_up);
+    let node = world.add_node();
+    world.script(0..4, |it| it.anchors = true);
+    world.run(10_000);
+    assert!(
+        world.slot(node).is_none(),
+        "given-up admins have added a node"
+    );
+}
+
+/// New admins follow so many losses, and every server then goes back to just after the first.
+fn recovers_with_no_trace_of_its_admins(losses: usize) {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    accept_loss(&mut world);
+    write_up_to(&mut world, 5);
+    let old = snapshot(&world);
+    (1..losses).for_each(|_| _ = accept_loss(&mut world));
+    replace_admins(&mut world);
+    go_back(&mut world, &old, 0..3);
+    let order = world.recovery(|it| it.accept_loss = true);
+    let is_done = matches!(world.submit(&order, 40), Answer::Done { .. });
+    assert!(is_done, "the true admins can't recover");
+}
+
+#[test]
+fn admins_from_after_a_loss_can_recover_although_no_server_remembers_them() {
+    recovers_with_no_trace_of_its_admins(1);
+}
+
+/// A known issue: see docs/recovery.md. Their loss could as well be of a history that the other gave up.
+#[test]
+#[should_panic(expected = "the true admins can't recover")]
+fn known_issue_admins_from_after_a_loss_that_no_server_remembers_cannot_recover() {
+    recovers_with_no_trace_of_its_admins(2);
+}
+
+#[test]
+fn forgotten_admins_do_not_give_themselves_up() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    replace_admins(&mut world);
+    go_back(&mut world, &old, 0..3);
+    for _ in 0..2 {
+        accept_loss(&mut world);
+        write_up_to(&mut world, 5);
+    }
+}
+
+#[test]
+fn an_admin_set_that_was_repeated_after_the_loss_recovers_by_the_nodes_word() {
+    let (mut world, given_up) = with_given_up_admins();
+    let old = disks(&world);
+    world.must(Action::ReplaceAdmins(given_up.1[0].clone()));
+    let first = sign_as(&mut world, given_up);
+    write_up_to(&mut world, 7);
+    let admins = world.view().policy.admins.clone();
+    restart_from(&mut world, old);
+
+    let repeated = sign_as(&mut world, first);
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, NEWER_ADMINS);
+    sign_as(&mut world, repeated);
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+    assert_eq!(world.view().policy.admins, admins);
+}
