@@ -58,7 +58,13 @@ pub enum Problem {
     #[error("the node dropped records {first} to {last}, which came too fast")]
     Dropped { first: u64, last: u64 },
     #[error("{file:?} is altered or damaged at byte {offset}")]
-    Damaged { file: PathBuf, offset: u64 },
+    Damaged {
+        file: PathBuf,
+        offset: u64,
+        /// How many of its chain's batches had been read.
+        #[serde(skip)]
+        after: u64,
+    },
     #[error("batch {0} does not match the hash that the next one, or the registry, has for it")]
     Forked(u64),
     #[error("the node removed {records} old records to make room, and kept the others around them")]
@@ -135,8 +141,12 @@ impl Folder {
                     false => readers.of(name.chain).follow(&batch, &mut each),
                 });
                 if read.is_none() {
-                    let (file, found) = (path.clone(), &mut readers.of(name.chain).found);
-                    found.problems.push(Problem::Damaged { file, offset });
+                    let reader = readers.of(name.chain);
+                    reader.found.problems.push(Problem::Damaged {
+                        file: path.clone(),
+                        offset,
+                        after: reader.at.batches,
+                    });
                 }
             }
         }

@@ -129,26 +129,33 @@ fn a_member_whose_release_is_revoked_has_given_no_trail_and_lost_none() {
 }
 
 #[test]
-#[should_panic(expected = "the same damage fails every export")]
-fn known_issue_a_torn_end_of_an_audit_file_fails_every_later_export() {
+fn a_torn_end_of_an_audit_file_is_reported_once() {
     let mut cluster = Cluster::start();
-    let export = |cluster: &Cluster| {
-        let cursor = cluster.path("place");
+    let export = |cluster: &Cluster, cursor| {
+        let cursor = cluster.path(cursor);
         cluster.admin(&["audit", "export", "--cursor", cursor.to_str().unwrap()])
     };
-    cluster.curl("demo", 0).get("db/main");
-    wait_until("a record", || export(&cluster).text().contains("db/main"));
-    let node = cluster.manifest.nodes[0].clone();
-    cluster.stop(&node, Signal::KILL);
-    for file in fs::read_dir(node.data.join("audit")).unwrap() {
-        let path = file.unwrap().path();
-        fs::write(&path, [fs::read(&path).unwrap(), vec![0; 300]].concat()).unwrap();
+    let mut torn = BTreeSet::new();
+    for name in ["first-boot", "second-boot"] {
+        let node = cluster.manifest.nodes[0].clone();
+        cluster.curl("demo", 0).get(name);
+        wait_until("a record", || {
+            export(&cluster, "place").text().contains(name)
+        });
+        cluster.stop(&node, Signal::KILL);
+        let files = fs::read_dir(node.data.join("audit")).unwrap();
+        let mut files = Vec::from_iter(files.map(|it| it.unwrap().path()));
+        files.retain(|it| torn.insert(it.clone()));
+        for path in &files {
+            fs::write(path, [fs::read(path).unwrap(), vec![0; 300]].concat()).unwrap();
+        }
+        cluster.restart(&node);
+        cluster.await_safe();
+        let told = |ran: Ran| (ran.code, ran.text().matches("altered or damaged").count());
+        assert_eq!(told(export(&cluster, "place")), (Some(1), files.len()));
+        assert_eq!(told(export(&cluster, "place")), (Some(0), 0));
+        // This cursor meets the damage behind batches that are new to it.
+        assert_eq!(told(export(&cluster, name)), (Some(1), torn.len()));
+        assert_eq!(told(export(&cluster, name)), (Some(0), 0));
     }
-    cluster.restart(&node);
-    cluster.await_safe();
-    let last = [(); 3].map(|()| export(&cluster).text())[2].clone();
-    assert!(
-        !last.contains("damaged at byte"),
-        "the same damage fails every export"
-    );
 }

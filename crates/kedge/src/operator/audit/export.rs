@@ -62,6 +62,9 @@ struct Cursor {
     trails: BTreeMap<NodeId, Seen>,
     /// The last record of each chain whose loss has been reported.
     cut: BTreeMap<Nonce, u64>,
+    /// After how many batches a chain ends in damage that has been reported. Its node sends that at each run.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    torn: BTreeMap<Nonce, u64>,
     /// Every node has a copy of each write's record, and only the first is shown.
     writes: Writes,
     /// Writes that were shown before any copy was seen.
@@ -274,6 +277,7 @@ impl Run {
         {
             let seen = self.cursor.trails.entry(*node).or_default();
             seen.chains.insert(chain, end);
+            let torn = self.cursor.torn.get(&chain).copied();
             for problem in problems {
                 // It may yet be found, so the chain's place stays before it.
                 if let Problem::Cut { last, .. } | Problem::Short { last, .. } = problem {
@@ -284,7 +288,19 @@ impl Run {
                     }
                     self.cursor.cut.insert(chain, last);
                 }
-                self.gap(json!({"node": node, "chain": chain, "detail": problem.to_string()}))?;
+                let detail = match problem {
+                    Problem::Damaged { after, .. } if Some(after) == torn => continue,
+                    Problem::Damaged { file, after, .. } => {
+                        if after == end.batches {
+                            self.cursor.torn.insert(chain, after);
+                        }
+                        // The folder and the offset are those of the fetched part.
+                        let name = file.file_name().unwrap_or_default();
+                        format!("{name:?} is altered or damaged")
+                    }
+                    problem => problem.to_string(),
+                };
+                self.gap(json!({"node": node, "chain": chain, "detail": detail}))?;
             }
         }
         Ok(is_settled)
