@@ -149,15 +149,17 @@ def test_a_plain_secret_stays_plain_although_it_once_was_that_json(
     assert direct.get(folder).value == b"on"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it is the very request of a rollback"
-)
 def test_a_json_secret_stays_json_although_it_once_was_that_plain_value(
     agent, direct, folder
 ):
     direct.put(folder, "on")
     direct.put(folder, '{"value":"off"}')
-    put(agent, folder, {"value": "on"}, cas=2).raise_for_status()
+    refused = put(agent, folder, {"value": "on"}, cas=2)
+    assert refused.status_code == 400 and "rollback" in refused.text
+    assert direct.get(folder).value == b'{"value":"off"}'
+    assert send(agent, "PATCH", f"data/{folder}", {"data": {"value": "on"}}).ok
+    assert put(agent, folder, {"value": "off"}, cas=3).ok
+    assert put(agent, folder, {"value": "on"}, cas=4).ok
     assert direct.get(folder).value == b'{"value":"on"}'
 
 

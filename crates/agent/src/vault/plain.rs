@@ -48,6 +48,7 @@ pub(super) fn bytes_for(
     is_edit: bool,
 ) -> Result<Bytes, Failure> {
     let mut kept = (history.revisions.iter().rev()).filter_map(|it| it.value.as_ref());
+    let newest = kept.clone().next();
     let is_plain = has_plain_readers(history);
     // It may also be a rollback to JSON of that one field. The two look the same, and the present readers want bytes.
     if is_plain
@@ -59,12 +60,24 @@ pub(super) fn bytes_for(
     if is_edit
         && let Some(same) = kept.find(|it| document::is_same(&document::from_value(it), document))
     {
+        if !is_plain && newest.is_some_and(|it| may_be_edit(it, same)) {
+            return Err(invalid(
+                "this is either an edit of the JSON's one field, or a rollback to a plain version, and the two \
+                store different bytes; patch the field, or use `kedge rollback` or `kedge put`",
+            ));
+        }
         return Ok(same.clone());
     }
     match is_plain && (is_like(document) || is_edit && has_field(document)) {
         true => value_of(document),
         false => Ok(document::to_value(document).into()),
     }
+}
+
+/// Whether a rollback from `newest` to `kept` looks like an edit that leaves it JSON with the same fields.
+fn may_be_edit(newest: &[u8], kept: &[u8]) -> bool {
+    let [before, after] = [newest, kept].map(document::from_value);
+    !is_plain(newest) && is_plain(kept) && before.keys().eq(after.keys())
 }
 
 /// Call it before a write that may take values out of reach.
