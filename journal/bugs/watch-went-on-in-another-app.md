@@ -27,8 +27,8 @@ serves a watch names its app: over HTTP in `Kedge-App`, and to the library in a 
 `a_watch_is_told_its_app_by_the_node_that_serves_it` show it.
 
 **That fix forgot older nodes,** as the next model tester showed. They name no app, so a new client's watch crossed over again during an upgrade. For them the
-status request is back, with its weakness in a cut. An agent's caches still keep the former app's entries there, until they age.
-`a_new_agents_folder_follows_its_certificate_into_another_app_at_the_last_releases_nodes` and `test_a_watch_asks_for_its_app_if_its_server_names_none` show it.
+status request is back, with its weakness in a cut. It had [faults of its own](older-nodes-name-no-app.md).
+`a_new_agent_follows_its_certificate_into_another_app_at_older_nodes` and `test_a_watch_asks_for_its_app_if_its_server_names_none` show it.
 
 **The agent's caches had the same fault,** as that tester showed: they gave the former app's key beside a batch's from the new one. The library now counts each
 answer that is for another app than the last, leases included, and the caches' keys begin with that count. `an_agents_caches_and_watches_follow_its_certificate_into_another_app` shows it.

@@ -178,7 +178,7 @@ def test_a_watch_leaves_a_silent_node_as_soon_as_a_request_does(tmp_path):
             urls, lambda it: HTTPConnection(it.removeprefix("http://")), {}, 5.5
         )
         transport._servers._order.sort(key=lambda it: urls.index(it.url))
-        assert kedge.Client(transport)._now("", App(lambda: "test")) == 4
+        assert kedge.Client(transport)._now("", App()) == 4
 
 
 AFTER_MAIN = """
@@ -225,5 +225,37 @@ def test_a_watch_asks_for_its_app_if_its_server_names_none(tmp_path):
     with client_of(answer, tmp_path) as client:
         changes = client.watch(after=0)
         assert [next(changes).version for _ in range(2)] == [1, 2]
+        with pytest.raises(kedge.TooOld, match="another app's"):
+            next(changes)
+
+
+def test_a_watch_works_at_a_server_that_names_no_app_at_all(tmp_path):
+    def answer(request):
+        if request.path == "/v1/status":
+            return 200, {"state": "serving"}, {}
+        return *events({"name": "a", "version": 1, "deleted": False})[:2], {}
+
+    with client_of(answer, tmp_path) as client:
+        assert next(client.watch(after=0)).version == 1
+
+
+def test_a_watch_asks_for_its_app_on_no_connection_of_the_former_apps(tmp_path):
+    former, versions = [], iter(range(1, 9))
+
+    def answer(request):
+        if request.path.startswith("/v1/secrets"):
+            former.append(request)
+            return 200, b"value", {}
+        if request in former:
+            return refusal(403, "forbidden")
+        if request.path == "/v1/status":
+            return 200, {"app": "prod" if former else "test"}, {}
+        change = {"name": "a", "version": next(versions), "deleted": False}
+        return *events(change)[:2], {}
+
+    with client_of(answer, tmp_path) as client:
+        changes = client.watch(after=0)
+        next(changes)
+        client.get("a")
         with pytest.raises(kedge.TooOld, match="another app's"):
             next(changes)

@@ -4,7 +4,7 @@ use std::{
     collections::HashMap,
     sync::{
         Arc, Weak,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -20,7 +20,7 @@ use kedge_core::{
 };
 use tokio::{
     sync::{Mutex, OwnedMutexGuard},
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{cache::Cache, token};
@@ -31,6 +31,7 @@ const CACHED_KEYS: usize = 65_536;
 const CACHED_SECRETS: usize = 4096;
 /// After this a patch goes ahead without one.
 const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_secs(30);
+const ASK_FOR_APP_EVERY: Duration = Duration::from_secs(5);
 
 /// How long answers may be reused. By default, none is.
 #[derive(Debug, Clone, Copy, Default)]
@@ -59,7 +60,9 @@ impl Turn {
 pub(crate) struct Backend {
     pub client: Client,
     pub copies: Copies,
-    /// Each key begins with [`Client::app_changes`].
+    /// Those that only [`Self::follow_app`] may have seen.
+    app_changes: AtomicU64,
+    /// Each key begins with a count of the changes of app.
     keys: Option<Cache<(u64, Hash), Key>>,
     secrets: Option<Cache<(u64, String), Secret>>,
     histories: Option<Cache<(u64, String), Option<History>>>,
@@ -72,6 +75,7 @@ impl Backend {
     pub fn new(client: Client, caching: Caching) -> Self {
         Self {
             client,
+            app_changes: AtomicU64::new(0),
             keys: (caching.keys).map(|lifetime| Cache::new(lifetime, CACHED_KEYS)),
             secrets: (caching.secrets).map(|lifetime| Cache::new(lifetime, CACHED_SECRETS)),
             histories: (caching.secrets).map(|lifetime| Cache::new(lifetime, CACHED_SECRETS)),
@@ -83,7 +87,24 @@ impl Backend {
 
     /// What was cached for a former app is found no more, nor is what was on its way at the change.
     fn for_app<K>(&self, key: K) -> (u64, K) {
-        (self.client.app_changes(), key)
+        let changes = self.client.app_changes() + self.app_changes.load(Relaxed);
+        (changes, key)
+    }
+
+    /// A node before 0.4.0 names the app only when it is asked.
+    pub async fn follow_app(&self) {
+        let mut recent = None;
+        while self.keys.is_some() || self.secrets.is_some() {
+            if let Ok(Some(app)) = self.client.app_by_status().await {
+                // A change counts twice, since a connection of the former app may answer once more.
+                let last_two = recent.get_or_insert_with(|| [app.clone(), app.clone()]);
+                if last_two.iter().any(|it| *it != app) {
+                    self.app_changes.fetch_add(1, Relaxed);
+                }
+                last_two[0] = std::mem::replace(&mut last_two[1], app);
+            }
+            sleep(ASK_FOR_APP_EVERY).await;
+        }
     }
 
     pub async fn derive(&self, request: &DeriveRequest<'_>) -> Result<Key, Error> {

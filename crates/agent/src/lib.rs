@@ -72,7 +72,7 @@ pub async fn serve(listener: Listener, client: Client, caching: Caching, stop: i
     };
     let adopt = agent.backend.copies.adopt_all(&agent.backend);
     tokio::select! {
-        _ = async { tokio::join!(accept, adopt) } => {}
+        _ = async { tokio::join!(accept, adopt, agent.backend.follow_app()) } => {}
         _ = stop => {}
     }
     drop(listener);

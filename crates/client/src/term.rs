@@ -5,7 +5,7 @@ use std::time::Duration;
 use kedge_core::{
     ids::Hash,
     login::{BACKDATE, RENEWABLE},
-    policy::split_uri,
+    policy::{Access, split_uri},
 };
 use rand::RngExt;
 use x509_parser::extensions::GeneralName;
@@ -34,10 +34,19 @@ impl Credential {
 
     /// The master secret that its certificate names.
     pub(crate) fn secret(&self) -> Option<Hash> {
+        self.in_uri(|uri| split_uri(uri)?.1)
+    }
+
+    /// The app that its certificate names. Only a mapping can give it another.
+    pub(crate) fn app(&self) -> Option<Box<str>> {
+        self.in_uri(|uri| Some(Access::split_uri(split_uri(uri)?.0)?.0.as_str().into()))
+    }
+
+    fn in_uri<T>(&self, find: impl Fn(&str) -> Option<T>) -> Option<T> {
         let (_, certificate) = x509_parser::parse_x509_certificate(self.certificate()).ok()?;
         let names = certificate.subject_alternative_name().ok()??;
         names.value.general_names.iter().find_map(|it| match it {
-            GeneralName::URI(uri) => split_uri(uri)?.1,
+            GeneralName::URI(uri) => find(uri),
             _ => None,
         })
     }

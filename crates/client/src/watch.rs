@@ -45,13 +45,16 @@ impl Client {
     }
 
     /// As the nodes take its certificate, if that can change.
-    async fn app_by_status(&self) -> Result<Option<Box<str>>, Error> {
+    #[doc(hidden)]
+    pub async fn app_by_status(&self) -> Result<Option<Box<str>>, Error> {
         if !self.session.may_change_app() {
             return Ok(None);
         }
         let status = self.status().await?.json;
         let rest = status.split_once(r#""app":""#).map(|it| it.1);
-        Ok(rest.and_then(|it| it.split('"').next()).map(Box::from))
+        let named = rest.and_then(|it| it.split('"').next()).map(Box::from);
+        // A node before 0.3.0 does not name it here either.
+        Ok(named.or_else(|| self.session.certified_app.lock().clone()))
     }
 }
 

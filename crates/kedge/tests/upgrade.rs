@@ -8,6 +8,7 @@ use std::{
     process::Command,
     sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     thread,
+    time::{Duration, Instant},
 };
 
 use common::{Cluster, Curl, KEDGE, Ran, Run, Running, Server, wait_for, wait_until};
@@ -344,22 +345,66 @@ fn a_new_agent_on_the_first_releases_nodes_names_the_cause_and_is_not_healthy() 
     assert_eq!(get("/v1/sys/health").status, 503);
 }
 
-#[test]
-fn a_new_agents_folder_follows_its_certificate_into_another_app_at_the_last_releases_nodes() {
-    let cluster = Cluster::of_release(&Old::last().executable);
-    let apps = ["demo", "other"].map(|app| {
+/// Gives a new agent a certificate of the app `demo`, and then one of `other`, until its folder and caches follow.
+fn move_an_agent(cluster: &Cluster, [first, second]: [PathBuf; 2], patience: Duration) {
+    for app in ["demo", "other"] {
         cluster.curl(app, 0).put("db/key", app).ok();
-        &cluster.manifest.apps[app]
-    });
+    }
+    let own = cluster.manifest.apps["demo"].profile.with_extension("pem");
+    fs::rename(first, &own).unwrap();
     let (mut command, folder) = (cluster.kedge("demo"), cluster.path("db"));
     command.args(["agent", "--render", &format!("db/={}", folder.display())]);
+    command.args(["--cache-keys", "9000", "--cache-secrets", "9000"]);
     command.arg("--socket").arg(cluster.path("agent.sock"));
     let _agent = Running::start(&mut command, &cluster.path("agent.log"));
-    let has = |value| fs::read_to_string(folder.join("key")).is_ok_and(|it| it == value);
-    wait_until("the first app's file", || has("demo"));
-    let [first, second] = apps.map(|it| it.profile.with_extension("pem"));
-    fs::rename(second, first).unwrap();
-    wait_until("the second app's file", || has("other"));
+    let agent = Curl::through(&cluster.path("agent.sock"));
+    let has = |value: &str| {
+        fs::read_to_string(folder.join("key")).is_ok_and(|it| it == value)
+            && agent.get("db/key").body == value.as_bytes()
+    };
+    wait_until("the first app's secret", || has("demo"));
+    let former = agent.derive("key").ok();
+    fs::rename(second, own).unwrap();
+    let end = Instant::now() + patience;
+    while !has("other") || agent.derive("key").ok() == former {
+        assert!(Instant::now() < end, "it keeps what was the former app's");
+        thread::sleep(Duration::from_millis(200));
+    }
+}
+
+#[test]
+fn a_new_agent_follows_its_certificate_into_another_app_at_older_nodes() {
+    for old in [Old::second(), Old::last()] {
+        let cluster = Cluster::of_release(&old.executable);
+        let pem = |app: &str| cluster.manifest.apps[app].profile.with_extension("pem");
+        let patience = Duration::from_secs(120);
+        move_an_agent(&cluster, ["demo", "other"].map(pem), patience);
+    }
+}
+
+/// A known issue: see journal/bugs/older-nodes-name-no-app.md.
+#[test]
+#[should_panic(expected = "it keeps what was the former app's")]
+fn known_issue_before_0_3_0_nothing_names_the_app_of_your_own_cas_client() {
+    let old = Old::second();
+    let cluster = Cluster::of_release(&old.executable);
+    let make = |options: &str| {
+        let new = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes";
+        let mut shell = Command::new("sh");
+        shell.current_dir(cluster.path(""));
+        shell.args(["-c", &format!("{new} {options}")]).run().ok();
+    };
+    make("-subj /CN=ca -keyout ca.key -out ca.crt -addext keyUsage=keyCertSign");
+    let pems = ["demo", "other"].map(|app| {
+        make(&format!(
+            "-subj /CN=web -keyout {app}.pem -CA ca.crt -CAkey ca.key -addext basicConstraints=CA:FALSE \
+            -addext subjectAltName=URI:spiffe://a/{app} -out crt && cat crt >>{app}.pem"
+        ));
+        cluster.path(&format!("{app}.pem"))
+    });
+    let ca = cluster.path("ca.crt").display().to_string();
+    (old.admin(&cluster, &["ca", "add", &ca, "--map", "spiffe://a/{app}"])).ok();
+    move_an_agent(&cluster, pems, Duration::from_secs(20));
 }
 
 #[test]

@@ -276,7 +276,7 @@ class Client:
         self, prefix: str = "", after: int | None = None
     ) -> Generator[Change, None, None]:
         """Every change after version `after`, or after this call, once and in order. It waits out outages."""
-        app = App(lambda: str(self._json("GET", "/v1/status")["app"]))
+        app = App()
         after = self._now(prefix, app) if after is None else after
         return self._changes(prefix, after, app)
 

@@ -1,5 +1,6 @@
 """Requests, with retries that move on to the next server."""
 
+import json
 import random
 import socket
 import ssl
@@ -68,15 +69,11 @@ class Directory(Protocol):
 class App:
     """Whose secrets a watch follows. Its version would be as good in any other app."""
 
-    def __init__(self, ask: Callable[[], str]) -> None:
-        """`ask` is for servers before 0.4.0, whose streams do not name it."""
-        self._ask = ask
-        self._name: str | None = None
+    _name: str | None = None
 
-    def stays(self, response: HTTPResponse) -> bool:
-        name = response.headers.get("Kedge-App") or self._ask()
+    def stays(self, name: str | None) -> bool:
         self._name = self._name or name
-        return name == self._name
+        return name in (self._name, None)
 
 
 class UnixConnection(HTTPConnection):
@@ -187,7 +184,8 @@ class Transport:
                     with connection.getresponse() as response:
                         if response.status != 200:
                             raise parse_error(response.read())
-                        if not app.stays(response):
+                        named = response.headers.get("Kedge-App")
+                        if not app.stays(named or self._app_at(server, patience)):
                             break
                         too_old = failures = 0
                         sock.settimeout(SOCKET_TIMEOUT)
@@ -224,6 +222,20 @@ class Transport:
 
     def close(self) -> None:
         self._servers.close()
+
+    def _app_at(self, server: Server, patience: float) -> str | None:
+        """For a server before 0.4.0. Like its stream, this connection is new: older ones may be a former app's."""
+        with closing(self._connect(server, patience)) as connection:
+            connection.sock.settimeout(patience)
+            connection.request("GET", "/v1/status", headers=self._headers)
+            with connection.getresponse() as response:
+                if response.status != 200:
+                    raise parse_error(response.read())
+                name: str | None = json.load(response).get("app")
+            # Before 0.3.0 it does not name it here either.
+            if not name and isinstance(connection, Connection):
+                return connection.certified_app()
+            return name
 
     def _begin(self) -> None:
         if self._directory:
