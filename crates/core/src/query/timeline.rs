@@ -85,6 +85,7 @@ impl Turn {
     pub fn of(entry: &Entry<'_>, former: Option<Former>, block_s: u32) -> Self {
         let seconds = |time_ms: u64| u32::try_from(time_ms / 1000).unwrap_or(u32::MAX);
         let known = |end_ms: Option<u64>| end_ms.map(seconds).map_or(End::Never, End::At);
+        let hidden = former.filter(|it| !it.was_shown).map(|_| Shown::Nothing);
         let (newest, before, end) = match entry {
             Entry::Puts(record) => {
                 let newest = record.puts.newest().expect("it has a revision");
@@ -110,7 +111,7 @@ impl Turn {
                     _ => {
                         let untold = end_s.map_or(End::Never, |_| End::Unknown);
                         let end = former.map_or(untold, |it| known(it.expires_ms));
-                        return Self::of_put(&newest, older.next().map(Shown::of), end);
+                        return Self::of_put(&newest, older.next().map(Shown::of).or(hidden), end);
                     }
                 };
                 let before = Some(before);
@@ -125,7 +126,7 @@ impl Turn {
             Entry::Whole(_) => {
                 return Self {
                     time_s: block_s,
-                    before: former.filter(|it| !it.was_shown).map(|_| Shown::Nothing),
+                    before: hidden,
                     after: Shown::Nothing,
                     end: End::Unknown,
                     erases: true,
