@@ -2,6 +2,7 @@
 
 use std::{
     path::PathBuf,
+    pin::pin,
     sync::{Arc, LazyLock, atomic::AtomicU64},
     time::Duration,
 };
@@ -15,7 +16,12 @@ use prometheus_client::{
     registry::Registry,
 };
 use rustix::process::Signal;
-use tokio::{net::TcpListener, sync::mpsc, task::JoinSet, time::sleep};
+use tokio::{
+    net::TcpListener,
+    sync::mpsc,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 
 use crate::{
     folders::{News, Rendering},
@@ -23,7 +29,9 @@ use crate::{
 };
 
 /// A fleet's pings must stay far fewer than its requests.
-const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+const PROBE_INTERVAL: Duration = Duration::from_secs(4);
+/// Enough to fail over to another node.
+const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// Served or not found, the caller's fault, forbidden, and the cluster's.
@@ -91,11 +99,13 @@ impl Duties {
             let (health, changed, client) = (health.clone(), changed.clone(), client.clone());
             tasks.spawn(async move {
                 let stale = |why| Some(format!("{:?} is not current: {why}", rendering.folder));
-                let mut last = None;
+                // The claim outlasts a failure, or another prefix's agent could take the folder in an outage.
+                let (mut last, mut claim) = (None, None);
                 let mut hear = |news: News<'_>| match news {
                     News::Current => health.note(part, None),
                     News::Late => health.note(part, stale("it waits for the cluster".into())),
                     News::Installed(it) => {
+                        claim.clone_from(&it.claim);
                         health.renders.inc_by(it.is_new.into());
                         // Another renderer may have made these files, or an earlier agent.
                         let is_change = match last.replace(it.digest) {
@@ -137,7 +147,16 @@ impl Health {
 
     async fn probe(self: Arc<Self>, client: Client) {
         loop {
-            let failure = client.ready().await.err();
+            let mut ping = pin!(client.ready());
+            let failure = match timeout(PROBE_PATIENCE, &mut ping).await {
+                Ok(answer) => answer.err(),
+                Err(_) => {
+                    if self.served.get() == 1 {
+                        self.note(0, Some("no node answers this agent in time".into()));
+                    }
+                    ping.await.err()
+                }
+            };
             self.expires.set(client.expires_ms().unwrap_or(0) / 1000);
             let pause = if failure.is_some() {
                 RETRY_PAUSE

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use kedge_client::{Client, Code, Selection, patiently};
 use tokio::{
     task::spawn_blocking,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use crate::volume::{Files, Installed, Volume};
@@ -83,6 +83,8 @@ impl Rendering {
             Err(error) if error.code == Code::Forbidden => Err(error),
             started => Ok(started?),
         };
+        // No change that the folder lacks has waited for longer than since then.
+        let mut since = Instant::now();
         let (mut installed, mut version) = self.render(client, has_service).await?;
         tell(News::Installed(&installed));
         let (mut watch, mut is_due, mut starts) = (watch?, false, 1);
@@ -91,14 +93,25 @@ impl Rendering {
             is_due |= self.prefix.starts_with('@') && starts != watch.starts();
             starts = watch.starts();
             if is_due {
-                let render = self.render(client, has_service);
-                (installed, version) = unless_late(render, &mut tell).await?;
+                let (began, render) = (Instant::now(), self.render(client, has_service));
+                (installed, version) = unless_late(since, render, &mut tell).await?;
                 tell(News::Installed(&installed));
+                since = began;
             }
-            tell(News::Current);
-            // Without its heartbeats, a change may be waiting.
-            let changes = unless_late(watch.next(), &mut tell).await?.changes;
-            is_due = changes.iter().any(|it| it.version > version);
+            if since.elapsed() < LATE {
+                tell(News::Current);
+            }
+            let next = match timeout(Duration::ZERO, watch.next()).await {
+                Ok(has_waited) => has_waited,
+                Err(_) => {
+                    tell(News::Current);
+                    // Without its heartbeats, a change may be waiting.
+                    let next = unless_late(Instant::now(), watch.next(), &mut tell).await;
+                    since = Instant::now();
+                    next
+                }
+            };
+            is_due = next?.changes.iter().any(|it| it.version > version);
             if is_due {
                 sleep(SETTLE).await;
             } else if installed.may_be_altered() {
@@ -109,9 +122,13 @@ impl Rendering {
     }
 }
 
-async fn unless_late<T>(work: impl Future<Output = T>, tell: &mut impl FnMut(News<'_>)) -> T {
+async fn unless_late<T>(
+    since: Instant,
+    work: impl Future<Output = T>,
+    tell: &mut impl FnMut(News<'_>),
+) -> T {
     let mut work = pin!(work);
-    match timeout(LATE, &mut work).await {
+    match timeout_at(since + LATE, &mut work).await {
         Ok(done) => done,
         Err(_) => {
             tell(News::Late);

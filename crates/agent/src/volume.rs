@@ -9,6 +9,7 @@ use std::{
     io,
     os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
+    sync::Arc,
     time::SystemTime,
 };
 
@@ -55,7 +56,7 @@ pub(crate) struct Installed {
     stamped: BTreeSet<PathBuf>,
     stamps: Stamps,
     /// A shared lock on the version, which tells other prefixes' renderers that it is in use.
-    _kept: Option<File>,
+    pub claim: Option<Arc<File>>,
 }
 
 /// Of the folder, its version and the folders in that, which change when a name in them does.
@@ -132,8 +133,9 @@ impl Volume {
             version,
             stamps: stamps(&stamped),
             stamped,
-            _kept: (File::open(folder.join(CURRENT)).ok())
-                .filter(|it| it.try_lock_shared().is_ok()),
+            claim: (File::open(folder.join(CURRENT)).ok())
+                .filter(|it| it.try_lock_shared().is_ok())
+                .map(Arc::new),
             folder: folder.clone(),
             names: files.into_keys().collect(),
         })

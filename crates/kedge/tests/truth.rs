@@ -283,14 +283,7 @@ fn six_in_an_outage(method: &str, path: &str, body: &str) -> [String; 6] {
 fn an_agent_is_not_ready_while_a_change_waits_for_the_rate() {
     let (cluster, metrics) = (Cluster::start(), format!("{}:9100", own_ip()));
     let _agent = agent(&cluster, &format!("--render db/=db --metrics {metrics}"));
-    let is_ready = || {
-        let url = format!("http://{metrics}/readyz");
-        Command::new("curl")
-            .args(["-sf", "--noproxy", "*", &url])
-            .run()
-            .code
-            == Some(0)
-    };
+    let is_ready = || is_ready(&metrics);
     wait_until("the agent", is_ready);
     use_up_reads(&cluster);
     put(&cluster, "demo", "db/key", "one");
@@ -398,6 +391,20 @@ fn a_folder_is_given_to_another_prefix_only_once_its_agent_has_stopped() {
 }
 
 #[test]
+fn an_agent_that_is_refused_keeps_its_folder_from_another_prefix() {
+    let cluster = Cluster::start();
+    admin(&cluster, "app issue demo --instance first --out first.toml");
+    put(&cluster, "demo", "db/db-key", "one");
+    let _first = agent(&cluster, "--profile first.toml --render db/=folder");
+    await_file(&cluster, "folder/db-key", "one");
+    admin(&cluster, "app revoke demo --instance first");
+    let log = || fs::read_to_string(cluster.path("agent.log")).unwrap();
+    wait_until("its watch to fail", || log().contains("revoked"));
+    let other = "k agent --once --render mail/=folder";
+    shell(&cluster, other).run().fails(1, "another prefix");
+}
+
+#[test]
 fn login_goes_on_from_a_renewal_that_the_profile_cannot_keep() {
     let cluster = Cluster::start();
     admin(&cluster, "ca renewals on");
@@ -425,6 +432,17 @@ fn login_goes_on_from_a_renewal_that_the_profile_cannot_keep() {
     assert_eq!(login("job.toml"), issued);
 }
 
+fn a_second_between_writes(cluster: &Cluster) -> u64 {
+    let now = || {
+        put(cluster, "demo", "clock", "tick");
+        let history = shell(cluster, "k history clock --json").run().json();
+        history["versions"][0]["written"].as_u64().unwrap()
+    };
+    let time = now();
+    wait_until("a later second", || now() > time);
+    time
+}
+
 /// A client that may not watch is as blind as one that goes back further than the nodes remember.
 #[test]
 #[should_panic(expected = "the erased secret is not named")]
@@ -432,14 +450,8 @@ fn known_issue_a_rollback_without_the_recent_changes_misses_an_erased_secret() {
     let cluster = Cluster::start();
     admin(&cluster, "app role demo ops --list db/ --write db/");
     admin(&cluster, "app issue demo --role ops --out ops.toml");
-    let now = || {
-        put(&cluster, "demo", "clock", "tick");
-        let history = shell(&cluster, "k history clock --json").run().json();
-        history["versions"][0]["written"].as_u64().unwrap()
-    };
     put(&cluster, "demo", "db/erased", "one");
-    let time = now();
-    wait_until("a later second", || now() > time);
+    let time = a_second_between_writes(&cluster);
     shell(&cluster, "k delete db/erased").run().ok();
     let rollback = format!("k --profile ops.toml rollback db/ --to {time} --dry-run");
     let ran = shell(&cluster, &rollback).run();
@@ -598,6 +610,74 @@ fn a_prune_at_a_terminal_asks_before_it_erases() {
     let line = format!(r#"echo no | script -qec "'$0' {prune} --yes" /dev/null"#);
     shell(&cluster, &line).run().ok();
     assert_eq!(shell(&cluster, "k list").run().ok(), "");
+}
+
+fn is_ready(metrics: &str) -> bool {
+    let url = format!("http://{metrics}/readyz");
+    let mut curl = Command::new("curl");
+    curl.args(["-sf", "--noproxy", "*", &url]).run().code == Some(0)
+}
+
+#[test]
+fn a_slow_render_that_lacks_a_change_does_not_make_an_agent_ready() {
+    let (cluster, metrics) = (Cluster::start(), format!("{}:9100", own_ip()));
+    let large = |name: usize| {
+        put(
+            &cluster,
+            "demo",
+            &format!("db/z{name}"),
+            &"x".repeat(60_000),
+        )
+    };
+    (0..40).for_each(large);
+    let _agent = agent(&cluster, &format!("--render db/=db --metrics {metrics}"));
+    wait_until("the agent", || is_ready(&metrics));
+    admin(&cluster, "app rates demo --reads 1");
+    wait_until("a slow render", || {
+        large(0);
+        thread::sleep(std::time::Duration::from_secs(4));
+        !is_ready(&metrics)
+    });
+    put(&cluster, "demo", "db/password", "new");
+    thread::sleep(std::time::Duration::from_secs(4));
+    admin(&cluster, "app rates demo --reads 3");
+    wait_until("the agent", || is_ready(&metrics));
+    assert!(cluster.path("db/password").exists());
+}
+
+#[test]
+fn an_agent_is_not_ready_before_its_ping_has_timed_out() {
+    let (cluster, metrics) = (Cluster::start(), format!("{}:9100", own_ip()));
+    let _agent = agent(&cluster, &format!("--metrics {metrics}"));
+    wait_until("the agent", || is_ready(&metrics));
+    let nodes = &cluster.manifest.nodes;
+    nodes.iter().for_each(|it| signal(it.pid, Signal::STOP));
+    wait_until("it to fail", || !is_ready(&metrics));
+    let log = fs::read_to_string(cluster.path("agent.log")).unwrap();
+    nodes.iter().for_each(|it| signal(it.pid, Signal::CONT));
+    assert!(log.contains("no node answers this agent in time"), "{log}");
+    wait_until("the agent", || is_ready(&metrics));
+}
+
+#[test]
+fn a_rollback_hides_a_deleted_secret_of_which_the_next_write_left_nothing() {
+    let cluster = Cluster::start();
+    let (_agent, curl) = (agent(&cluster, ""), Curl::through(&cluster.path("socket")));
+    let vault = |method, path: &str, body: &str| {
+        let path = format!("/v1/secret/{path}");
+        curl.request(method, &path, &[], body.as_bytes()).status
+    };
+    wait_until("the setting", || {
+        vault("POST", "config", r#"{"max_versions": 1}"#) == 204
+    });
+    let write = || assert_eq!(vault("POST", "data/db/old", r#"{"data": {"a": "b"}}"#), 200);
+    write();
+    assert_eq!(vault("DELETE", "data/db/old", ""), 204);
+    let time = a_second_between_writes(&cluster);
+    write();
+    let rollback = format!("k rollback db/ --to {time} --yes");
+    shell(&cluster, &rollback).run().ok();
+    assert_eq!(curl.get("db/old").status, 404);
 }
 
 #[test]
