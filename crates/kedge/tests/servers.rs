@@ -2,14 +2,13 @@
 
 mod common;
 
-use std::{
-    fs,
-    net::TcpListener,
-    path::{Path, PathBuf},
-    process::Command,
-};
+use std::{fs, net::TcpListener, path::Path, process::Command};
 
-use common::{Cluster, KEDGE, Run, Running, Server, signal, wait_until};
+use common::{
+    Cluster, KEDGE, Run, Running,
+    settings::{await_ready, config_of, reconfigure},
+    signal, wait_until,
+};
 use kedge_server::config::{ConfigFile, NodeConfig, ReplicaConfig};
 use rustix::process::Signal;
 
@@ -157,31 +156,6 @@ fn status_shows_a_clone_of_the_replica_that_answers() {
     });
     drop(clone);
     cluster.await_safe();
-}
-
-fn config_of(server: &Server) -> PathBuf {
-    server.data.with_file_name("server.toml")
-}
-
-fn reconfigure(cluster: &mut Cluster, node: usize, change: impl FnOnce(&mut NodeConfig)) {
-    let node = cluster.manifest.nodes[node].clone();
-    let mut config = NodeConfig::load(&config_of(&node)).unwrap();
-    change(&mut config);
-    config.save(&config_of(&node)).unwrap();
-    cluster.kill(&node);
-    cluster.restart(&node);
-    await_ready(&node);
-}
-
-fn await_ready(server: &Server) {
-    let mut curl = Command::new("curl");
-    curl.args([
-        "-sf",
-        "--noproxy",
-        "*",
-        &format!("{}/readyz", server.metrics),
-    ]);
-    wait_until("a server to be ready", || curl.run().code == Some(0));
 }
 
 fn rewrite_files(folder: &Path, change: fn(&[u8]) -> Vec<u8>) {

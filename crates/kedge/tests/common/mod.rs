@@ -6,6 +6,7 @@ mod cluster;
 mod http;
 mod load;
 mod process;
+pub mod settings;
 
 use std::{
     thread,

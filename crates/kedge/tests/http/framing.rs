@@ -1,6 +1,6 @@
 //! Requests that share a connection, and answers that come early or are never read.
 
-use std::{convert::Infallible, process::Command};
+use std::{convert::Infallible, num::NonZeroUsize, process::Command};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt as _, Full};
@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use crate::{
-    common::{Cluster, Run as _, wait_until},
+    common::{Cluster, Run as _, settings::reconfigure, wait_until},
     plain::{self, HTTP_1, HTTP_2, Plain, block_on, metric},
 };
 
@@ -128,7 +128,9 @@ fn pipelined_requests_are_answered_in_order_and_a_refused_body_is_no_request() {
 
 #[test]
 fn answers_that_are_never_read_count_in_their_apps_memory_until_it_is_cut_off() {
-    let cluster = Cluster::start();
+    let mut cluster = Cluster::start();
+    // Memory grows with the threads, and must fill before the first reader is cut off, also on a busy machine.
+    reconfigure(&mut cluster, 0, |it| it.threads = NonZeroUsize::new(1));
     let requests = vec![json!({"path": "a", "length": 1024}); 1000];
     let body = json!({"requests": requests}).to_string();
     let request = format!(
