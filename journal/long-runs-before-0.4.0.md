@@ -12,7 +12,7 @@ Seeds 0 to 99,999 took 505 simulated hours. Seven failed. None lost a write or g
 | 42306 | Cluster time was 971 ms ahead | One replica was cut off, one was outvoted for a wrong clock, and the third's clock stepped 1.2 s. The oracle counts only the third as lying | Two wrong clocks of three are outside the promise. The oracle was left strict |
 | 62120, 70929 | No majority of members | One of the first two members was revoked just after the genesis. The simulated admin does not run `node remove` then | The scenario went past its own budget. Left |
 | 98630 | A read was judged by a time 2.5 s old, against a bound of 2.5 | Cuts delivered two slots' votes late, and a vote is aged from its arrival. From the trace, one was a dead process's, and took the place of its successor's | [Fixed](bugs/a-dead-process-outvoted-its-successor.md) |
-| 67878 | `recover --accept-loss` waited for one node that never opened its disk. `status` named it, and said to stop it | Not found | **Open** |
+| 67878 | `recover --accept-loss` waited for one node that never opened its disk. `status` named it, and said to stop it | [Its disk had only a claim](bugs/a-claim-held-up-a-recovery.md) | Fixed. With that change alone on f602a0b4, the seed passes |
 
 In seeds 21871, 34893, 65311 and 72931 the admin overruled a doubt, and nothing was lost. That is within the allowed one in 20,000. They were not traced.
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kedge_core::{ids::Nonce, status::Refusal};
 use kedge_registry::admin::{Action, Recover, Revocation};
-use kedge_store::Tuning;
+use kedge_store::{Disk, Tuning};
 use kedge_testkit::MemDisk;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::{
     Promise,
     clients::{Kind, Load},
-    disasters::{copy_disks, order_recovery, restart_from, revoke_a_client},
+    disasters::{copy_disks, order_recovery, recovery, restart_from, revoke_a_client},
     progress::PATIENCE,
     violation::Checked,
     world::{Ending, Layout, World, clock::true_wall_ms, keys::measurement, network::Cut},
@@ -336,4 +336,21 @@ fn known_issue_a_rollback_is_not_noticed_while_every_node_that_knows_better_is_o
             "older values are served"
         );
     }
+}
+
+/// Only a confirm makes a claim the anchored secret, and a recovery gives none.
+#[test]
+fn a_recovery_does_not_wait_for_a_node_whose_disk_has_only_a_claim() -> Checked {
+    let mut world = booting(3, 0);
+    let early = world.nodes().start;
+    while world.machines[early].disk.open("secret").is_err() {
+        world.run_for(SECOND / 1000)?;
+    }
+    let claim = (*world.machines[early].disk).clone();
+    world.await_service(PATIENCE)?;
+    world.run_for(3 * SECOND)?;
+    restart_from(&mut world, early, &claim);
+    world.order(Action::Recover(recovery(|it| it.accept_loss = true)));
+    world.await_orders()?;
+    world.demand_progress(PATIENCE)
 }

@@ -104,6 +104,11 @@ impl Secret {
         !self.is_held() && !self.file.is_unread()
     }
 
+    /// Whether the disk is known to have none that was anchored. No store opens with a claim, and only a confirm settles one.
+    pub fn lacks_anchored(&self) -> bool {
+        !self.file.is_unread() && self.file.get().is_none_or(|held| !held.anchored)
+    }
+
     pub fn is_wanted(&self) -> bool {
         !self.is_held() && self.settled.is_some_and(|state| state.hash().is_some())
     }

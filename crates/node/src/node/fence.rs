@@ -83,7 +83,7 @@ impl Node {
                     key_generation,
                 })
             }
-            None if self.secret.as_ref().is_some_and(|it| it.is_absent())
+            None if self.secret.as_ref().is_some_and(|it| it.lacks_anchored())
                 && !self.enrolment.lacks_noted_keys()
                 && saved.is_none_or(|it| self.enrolment.has_keys(&it.view)) =>
             {
