@@ -250,7 +250,22 @@ impl Node {
             Store::open_tolerating(disk, &self.keys, digest_key(), &seed, tuning, tolerate)
                 .unwrap();
         let glanced = kedge_store::last_applied(&*self.disk, &self.keys).unwrap();
-        assert_eq!(glanced, *self.store.applied());
+        // Where a start finds no header from its checkpoint on, a glance must give the last one before that.
+        let checkpoint = self
+            .files("index")
+            .into_iter()
+            .rfind(|it| !it.ends_with(".new"));
+        match checkpoint.filter(|_| self.height() == 0 && glanced.height > 0) {
+            None => assert_eq!(glanced, *self.store.applied()),
+            Some(checkpoint) => {
+                let mut without = Self::tuned(0, self.tuning.clone());
+                (without.disk, without.keys) = (Arc::new((*self.disk).clone()), self.keys.clone());
+                without.disk.remove(&checkpoint).unwrap();
+                without.reopen();
+                let earlier = kedge_store::last_applied(&*without.disk, &self.keys);
+                assert_eq!(glanced, earlier.unwrap());
+            }
+        }
     }
 
     pub fn crash(&mut self) {
