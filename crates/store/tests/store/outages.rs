@@ -286,10 +286,13 @@ fn a_start_knows_of_a_loss_although_the_first_of_many_lost_values_are_deleted() 
 
 #[test]
 fn a_disk_of_the_documented_size_is_mended_when_all_its_values_are_damaged() {
-    for (is_marker_hit, restarts) in [(false, false), (true, false), (true, true)] {
+    let large = Vec::from_iter((0..1000).map(|n| Write::Put(n, 2000)));
+    let small = Vec::from_iter((0..3000).map(|n| Write::Put(n * 1237 % 3000, 300)));
+    let harms = [(false, false), (true, false), (true, true)];
+    let cases = harms.map(|harm| [(harm, large.chunks(1)), (harm, small.chunks(10))]);
+    for ((is_marker_hit, restarts), blocks) in cases.into_iter().flatten() {
         let mut truth = Truth::default();
-        let writes = Vec::from_iter((0..3000).map(|n| Write::Put(n * 1237 % 3000, 300)));
-        writes.chunks(10).for_each(|it| drop(truth.block(it)));
+        blocks.for_each(|it| drop(truth.block(it)));
         let (source, mut node) = (Node::with(1, &truth), Node::with(2, &truth));
         let size = node.disk.used_bytes() * 8 / 5;
         node.disk.set_size(size);
