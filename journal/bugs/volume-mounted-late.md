@@ -20,12 +20,10 @@ After each sync, a replica checks that `registry.log` is still its file, and has
 So a replica that began on a log now leaves another one alone. The same tester showed that one failed read of the new files was final. It is now tried again. And a replica whose volume dropped for a moment exited if it could not write its log in the folder beneath. It now goes on in its old file, and tries at each write.
 
 **What is left.**
-- Such a replica writes to the hidden file until its next snapshot, so a power loss rolls it back. Stopping it would be right, but was not tried against the hosts that swap a running replica's log.
-  `known_issue_a_replica_that_began_on_an_old_log_writes_to_it_under_a_late_mount` shows it.
 - A volume without room for both states fills, and its node stays down until it is emptied: `known_issue_a_late_volume_must_hold_two_states`.
 - A lost value that only the volume has is found at the next start: `known_issue_a_lost_value_on_a_late_volume_is_found_only_after_a_restart`.
 
-The last two need the store to take the volume's segments in, as a start does. That was not tried.
+Both need the store to take the volume's segments in, as a start does. That was not tried.
 
 **What was weighed.** Numbers that grow with the log's height would order two sets of files with no audit. But they overlap when the height stands still, so the audit would still be needed. Removing the old files first would
 save room, but a crash would then leave the volume with neither state.
@@ -39,11 +37,7 @@ save room, but a crash would then leave the volume with neither state.
 anchored state for it. Below format 4, where no branches tell, another history's files passed for earlier ones and were removed. Now the branches alone decide where there are any, and files
 for which nothing vouches are set aside, which costs their room. `a_late_volume_whose_history_nothing_tells_is_kept` and `an_earlier_eras_files_are_passed_only_if_the_history_holds_them` show it.
 
-**Two more forms are open,** which that tester found too. Neither has had an attempt.
-- If the files under the mount point are a copy that was taken while the node ran, the volume's files have the same names, and are only longer. Strangers are known by name alone, so the
-  store takes them for damaged files of its own, saves its older state, and removes them. A file whose identity has changed should count as a stranger too.
-  `known_issue_a_late_volume_whose_files_have_known_names_is_erased` shows it.
-- A glance that fails is repeated for ever, so one bad sector keeps the store paused until a restart. That came with the fix for a glance that was given up too soon. After a few tries the node
-  should open the folder anew, since a start copes with bad sectors. `known_issue_a_bad_sector_on_a_late_volume_pauses_the_store_for_good` shows it.
+**Two more forms,** which that tester found too, and a replica that wrote under the mount, led to [one rule for both kinds of server](late-volume-erased-by-name.md).
 
 Below format 4, if every server starts on old files, the true state is now kept in `set-aside/`, but the old one is still served: nothing there tells the histories apart.
+`known_issue_until_the_raise_a_late_volumes_history_is_passed_if_it_is_the_shorter` shows it.

@@ -8,7 +8,7 @@ use std::{
     sync::{Arc, mpsc::SyncSender},
 };
 
-use kedge_folder::Folder;
+use kedge_folder::{Folder, Identity, if_found};
 use parking_lot::Mutex;
 
 use crate::{batch::Header, files::Name};
@@ -31,7 +31,7 @@ impl Sink {
         mut batches: impl Iterator<Item = &'a [u8]>,
     ) -> io::Result<()> {
         let (name, mut file) = match self.file.take() {
-            Some((name, file)) if name.chain == first.chain && self.has_room(&file)? => {
+            Some((name, file)) if name.chain == first.chain && self.has_room(name, &file)? => {
                 (name, file)
             }
             _ => self.create(Name::of(first))?,
@@ -52,9 +52,13 @@ impl Sink {
         Ok((name, file))
     }
 
-    /// A file that has been deleted has no room either.
-    fn has_room(&self, file: &File) -> io::Result<bool> {
+    /// A file that has been deleted, or hidden by a mount, has no room either.
+    fn has_room(&self, name: Name, file: &File) -> io::Result<bool> {
+        let named = Folder::open_within(&self.folder).and_then(|it| it.file(&name.to_string()));
+        let (named, ours) = (named.and_then(|it| Identity::of(&it)), Identity::of(file)?);
+        // Other errors, such as too many open files, say nothing about it.
+        let is_in_place = if_found(named).map_or(true, |it| it == Some(ours));
         let facts = file.metadata()?;
-        Ok(facts.len() < self.file_bytes && facts.nlink() > 0)
+        Ok(facts.len() < self.file_bytes && facts.nlink() > 0 && is_in_place)
     }
 }

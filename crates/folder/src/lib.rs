@@ -3,6 +3,7 @@
 use std::{
     fs::File,
     io::{self, Read},
+    os::unix::fs::MetadataExt,
     path::Path,
 };
 
@@ -15,6 +16,16 @@ const FOLDER: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 
 /// Its methods take the names of its own entries, so no path is resolved twice.
 pub struct Folder(File);
+
+/// Tells a file or a folder from another that has taken its name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Identity(u64, u64);
+
+impl Identity {
+    pub fn of(file: &File) -> io::Result<Self> {
+        file.metadata().map(|it| Self(it.dev(), it.ino()))
+    }
+}
 
 impl Folder {
     /// The path itself is its owner's choice, and may be a link.
@@ -133,6 +144,10 @@ impl Folder {
     /// Gives an entry the same name in `other` too.
     pub fn link_into(&self, name: &str, other: &Self) -> io::Result<()> {
         Ok(fs::linkat(&self.0, name, &other.0, name, AtFlags::empty())?)
+    }
+
+    pub fn identity(&self) -> io::Result<Identity> {
+        Identity::of(&self.0)
     }
 
     pub fn sync(&self) -> io::Result<()> {

@@ -12,7 +12,7 @@ use kedge_core::{
 };
 use rand::CryptoRng;
 
-use crate::{Beginning, StartError, Store, Ticket, state::State};
+use crate::{Beginning, Config, StartError, Store, Ticket, state::State};
 
 const MAGIC: &[u8] = b"kedge registry log\n";
 
@@ -48,6 +48,26 @@ pub fn first_log_from(
 pub fn is_own_log(root: &RegistryRoot, sealing_key: &SecretKey, file: &[u8]) -> bool {
     let records = LogFile::new(Format::NEWEST, root, sealing_key).open(file);
     records.is_ok_and(|records| !records.is_empty())
+}
+
+/// Says of a log file and this replica's own whether the first has what the second lacks, by the test that makes a key node object.
+pub fn log_judge(config: &Config) -> impl Fn(&[u8], &[u8]) -> bool + Send + use<> {
+    let trust = config.trust.clone();
+    let file = LogFile::new(trust.charter.format, &config.root, &config.sealing_key);
+    move |found, own| {
+        let state_in = |log| -> Result<State, StartError> {
+            let mut state = State::blank(&trust);
+            kedge_consensus::replay(&file.open(log)?, &mut state)?;
+            Ok(state)
+        };
+        // What this release can't read, a later one may have written.
+        let (Ok(found), Ok(own)) = (state_in(found), state_in(own)) else {
+            return true;
+        };
+        let seen = found.stamp(0).mark();
+        !found.blank
+            && (own.blank || own.stamp(0).mark().is_behind(&seen) || own.view.has_dropped(&seen))
+    }
 }
 
 pub(crate) struct LogFile {

@@ -1,9 +1,12 @@
 //! What every server needs from the operating system: logs, limits, threads, ports, signals and clocks.
 
 use std::{
+    convert::identity,
     io::{self, IsTerminal},
     net::SocketAddr,
+    os::unix::process::CommandExt,
     pin::Pin,
+    process::Command,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -40,7 +43,26 @@ pub(crate) fn run(server: impl Future<Output = Result<()>> + Send + 'static) -> 
     // Waking a task costs no system call, which waking the future in `block_on` does.
     let outcome = runtime.block_on(runtime.spawn(server));
     runtime.shutdown_background();
-    outcome?
+    match outcome? {
+        Err(error) if error.is::<FolderReplaced>() => {
+            tracing::warn!("starts again, since {FolderReplaced}");
+            Err(anyhow::Error::from(start_again()).context(FolderReplaced))
+        }
+        outcome => outcome,
+    }
+}
+
+/// A server that ends with this starts again, since only a start takes in all that a folder has.
+#[derive(Debug, thiserror::Error)]
+#[error("its data directory now holds another state, as when a volume is mounted late")]
+pub(crate) struct FolderReplaced;
+
+/// In this process, so that it needs no supervisor. Returns only if that fails.
+fn start_again() -> io::Error {
+    let program = std::env::current_exe().map(Command::new);
+    program.map_or_else(identity, |mut it| {
+        it.args(std::env::args_os().skip(1)).exec()
+    })
 }
 
 /// Starts `count` threads that last as long as the process, and up to `blocking` more while there is blocking work.

@@ -21,6 +21,7 @@ use kedge_core::{
     log::{Block, ValueRef},
     wire,
 };
+use kedge_folder::if_found;
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
@@ -277,7 +278,8 @@ impl DataFile {
         let open = || -> io::Result<_> {
             let (named, mut marker) = (disk.reopen(&self.name, &self.marker)?, [0; 8]);
             named.read_at(0, &mut marker)?;
-            let is_like = marker == self.marker && named.size()? >= self.durable();
+            let size = named.size()?;
+            let is_like = marker == self.marker && (self.durable()..=self.size()).contains(&size);
             // A handle that works may have more than a file that has taken its name.
             let works = ours.read_at(0, &mut marker).and_then(|()| ours.identity());
             let is_better = works
@@ -291,6 +293,12 @@ impl DataFile {
         self.has_failed.store(false, SeqCst);
         *self.file.write() = Some(named);
         true
+    }
+
+    /// The size of the file under its name, if that has bytes which this one has not.
+    pub fn outgrown_by(&self, disk: &dyn Disk) -> io::Result<Option<u64>> {
+        let size = if_found(disk.open(&self.name).and_then(|it| it.size()))?;
+        Ok(size.filter(|it| *it > self.size()))
     }
 
     /// False if the file under `name` is gone, is another, or has fewer than `size` bytes.

@@ -14,13 +14,50 @@ use crate::{
 const FIRST_LOOK_BYTES: u64 = 16 << 10;
 
 /// What [`Store::applied`](crate::Store::applied) will be, in a time that does not grow with the store.
+/// If damage leaves a start without any header, this is still the last one that the log has.
 pub fn last_applied(disk: &dyn Disk, keys: &[SecretKey]) -> Result<Header, DiskError> {
     let names = disk.list()?;
     let files = names.iter().filter_map(|it| DataFile::recognize(it, keys));
-    last_among(disk, files.collect())
+    Ok(last_among(disk, &Vec::from_iter(files), applied_in)?.unwrap_or_else(Header::genesis))
 }
 
-pub(crate) fn last_among(disk: &dyn Disk, mut files: Vec<DataFile>) -> Result<Header, DiskError> {
+/// Where some files' log ends.
+#[derive(Default)]
+pub(crate) struct Ends {
+    pub applied: Header,
+    /// A later block. It may be anchored, since only the node that answers a write must mark that.
+    pub stored: Option<Header>,
+}
+
+pub(crate) fn ends_of(disk: &dyn Disk, files: &[DataFile]) -> Result<Ends, DiskError> {
+    let applied = last_among(disk, files, applied_in)?.unwrap_or_else(Header::genesis);
+    let stored = last_among(disk, files, stored_in)?.filter(|it| it.height > applied.height);
+    Ok(Ends { applied, stored })
+}
+
+type Pick = fn(Frame) -> Option<Header>;
+
+fn applied_in(frame: Frame) -> Option<Header> {
+    match frame {
+        Frame::Applied(header) => Some(header),
+        _ => None,
+    }
+}
+
+fn stored_in(frame: Frame) -> Option<Header> {
+    match frame {
+        Frame::Block { header, .. } => Some(header),
+        _ => None,
+    }
+}
+
+/// Or the header of a checkpoint that comes after it.
+fn last_among(
+    disk: &dyn Disk,
+    files: &[DataFile],
+    pick: Pick,
+) -> Result<Option<Header>, DiskError> {
+    let mut files = Vec::from_iter(files);
     files.sort_by_key(|file| (file.order, file.kind == Kind::Segment));
     for file in files.iter().rev() {
         match disk.open(&file.name) {
@@ -30,26 +67,24 @@ pub(crate) fn last_among(disk: &dyn Disk, mut files: Vec<DataFile>) -> Result<He
         let found = match (file.kind, file.read_frame(0).map(|it| it.frame)) {
             (_, Some(Frame::Start { applied, .. })) => Some(applied),
             (Kind::Checkpoint, _) | (_, Some(Frame::Loose(_))) => None,
-            (Kind::Segment, _) => last_in(file),
+            (Kind::Segment, _) => last_in(file, pick),
         };
         if let Some((_, error)) = file.take_failed_reads() {
             return Err(error);
         }
-        if let Some(header) = found {
-            return Ok(header);
+        if found.is_some() {
+            return Ok(found);
         }
     }
-    Ok(Header::genesis())
+    Ok(None)
 }
 
-fn last_in(segment: &DataFile) -> Option<Header> {
+fn last_in(segment: &DataFile, pick: Pick) -> Option<Header> {
     let (mut end, mut look, mut last) = (segment.durable(), FIRST_LOOK_BYTES, None);
     while end > 0 && last.is_none() {
         let start = end.saturating_sub(look);
         segment.read_stretch(start..end, |found| {
-            if let Frame::Applied(header) = found.frame {
-                last = Some(header);
-            }
+            last = pick(found.frame).or(last.take());
         });
         (end, look) = (start, 2 * look);
     }

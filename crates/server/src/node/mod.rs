@@ -14,7 +14,16 @@ mod expiry;
 mod guarding;
 mod log;
 
-use std::{net::SocketAddr, num::NonZeroUsize, path::Path, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    num::NonZeroUsize,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use kedge_api::monitor::Monitor;
@@ -26,7 +35,7 @@ use kedge_core::{
 use kedge_front::Front;
 use kedge_net::{Badge, Endpoint, Network};
 use kedge_node::{Event, Node, Setup};
-use kedge_store::FsDisk;
+use kedge_store::{Disk, FsDisk};
 use tokio::sync::{mpsc, watch};
 
 use self::driver::{Driver, Events, Outlets};
@@ -38,7 +47,7 @@ use crate::{
     files,
     genesis::Memory,
     metrics,
-    process::{self, StopSignals},
+    process::{self, FolderReplaced, StopSignals},
 };
 
 /// A few messages from each neighbour in the relay tree. Beyond this, links wait.
@@ -51,6 +60,7 @@ const DRAIN_LIMIT: Duration = Duration::from_secs(10);
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(3);
 /// With the drain, within the 30 s that orchestrators usually allow.
 const LEAVE_LIMIT: Duration = Duration::from_secs(18);
+const FOLDER_CHECK: Duration = Duration::from_millis(250);
 
 /// Serves until SIGTERM or SIGINT.
 pub fn run(config: &Path) -> Result<()> {
@@ -66,10 +76,10 @@ async fn serve(config: NodeConfig) -> Result<()> {
     );
     check_slots(&config.registry, &boot.root)?;
     let _lock = DataLock::take(&config.data).await?;
+    let disk = Arc::new(FsDisk::new(&config.data)?);
     data::claim(&config.data, &boot.root.cluster(), || {
-        let disk = FsDisk::new(&config.data)?;
         Ok(kedge_node::has_foreign_view(
-            &disk,
+            &*disk,
             &boot.enclave.sealing_key(),
         )?)
     })?;
@@ -78,7 +88,8 @@ async fn serve(config: NodeConfig) -> Result<()> {
     let monitor = metrics::listen(config.metrics).await?;
 
     let memory = Memory::of(files::folder_of(&config.trust_root), &boot.root)?.saving_aside()?;
-    let node = new_node(&config, &boot, peers.local_addr()?, clients.local_addr()?)?;
+    let addresses = [peers.local_addr()?, clients.local_addr()?];
+    let node = new_node(&config, &boot, disk.clone(), addresses);
     let node = node.knowing(memory.genesis());
     let (id, gate) = (node.gate().node, node.gate());
 
@@ -158,9 +169,14 @@ async fn serve(config: NodeConfig) -> Result<()> {
         nonce,
         events: events.clone(),
     };
-    let driver = tokio::spawn(Driver::new(node, outlets, memory).run(link_queue, local_queue));
+    let driver = Driver::new(node, outlets, memory);
+    let has_store = driver.has_store.clone();
+    let driver = tokio::spawn(driver.run(link_queue, local_queue));
 
-    signals.next().await;
+    tokio::select! {
+        () = signals.next() => {}
+        () = stranded(disk, has_store) => return Err(FolderReplaced.into()),
+    }
     tracing::info!("stopping once clients have their answers; signal again to stop at once");
     let leave = config.leave_on_stop;
     let hand_over = async {
@@ -187,20 +203,34 @@ async fn serve(config: NodeConfig) -> Result<()> {
     Ok(())
 }
 
+/// Ends once another folder has taken the data directory's place, and no open store can tell that it holds nothing later.
+async fn stranded(disk: Arc<FsDisk>, has_store: Arc<AtomicBool>) {
+    loop {
+        tokio::time::sleep(FOLDER_CHECK).await;
+        if !has_store.load(Relaxed) {
+            let disk = disk.clone();
+            let newcomer = tokio::task::spawn_blocking(move || disk.newcomer()).await;
+            if matches!(newcomer, Ok(Some(_))) && !has_store.load(Relaxed) {
+                return;
+            }
+        }
+    }
+}
+
 /// `peers` and `clients` are where its listeners are bound.
 fn new_node(
     config: &NodeConfig,
     boot: &Boot,
-    peers: SocketAddr,
-    clients: SocketAddr,
-) -> Result<Node> {
+    disk: Arc<FsDisk>,
+    [peers, clients]: [SocketAddr; 2],
+) -> Node {
     let id = NodeId::of_platform(&boot.platform.key);
     let client_address = config.client.advertised(clients);
     tracing::info!(
         "key node {id} in region {:?} takes clients at {client_address}",
         boot.platform.region
     );
-    Ok(Node::new(Setup {
+    Node::new(Setup {
         root: (*boot.root).clone(),
         node: id,
         region: boot.platform.region.clone(),
@@ -210,9 +240,9 @@ fn new_node(
         peer_address: config.peer.advertised(peers),
         client_address,
         names: config.names.clone(),
-        disk: Arc::new(FsDisk::new(&config.data)?),
+        disk,
         seed: fresh_seed(),
-    }))
+    })
 }
 
 /// From four cores up, one is left to the protocol.

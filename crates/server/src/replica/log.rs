@@ -3,25 +3,30 @@
 use std::{
     fs::File,
     io::{self, Read, Write},
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::mpsc::{RecvTimeoutError, Sender, channel},
     thread,
+    time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use kedge_core::ids::Nonce;
-use kedge_folder::{Folder, if_found};
+use kedge_folder::{Folder, Identity, if_found};
 use kedge_registry::Store;
 use kedge_store::make_folder;
 use tokio::sync::mpsc;
 
 use super::input::Input;
+use crate::process::FolderReplaced;
 
 const LOG: &str = "registry.log";
 /// One fixed name, so that crashes leave at most one stray file.
 const DRAFT: &str = "registry.new";
 /// Several times the largest state with what is appended to it. A host can plant a file of any size.
 const MAX_BYTES: u64 = 1 << 30;
+/// One that has no quorum writes nothing, and its volume may be what it waits for.
+const IDLE_CHECK: Duration = Duration::from_secs(1);
 
 pub fn log_path(data: &Path) -> PathBuf {
     data.join(LOG)
@@ -35,26 +40,30 @@ pub(super) fn read(data: &Path) -> Result<Vec<u8>> {
 }
 
 /// A thread that writes and syncs, so that confirms never wait for the disk.
-pub(super) struct Writer(mpsc::UnboundedSender<Store>);
+pub(super) struct Writer(Sender<Store>);
 
 impl Writer {
     /// `own` is the log that was read, if this replica's keys opened it.
     pub(super) fn start(
         data: PathBuf,
         own: Option<Vec<u8>>,
+        judge: Judge,
         done: mpsc::Sender<Input>,
     ) -> io::Result<Self> {
         // The registry has one write outstanding at a time, which bounds this queue.
-        let (stores, mut queue) = mpsc::unbounded_channel::<Store>();
-        let start = own.map_or_else(Vec::new, |log| start_of(&log));
+        let (stores, queue) = channel::<Store>();
         thread::Builder::new().name("log".into()).spawn(move || {
-            let mut log = Log::new(data, start);
-            while let Some(store) = queue.blocking_recv() {
-                let written = log.write(store.replace, &store.bytes).with_context(|| {
-                    let data = log.data.display();
-                    format!("cannot write the log in {data}; free space there or replace the disk, then restart")
-                });
-                let _ = done.blocking_send(Input::Stored(written.map(|()| store.ticket)));
+            let mut log = Log::new(data, own.unwrap_or_default(), judge);
+            loop {
+                let written = match queue.recv_timeout(IDLE_CHECK) {
+                    Ok(store) => (log.write(store.replace, &store.bytes)).map(|()| store.ticket),
+                    Err(RecvTimeoutError::Disconnected) => return,
+                    Err(RecvTimeoutError::Timeout) => match log.stay_in_place(log.records.len()) {
+                        Ok(()) => continue,
+                        Err(error) => Err(error),
+                    },
+                };
+                let _ = done.blocking_send(Input::Stored(written));
             }
         })?;
         Ok(Self(stores))
@@ -65,82 +74,75 @@ impl Writer {
     }
 }
 
+/// Whether a log that was found has what this replica's own lacks.
+type Judge = Box<dyn Fn(&[u8], &[u8]) -> bool + Send>;
+
 struct Log {
     data: PathBuf,
     file: Option<File>,
-    /// All that the file is to hold, in case it is replaced.
+    /// All that the file is to hold, in case it is replaced. At first, the log that was read.
     records: Vec<u8>,
     /// Where the zeros after them end.
     size: u64,
-    /// The first bytes of the last file that this process opened or began.
-    start: Vec<u8>,
-    began_on_a_log: bool,
+    judge: Judge,
+    /// The last other file that was judged, and its length.
+    judged: Option<(Identity, u64)>,
+    /// Whether that one has other bytes than this process has read or written.
+    is_strange: bool,
 }
 
-/// Enough to take in the salt, which no two files share.
-const START_BYTES: usize = 64;
+/// Enough to take in a record's tag, which no two files share.
+const END_BYTES: usize = 64;
 /// A sync takes one more turn at the disk if the file has grown, so small records overwrite zeros.
 /// To a reader, those end the log as a torn record would.
 const SPARE_BYTES: usize = 256 << 10;
 const SMALL_BYTES: usize = SPARE_BYTES / 32;
 
-fn start_of(log: &[u8]) -> Vec<u8> {
-    log[..log.len().min(START_BYTES)].to_vec()
-}
-
-/// Empty if there is no log.
-fn start_in(folder: &Folder) -> io::Result<Vec<u8>> {
-    let mut found = Vec::new();
-    if let Some(file) = if_found(folder.file(LOG))? {
-        file.take(START_BYTES as u64).read_to_end(&mut found)?;
-    }
-    Ok(found)
-}
-
 impl Log {
-    fn new(data: PathBuf, start: Vec<u8>) -> Self {
+    fn new(data: PathBuf, records: Vec<u8>, judge: Judge) -> Self {
         Self {
             data,
             file: None,
-            records: Vec::new(),
+            records,
             size: 0,
-            began_on_a_log: !start.is_empty(),
-            start,
+            judge,
+            judged: None,
+            is_strange: false,
         }
     }
 
-    fn write(&mut self, replace: bool, bytes: &[u8]) -> io::Result<()> {
-        if replace {
-            self.records = bytes.to_vec();
-        } else {
-            let before = self.records.len();
-            self.append(bytes)?;
-            // † A volume that is mounted late hides the file, and a start would find none of this.
-            if self.is_in_place(before) || self.must_leave_the_other() {
-                return Ok(());
+    fn write(&mut self, replace: bool, bytes: &[u8]) -> Result<()> {
+        let before = self.records.len();
+        let written = match replace {
+            true => self.replace(bytes),
+            false => {
+                (self.append(bytes).map_err(Into::into)).and_then(|()| self.stay_in_place(before))
             }
-        }
-        match self.replace(&self.records) {
-            Ok(file) => self.file = Some(file),
+        };
+        written.with_context(|| {
+            let data = self.data.display();
+            format!(
+                "cannot write the log in {data}; free space there or replace the disk, then restart"
+            )
+        })
+    }
+
+    /// Writes the log again if a start would not find it up to `end`.
+    fn stay_in_place(&mut self, end: usize) -> Result<()> {
+        let outcome = match self.file {
+            None => (Folder::open(&self.data).map_err(Into::into))
+                .and_then(|it| self.judge_log_in(&it).map(drop)),
+            // † A volume that is mounted late hides the file, and a start would find none of this.
+            Some(_) if self.is_in_place(end) => Ok(()),
+            Some(_) => self.replace(&self.records.clone()).inspect(|()| {
+                tracing::warn!("its log was removed or replaced, so it has written it again")
+            }),
+        };
+        match outcome {
             // Its volume may be away for a moment. The old file has the write, and the next one tries again.
-            Err(_) if !replace => return Ok(()),
-            Err(error) => return Err(error),
+            Err(error) if !error.is::<FolderReplaced>() => Ok(()),
+            outcome => outcome,
         }
-        if !replace {
-            tracing::warn!("its log was removed or replaced, so it has written it again");
-        }
-        (self.start, self.size) = (start_of(&self.records), 0);
-        Ok(())
-    }
-
-    /// One that began on an old log, as the others may have, can't tell that a log which comes later is not the true one.
-    fn must_leave_the_other(&self) -> bool {
-        let found = || Folder::open(&self.data).and_then(|it| start_in(&it));
-        self.began_on_a_log && found().is_ok_and(|it| self.is_strange(&it))
-    }
-
-    fn is_strange(&self, start: &[u8]) -> bool {
-        !start.is_empty() && (self.start.is_empty() || !start.starts_with(&self.start))
     }
 
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -163,11 +165,10 @@ impl Log {
     fn is_in_place(&self, end: usize) -> bool {
         let check = |ours: &File| -> io::Result<bool> {
             let named = Folder::open(&self.data)?.file(LOG)?;
-            let identity = |file: &File| file.metadata().map(|it| (it.dev(), it.ino()));
-            if identity(&named)? != identity(ours)? {
+            if Identity::of(&named)? != Identity::of(ours)? {
                 return Ok(false);
             }
-            let last = &self.records[end.saturating_sub(START_BYTES)..end];
+            let last = &self.records[end.saturating_sub(END_BYTES)..end];
             let mut found = vec![0; last.len()];
             named.read_exact_at(&mut found, (end - last.len()) as u64)?;
             Ok(found == last)
@@ -176,26 +177,55 @@ impl Log {
         (self.file.iter()).all(|it| if_found(check(it)).map_or(true, |it| it == Some(true)))
     }
 
-    fn replace(&self, bytes: &[u8]) -> io::Result<File> {
+    fn replace(&mut self, bytes: &[u8]) -> Result<()> {
         make_folder(&self.data)?;
         let folder = Folder::open(&self.data)?;
+        let is_strange = self.judge_log_in(&folder)?;
         let mut file = folder.create(DRAFT)?;
         file.write_all(bytes)?;
         file.sync_all()?;
-        self.spare_a_strange_log(&folder)?;
-        folder.rename(DRAFT, LOG)?;
-        folder.sync()?;
-        Ok(file)
-    }
-
-    fn spare_a_strange_log(&self, folder: &Folder) -> io::Result<()> {
         // † It may be damaged, or it may be a backup that someone has just put here.
-        if self.is_strange(&start_in(folder)?) {
+        if is_strange {
             let aside = format!("{LOG}.unreadable-{:.8}", Nonce::random(&mut rand::rng()));
             folder.rename(LOG, &aside)?;
             tracing::warn!("keeps a log that it has not opened as {aside}");
         }
+        folder.rename(DRAFT, LOG)?;
+        folder.sync()?;
+        (self.file, self.records, self.size) = (Some(file), bytes.to_vec(), 0);
+        self.judged = None;
         Ok(())
+    }
+
+    /// Returns whether the log there is worth keeping aside. It fails if that is the one to go on from.
+    fn judge_log_in(&mut self, folder: &Folder) -> Result<bool> {
+        let Some(named) = if_found(folder.file(LOG))? else {
+            return Ok(false);
+        };
+        let identity = Identity::of(&named)?;
+        let is_own = |ours| Identity::of(ours).is_ok_and(|it| it == identity);
+        let seen = Some((identity, named.metadata()?.len()));
+        if self.file.as_ref().is_some_and(is_own) && self.is_in_place(self.records.len()) {
+            return Ok(false);
+        } else if self.judged == seen {
+            return Ok(self.is_strange);
+        }
+        let mut found = Vec::new();
+        // What follows a bad sector is lost to a start too.
+        if let Err(error) = named.take(MAX_BYTES).read_to_end(&mut found)
+            && found.is_empty()
+        {
+            return Err(error.into());
+        }
+        let end = found.iter().rposition(|it| *it != 0).map_or(0, |it| it + 1);
+        let is_strange = !self.records.starts_with(&found[..end]);
+        // † One that began on an old log, as the others may have, must not put that in the true one's place.
+        ensure!(
+            !(is_strange && (self.judge)(&found, &self.records)),
+            FolderReplaced
+        );
+        (self.judged, self.is_strange) = (seen, is_strange);
+        Ok(is_strange)
     }
 }
 
@@ -204,6 +234,11 @@ mod tests {
     use std::fs;
 
     use super::*;
+
+    fn begin(data: &Path) -> Log {
+        let judge = Box::new(|found: &[u8], _: &[u8]| found.ends_with(b"later"));
+        Log::new(data.into(), Vec::new(), judge)
+    }
 
     #[test]
     fn no_link_is_read_or_written_through() {
@@ -214,7 +249,7 @@ mod tests {
             std::os::unix::fs::symlink(&key, folder.path().join(name)).unwrap();
         }
         assert_eq!(read(folder.path()).unwrap(), b"");
-        let mut log = Log::new(folder.path().into(), Vec::new());
+        let mut log = begin(folder.path());
         log.write(true, b"ours").unwrap();
         assert_eq!(fs::read(key).unwrap(), b"private");
     }
@@ -224,7 +259,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let data = folder.path().join("missing/data");
         assert_eq!(read(&data).unwrap(), b"");
-        let mut log = Log::new(data.clone(), Vec::new());
+        let mut log = begin(&data);
         log.write(true, b"first").unwrap();
         log.write(false, b"+1").unwrap();
         log.write(false, b"+2").unwrap();
@@ -252,7 +287,7 @@ mod tests {
         for harm in harms {
             let folder = tempfile::tempdir().unwrap();
             let data = folder.path().join("data");
-            let mut log = Log::new(data.clone(), Vec::new());
+            let mut log = begin(&data);
             log.write(true, b"first").unwrap();
             let old = read(&data).unwrap();
             log.write(false, b"+1").unwrap();
@@ -267,7 +302,7 @@ mod tests {
     fn a_volume_that_is_away_for_a_moment_fails_no_write() {
         let folder = tempfile::tempdir().unwrap();
         let [data, away] = ["data", "away"].map(|it| folder.path().join(it));
-        let mut log = Log::new(data.clone(), Vec::new());
+        let mut log = begin(&data);
         log.write(true, b"first").unwrap();
         fs::rename(&data, &away).unwrap();
         // Nothing can be made under the draft's name there.
@@ -279,37 +314,50 @@ mod tests {
         assert!(read(&data).unwrap().starts_with(b"first+1+2"));
     }
 
-    /// The log of one that began on an old log, and whose volume then came.
-    fn after_a_late_mount() -> Vec<u8> {
+    /// One that began on an old log, and whose volume then came.
+    fn under_a_late_mount(data: &Path, volume: &str, has_written: bool) -> Log {
+        fs::write(log_path(data), "old").unwrap();
+        let mut log = begin(data);
+        log.records = b"old".into();
+        if has_written {
+            log.write(true, b"ours").unwrap();
+        }
+        fs::remove_file(log_path(data)).unwrap();
+        fs::write(log_path(data), volume).unwrap();
+        log
+    }
+
+    #[test]
+    fn a_later_log_keeps_its_name_and_no_write_counts_beside_it() {
+        type Step = fn(&mut Log) -> Result<()>;
+        let steps: [(bool, Step); 5] = [
+            (true, |log| log.write(false, b"+1")),
+            (true, |log| log.write(true, b"snapshot")),
+            (false, |log| log.write(true, b"first")),
+            (true, |log| log.stay_in_place(0)),
+            (false, |log| log.stay_in_place(0)),
+        ];
+        for (has_written, step) in steps {
+            let folder = tempfile::tempdir().unwrap();
+            let mut log = under_a_late_mount(folder.path(), "old, and later", has_written);
+            assert!(step(&mut log).unwrap_err().is::<FolderReplaced>());
+            assert_eq!(read(folder.path()).unwrap(), b"old, and later");
+            assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
+        }
+    }
+
+    #[test]
+    fn a_replica_that_began_on_an_old_log_writes_to_a_late_volume_that_has_nothing_later() {
         let folder = tempfile::tempdir().unwrap();
-        fs::write(log_path(folder.path()), "old").unwrap();
-        let mut log = Log::new(folder.path().into(), b"old".into());
-        log.write(true, b"ours").unwrap();
-        fs::remove_file(log_path(folder.path())).unwrap();
-        fs::write(log_path(folder.path()), "the volume's").unwrap();
+        let mut log = under_a_late_mount(folder.path(), "the volume's", true);
         log.write(false, b"+1").unwrap();
-        read(folder.path()).unwrap()
-    }
-
-    #[test]
-    fn a_log_that_may_be_the_later_one_keeps_its_name() {
-        assert_eq!(after_a_late_mount(), b"the volume's");
-    }
-
-    /// A known issue: see the README.
-    #[test]
-    #[should_panic(expected = "a start would not find it")]
-    fn known_issue_a_replica_that_began_on_an_old_log_writes_to_it_under_a_late_mount() {
-        assert!(
-            after_a_late_mount().starts_with(b"ours+1"),
-            "a start would not find it"
-        );
+        assert!(read(folder.path()).unwrap().starts_with(b"ours+1"));
     }
 
     #[test]
     fn a_log_that_this_process_neither_opened_nor_wrote_is_kept() {
         let folder = tempfile::tempdir().unwrap();
-        let mut log = Log::new(folder.path().into(), Vec::new());
+        let mut log = begin(folder.path());
         for strange in ["at the start", "while it runs"] {
             fs::write(log_path(folder.path()), strange).unwrap();
             log.write(true, b"ours").unwrap();

@@ -103,6 +103,7 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
         seed: fresh_seed(),
     };
     let memory = Memory::of(crate::files::folder_of(&config.trust_root), &boot.root)?;
+    let judge = Box::new(kedge_registry::log_judge(&setup));
     let mut registry = Registry::new(setup, &stored)?.knowing(memory.genesis());
     let (early, memory) = (memory.before_format_3()?, memory.saving_aside()?);
     if let Some(memo) = memory.registry().or(early.registry()) {
@@ -132,7 +133,7 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
     let _ = health.network.set(network.clone());
     tokio::spawn(driver::keep_links(network.clone(), slot, config.registry));
     let shelf = shelf::Shelf::start(&config.data, inputs.clone())?;
-    let log = log::Writer::start(config.data, is_own.then_some(stored), inputs.clone())?;
+    let log = log::Writer::start(config.data, is_own.then_some(stored), judge, inputs.clone())?;
     let publisher = inputs.clone();
     let publish = move |publication| _ = publisher.try_send(Input::Publish(publication));
     let notary = Workers::start(notary, network.clone(), health.petitions.clone(), publish)?;

@@ -7,7 +7,8 @@ use std::{
     sync::Arc,
 };
 
-use kedge_folder::{Folder, if_found};
+use kedge_folder::{Folder, Identity, if_found};
+use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::{Disk, File};
@@ -19,6 +20,8 @@ const BALLAST_MARK: &[u8] = b"kedge ballast\n";
 #[derive(Debug)]
 pub struct FsDisk {
     folder: PathBuf,
+    /// The only folder that may be changed.
+    own: Mutex<Identity>,
 }
 
 impl FsDisk {
@@ -26,12 +29,22 @@ impl FsDisk {
     pub fn new(folder: impl AsRef<Path>) -> io::Result<Self> {
         let folder = std::path::absolute(folder)?;
         make_folder(&folder)?;
-        Ok(Self { folder })
+        let own = Mutex::new(Folder::open(&folder)?.identity()?);
+        Ok(Self { folder, own })
     }
 
     /// Anew each time, since an operator may replace it.
     fn folder(&self) -> io::Result<Folder> {
         Folder::open(&self.folder)
+    }
+
+    /// † What was read in one folder is no reason to write or remove anything in another.
+    fn own_folder(&self) -> io::Result<Folder> {
+        let folder = self.folder()?;
+        match folder.identity()? == *self.own.lock() {
+            true => Ok(folder),
+            false => Err(io::Error::other("another folder has taken its place")),
+        }
     }
 }
 
@@ -42,7 +55,7 @@ impl Disk for FsDisk {
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         make_folder(&self.folder)?;
-        Ok(Arc::new(self.folder()?.create(name)?))
+        Ok(Arc::new(self.own_folder()?.create(name)?))
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
@@ -55,15 +68,15 @@ impl Disk for FsDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.folder()?.rename(from, to)
+        self.own_folder()?.rename(from, to)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        if_found(self.folder())?.map_or(Ok(()), |folder| folder.remove(name))
+        if_found(self.own_folder())?.map_or(Ok(()), |folder| folder.remove(name))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.folder()?.sync()
+        self.own_folder()?.sync()
     }
 
     fn free_bytes(&self) -> Option<u64> {
@@ -83,7 +96,7 @@ impl Disk for FsDisk {
     }
 
     fn set_ballast(&self, bytes: u64) -> io::Result<()> {
-        let folder = self.folder()?;
+        let folder = self.own_folder()?;
         // Making it anew would free all of it for a moment, for whatever fills the disk.
         let file = match folder.marked_file(BALLAST, BALLAST_MARK)? {
             Some(file) if bytes < file.size()? => return file.set_len(bytes),
@@ -96,7 +109,7 @@ impl Disk for FsDisk {
 
     fn link_aside(&self, label: &str, names: &[String]) -> io::Result<()> {
         make_folder(&self.folder)?;
-        let folder = self.folder()?;
+        let folder = self.own_folder()?;
         let aside = folder.make_folder(ASIDE)?.make_folder(label)?;
         for name in names {
             if folder.link_into(name, &aside).is_err() {
@@ -111,7 +124,16 @@ impl Disk for FsDisk {
     }
 
     fn remove_aside(&self, label: &str) -> io::Result<()> {
-        self.folder()?.folder(ASIDE)?.remove_folder(label)
+        self.own_folder()?.folder(ASIDE)?.remove_folder(label)
+    }
+
+    fn newcomer(&self) -> Option<Identity> {
+        let found = self.folder().and_then(|it| it.identity()).ok();
+        found.filter(|it| *it != *self.own.lock())
+    }
+
+    fn move_to(&self, folder: Identity) {
+        *self.own.lock() = folder;
     }
 }
 
@@ -222,6 +244,32 @@ mod tests {
         let restarted = FsDisk::new(path("data")).unwrap();
         restarted.set_ballast(100).unwrap();
         assert_eq!(before.size().unwrap(), 100, "all of it was freed at once");
+    }
+
+    #[test]
+    fn a_folder_that_takes_its_place_is_changed_only_once_it_has_moved_there() {
+        let outer = tempfile::tempdir().unwrap();
+        let path = |name: &str| outer.path().join(name);
+        let disk = FsDisk::new(path("data")).unwrap();
+        assert_eq!(disk.newcomer(), None);
+        fs::rename(path("data"), path("hidden")).unwrap();
+        fs::create_dir_all(path("data/set-aside/copy")).unwrap();
+        fs::write(path("data/view"), "later").unwrap();
+        let changes = || {
+            let outcomes = [
+                disk.link_aside("found", &["view".into()]),
+                disk.remove_aside("copy"),
+                disk.set_ballast(100),
+                disk.rename("view", "other"),
+                disk.create("view").map(drop),
+                disk.remove("view"),
+                disk.sync(),
+            ];
+            outcomes.map(|it| it.is_ok())
+        };
+        assert_eq!(changes(), [false; 7]);
+        disk.move_to(disk.newcomer().unwrap());
+        assert_eq!(changes(), [true; 7]);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use super::strangers::Listing;
 use crate::{
     Store,
     file::{DataFile, Kind},
@@ -21,7 +22,7 @@ pub(super) struct Audited {
     lost: Vec<Arc<DataFile>>,
     /// Those that had failed, and were opened again.
     reopened: Vec<Arc<DataFile>>,
-    names: Option<Vec<String>>,
+    listing: Option<Listing>,
     /// The bytes that are free, and those in the files.
     space: Option<(u64, u64)>,
     asides: Option<u8>,
@@ -33,26 +34,25 @@ impl Audit {
         let all = self.files.iter().map(|(file, _)| file);
         // Lost ones too: they take room while they are open, and the store counts them.
         let ours = all.clone().map(|file| file.durable()).sum();
-        let reopened = all
+        let reopened = (all.clone())
             .inspect(|_| shared.count_read())
             .filter(|it| it.reopen(disk))
             .cloned()
             .collect();
-        let present = self.files.into_iter().filter(|(_, is_lost)| !is_lost);
-        let mut files = Vec::from_iter(present.map(|(file, _)| file));
+        let present = self.files.iter().filter(|(_, is_lost)| !is_lost);
+        let mut files = Vec::from_iter(present.map(|(file, _)| file.clone()));
         let space = disk.free_bytes().map(|free| (free, ours));
         space.inspect(|it| shared.ballast.refill(disk, *it, &shared.tuning));
         files.retain(|file| {
             shared.count_read();
             !file.is_on_disk(disk, &file.name, file.durable())
         });
-        let is_gone = |error: std::io::Error| error.kind() == std::io::ErrorKind::NotFound;
         Audited {
             tick: self.tick,
             lost: files,
             reopened,
             space,
-            names: (disk.list()).map_or_else(|error| is_gone(error).then(Vec::new), Some),
+            listing: Listing::of(shared, all).ok(),
             asides: disk.list_aside().ok().map(|it| it.len().min(255) as u8),
         }
     }
@@ -97,9 +97,9 @@ impl Store {
                 .get_or_insert(audited.tick - 1);
             self.segments_lost(segments.iter().map(|file| file.id));
         }
-        if let Some(names) = audited.names {
-            self.look_for_strangers(&names, audited.tick);
-            self.discard_superseded(names);
+        if let Some(listing) = audited.listing {
+            self.look_for_strangers(&listing, audited.tick);
+            self.discard_superseded(listing.names);
         }
         if let Some((free, ours)) = audited.space {
             self.space_measured(free, ours);
@@ -108,7 +108,9 @@ impl Store {
 
     fn discard_superseded(&mut self, names: Vec<String>) {
         // Files that we can't use are kept until we have a state of our own.
-        let is_complete = self.is_whole() && self.missing_values() == 0;
+        // A lost segment is forgotten once the values that were moved out of it are durable.
+        let is_complete =
+            self.is_whole() && self.missing_values() == 0 && self.maintenance.lost.is_empty();
         if is_complete && self.may_remove_files() && self.applied.height > 0 {
             let mut ours = BTreeSet::from_iter(self.files().iter().map(|it| it.name.clone()));
             ours.extend(self.maintenance.checkpoints.draft_name());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kedge_core::log::{Header, ValueRef};
+use kedge_core::log::ValueRef;
 
 use super::{
     audit::{Audit, Audited},
@@ -69,8 +69,8 @@ pub(super) enum Outcome {
     CheckpointCommitted(Arc<DataFile>, bool),
     Removed(bool),
     Compacted(Sweep),
-    /// How many files it was, and their last header, if that could be read.
-    Glanced(usize, Option<Header>),
+    /// How many files it was, and where their log ends, if that could be read.
+    Glanced(usize, Option<glance::Ends>),
     Retried(Retried),
     Searched(Searched),
     /// With the bounds of the leaves whose records don't have their digests.
@@ -117,7 +117,7 @@ impl MaintenanceJob {
                 }))
             }
             Task::Glance(files) => {
-                Outcome::Glanced(files.len(), glance::last_among(disk, files).ok())
+                Outcome::Glanced(files.len(), glance::ends_of(disk, &files).ok())
             }
             Task::Retry(start) => {
                 Outcome::Retried(retry::run(shared, &start, shared.tuning.batch()))

@@ -140,8 +140,8 @@ impl Store {
                 .or_else(|| self.strangers_to_glance_at().map(Task::Glance))
                 .or_else(|| self.scrub_task())?
         } else if self.log.is_setting_aside() {
-            // A file that is yet to be linked must not be removed.
-            return None;
+            // A file that is yet to be linked must not be removed. But only an audit admits another folder.
+            Task::Audit(self.next_audit()?)
         } else {
             self.turn_over();
             self.end_needless_search();
@@ -183,10 +183,10 @@ impl Store {
                 }
             }
             Outcome::Compacted(sweep) => self.compacted(sweep),
-            Outcome::Glanced(count, header) => {
+            Outcome::Glanced(count, ends) => {
                 self.maintenance
                     .strangers
-                    .glanced(count, header, self.maintenance.ticks)
+                    .glanced(count, ends, self.maintenance.ticks)
             }
             Outcome::Retried(retried) => self.retried(retried),
             Outcome::Searched(searched) => self.searched(searched),

@@ -1,12 +1,13 @@
 //! Volumes that are mounted on the folder, or taken off it, under a running store.
 
 use std::{
-    io,
+    fs, io,
+    path::Path,
     sync::{Arc, Mutex},
 };
 
 use kedge_core::log::{Block, ERA_SHIFT, Notes};
-use kedge_store::{Disk, File, Store, Tuning};
+use kedge_store::{Disk, File, FsDisk, Store, Tuning};
 use kedge_testkit::{BadReads, MemDisk, store::*};
 
 /// The store has begun on an empty folder, and now finds the files of `volume` there instead of its own.
@@ -52,6 +53,110 @@ fn a_late_volume_whose_history_nothing_tells_is_kept() {
     node.assert_holds(&truth);
     let label = node.disk.list_aside().unwrap().remove(0);
     assert!(node.disk.aside(&label).unwrap().contents() == volume.disk.contents());
+    truth.block(&puts([2]));
+    node.follow(&truth);
+    node.settle();
+    node.crash();
+    node.assert_holds(&truth);
+}
+
+/// A known issue: see docs/formats.md. Below format 4 no branches tell whose they are.
+#[test]
+#[should_panic(expected = "the other history is served")]
+fn known_issue_until_the_raise_a_late_volumes_history_is_passed_if_it_is_the_shorter() {
+    let mut ours = history(20, 100);
+    let volume = Node::with(1, &ours.fork(&puts([1])));
+    (2..4).for_each(|key| drop(ours.block(&puts([key]))));
+    let mut node = mounted_late(&volume, &ours);
+    node.store.judge_strangers(|_| None);
+    assert!(
+        !node.store.outranks_strangers(),
+        "the other history is served"
+    );
+}
+
+#[test]
+fn a_block_that_a_late_volume_has_stored_and_not_applied_is_never_erased() {
+    for writes in [puts([]), puts([2])] {
+        let mut truth = history(20, 100);
+        let (mut volume, theirs) = (Node::with(1, &truth), truth.fork(&puts([1])));
+        volume.store.append(theirs.last());
+        volume.sync();
+        truth.block(&writes);
+        let mut node = mounted_late(&volume, &truth);
+        (node.store).judge_strangers(|it| Some(it != theirs.last().header()));
+        node.store.on_caught_up(true);
+        node.settle();
+        assert_eq!(node.store.is_paused(), writes.is_empty());
+        let aside = node.disk.list_aside().unwrap().pop();
+        let kept = aside.map_or(node.disk.contents(), |it| {
+            node.disk.aside(&it).unwrap().contents()
+        });
+        assert!(kept == volume.disk.contents());
+    }
+}
+
+#[test]
+fn a_late_volumes_files_stay_until_the_values_that_replace_them_are_durable() {
+    let mut truth = history(20, 100);
+    let volume = Node::with(1, &truth);
+    truth.block(&puts([1]));
+    let mut node = mounted_late(&volume, &truth);
+    node.store.judge_strangers(|_| Some(true));
+    node.store.on_caught_up(true);
+    for _ in 0..300 {
+        (node.store.maintain().into_iter()).for_each(|job| node.store.finish(job.run()));
+        if !node.store.is_whole() {
+            node.sync();
+        }
+    }
+    assert!(node.store.is_whole() && !node.store.is_synced());
+    let names = node.disk.list().unwrap();
+    assert!(volume.files("log").iter().all(|it| names.contains(it)));
+}
+
+/// A node with a real folder, `data`, and the one that is to take its place, `volume`, with what `source` has.
+fn on_real_folders(source: &Node, truth: &Truth) -> (Node, tempfile::TempDir) {
+    let (mut node, outer) = (Node::new(1), tempfile::tempdir().unwrap());
+    let [data, volume] = ["data", "volume"].map(|it| FsDisk::new(outer.path().join(it)).unwrap());
+    for (name, bytes) in source.disk.contents() {
+        volume.create(&name).unwrap().write_at(0, &bytes).unwrap();
+    }
+    node.store = Store::open(Arc::new(data), &node.keys, digest_key(), &secret(9)).unwrap();
+    node.follow(truth);
+    node.settle();
+    (node, outer)
+}
+
+fn mount(outer: &Path) {
+    fs::rename(outer.join("data"), outer.join("hidden")).unwrap();
+    fs::rename(outer.join("volume"), outer.join("data")).unwrap();
+}
+
+#[test]
+fn nothing_is_changed_in_a_folder_that_has_files_under_an_unknown_key() {
+    let truth = history(20, 100);
+    let volume = Node::with(2, &truth);
+    let (mut node, outer) = on_real_folders(&volume, &truth);
+    mount(outer.path());
+    for _ in 0..2 {
+        node.settle();
+        node.store.on_caught_up(true);
+    }
+    assert!(node.store.has_strangers() && !node.store.outranks_strangers());
+    let names = FsDisk::new(outer.path().join("data")).unwrap().list();
+    assert_eq!(names.unwrap(), volume.disk.list().unwrap());
+}
+
+#[test]
+fn a_store_that_was_setting_its_state_aside_moves_to_an_empty_folder() {
+    let truth = history(20, 100);
+    let (mut node, outer) = on_real_folders(&Node::new(1), &truth);
+    node.store.set_aside("old".into(), &[]);
+    mount(outer.path());
+    node.settle();
+    assert!(node.store.is_synced());
+    node.assert_holds(&truth);
 }
 
 #[test]
@@ -154,10 +259,8 @@ fn known_issue_a_lost_value_on_a_late_volume_is_found_only_after_a_restart() {
     assert!(failed == 0, "it stays lost");
 }
 
-/// A known issue: see the README.
 #[test]
-#[should_panic(expected = "the later state is gone")]
-fn known_issue_a_late_volume_whose_files_have_known_names_is_erased() {
+fn a_late_volume_whose_files_have_known_names_is_left_as_it_is() {
     let mut truth = history(20, 100);
     let (mut volume, mut node) = (Node::tuned(1, Tuning::default()), Node::new(1));
     volume.reopen();
@@ -180,10 +283,8 @@ fn known_issue_a_late_volume_whose_files_have_known_names_is_erased() {
     assert!(is_kept, "the later state is gone");
 }
 
-/// A known issue: see the README.
 #[test]
-#[should_panic(expected = "it waits for good")]
-fn known_issue_a_bad_sector_on_a_late_volume_pauses_the_store_for_good() {
+fn a_late_volume_with_a_bad_sector_is_left_to_a_start() {
     let truth = history(20, 100);
     let (volume, mut node) = (Node::with(1, &truth), Node::new(1));
     node.reopen();
@@ -195,6 +296,7 @@ fn known_issue_a_bad_sector_on_a_late_volume_pauses_the_store_for_good() {
     (0..100).for_each(|_| node.settle());
     let is_decided = node.store.has_strangers() || !node.store.is_paused();
     assert!(is_decided, "it waits for good");
+    assert!(!node.store.outranks_strangers());
 }
 
 #[test]

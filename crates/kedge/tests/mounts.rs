@@ -1,0 +1,123 @@
+//! Volumes that come while their servers run. Moving a folder into `data`'s place is the same to them as a mount.
+
+mod common;
+
+use std::{collections::BTreeSet, fs, process::Command};
+
+use common::{Cluster, Run, Server, signal, wait_for, wait_until};
+use rustix::process::Signal;
+
+fn servers(cluster: &Cluster) -> Vec<Server> {
+    [&cluster.manifest.nodes[..], &cluster.manifest.registry].concat()
+}
+
+fn while_paused(servers: &[Server], change: impl Fn(&Server)) {
+    servers.iter().for_each(|it| signal(it.pid, Signal::STOP));
+    servers.iter().for_each(change);
+    servers.iter().for_each(|it| signal(it.pid, Signal::CONT));
+}
+
+fn copy_as(cluster: &Cluster, name: &str) {
+    while_paused(&servers(cluster), |it| {
+        let paths = [&it.data, &it.data.with_file_name(name)];
+        Command::new("cp").arg("-a").args(paths).run().ok();
+    });
+}
+
+fn replace(server: &Server, [away, back]: [&str; 2]) {
+    fs::rename(&server.data, server.data.with_file_name(away)).unwrap();
+    fs::create_dir_all(server.data.with_file_name(back)).unwrap();
+    fs::rename(server.data.with_file_name(back), &server.data).unwrap();
+}
+
+fn mount(servers: &[Server]) {
+    while_paused(servers, |it| replace(it, ["hidden", "volume"]));
+}
+
+fn lose_power(cluster: &mut Cluster, meanwhile: impl Fn(&Server)) {
+    let all = servers(cluster);
+    all.iter().for_each(|it| cluster.kill(it));
+    all.iter().for_each(meanwhile);
+    all.iter().for_each(|it| cluster.restart(it));
+}
+
+fn put(cluster: &Cluster, value: &str) {
+    let put = || cluster.curl("demo", 0).put("name", value);
+    wait_until("a write", || put().status == 200);
+}
+
+fn first_answer(cluster: &Cluster) -> String {
+    let get = || Some(cluster.curl("demo", 0).get("name"));
+    let answer = wait_for("an answer", || {
+        get().filter(|it| ![0, 503].contains(&it.status))
+    });
+    answer.ok().to_string()
+}
+
+fn has_logged(server: &Server, words: &str) -> bool {
+    fs::read_to_string(&server.log).unwrap().contains(words)
+}
+
+#[test]
+fn servers_that_began_on_an_old_copy_start_again_from_their_volumes() {
+    let mut cluster = Cluster::start();
+    put(&cluster, "old");
+    copy_as(&cluster, "beneath");
+    for node in 0..3 {
+        let put = || cluster.curl("demo", node).put("name", "true");
+        wait_until("a write at each node", || put().status == 200);
+    }
+    lose_power(&mut cluster, |it| replace(it, ["volume", "beneath"]));
+    // No server can tell.
+    assert_eq!(first_answer(&cluster), "old");
+    for some in servers(&cluster).chunks(3) {
+        mount(some);
+        wait_until("new starts", || {
+            some.iter().all(|it| has_logged(it, "starts again"))
+        });
+    }
+    assert_eq!(first_answer(&cluster), "true");
+}
+
+#[test]
+fn a_cluster_that_began_on_empty_folders_serves_once_its_volumes_come() {
+    let mut cluster = Cluster::start();
+    put(&cluster, "true");
+    lose_power(&mut cluster, |it| replace(it, ["volume", "beneath"]));
+    wait_until("a blank registry", || {
+        cluster.admin(&["status"]).text().contains("--accept-empty")
+    });
+    mount(&servers(&cluster));
+    assert_eq!(first_answer(&cluster), "true");
+}
+
+#[test]
+fn what_was_written_beneath_moves_to_volumes_that_have_nothing_later() {
+    let mut cluster = Cluster::start();
+    put(&cluster, "old");
+    copy_as(&cluster, "volume");
+    lose_power(&mut cluster, |_| {});
+    put(&cluster, "true");
+    mount(&servers(&cluster));
+    cluster.await_safe();
+    let is_saved = |node: &Server| {
+        let mut names = fs::read_dir(&node.data).unwrap().flatten();
+        names.any(|it| it.file_name().to_string_lossy().starts_with("index-"))
+    };
+    wait_until("checkpoints", || {
+        cluster.manifest.nodes.iter().all(is_saved)
+    });
+    put(&cluster, "later");
+    let names = |folder: &str| {
+        let trail = cluster.manifest.nodes[0].data.with_file_name(folder);
+        let files = fs::read_dir(trail.join("audit")).into_iter().flatten();
+        BTreeSet::from_iter(files.map(|it| it.unwrap().file_name()))
+    };
+    wait_until("its audit trail", || {
+        !names("data").is_subset(&names("hidden"))
+    });
+    lose_power(&mut cluster, |_| {});
+    assert_eq!(first_answer(&cluster), "later");
+    let all = servers(&cluster);
+    assert!(!all.iter().any(|it| has_logged(it, "starts again")));
+}
