@@ -5,6 +5,8 @@ mod common;
 use std::{fs, path::Path, process::Command};
 
 use common::{Cluster, Curl, Ran, Run, Running, kedge, wait_until};
+use kedge_core::attest::PlatformCredential;
+use kedge_server::files::Stored;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -139,6 +141,38 @@ fn every_registry_machine_can_be_replaced() {
         cluster.curl("demo", 1).get("kept").body == b"value"
     });
     admin(&cluster, "app create later").ok();
+}
+
+#[test]
+fn a_slots_present_key_is_not_said_to_replace_it() {
+    let mut cluster = Cluster::start();
+    let replace = |cluster: &Cluster, key: &str, out: &str| {
+        let line = format!("registry replace 0 --region a --key {key} --out {out}");
+        admin(cluster, &line)
+    };
+    let old = cluster.manifest.registry[0].clone();
+    let file = old.data.with_file_name("platform.key");
+    let first = PlatformCredential::read(&file).unwrap().certificate;
+    let first = first.unverified().key.to_string();
+    cluster.kill(&old);
+    replace(&cluster, &first, "same").fails(1, "would shut nobody out");
+    assert!(!cluster.path("same").exists());
+
+    let key = admin(&cluster, "key new new.key").ok();
+    let said = replace(&cluster, key.trim(), "new").ok();
+    assert!(said.contains("old machine is shut out"), "{said}");
+    // As after a run that was cut short.
+    let said = replace(&cluster, key.trim(), "again").ok();
+    assert!(said.starts_with("Nothing changed"), "{said}");
+
+    let config = cluster.path("again/server.toml");
+    let mut settings: toml_edit::DocumentMut =
+        fs::read_to_string(&config).unwrap().parse().unwrap();
+    settings["credential"] = toml_edit::value(cluster.path("new.key").to_str().unwrap());
+    fs::write(config, settings.to_string()).unwrap();
+    let _running = Running::serve("registry", &cluster.path("again"));
+    cluster.await_safe();
+    replace(&cluster, key.trim(), "same").fails(1, "would shut nobody out");
 }
 
 #[test]

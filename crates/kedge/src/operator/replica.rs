@@ -10,7 +10,7 @@ use kedge_core::{
     ids::{NodeId, PublicKey},
     trust::Endorsed,
 };
-use kedge_registry::admin::Action;
+use kedge_registry::admin::{Action, ReplicaStatus};
 
 use super::{
     Operator, Registry, key, machine,
@@ -52,6 +52,16 @@ impl Command {
         );
         let (seed, statement) = machine::new_platform(&region, Role::Replica { slot }, key);
         let platform = NodeId::of_platform(&statement.key);
+        // Its key may have the slot from a run that was cut short, before its folder could start.
+        let is_in_use = |it: &ReplicaStatus| {
+            !it.processes.is_empty() || operator.trust().replicas.contains(&platform)
+        };
+        let present = status.replicas.get(usize::from(slot));
+        ensure!(
+            !present.is_some_and(|it| it.platform == platform && is_in_use(it)),
+            "that is the slot's present key, so this would shut nobody out: \
+             run `kedge key new` with a new path on the new machine, and give that key"
+        );
         let order = proposal::draft(Action::ReplaceReplica { slot, platform }, &status);
         let platform = Endorsed::unsigned(statement, order.successions.clone());
         let change = match seed {

@@ -218,16 +218,20 @@ fn finish_replica(
         .context(UNFINISHED)?;
     let config = folder.join(machine::CONFIG);
     let start = match saved {
-        Some(false) => "In the registry only: the",
-        _ => "The",
+        _ if is_ordered => {
+            "Nothing changed, since that key had the slot already: whoever has it is not shut out"
+        }
+        Some(false) => "In the registry only: the slot's old machine is shut out",
+        _ => "The slot's old machine is shut out",
     };
     let text = format!(
-        "{start} slot's old machine is shut out. Move the folder to {address}, and start it there:\n  \
+        "{start}. Move the folder to {address}, and start it there:\n  \
          kedge serve registry {}\n\
-         From format 3 the registry also makes a new root, to which clients must move before `kedge root retire`.",
+         From format 3 the registry makes a new root for each new key, to which clients must move before `kedge root retire`.",
         quoted(out.join(machine::CONFIG))
     );
     let mut json = json!({"id": papers.node(), "config": config.to_string_lossy()});
+    json["changed"] = (!is_ordered).into();
     if let Some(saved) = saved {
         json["saved"] = saved.into();
     }
