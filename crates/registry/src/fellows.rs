@@ -50,6 +50,10 @@ pub(crate) struct Fellow {
     pub vote: Option<(u64, Duration)>,
     /// Its wall clock, likewise.
     pub wall: Option<(u64, Duration)>,
+    /// Its last vote, even if that no longer counts.
+    pub last_vote_ms: u64,
+    /// At most how long its last readings were on their way, by this replica's vote.
+    pub lag_ms: u64,
     /// Its last vote was well ahead of this replica's.
     is_ahead: bool,
     /// When it last made the other votes lapse.
@@ -79,6 +83,8 @@ impl Fellow {
             reads: Format::of_nonce(attested.claims.nonce),
             vote: None,
             wall: None,
+            last_vote_ms: 0,
+            lag_ms: 0,
             is_ahead: false,
             leapt_at: None,
         })
@@ -213,6 +219,7 @@ impl Fellows {
         let Some(fellow) = self.attested.get_mut(id) else {
             return false;
         };
+        fellow.last_vote_ms = clock_ms;
         let was_ahead = std::mem::replace(&mut fellow.is_ahead, clock_ms >= bar_ms);
         let has_leapt = fellow.is_ahead
             && !was_ahead
@@ -227,6 +234,10 @@ impl Fellows {
 
     pub fn record_wall(&mut self, id: &IncarnationId, wall_ms: Option<u64>, now: Duration) {
         (self.attested.entry(*id)).and_modify(|it| it.wall = wall_ms.map(|ms| (ms, now)));
+    }
+
+    pub fn record_lag(&mut self, id: &IncarnationId, lag_ms: u64) {
+        (self.attested.entry(*id)).and_modify(|it| it.lag_ms = lag_ms);
     }
 
     pub fn forget_votes(&mut self) {

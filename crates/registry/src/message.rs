@@ -71,6 +71,9 @@ pub(crate) struct Gossip {
     /// Unlike the vote in `clock_ms`, it may be behind cluster time.
     #[serde(with = "kedge_core::format::since_4")]
     pub wall_ms: Option<u64>,
+    /// The last vote that the sender had from the receiver, which so learns how late this may be.
+    #[serde(with = "kedge_core::format::since_4")]
+    pub echo_ms: Option<u64>,
 }
 
 /// What only the leader can act on. Whoever asked repeats it, so it may be dropped.

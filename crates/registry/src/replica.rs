@@ -76,6 +76,7 @@ pub struct Registry {
     /// The driver empties it after each batch of inputs.
     pub(crate) outputs: VecDeque<Output>,
     log_file: LogFile,
+    has_uncounted_votes: bool,
     confirmed_at: Option<Duration>,
     tick_at: Duration,
     greet_at: Duration,
@@ -135,6 +136,7 @@ impl Registry {
             clones: None,
             authorities: BTreeMap::new(),
             outputs: VecDeque::new(),
+            has_uncounted_votes: false,
             confirmed_at: None,
             tick_at: Duration::ZERO,
             greet_at: Duration::ZERO,
@@ -295,6 +297,10 @@ impl Registry {
     }
 
     fn advance(&mut self) {
+        // † A round proves only the votes that came before its end to be new.
+        if std::mem::take(&mut self.has_uncounted_votes) {
+            self.count_time();
+        }
         self.drain_group();
         let now = self.now();
         if now >= self.tick_at {
@@ -492,15 +498,18 @@ impl Registry {
         let mut gossip = std::mem::take(&mut self.news);
         gossip.clock_ms = self.time_vote.vote_ms();
         gossip.has_hung_disk = self.has_hung_disk();
-        gossip.wall_ms = (self.view().format >= Format::V4).then_some(self.time_vote.wall_ms);
+        let is_format_4 = self.view().format >= Format::V4;
+        gossip.wall_ms = is_format_4.then_some(self.time_vote.wall_ms);
         if let Some(leader) = &self.leader {
             gossip.recovery = leader.recovery_note();
             self.recovery_note.clone_from(&gossip.recovery);
             (gossip.loss, self.loss) = (leader.loss(), leader.loss());
         }
-        let message = PeerMessage(Body::Gossip(gossip));
-        let fellows = self.fellows.iter();
-        (self.outputs).extend(fellows.map(|(id, _)| Output::ToReplica(id, message.clone())));
+        for (id, fellow) in self.fellows.iter() {
+            gossip.echo_ms = is_format_4.then_some(fellow.last_vote_ms);
+            let message = PeerMessage(Body::Gossip(gossip.clone()));
+            self.outputs.push_back(Output::ToReplica(id, message));
+        }
     }
 
     fn hear(&mut self, from: IncarnationId, gossip: Gossip) {
@@ -511,6 +520,9 @@ impl Registry {
             self.time.forget_count();
         }
         self.fellows.record_wall(&from, gossip.wall_ms, now);
+        let lag_ms = (gossip.echo_ms).map_or(0, |it| self.time_vote.vote_ms().saturating_sub(it));
+        self.fellows.record_lag(&from, lag_ms);
+        self.has_uncounted_votes = true;
         self.census.record_disk(from, gossip.has_hung_disk, now);
         for (id, report) in gossip.reports {
             self.census.record_report(&id, report, now);

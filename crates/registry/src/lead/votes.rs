@@ -115,6 +115,17 @@ fn readings(cx: &Context, own_ms: u64, of: fn(&Fellow) -> Option<(u64, Duration)
     by_slot.extend(heard);
     by_slot.insert(cx.me.slot.into(), (None, own_ms, Duration::ZERO));
     by_slot.retain(|_, (_, read_ms, _)| *read_ms > 0);
+
+    let lag = |reading: &Reading| {
+        let fellow = reading.0.and_then(|id| cx.fellows.get(&id));
+        Duration::from_millis(fellow.map_or(0, |it| it.lag_ms))
+    };
+    let mut lags = Vec::from_iter(by_slot.values().map(lag));
+    lags.sort_unstable();
+    // † Each answer waits for a round of the nearest majority. A vote that is much later would pass for a slow clock's.
+    if let Some(&usual) = lags.get(cx.state().view.policy.replicas.len() / 2) {
+        by_slot.retain(|_, it| lag(it) < usual + LEAP);
+    }
     by_slot
 }
 

@@ -433,6 +433,52 @@ fn late_votes_of_a_dead_process_do_not_take_the_place_of_its_successors() {
 }
 
 #[test]
+fn ever_later_votes_and_one_wrong_clock_do_not_hold_time_back_unseen() {
+    for is_outvoted in [true, false] {
+        let mut world = World::with_replicas(3).with_members(3);
+        let leader = world.leader().unwrap();
+        let (late, slow) = ((leader + 1) % 3, (leader + 2) % 3);
+        if is_outvoted {
+            world.replicas[slow].shift.1 = -60 * MINUTE;
+            world.run(5000);
+        }
+        world.replicas[slow].frozen_at = Some(world.now);
+        for _ in 0..200 {
+            world.replicas[late].lag_ms += 50;
+            world.run(100);
+            let status = world.status();
+            let latest_ms = (status.time_in_doubt).map_or(status.stamp.time_ms, |it| it.latest_ms);
+            let behind = world.unix_ms().saturating_sub(latest_ms);
+            assert!(behind < 2500, "{behind} ms behind");
+        }
+        assert!(!is_outvoted || lead(&world) > -1500);
+        assert_eq!(world.leader(), Some(leader));
+    }
+}
+
+#[test]
+fn what_is_answered_as_a_jam_clears_goes_by_the_votes_that_came_with_it() {
+    // Between two of the replica's ticks, whenever those are.
+    for phase_ms in [0, 7] {
+        let mut world = World::with_replicas(3).with_members(3);
+        let leader = world.leader().unwrap();
+        for _ in 0..400 {
+            (1..3).for_each(|it| world.replicas[(leader + it) % 3].lag_ms += 10);
+            world.run(100);
+        }
+        world.run(phase_ms);
+        assert!(world.leader() == Some(leader) && lead(&world) < -3000);
+        let cleared_ms = world.unix_ms();
+        world.end_lags();
+        for confirm in confirms(&mut world, 5000) {
+            let latest_ms = confirm.now.map_or(confirm.stamp.time_ms, |it| it.latest_ms);
+            let behind = cleared_ms.saturating_sub(latest_ms);
+            assert!(behind < 2500, "{behind} ms behind");
+        }
+    }
+}
+
+#[test]
 fn time_catches_up_after_the_replicas_machines_were_suspended() {
     for slept in [5000, MINUTE] {
         let mut world = World::with_replicas(3).with_members(3);

@@ -57,6 +57,8 @@ pub struct Replica {
     pub process: Option<(IncarnationId, Registry)>,
     /// From the other replicas only.
     pub is_cut_off: bool,
+    /// Added to the delay of what it sends them.
+    pub lag_ms: u64,
     pub frozen_at: Option<u64>,
     pub sync_ms: u64,
     /// How far its monotonic clock, and its wall clock, have been moved.
@@ -111,6 +113,7 @@ impl World {
                 release: RELEASE,
                 process: None,
                 is_cut_off: false,
+                lag_ms: 0,
                 frozen_at: None,
                 sync_ms: 2,
                 shift: (0, 0),
@@ -207,6 +210,14 @@ impl World {
                 process.disconnected(id);
                 process.replica_connected(id);
             }
+        }
+    }
+
+    /// Delivers at once, and in order, all that is on its way.
+    pub fn end_lags(&mut self) {
+        self.replicas.iter_mut().for_each(|it| it.lag_ms = 0);
+        for packet in std::mem::take(&mut self.packets).into_values() {
+            self.deliver(packet);
         }
     }
 
@@ -457,6 +468,7 @@ impl World {
             }
             Output::ToReplica(to, message) => {
                 let delay = ONE_WAY[slot % 3][self.slot_of(to).unwrap_or(0) % 3];
+                let delay = delay + self.replicas[slot].lag_ms;
                 return self.post(delay, Packet::Peer(me, to, wire::encode(&message)));
             }
             Output::ToAdmin(_, reply) => return self.replies.push(reply),
