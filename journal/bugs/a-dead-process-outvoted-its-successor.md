@@ -10,4 +10,4 @@
 
 **Cost.** A dead process whose clock was ahead speaks for its slot for up to 2 s, as it did in half of all cases.
 
-**Test.** `time::late_votes_of_a_dead_process_do_not_take_the_place_of_its_successors`.
+**Test.** `time::late_votes_of_a_dead_process_do_not_take_the_place_of_its_successors`. With this change alone on f602a0b4, the seed passes. Votes that are late had [two more faults](late-votes-held-time-back.md).
