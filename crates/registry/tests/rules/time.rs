@@ -503,6 +503,28 @@ fn known_issue_a_stop_that_no_kernel_notices_leaves_time_behind() {
     assert!(latest_ms >= back_ms, "what has ended is served");
 }
 
+/// A known issue: see docs/time.md. Two clocks can't show which of them is wrong.
+#[test]
+#[should_panic(expected = "the time is in doubt")]
+fn known_issue_a_restart_beside_a_stopped_replica_forgets_which_clock_was_outvoted() {
+    let mut world = World::with_replicas(3).with_members(3);
+    world.replicas[0].shift.1 = MONTH;
+    world.start_replica(0);
+    world.run(5000);
+    world.kill_replica(1);
+    world.run(15_000);
+    let is_sure = |it: &Confirmed| it.now.is_none_or(|it| !it.is_wide());
+    assert!(confirms(&mut world, 2000).iter().all(is_sure));
+    world.process(0).unwrap().hand_over();
+    world.until(10_000, |it| {
+        !it.replicas[0].process.as_ref().unwrap().1.is_needed()
+    });
+    world.start_replica(0);
+    world.run(10_000);
+    let confirms = confirms(&mut world, 2000);
+    assert!(confirms.iter().all(is_sure), "the time is in doubt");
+}
+
 /// A known issue: see docs/formats.md. No message of format 3 has room for a span.
 #[test]
 #[should_panic(expected = "what has ended is served")]
