@@ -14,6 +14,7 @@ use std::{
 };
 
 use kedge_core::{audit::AuditKey, ids::Nonce, log::Block};
+use kedge_folder::Home;
 use parking_lot::Mutex;
 
 use crate::{
@@ -70,8 +71,9 @@ impl Trail {
         });
         let ((sealed, to_write), (applied, to_record)) = (mpsc::channel(), mpsc::channel());
         let ((thin, to_thin), growing) = (mpsc::sync_channel(1), Arc::default());
+        let (data, name) = kedge_folder::split(&folder)?;
         let sink = Sink {
-            folder,
+            folder: (Home::new(data.into()), name.into()),
             file_bytes: room.file_bytes,
             thin,
             growing: Arc::clone(&growing),

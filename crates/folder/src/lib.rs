@@ -1,12 +1,18 @@
 //! A folder whose entries someone else may have planted: none is followed as a link, or opened as a pipe or a device.
 
+mod home;
+
 use std::{
     fs::File,
     io::{self, Read},
-    os::unix::fs::MetadataExt,
+    os::{
+        fd::{AsFd, BorrowedFd},
+        unix::fs::MetadataExt,
+    },
     path::Path,
 };
 
+pub use home::{Home, make_folder};
 use rustix::{
     fs::{self, AtFlags, FileType, Mode, OFlags},
     io::Errno,
@@ -27,6 +33,12 @@ impl Identity {
     }
 }
 
+impl AsFd for Folder {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
 impl Folder {
     /// The path itself is its owner's choice, and may be a link.
     pub fn open(path: &Path) -> io::Result<Self> {
@@ -37,13 +49,6 @@ impl Folder {
     pub fn open_within(path: &Path) -> io::Result<Self> {
         let flags = FOLDER | OFlags::NOFOLLOW;
         Ok(Self(fs::open(path, flags, Mode::empty())?.into()))
-    }
-
-    /// Like [`Self::open_within`], but it first makes the path if that is missing.
-    pub fn make_within(path: &Path) -> io::Result<Self> {
-        let (parent, name) = split(path)?;
-        std::fs::create_dir_all(parent)?;
-        Self::open(parent)?.make_folder(name)
     }
 
     pub fn folder(&self, name: &str) -> io::Result<Self> {
@@ -161,7 +166,8 @@ pub fn open_file(path: &Path) -> io::Result<File> {
     Folder::open(parent)?.file(name)
 }
 
-fn split(path: &Path) -> io::Result<(&Path, &str)> {
+/// A path's folder and its last part.
+pub fn split(path: &Path) -> io::Result<(&Path, &str)> {
     let parent = path.parent().filter(|it| !it.as_os_str().is_empty());
     let name = path.file_name().and_then(|it| it.to_str());
     let name = name.ok_or(io::ErrorKind::InvalidInput)?;

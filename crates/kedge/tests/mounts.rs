@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::{collections::BTreeSet, fs, process::Command};
+use std::{collections::BTreeSet, env, fs, path::Path, process::Command};
 
 use common::{Cluster, Run, Server, signal, wait_for, wait_until};
 use rustix::process::Signal;
@@ -120,4 +120,61 @@ fn what_was_written_beneath_moves_to_volumes_that_have_nothing_later() {
     assert_eq!(first_answer(&cluster), "later");
     let all = servers(&cluster);
     assert!(!all.iter().any(|it| has_logged(it, "starts again")));
+}
+
+/// Runs the test again where it may mount. Returns whether this is that run.
+fn may_mount(test: &str) -> bool {
+    const INSIDE: &str = "KEDGE_TEST_MAY_MOUNT";
+    let unshared = |program: &Path| {
+        let mut command = Command::new("unshare");
+        command.arg("-rm").arg(program).env(INSIDE, "1");
+        command
+    };
+    if env::var_os(INSIDE).is_some() {
+        return true;
+    } else if unshared("true".as_ref())
+        .status()
+        .is_ok_and(|it| it.success())
+    {
+        let mut again = unshared(&env::current_exe().unwrap());
+        assert!(again.args(["--exact", test]).status().unwrap().success());
+    } else {
+        eprintln!("not tested, since this machine allows no mount namespace");
+    }
+    false
+}
+
+#[test]
+fn nothing_is_written_under_the_mount_point_of_a_volume_that_is_detached() {
+    if !may_mount("nothing_is_written_under_the_mount_point_of_a_volume_that_is_detached") {
+        return;
+    }
+    let bind = |server: &Server| {
+        let paths = [&server.data.with_file_name("volume"), &server.data];
+        Command::new("mount").arg("--bind").args(paths).run().ok();
+    };
+    let mut cluster = Cluster::start();
+    put(&cluster, "old");
+    lose_power(&mut cluster, |server| {
+        replace(server, ["volume", "beneath"]);
+        bind(server);
+    });
+    assert_eq!(first_answer(&cluster), "old");
+    let all = servers(&cluster);
+    let detach = |server: &Server| {
+        Command::new("umount")
+            .arg("-l")
+            .arg(&server.data)
+            .run()
+            .ok();
+    };
+    all.iter().for_each(detach);
+    put(&cluster, "true");
+    cluster.await_safe();
+    lose_power(&mut cluster, |server| {
+        assert_eq!(fs::read_dir(&server.data).unwrap().count(), 0);
+        bind(server);
+    });
+    assert_eq!(first_answer(&cluster), "true");
+    all.iter().for_each(detach);
 }

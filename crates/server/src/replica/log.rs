@@ -5,16 +5,18 @@ use std::{
     io::{self, Read, Write},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::mpsc::{RecvTimeoutError, Sender, channel},
+    sync::{
+        Arc,
+        mpsc::{RecvTimeoutError, Sender, channel},
+    },
     thread,
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use kedge_core::ids::Nonce;
-use kedge_folder::{Folder, Identity, if_found};
+use kedge_folder::{Folder, Home, Identity, if_found};
 use kedge_registry::Store;
-use kedge_store::make_folder;
 use tokio::sync::mpsc;
 
 use super::input::Input;
@@ -45,7 +47,7 @@ pub(super) struct Writer(Sender<Store>);
 impl Writer {
     /// `own` is the log that was read, if this replica's keys opened it.
     pub(super) fn start(
-        data: PathBuf,
+        data: Arc<Home>,
         own: Option<Vec<u8>>,
         judge: Judge,
         done: mpsc::Sender<Input>,
@@ -78,7 +80,7 @@ impl Writer {
 type Judge = Box<dyn Fn(&[u8], &[u8]) -> bool + Send>;
 
 struct Log {
-    data: PathBuf,
+    data: Arc<Home>,
     file: Option<File>,
     /// All that the file is to hold, in case it is replaced. At first, the log that was read.
     records: Vec<u8>,
@@ -99,7 +101,7 @@ const SPARE_BYTES: usize = 256 << 10;
 const SMALL_BYTES: usize = SPARE_BYTES / 32;
 
 impl Log {
-    fn new(data: PathBuf, records: Vec<u8>, judge: Judge) -> Self {
+    fn new(data: Arc<Home>, records: Vec<u8>, judge: Judge) -> Self {
         Self {
             data,
             file: None,
@@ -120,7 +122,7 @@ impl Log {
             }
         };
         written.with_context(|| {
-            let data = self.data.display();
+            let data = self.data.path().display();
             format!(
                 "cannot write the log in {data}; free space there or replace the disk, then restart"
             )
@@ -130,7 +132,7 @@ impl Log {
     /// Writes the log again if a start would not find it up to `end`.
     fn stay_in_place(&mut self, end: usize) -> Result<()> {
         let outcome = match self.file {
-            None => (Folder::open(&self.data).map_err(Into::into))
+            None => (self.data.present().map_err(Into::into))
                 .and_then(|it| self.judge_log_in(&it).map(drop)),
             // † A volume that is mounted late hides the file, and a start would find none of this.
             Some(_) if self.is_in_place(end) => Ok(()),
@@ -164,7 +166,7 @@ impl Log {
     /// False if the log's name is gone or is another file's, or an older copy was written over what ends at `end`.
     fn is_in_place(&self, end: usize) -> bool {
         let check = |ours: &File| -> io::Result<bool> {
-            let named = Folder::open(&self.data)?.file(LOG)?;
+            let named = self.data.present()?.file(LOG)?;
             if Identity::of(&named)? != Identity::of(ours)? {
                 return Ok(false);
             }
@@ -178,8 +180,7 @@ impl Log {
     }
 
     fn replace(&mut self, bytes: &[u8]) -> Result<()> {
-        make_folder(&self.data)?;
-        let folder = Folder::open(&self.data)?;
+        let folder = self.data.for_writing()?;
         let is_strange = self.judge_log_in(&folder)?;
         let mut file = folder.create(DRAFT)?;
         file.write_all(bytes)?;
@@ -237,7 +238,7 @@ mod tests {
 
     fn begin(data: &Path) -> Log {
         let judge = Box::new(|found: &[u8], _: &[u8]| found.ends_with(b"later"));
-        Log::new(data.into(), Vec::new(), judge)
+        Log::new(Arc::new(Home::new(data.into())), Vec::new(), judge)
     }
 
     #[test]

@@ -16,6 +16,7 @@ use kedge_core::{
     ids::{NodeId, Nonce},
     trust::RegistryRoot,
 };
+use kedge_folder::Home;
 use kedge_net::{Badge, Network};
 use kedge_registry::{Config, Registry, StartError};
 use tokio::{sync::mpsc, time::sleep};
@@ -62,6 +63,7 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
     check_slots(&config.registry, &boot.root)?;
     let root = unseal_root(&config.sealed_root, &boot)?;
     let _lock = DataLock::take(&config.data).await?;
+    let home = Arc::new(Home::new(config.data.clone()));
     let stored = log::read(&config.data)?;
     let is_own = kedge_registry::is_own_log(&root, &boot.enclave.sealing_key(), &stored);
     data::claim(&config.data, &boot.root.cluster(), || {
@@ -132,8 +134,8 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
     let network = Network::start(endpoint, listener, files, inbox, background);
     let _ = health.network.set(network.clone());
     tokio::spawn(driver::keep_links(network.clone(), slot, config.registry));
-    let shelf = shelf::Shelf::start(&config.data, inputs.clone())?;
-    let log = log::Writer::start(config.data, is_own.then_some(stored), judge, inputs.clone())?;
+    let shelf = shelf::Shelf::start(home.clone(), inputs.clone())?;
+    let log = log::Writer::start(home, is_own.then_some(stored), judge, inputs.clone())?;
     let publisher = inputs.clone();
     let publish = move |publication| _ = publisher.try_send(Input::Publish(publication));
     let notary = Workers::start(notary, network.clone(), health.petitions.clone(), publish)?;

@@ -2,16 +2,18 @@
 
 use std::{
     io::{self, Write},
-    path::Path,
+    sync::Arc,
     thread,
 };
 
 use kedge_core::ids::Hash;
-use kedge_folder::Folder;
+use kedge_folder::Home;
 use kedge_net::MAX_FRAME_BYTES;
 use tokio::sync::mpsc;
 
 use crate::replica::input::Input;
+
+const FOLDER: &str = "admin-log";
 
 type Job = (Hash, Option<Vec<u8>>);
 
@@ -19,17 +21,19 @@ type Job = (Hash, Option<Vec<u8>>);
 pub(super) struct Shelf(mpsc::UnboundedSender<Job>);
 
 impl Shelf {
-    pub(super) fn start(data: &Path, done: mpsc::Sender<Input>) -> io::Result<Self> {
+    pub(super) fn start(data: Arc<Home>, done: mpsc::Sender<Input>) -> io::Result<Self> {
         // The registry has only a few jobs outstanding, which bounds this queue.
         let (jobs, mut queue) = mpsc::unbounded_channel::<Job>();
-        let folder = data.join("admin-log");
         thread::Builder::new().name("shelf".into()).spawn(move || {
             while let Some((name, write)) = queue.blocking_recv() {
                 let file = match write {
-                    Some(bytes) => write_file(&folder, name, bytes),
+                    Some(bytes) => write_file(&data, name, bytes),
                     // One that can't be read is read again later, and asked of the other replicas meanwhile.
-                    None => Folder::open_within(&folder)
-                        .and_then(|it| it.read(&name.to_string(), MAX_FRAME_BYTES as u64))
+                    None => (data.present())
+                        .and_then(|it| {
+                            it.folder(FOLDER)?
+                                .read(&name.to_string(), MAX_FRAME_BYTES as u64)
+                        })
                         .ok(),
                 };
                 let _ = done.blocking_send(Input::Shelved(name, file));
@@ -43,8 +47,9 @@ impl Shelf {
     }
 }
 
-fn write_file(folder: &Path, name: Hash, bytes: Vec<u8>) -> Option<Vec<u8>> {
-    let written = Folder::make_within(folder).and_then(|folder| {
+fn write_file(data: &Home, name: Hash, bytes: Vec<u8>) -> Option<Vec<u8>> {
+    let written = data.for_writing().and_then(|data| {
+        let folder = data.make_folder(FOLDER)?;
         let mut draft = folder.create("new")?;
         draft.write_all(&bytes)?;
         draft.sync_all()?;

@@ -2,12 +2,12 @@
 
 use std::{
     fs, io,
-    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt},
-    path::{Path, PathBuf},
+    os::unix::fs::{FileExt, MetadataExt},
+    path::Path,
     sync::Arc,
 };
 
-use kedge_folder::{Folder, Identity, if_found};
+use kedge_folder::{Folder, Home, Identity, if_found};
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
 
@@ -17,9 +17,8 @@ const ASIDE: &str = "set-aside";
 const BALLAST: &str = "ballast";
 const BALLAST_MARK: &[u8] = b"kedge ballast\n";
 
-#[derive(Debug)]
 pub struct FsDisk {
-    folder: PathBuf,
+    home: Home,
     /// The only folder that may be changed.
     own: Mutex<Identity>,
 }
@@ -27,22 +26,22 @@ pub struct FsDisk {
 impl FsDisk {
     /// Uses `folder`, making it and its parents durably if they are missing.
     pub fn new(folder: impl AsRef<Path>) -> io::Result<Self> {
-        let folder = std::path::absolute(folder)?;
-        make_folder(&folder)?;
-        let own = Mutex::new(Folder::open(&folder)?.identity()?);
-        Ok(Self { folder, own })
+        let home = Home::new(std::path::absolute(folder)?);
+        let own = Mutex::new(home.for_writing()?.identity()?);
+        Ok(Self { home, own })
     }
 
     /// Anew each time, since an operator may replace it.
     fn folder(&self) -> io::Result<Folder> {
-        Folder::open(&self.folder)
+        self.home.present()
     }
 
     /// † What was read in one folder is no reason to write or remove anything in another.
     fn own_folder(&self) -> io::Result<Folder> {
         let folder = self.folder()?;
-        match folder.identity()? == *self.own.lock() {
-            true => Ok(folder),
+        let is_own = folder.identity()? == *self.own.lock();
+        match is_own {
+            true => self.home.settle_in(&folder).map(|()| folder),
             false => Err(io::Error::other("another folder has taken its place")),
         }
     }
@@ -54,7 +53,7 @@ impl Disk for FsDisk {
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        make_folder(&self.folder)?;
+        self.home.made()?;
         Ok(Arc::new(self.own_folder()?.create(name)?))
     }
 
@@ -81,7 +80,7 @@ impl Disk for FsDisk {
 
     fn free_bytes(&self) -> Option<u64> {
         // Some network file systems say that they have no blocks at all.
-        let about = nix::sys::statvfs::statvfs(&self.folder).ok();
+        let about = nix::sys::statvfs::fstatvfs(self.folder().ok()?).ok();
         let about = about.filter(|about| about.blocks() > 0)?;
         Some(
             about
@@ -108,7 +107,7 @@ impl Disk for FsDisk {
     }
 
     fn link_aside(&self, label: &str, names: &[String]) -> io::Result<()> {
-        make_folder(&self.folder)?;
+        self.home.made()?;
         let folder = self.own_folder()?;
         let aside = folder.make_folder(ASIDE)?.make_folder(label)?;
         for name in names {
@@ -191,20 +190,6 @@ impl File for fs::File {
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
     }
-}
-
-/// Makes a private folder and its parents, so that they outlast a power loss.
-pub fn make_folder(folder: &Path) -> io::Result<()> {
-    let folder = std::path::absolute(folder)?;
-    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else {
-        return Ok(());
-    };
-    make_folder(parent)?;
-    fs::DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(&folder)?;
-    fs::File::open(parent)?.sync_all()
 }
 
 #[cfg(test)]

@@ -6,8 +6,9 @@ mod fs;
 
 use std::{io, sync::Arc};
 
-pub use fs::{FsDisk, make_folder};
+pub use fs::FsDisk;
 use kedge_folder::Identity;
+pub use kedge_folder::make_folder;
 
 /// A folder. Creations, renames and removals are durable only after [`Disk::sync`].
 pub trait Disk: Send + Sync {

@@ -1,0 +1,19 @@
+# Servers moved under the mount point of a detached volume
+
+**Found by** a model tester of the core, with `umount -l` under every running server.
+
+**How it showed.** The servers stayed ready, and `status` said SAFE. A password was changed, and a client revoked. After a stop, a mount and a start, the old password was served, also to that client.
+Release 0.3.0 had refused there. And replicas whose volumes came back while they ran went on in the hidden log, which [the rule for late volumes](late-volume-erased-by-name.md) had just ended.
+
+**Cause.** An empty folder at the path was taken for one whose files had been removed, and the state was written there again. That is right for a new volume, and wrong for a bare mount point.
+
+**Fix.** A server holds its folder open, and counts the mounts that lead to it. If it has been detached, and fewer lead to what is at the path now, the server goes on through that handle: the store, the sealed files,
+the replica's log and shelf, and the audit trail. If the volume no longer works, that is a failing disk.
+
+**Not taken.** Comparing devices. A bind mount has the same one as its mount point, and a new volume, to which the server must move, has another too.
+
+**What is left.** A server that *starts* under the mount point can't tell. If each in turn does, and all are then stopped and given their volumes, every disk has gone back. Before Linux 5.8, a bind mount of the same device is not counted.
+
+**Cost.** One open folder for each user of it. No format changes.
+
+**Test.** `nothing_is_written_under_the_mount_point_of_a_volume_that_is_detached` in `kedge/tests/mounts.rs`. It needs a mount namespace, and says so where it gets none.
