@@ -151,7 +151,10 @@ fn a_shown_loss_begins_below_the_versions_that_were_given_out_again() -> Checked
         disk.sync().unwrap();
         stage.world.forks().node_is_damaged(first + 1, false);
         stage.strike_as(unanchored, "bbb bre");
-        Ok(())
+        stage.demand_recovery()?;
+        let kept = stage.world.forks().writes_shown_as_kept();
+        assert!(!kept.is_empty());
+        kept.into_iter().try_for_each(|it| stage.reads_back(it))
     })
 }
 

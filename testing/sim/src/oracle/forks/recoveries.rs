@@ -55,6 +55,18 @@ impl Forks {
         self.recoveries.orders.insert(nonce, recover);
     }
 
+    /// The acknowledged writes at or below the version of any loss that the admins have agreed to.
+    #[cfg(test)]
+    pub fn writes_shown_as_kept(&self) -> Vec<usize> {
+        let told = self.recoveries.orders.values().filter_map(|it| it.told);
+        let shown = told.map(|it| it.version).max();
+        let kept = self.facts.iter().filter_map(|(fact, it)| match fact {
+            Fact::Write(write) if Some(it.version) <= shown => Some(*write),
+            _ => None,
+        });
+        kept.collect()
+    }
+
     /// A loss may be committed just as a disaster takes its leader, and show only afterwards.
     fn see_losses(&mut self, view: &View, now: Duration) {
         for loss in view.branches.0.iter().filter(|it| it.cause == Cause::Loss) {
