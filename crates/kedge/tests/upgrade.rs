@@ -477,3 +477,58 @@ fn known_issue_until_the_raise_a_rollback_misses_a_lifetime_that_was_taken_off()
     let ends = !demo("history db/token --json").json()["expires"].is_null();
     assert!(ends || code != Some(0), "it has no lifetime, after exit 0");
 }
+
+/// A known issue: see docs/recovery.md. Its replicas can't read an objection.
+#[test]
+#[should_panic(expected = "the old value is served")]
+fn known_issue_a_registry_that_goes_back_to_the_last_release_hears_no_objection() {
+    let (old, mut cluster) = (Old::last(), rolled_but_not_raised());
+    let put = |cluster: &Cluster, value| {
+        wait_until("a write", || {
+            cluster.curl("demo", 0).put("name", value).status == 200
+        })
+    };
+    let folders = |it: &Server| {
+        let folder = it.data.parent().unwrap();
+        (folder.to_owned(), folder.with_extension("old"))
+    };
+    put(&cluster, "old");
+    let all = servers(&cluster);
+    all.iter().for_each(|it| cluster.kill(it));
+    for (folder, copy) in all.iter().map(folders) {
+        Command::new("cp").arg("-a").args([folder, copy]).run().ok();
+    }
+    let start = |cluster: &mut Cluster, server: &Server, executable: &Path| {
+        let mut server = server.clone();
+        server.command[0] = executable.to_str().unwrap().into();
+        cluster.restart(&server);
+    };
+    cluster.restart_authority_as(KEDGE.as_ref());
+    (all.iter()).for_each(|it| start(&mut cluster, it, KEDGE.as_ref()));
+    cluster.await_safe();
+    wait_until("the raise", || {
+        cluster.admin(&["format", "raise"]).code == Some(0)
+    });
+    put(&cluster, "new");
+
+    servers(&cluster).iter().for_each(|it| cluster.kill(it));
+    let (witness, others) = all.split_first().unwrap();
+    for server in others {
+        let (folder, copy) = folders(server);
+        fs::remove_dir_all(&folder).unwrap();
+        fs::rename(copy, folder).unwrap();
+        start(&mut cluster, server, &old.executable);
+    }
+    let read = |cluster: &Cluster| cluster.curl("demo", 1).get("name");
+    wait_until("a read", || read(&cluster).status == 200);
+    start(&mut cluster, witness, KEDGE.as_ref());
+    await_log(witness, "the registry has been rolled back");
+    thread::sleep(std::time::Duration::from_secs(3));
+    let answer = wait_for("an answer", || {
+        Some(read(&cluster)).filter(|it| it.status != 0)
+    });
+    assert!(
+        answer.status != 200 || answer.ok() != "old",
+        "the old value is served"
+    );
+}
