@@ -5,7 +5,7 @@ use kedge_registry::admin::*;
 
 use crate::{
     branches::{accept_loss, go_back, snapshot, write_up_to},
-    orders::replace_admins,
+    orders::{create, replace_admins},
     recovery::{await_done, disks, restart_from, stays_pending},
     revocations::{instance, with_app},
     world::World,
@@ -111,6 +111,30 @@ fn known_issue_an_admin_set_that_was_given_up_still_certifies_nodes() {
         world.slot(node).is_none(),
         "given-up admins have added a node"
     );
+}
+
+/// A known issue: see docs/recovery.md. No view is left of the history that those orders are not in.
+#[test]
+#[should_panic(expected = "a former admin's order counts")]
+fn known_issue_former_admins_orders_stay_if_only_a_note_is_left_of_their_heirs() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let (old, first) = (snapshot(&world), world.keys.admins.clone());
+    replace_admins(&mut world);
+    let noted = kedge_core::keying::Keying::of(&world.view());
+    let heirs = sign_as(&mut world, (first, Vec::new()));
+    go_back(&mut world, &old, 0..2);
+    write_up_to(&mut world, 10);
+    world.must(create(&["theirs"]));
+    write_up_to(&mut world, 10);
+    (world.nodes[2].view, world.nodes[2].keying) = (None, Some(noted));
+    world.reboot(2);
+    sign_as(&mut world, heirs);
+    accept_loss(&mut world);
+    let policy = world.view().policy.clone();
+    assert_eq!(policy.successions, world.keys.successions);
+    let app = policy.apps.get("theirs");
+    assert!(app.is_none(), "a former admin's order counts");
 }
 
 /// New admins follow so many losses, and every server then goes back to just after the first.

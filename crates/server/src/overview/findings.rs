@@ -243,7 +243,7 @@ fn of_lost_state(status: &Status, nodes: &[Node]) -> Option<Finding> {
         return Some(finding(
             Health::Down,
             "no running key node has the master secret",
-            "bring back a node with its disk, or a folder from a node's `data/set-aside/` (see docs/recovery.md); \
+            "bring back a node with its disk, or a state that one has set aside (see docs/recovery.md); \
              if none is left, restore a backup as a new cluster (see docs/backup.md)",
         ));
     }

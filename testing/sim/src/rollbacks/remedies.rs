@@ -149,7 +149,10 @@ impl Stage {
         let is_called_for = (text.contains("kedge recover") || text.contains("have more sign"))
             && !(text.contains("--dead") && advice.dead.is_empty());
         // A recovery that is under way needs a new order only for new terms, or new signers.
-        let is_under_way = status.recovery.is_some() && !text.contains("lost its state");
+        // An earlier order, at another replica, may have taken this one's place. Only that one is shown the loss.
+        let is_under_way = status.recovery.is_some()
+            && !text.contains("lost its state")
+            && !(given.is_some() && text.contains("agree to that"));
         let is_repeat = match &given {
             Some(given) => {
                 *given == advice && (is_under_way || world.now < incident.ordered_at + TAKES_HOLD)
@@ -249,7 +252,15 @@ impl Stage {
         let is_open = status.confirmed && status.recovery.is_none() && status.objectors.is_empty();
         // Before its genesis it is refused for its secret, which takes no objection.
         let is_open = is_open && status.view.secret.is_anchored();
-        let is_alone = is_open && refusals.contains(&Refusal::RegistryRolledBack);
+        // Only a confirm ends an objection, and a node gets none while it waits for its turn to join.
+        let waits = |pid: &usize| {
+            let node = world.machines[world.processes[*pid].machine].node;
+            let mut outsiders = status.outsiders.iter();
+            outsiders.any(|it| it.node == node && it.refusal == Refusal::Waiting)
+        };
+        let objects =
+            |pid: usize| world.processes[pid].refusal() == Some(Refusal::RegistryRolledBack);
+        let is_alone = is_open && world.running_nodes().filter(|it| !waits(it)).any(objects);
         let since = &mut self.office.incident.unheard_since;
         *since = is_alone.then(|| since.unwrap_or(world.now));
         require!(
