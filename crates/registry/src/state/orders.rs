@@ -355,7 +355,13 @@ impl State {
             Action::Custody(change) => {
                 self.change_custody(change, &signed.appointers, signed.first_ca)?
             }
-            Action::Recover(recover) => self.begin_recovery(signed, recover.accept_loss),
+            Action::Recover(recover) => {
+                require(
+                    !self.has_later_recovery(signed.order.after, recover.clock_ms),
+                    "a later `kedge recover` has taken this one's place: run it again if it is still wanted",
+                )?;
+                self.begin_recovery(signed, recover.accept_loss);
+            }
         }
         Ok(())
     }

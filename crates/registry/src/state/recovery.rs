@@ -19,7 +19,7 @@ use super::{
     Leap, SignedOrder, State,
     words::{keep_foreign_revocations, revokes_release},
 };
-use crate::candidate::Candidate;
+use crate::{admin::Action, candidate::Candidate};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Recovery {
@@ -136,6 +136,17 @@ impl State {
         if self.recovery.is_some() && self.view.format >= Format::V4 {
             self.departed.retain(|it| it.1 != Refusal::Revoked);
         }
+    }
+
+    /// † Replicas hold orders until a group forms, so a flag that the admins have since left out could come last.
+    /// An order that was made in sight of the one under way is the later, whatever its clock.
+    pub(super) fn has_later_recovery(&self, actions_seen: u64, clock_ms: u64) -> bool {
+        let Some(order) = self.recovery.as_ref().map(|it| &it.order.order) else {
+            return false;
+        };
+        self.view.format >= Format::V4
+            && matches!(&order.action, Action::Recover(it) if it.clock_ms > clock_ms)
+            && (self.record_of(&order.hash())).is_some_and(|it| it.number > actions_seen)
     }
 
     pub(super) fn begin_recovery(&mut self, order: SignedOrder, accept_loss: bool) {

@@ -551,3 +551,26 @@ fn a_shown_loss_covers_the_versions_that_a_later_term_gave_out_again() {
     let loss = accept_named_loss(&mut world);
     assert_eq!((loss.keeps, loss.version), (base.head(), base.version));
 }
+
+/// Two replicas each hold one while a third is silent, and either may reach the leader first.
+#[test]
+fn an_earlier_recovery_does_not_take_the_place_of_a_later_one() {
+    let mut world = World::serving(3);
+    world.stop_nodes(0..3);
+    world.kill_replica(4);
+    let earlier = world.recovery(|it| (it.accept_loss, it.dead) = (true, vec![4]));
+    world.start_replica(4);
+    world.run(3000);
+    let later = world.recovery(|_| {});
+    world.submit(&later, 3);
+    world.kill_replica(4);
+    world.run(3000);
+    let answer = world.submit(&earlier, 10);
+    let is_refused = matches!(&answer, Answer::Refused(why) if why.contains("a later"));
+    assert!(is_refused, "{answer:?}");
+
+    // One that is made in sight of the other counts, whatever its clock.
+    let order = world.recovery(|it| (it.dead, it.clock_ms) = (vec![4], it.clock_ms - 3_600_000));
+    (0..3).for_each(|node| drop(world.reboot(node)));
+    await_done(&mut world, &order);
+}

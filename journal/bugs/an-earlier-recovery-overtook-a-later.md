@@ -1,0 +1,13 @@
+# An earlier `recover` took the place of a later one
+
+**Found by** the simulator's rounds of rollbacks, in seeds 32187 and 33825.
+
+**How it showed.** A replica was silent, and the admins ordered a recovery twice, at two replicas. When it returned, the earlier order was committed last. The later command was never shown the loss, and waited. By the same steps, an `--accept-loss` could outlast the plain `recover` that was meant to replace it.
+
+**Cause.** Each replica holds its order until a new group has formed, and whichever the leader got last counted.
+
+**Fix.** From format 4 an order is refused if the recovery under way has a later clock, and was not yet in the status that the order was made from. Clocks alone would let one admin's fast clock lock the others out.
+
+**Cost.** Of two admins who run it at once, the one with the slower clock may have to run it again.
+
+**Test.** `an_earlier_recovery_does_not_take_the_place_of_a_later_one` in `registry/tests/rules/recovery.rs`.
