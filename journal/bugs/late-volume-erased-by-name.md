@@ -22,13 +22,20 @@ overwritten with older ones, or a removal between two audits.
 **The first try still erased the last write on two nodes of three.** Only the node that answers a write marks its block as anchored. The others' volumes ended in a stored block, and by their applied one they seemed
 earlier. Now the last stored block is judged too. If the history lacks it, the node starts again, unless it has writes of its own. Then it sets those files aside, since an ordinary crash leaves such blocks too.
 
+**The first fix let a replica start again on any other history.** A model tester had a cluster boot once on copies under its mount points, and detached the volumes much later. Every server went back
+to that stale fork by itself, and served it. [Detached volumes](written-under-a-detached-volume.md) now stay in use, but a stale volume that is mounted would do the same. So a replica starts again only if
+the log that it finds has all of its own. Beside a fork it stores nothing, and its operator chooses. The same tester found three more:
+- A node that refuses the registry has an open store that never audits, so it never saw its volume. It now starts again after 2 s.
+- A new start failed once the executable had been installed anew.
+- A new start forgot a SIGTERM that had just come.
+
 **Not taken.**
 - Starting again at every change of folder. It is simpler, but when the volumes are the older ones and all come at once, every server goes back, and nothing notices.
 - Knowing a file by its inode. A copy of a disk has the same numbers, and a volume that is mounted again has another device. Only one process ever writes a file, so its length says all.
 - Passing blank files while the registry is away. They may have read as zeros. A node that starts again on them copies the state from its peers.
 
 **What is left.** A cluster that starts wholly on old copies serves them until the volumes come, like any whose disks all go back. What it takes meanwhile stays under the mount points. If a node of that history reaches the
-true registry before it starts again, the cluster stops for `recover --accept-loss`, which kept the volumes' writes in four runs of four.
+true registry before it starts again, the cluster stops for `recover --accept-loss`, which kept the volumes' writes in every run.
 
 **Cost,** not measured. An audit opens each file once more, and a change of a name or a batch of audit records takes a few more calls to the kernel. No format changes.
 

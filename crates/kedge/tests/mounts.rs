@@ -41,9 +41,12 @@ fn lose_power(cluster: &mut Cluster, meanwhile: impl Fn(&Server)) {
     all.iter().for_each(|it| cluster.restart(it));
 }
 
+/// Through each node, so that every disk has it.
 fn put(cluster: &Cluster, value: &str) {
-    let put = || cluster.curl("demo", 0).put("name", value);
-    wait_until("a write", || put().status == 200);
+    for node in 0..3 {
+        let put = || cluster.curl("demo", node).put("name", value);
+        wait_until("a write", || put().status == 200);
+    }
 }
 
 fn first_answer(cluster: &Cluster) -> String {
@@ -59,24 +62,52 @@ fn has_logged(server: &Server, words: &str) -> bool {
 }
 
 #[test]
-fn servers_that_began_on_an_old_copy_start_again_from_their_volumes() {
+fn servers_that_began_on_an_old_copy_stop_for_their_volumes_and_harm_none() {
     let mut cluster = Cluster::start();
     put(&cluster, "old");
     copy_as(&cluster, "beneath");
-    for node in 0..3 {
-        let put = || cluster.curl("demo", node).put("name", "true");
-        wait_until("a write at each node", || put().status == 200);
-    }
+    put(&cluster, "true");
     lose_power(&mut cluster, |it| replace(it, ["volume", "beneath"]));
     // No server can tell.
     assert_eq!(first_answer(&cluster), "old");
-    for some in servers(&cluster).chunks(3) {
-        mount(some);
-        wait_until("new starts", || {
-            some.iter().all(|it| has_logged(it, "starts again"))
-        });
-    }
+    mount_a_rival(&cluster);
+    assert!([0, 503].contains(&cluster.curl("demo", 0).get("name").status));
+    lose_power(&mut cluster, |_| {});
     assert_eq!(first_answer(&cluster), "true");
+}
+
+/// The key nodes start again, and the replicas leave the choice to the operator.
+fn mount_a_rival(cluster: &Cluster) {
+    let (nodes, replicas) = (&cluster.manifest.nodes, &cluster.manifest.registry);
+    for (some, words) in [(nodes, "starts again"), (replicas, "of another history")] {
+        mount(some);
+        wait_until(words, || some.iter().all(|it| has_logged(it, words)));
+    }
+    assert!(!replicas.iter().any(|it| has_logged(it, "starts again")));
+}
+
+#[test]
+fn nodes_that_refuse_the_registry_start_again_from_their_volumes() {
+    let mut cluster = Cluster::start();
+    put(&cluster, "old");
+    copy_as(&cluster, "beneath");
+    lose_power(&mut cluster, |it| replace(it, ["volume", "beneath"]));
+    assert_eq!(first_answer(&cluster), "old");
+    // A branch is saved with the view a moment after it serves.
+    cluster.admin(&["app", "create", "beneath"]).ok();
+    lose_power(&mut cluster, |it| replace(it, ["beneath", "volume"]));
+    put(&cluster, "true");
+    let nodes = cluster.manifest.nodes.clone();
+    nodes.iter().for_each(|it| cluster.kill(it));
+    (nodes.iter()).for_each(|it| replace(it, ["volume", "beneath"]));
+    nodes.iter().for_each(|it| cluster.restart(it));
+    wait_until("objections", || {
+        nodes.iter().any(|it| has_logged(it, "rolled back"))
+    });
+    mount(&cluster.manifest.nodes);
+    wait_until("new starts", || {
+        nodes.iter().all(|it| has_logged(it, "starts again"))
+    });
 }
 
 #[test]
@@ -98,6 +129,13 @@ fn what_was_written_beneath_moves_to_volumes_that_have_nothing_later() {
     copy_as(&cluster, "volume");
     lose_power(&mut cluster, |_| {});
     put(&cluster, "true");
+    let data = cluster.manifest.nodes[0].data.clone();
+    let names = |folder: &str| {
+        let trail = data.with_file_name(folder);
+        let files = fs::read_dir(trail.join("audit")).into_iter().flatten();
+        BTreeSet::from_iter(files.map(|it| it.unwrap().file_name()))
+    };
+    wait_until("records", || !names("data").is_subset(&names("volume")));
     mount(&servers(&cluster));
     cluster.await_safe();
     let is_saved = |node: &Server| {
@@ -108,11 +146,6 @@ fn what_was_written_beneath_moves_to_volumes_that_have_nothing_later() {
         cluster.manifest.nodes.iter().all(is_saved)
     });
     put(&cluster, "later");
-    let names = |folder: &str| {
-        let trail = cluster.manifest.nodes[0].data.with_file_name(folder);
-        let files = fs::read_dir(trail.join("audit")).into_iter().flatten();
-        BTreeSet::from_iter(files.map(|it| it.unwrap().file_name()))
-    };
     wait_until("its audit trail", || {
         !names("data").is_subset(&names("hidden"))
     });

@@ -50,8 +50,18 @@ pub fn is_own_log(root: &RegistryRoot, sealing_key: &SecretKey, file: &[u8]) -> 
     records.is_ok_and(|records| !records.is_empty())
 }
 
-/// Says of a log file and this replica's own whether the first has what the second lacks, by the test that makes a key node object.
-pub fn log_judge(config: &Config) -> impl Fn(&[u8], &[u8]) -> bool + Send + use<> {
+/// What a log file has, against a replica's own.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum FoundLog {
+    NothingNew,
+    /// All of it, and more.
+    Later,
+    /// Each may have what the other lacks.
+    Rival,
+}
+
+/// Compares a log file with this replica's own, by the test that makes a key node object.
+pub fn log_judge(config: &Config) -> impl Fn(&[u8], &[u8]) -> FoundLog + Send + use<> {
     let trust = config.trust.clone();
     let file = LogFile::new(trust.charter.format, &config.root, &config.sealing_key);
     move |found, own| {
@@ -62,11 +72,22 @@ pub fn log_judge(config: &Config) -> impl Fn(&[u8], &[u8]) -> bool + Send + use<
         };
         // What this release can't read, a later one may have written.
         let (Ok(found), Ok(own)) = (state_in(found), state_in(own)) else {
-            return true;
+            return FoundLog::Rival;
         };
-        let seen = found.stamp(0).mark();
-        !found.blank
-            && (own.blank || own.stamp(0).mark().is_behind(&seen) || own.view.has_dropped(&seen))
+        let lacks = |one: &State, other: &State| {
+            let seen = other.stamp(0).mark();
+            !other.blank
+                && (one.blank
+                    || one.stamp(0).mark().is_behind(&seen)
+                    || one.view.has_dropped(&seen))
+        };
+        // Below format 4, higher numbers may be another history's.
+        let may_have_more = lacks(&found, &own) || (!own.blank && own.view.format < Format::V4);
+        match (lacks(&own, &found), may_have_more) {
+            (false, _) => FoundLog::NothingNew,
+            (true, false) => FoundLog::Later,
+            (true, true) => FoundLog::Rival,
+        }
     }
 }
 

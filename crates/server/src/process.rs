@@ -1,7 +1,6 @@
 //! What every server needs from the operating system: logs, limits, threads, ports, signals and clocks.
 
 use std::{
-    convert::identity,
     io::{self, IsTerminal},
     net::SocketAddr,
     os::unix::process::CommandExt,
@@ -18,7 +17,7 @@ use tokio::{
     net::{TcpListener, TcpSocket},
     runtime::{Builder, Handle},
     signal::unix::{Signal, SignalKind, signal},
-    time::{Instant, Sleep, sleep},
+    time::{Instant, Sleep, sleep, timeout},
 };
 use tracing::level_filters::LevelFilter;
 
@@ -29,6 +28,8 @@ const BACKLOG: u32 = 65_535;
 /// A killed process keeps its ports and its lock until the kernel has taken back its memory.
 const PREDECESSOR_TRIES: u32 = 150;
 const PREDECESSOR_CHECK: Duration = Duration::from_millis(20);
+/// For the runtime to pass on a signal that has come, before a new start would forget it.
+const SIGNAL_WAIT: Duration = Duration::from_millis(50);
 
 /// Runs a server on this thread. Its protocol and its fast links share it, so a message changes no thread.
 pub(crate) fn run(server: impl Future<Output = Result<()>> + Send + 'static) -> Result<()> {
@@ -40,10 +41,16 @@ pub(crate) fn run(server: impl Future<Output = Result<()>> + Send + 'static) -> 
         .thread_name("urgent")
         .enable_all()
         .build()?;
-    // Waking a task costs no system call, which waking the future in `block_on` does.
-    let outcome = runtime.block_on(runtime.spawn(server));
+    let outcome = runtime.block_on(async {
+        let mut signals = StopSignals::new()?;
+        // Waking a task costs no system call, which waking the future in `block_on` does.
+        let outcome = tokio::spawn(server).await?;
+        let is_replaced = outcome.as_ref().is_err_and(|it| it.is::<FolderReplaced>());
+        let is_stopped = is_replaced && timeout(SIGNAL_WAIT, signals.next()).await.is_ok();
+        if is_stopped { Ok(()) } else { outcome }
+    });
     runtime.shutdown_background();
-    match outcome? {
+    match outcome {
         Err(error) if error.is::<FolderReplaced>() => {
             tracing::warn!("starts again, since {FolderReplaced}");
             Err(anyhow::Error::from(start_again()).context(FolderReplaced))
@@ -59,10 +66,13 @@ pub(crate) struct FolderReplaced;
 
 /// In this process, so that it needs no supervisor. Returns only if that fails.
 fn start_again() -> io::Error {
-    let program = std::env::current_exe().map(Command::new);
-    program.map_or_else(identity, |mut it| {
-        it.args(std::env::args_os().skip(1)).exec()
-    })
+    // Another may have been installed since. The link still leads to this one, but hides the process's name.
+    let program = std::env::current_exe().ok().filter(|it| it.exists());
+    let mut arguments = std::env::args_os();
+    Command::new(program.unwrap_or("/proc/self/exe".into()))
+        .arg0(arguments.next().unwrap_or_default())
+        .args(arguments)
+        .exec()
 }
 
 /// Starts `count` threads that last as long as the process, and up to `blocking` more while there is blocking work.

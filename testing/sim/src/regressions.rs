@@ -349,8 +349,10 @@ fn a_recovery_does_not_wait_for_a_node_whose_disk_has_only_a_claim() -> Checked 
     let claim = (*world.machines[early].disk).clone();
     world.await_service(PATIENCE)?;
     world.run_for(3 * SECOND)?;
-    restart_from(&mut world, early, &claim);
+    world.end_all(early, Ending::Kill);
     world.order(Action::Recover(recovery(|it| it.accept_loss = true)));
+    world.run_for(2 * SECOND)?;
+    restart_from(&mut world, early, &claim);
     world.await_orders()?;
     world.demand_progress(PATIENCE)
 }

@@ -61,6 +61,8 @@ const HAND_OVER_LIMIT: Duration = Duration::from_secs(3);
 /// With the drain, within the 30 s that orchestrators usually allow.
 const LEAVE_LIMIT: Duration = Duration::from_secs(18);
 const FOLDER_CHECK: Duration = Duration::from_millis(250);
+/// In a row, since a store rests for a moment while its keys change.
+const STRANDED_CHECKS: u32 = 8;
 
 /// Serves until SIGTERM or SIGINT.
 pub fn run(config: &Path) -> Result<()> {
@@ -205,15 +207,13 @@ async fn serve(config: NodeConfig) -> Result<()> {
 
 /// Ends once another folder has taken the data directory's place, and no open store can tell that it holds nothing later.
 async fn stranded(disk: Arc<FsDisk>, has_store: Arc<AtomicBool>) {
-    loop {
+    let mut checks = 0;
+    while checks < STRANDED_CHECKS {
         tokio::time::sleep(FOLDER_CHECK).await;
-        if !has_store.load(Relaxed) {
-            let disk = disk.clone();
-            let newcomer = tokio::task::spawn_blocking(move || disk.newcomer()).await;
-            if matches!(newcomer, Ok(Some(_))) && !has_store.load(Relaxed) {
-                return;
-            }
-        }
+        let disk = disk.clone();
+        let newcomer = || tokio::task::spawn_blocking(move || disk.newcomer());
+        let is_stranded = !has_store.load(Relaxed) && matches!(newcomer().await, Ok(Some(_)));
+        checks = if is_stranded { checks + 1 } else { 0 };
     }
 }
 

@@ -13,10 +13,10 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use kedge_core::ids::Nonce;
 use kedge_folder::{Folder, Home, Identity, if_found};
-use kedge_registry::Store;
+use kedge_registry::{FoundLog, Store};
 use tokio::sync::mpsc;
 
 use super::input::Input;
@@ -57,15 +57,25 @@ impl Writer {
         thread::Builder::new().name("log".into()).spawn(move || {
             let mut log = Log::new(data, own.unwrap_or_default(), judge);
             loop {
-                let written = match queue.recv_timeout(IDLE_CHECK) {
-                    Ok(store) => (log.write(store.replace, &store.bytes)).map(|()| store.ticket),
+                let store = match queue.recv_timeout(IDLE_CHECK) {
                     Err(RecvTimeoutError::Disconnected) => return,
-                    Err(RecvTimeoutError::Timeout) => match log.stay_in_place(log.records.len()) {
-                        Ok(()) => continue,
-                        Err(error) => Err(error),
-                    },
+                    store => store.ok(),
                 };
-                let _ = done.blocking_send(Input::Stored(written));
+                let again = |log: &mut Log| match &store {
+                    Some(store) if store.replace => log.write(true, &store.bytes),
+                    _ => log.stay_in_place(log.records.len()),
+                };
+                let mut written = match &store {
+                    Some(store) => log.write(store.replace, &store.bytes),
+                    None => again(&mut log),
+                };
+                while written.as_ref().is_err_and(|it| it.is::<RivalLog>()) {
+                    thread::sleep(IDLE_CHECK);
+                    written = again(&mut log);
+                }
+                if let Some(written) = written.map(|()| store.map(|it| it.ticket)).transpose() {
+                    let _ = done.blocking_send(Input::Stored(written));
+                }
             }
         })?;
         Ok(Self(stores))
@@ -76,8 +86,15 @@ impl Writer {
     }
 }
 
-/// Whether a log that was found has what this replica's own lacks.
-type Judge = Box<dyn Fn(&[u8], &[u8]) -> bool + Send>;
+/// Takes a log that was found, and this replica's own.
+type Judge = Box<dyn Fn(&[u8], &[u8]) -> FoundLog + Send>;
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "stores nothing more, since its data directory now has the log of another history. To go on from that one, \
+     restart it. To keep the one that it began on, take that volume off again"
+)]
+struct RivalLog;
 
 struct Log {
     data: Arc<Home>,
@@ -89,8 +106,8 @@ struct Log {
     judge: Judge,
     /// The last other file that was judged, and its length.
     judged: Option<(Identity, u64)>,
-    /// Whether that one has other bytes than this process has read or written.
-    is_strange: bool,
+    /// On that one, if it has other bytes than this process has read or written.
+    verdict: Option<FoundLog>,
 }
 
 /// Enough to take in a record's tag, which no two files share.
@@ -109,7 +126,7 @@ impl Log {
             size: 0,
             judge,
             judged: None,
-            is_strange: false,
+            verdict: None,
         }
     }
 
@@ -142,7 +159,7 @@ impl Log {
         };
         match outcome {
             // Its volume may be away for a moment. The old file has the write, and the next one tries again.
-            Err(error) if !error.is::<FolderReplaced>() => Ok(()),
+            Err(error) if !error.is::<FolderReplaced>() && !error.is::<RivalLog>() => Ok(()),
             outcome => outcome,
         }
     }
@@ -180,8 +197,9 @@ impl Log {
     }
 
     fn replace(&mut self, bytes: &[u8]) -> Result<()> {
-        let folder = self.data.for_writing()?;
+        let folder = self.data.made()?;
         let is_strange = self.judge_log_in(&folder)?;
+        self.data.settle_in(&folder)?;
         let mut file = folder.create(DRAFT)?;
         file.write_all(bytes)?;
         file.sync_all()?;
@@ -198,7 +216,7 @@ impl Log {
         Ok(())
     }
 
-    /// Returns whether the log there is worth keeping aside. It fails if that is the one to go on from.
+    /// Returns whether the log there is worth keeping aside. It fails if that may be the one to go on from.
     fn judge_log_in(&mut self, folder: &Folder) -> Result<bool> {
         let Some(named) = if_found(folder.file(LOG))? else {
             return Ok(false);
@@ -209,7 +227,7 @@ impl Log {
         if self.file.as_ref().is_some_and(is_own) && self.is_in_place(self.records.len()) {
             return Ok(false);
         } else if self.judged == seen {
-            return Ok(self.is_strange);
+            return self.heed_verdict();
         }
         let mut found = Vec::new();
         // What follows a bad sector is lost to a start too.
@@ -221,12 +239,21 @@ impl Log {
         let end = found.iter().rposition(|it| *it != 0).map_or(0, |it| it + 1);
         let is_strange = !self.records.starts_with(&found[..end]);
         // † One that began on an old log, as the others may have, must not put that in the true one's place.
-        ensure!(
-            !(is_strange && (self.judge)(&found, &self.records)),
-            FolderReplaced
-        );
-        (self.judged, self.is_strange) = (seen, is_strange);
-        Ok(is_strange)
+        let verdict = is_strange.then(|| (self.judge)(&found, &self.records));
+        if verdict == Some(FoundLog::Rival) && self.file.is_some() {
+            tracing::error!("{RivalLog}");
+        }
+        (self.judged, self.verdict) = (seen, verdict);
+        self.heed_verdict()
+    }
+
+    fn heed_verdict(&self) -> Result<bool> {
+        match self.verdict {
+            // † Either may be the true one. One that has not written yet has vouched for neither.
+            Some(FoundLog::Rival) if self.file.is_some() => Err(RivalLog.into()),
+            Some(FoundLog::Rival | FoundLog::Later) => Err(FolderReplaced.into()),
+            verdict => Ok(verdict.is_some()),
+        }
     }
 }
 
@@ -237,7 +264,11 @@ mod tests {
     use super::*;
 
     fn begin(data: &Path) -> Log {
-        let judge = Box::new(|found: &[u8], _: &[u8]| found.ends_with(b"later"));
+        let judge = Box::new(|found: &[u8], _: &[u8]| match found {
+            b"old, and later" => FoundLog::Later,
+            b"rival" => FoundLog::Rival,
+            _ => FoundLog::NothingNew,
+        });
         Log::new(Arc::new(Home::new(data.into())), Vec::new(), judge)
     }
 
@@ -345,6 +376,19 @@ mod tests {
             assert_eq!(read(folder.path()).unwrap(), b"old, and later");
             assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
         }
+    }
+
+    #[test]
+    fn beside_a_rival_log_a_replica_neither_writes_nor_starts_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut log = under_a_late_mount(folder.path(), "rival", true);
+        for replace in [false, true] {
+            assert!(log.write(replace, b"+1").unwrap_err().is::<RivalLog>());
+        }
+        assert_eq!(read(folder.path()).unwrap(), b"rival");
+        fs::remove_file(log_path(folder.path())).unwrap();
+        log.stay_in_place(0).unwrap();
+        assert!(read(folder.path()).unwrap().starts_with(b"ours+1"));
     }
 
     #[test]

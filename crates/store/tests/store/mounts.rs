@@ -152,6 +152,8 @@ fn nothing_is_changed_in_a_folder_that_has_files_under_an_unknown_key() {
 fn a_store_that_was_setting_its_state_aside_moves_to_an_empty_folder() {
     let truth = history(20, 100);
     let (mut node, outer) = on_real_folders(&Node::new(1), &truth);
+    node.store.require_applied();
+    node.sync();
     node.store.set_aside("old".into(), &[]);
     mount(outer.path());
     node.settle();
