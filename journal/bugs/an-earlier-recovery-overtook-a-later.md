@@ -10,4 +10,4 @@
 
 **Cost.** Of two admins who run it at once, the one with the slower clock may have to run it again.
 
-**Test.** `an_earlier_recovery_does_not_take_the_place_of_a_later_one` in `registry/tests/rules/recovery.rs`.
+**Test.** `an_earlier_recovery_does_not_take_the_place_of_a_later_one` in `registry/tests/rules/recovery.rs`. On real processes the orders came in reverse in one of four runs, which had the fix and refused the earlier.

@@ -245,11 +245,13 @@ impl Branches {
 
     /// Whether the admins have since given up what this node had, while it was silent.
     pub fn has_given_up(&self, node: &NodeId, seen: &Mark) -> bool {
-        self.losses_after(seen).any(|it| {
-            // † The hosts may have let it write on older disks after that loss.
-            seen.began_ms.is_some_and(|at| at < it.weighed.ordered_ms)
-                && !it.weighed.heard.contains(node)
-        })
+        (self.losses_ordered_after(seen)).any(|it| !it.weighed.heard.contains(node))
+    }
+
+    pub(crate) fn losses_ordered_after(&self, seen: &Mark) -> impl Iterator<Item = &Branch> {
+        // † The hosts may have let it write on older disks after that loss.
+        (self.losses_after(seen))
+            .filter(|it| seen.began_ms.is_some_and(|at| at < it.weighed.ordered_ms))
     }
 
     /// Of the last loss that the admins in office have accepted.

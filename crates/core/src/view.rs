@@ -204,10 +204,23 @@ impl View {
         self.branches.loss_tag().map_or(next, |it| it.add_to(next))
     }
 
-    /// † Whether the admins have accepted a loss, and nothing shows that this line of sets was made after it.
-    /// That loss has then given up those that the view lacks, even if it never heard of them.
+    /// † Whether the admins have accepted a loss, and this line has a set that the view lacks and that is not shown
+    /// to be later. That loss has then given it up, even if it never heard of it.
     pub fn has_ended<'a>(&self, line: impl IntoIterator<Item = &'a AdminSet>) -> bool {
-        (self.branches.loss_tag()).is_some_and(|tag| !line.into_iter().any(|it| tag.is_on(it)))
+        let Some(tag) = self.branches.loss_tag() else {
+            return false;
+        };
+        // Only the first such set is signed by admins whom this history has had, so no later one's tag counts.
+        let mut own = self.policy.successions.iter().map(|it| &it.admins);
+        let mut earlier = line.into_iter().take_while(|it| !tag.is_on(it));
+        earlier.any(|it| own.next() != Some(it))
+    }
+
+    /// Whether `other` is of a branch from before a loss in this history, and that loss has ended its admins.
+    pub fn has_given_up_admins_of(&self, other: &Self) -> bool {
+        let seen = other.date(Mark::of_epoch(other.era, other.epoch));
+        self.branches.losses_ordered_after(&seen).next().is_some()
+            && self.has_ended(other.policy.successions.iter().map(|it| &it.admins))
     }
 
     /// Whether that epoch is of a branch in this view's history, though it may be further on.

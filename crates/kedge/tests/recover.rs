@@ -276,6 +276,54 @@ fn an_admin_whom_a_loss_gave_up_cannot_recover_and_the_one_in_office_can() {
     expect(&cluster, 0, "name", "new");
     cluster.admin(&["recover"]).ok();
     expect(&cluster, 0, "name", "new");
+
+    // No view tells the profile any more that carol's set was given up.
+    let replicas = cluster.manifest.registry.clone();
+    kill(&mut cluster, &replicas);
+    (replicas.iter()).for_each(|replica| fs::remove_dir_all(&replica.data).unwrap());
+    restart(&mut cluster, &replicas);
+    await_advice(&cluster, "--accept-empty");
+    cluster.admin(&["recover", "--accept-empty"]).ok();
+    expect(&cluster, 0, "name", "new");
+}
+
+#[test]
+fn a_registry_from_between_two_losses_needs_no_admin_who_has_left() {
+    let mut cluster = Cluster::start();
+    let key = |it: common::Ran, field: &str| it.json()[field].as_str().unwrap().to_owned();
+    let own = key(cluster.admin(&["admin", "list", "--json"]), "you");
+    let bob = key(
+        cluster.admin(&["admin", "new", "--out", "bob.toml", "--json"]),
+        "key",
+    );
+    (cluster.admin(&["admin", "set", &own, &bob, "--threshold", "2"])).ok();
+    let both = |cluster: &Cluster, line: &str| {
+        let proposed = cluster.admin(&Vec::from_iter(line.split(' ').chain(["--json"])));
+        let mut sign = common::kedge(cluster.path("bob.toml"));
+        sign.args(["proposal", "sign", &key(proposed, "proposal")]);
+        sign.run().ok();
+    };
+    let node = cluster.manifest.nodes[2].clone();
+    cluster.kill(&node);
+    await_advice(&cluster, "it is silent");
+    both(&cluster, "recover --accept-loss");
+    let replicas = cluster.manifest.registry.clone();
+    kill(&mut cluster, &replicas);
+    keep_disks(&replicas);
+    restart(&mut cluster, &replicas);
+    put(&cluster, "name", "old");
+    both(&cluster, "recover --accept-loss");
+    put(&cluster, "name", "new");
+    both(&cluster, &format!("admin set {own} --threshold 1"));
+    cluster.admin(&["admin", "list"]).ok();
+
+    let replicas = cluster.manifest.registry.clone();
+    kill(&mut cluster, &replicas);
+    roll_back(&replicas);
+    restart(&mut cluster, &replicas);
+    await_advice(&cluster, "have seen, says");
+    cluster.admin(&["recover"]).ok();
+    expect(&cluster, 0, "name", "new");
 }
 
 #[test]

@@ -72,7 +72,7 @@ impl Command {
                 let status = Registry::connect(operator)?.status(operator)?;
                 let policy = &status.view.policy;
                 // A repeat of a lost order makes that very set, so that its papers and disks' keys hold again.
-                let lost = (operator.successions()?.into_iter()).nth(policy.successions.len());
+                let lost = (operator.with_given_up()?.into_iter()).nth(policy.successions.len());
                 let lost = lost.map(|it| it.admins).filter(|it| {
                     (&it.keys, it.threshold) == (&keys, threshold)
                         && it.follows(&policy.admins, status.view.format)

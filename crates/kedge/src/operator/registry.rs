@@ -88,6 +88,7 @@ impl Operator {
     fn learn_status(&mut self, status: &Status) -> Result<()> {
         self.learn_view(&status.view)?;
         if is_serving(status) {
+            self.forget_given_up(&status.view)?;
             self.follow(&status.view.policy.successions)?;
         }
         Ok(())

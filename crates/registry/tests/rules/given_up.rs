@@ -21,12 +21,31 @@ fn sign_as(world: &mut World, (keys, successions): Line) -> Line {
     )
 }
 
+fn accept_any_loss(world: &mut World) {
+    let mut order = world.recovery(|it| it.accept_loss = true);
+    if let Answer::WouldLose(loss) = world.submit(&order, 40) {
+        order = world.recovery(|it| (it.accept_loss, it.told) = (true, Some(loss)));
+    }
+    await_done(world, &order);
+}
+
 /// The first admins have accepted a loss that never heard of these.
 fn with_given_up_admins() -> (World, Line) {
+    given_up_on_a_branch(false)
+}
+
+/// The third node is off, and has their view. The loss has heard of its branch unless the registry `restarts`.
+fn given_up_on_a_branch(restarts: bool) -> (World, Line) {
     let mut world = with_app(3);
     write_up_to(&mut world, 10);
     let (old, first) = (snapshot(&world), world.keys.admins.clone());
+    if restarts {
+        let same = disks(&world);
+        restart_from(&mut world, same);
+        write_up_to(&mut world, 10);
+    }
     replace_admins(&mut world);
+    write_up_to(&mut world, 10);
     let given_up = sign_as(&mut world, (first, Vec::new()));
     go_back(&mut world, &old, 0..2);
     write_up_to(&mut world, 10);
@@ -74,6 +93,78 @@ fn nor_does_its_recovery_end_after_a_restart_or_on_a_registry_that_forgot_the_lo
         await_done(&mut world, &order);
         assert_eq!(world.view().era, era + 1);
     }
+}
+
+#[test]
+fn it_cannot_date_itself_by_a_further_set() {
+    let (mut world, given_up) = with_given_up_admins();
+    sign_as(&mut world, given_up);
+    let mut admins = world.keys.successions[0].admins.clone();
+    let tag = world.view().branches.loss_tag().unwrap();
+    admins.generation = tag.add_to(admins.next_generation(world.view().format));
+    let signatures = world.keys.endorse(admins.clone()).signatures;
+    (world.keys.successions).push(Succession { admins, signatures });
+    let order = world.recovery(|it| it.accept_loss = true);
+    let answer = world.submit(&order, 40);
+    assert!(
+        matches!(&answer, Answer::Refused(why) if why == GIVEN_UP),
+        "{answer:?}"
+    );
+}
+
+#[test]
+fn its_own_node_alone_brings_it_back_only_after_the_admins_in_office() {
+    for restarts in [false, true] {
+        let (mut world, given_up) = given_up_on_a_branch(restarts);
+        let (admins, same) = (given_up.1[0].admins.clone(), disks(&world));
+        let first = sign_as(&mut world, given_up);
+        world.stop_nodes(0..2);
+        restart_from(&mut world, same);
+        let order = world.recovery(|it| it.accept_loss = true);
+        world.submit(&order, 3);
+        world.reboot(2);
+        stays_pending(&mut world, &order, GIVEN_UP);
+
+        let given_up = sign_as(&mut world, first);
+        let order = world.recovery(|it| it.accept_loss = true);
+        stays_pending(&mut world, &order, NEWER_ADMINS);
+        sign_as(&mut world, given_up);
+        accept_any_loss(&mut world);
+        assert_eq!(world.view().policy.admins, admins);
+    }
+}
+
+#[test]
+fn its_history_is_not_the_newer_when_its_node_returns_during_a_recovery() {
+    let (mut world, given_up) = given_up_on_a_branch(true);
+    let (head, same) = (world.stamp().head, disks(&world));
+    let first = sign_as(&mut world, given_up);
+    world.stop_nodes(0..2);
+    restart_from(&mut world, same);
+    let order = world.recovery(|it| it.accept_loss = true);
+    world.submit(&order, 3);
+    (0..3).for_each(|node| drop(world.reboot(node)));
+    stays_pending(&mut world, &order, GIVEN_UP);
+
+    sign_as(&mut world, first);
+    accept_any_loss(&mut world);
+    assert!(world.view().policy.successions.is_empty());
+    assert_eq!(world.stamp().head, head);
+}
+
+/// A known issue: see docs/recovery.md. A moment earlier, that node would have set its state aside.
+#[test]
+#[should_panic(expected = "it takes that node for a second history")]
+fn known_issue_a_given_up_node_that_returns_during_a_recovery_needs_another_accepted_loss() {
+    let (mut world, _) = given_up_on_a_branch(true);
+    world.stop_nodes(0..2);
+    let order = world.recovery(|_| {});
+    world.submit(&order, 3);
+    (0..3).for_each(|node| drop(world.reboot(node)));
+    assert!(
+        !matches!(world.submit(&order, 40), Answer::Pending(why) if why.contains("more than one history")),
+        "it takes that node for a second history"
+    );
 }
 
 #[test]

@@ -100,6 +100,7 @@ fn submit_recovery(
     };
     let status = registry.status(operator)?;
     operator.check_genesis(&status.view)?;
+    operator.forget_given_up(&status.view)?;
     ensure!(
         status.view.secret.is_anchored(),
         "the registry runs again, but no key node has shown it a master secret; if the cluster ever \
@@ -278,20 +279,22 @@ pub fn propose_recovery(
     propose(operator, Change::Order(order), None)
 }
 
-/// A registry that was rolled back may know older admins than the profile does. But the profile also keeps
-/// an `admin set` that a loss has given up.
+/// A registry that was rolled back may know older admins than the profile does. But a profile that has not been
+/// used since a loss still has an `admin set` that was given up.
 fn signers_of_a_recovery(operator: &Operator, status: &admin::Status) -> Result<Vec<Succession>> {
     let noted = operator.successions()?;
     let waits_for = |why| status.recovery.as_ref().is_some_and(|it| it.contains(why));
-    let in_office = if waits_for(NEWER_ADMINS) {
-        &noted[..]
-    } else if status.view.has_ended(noted.iter().map(|it| &it.admins)) {
-        &status.view.policy.successions
+    let is_undoubted = status.confirmed && status.recovery.is_none() && status.objectors.is_empty();
+    let is_ended = status.view.has_ended(noted.iter().map(|it| &it.admins));
+    let line = if waits_for(NEWER_ADMINS) {
+        operator.with_given_up()?
+    } else if is_ended && (is_undoubted || waits_for(GIVEN_UP)) {
+        status.view.policy.successions.clone()
     } else {
         // Only the key nodes may know of that loss.
-        &noted[..noted.len().saturating_sub(waits_for(GIVEN_UP).into())]
+        noted[..noted.len().saturating_sub(waits_for(GIVEN_UP).into())].to_vec()
     };
     let key = operator.key()?.signer().public();
-    let may_sign = operator.admins(in_office).keys.contains(&key);
-    Ok(if may_sign { in_office } else { &noted }.to_vec())
+    let may_sign = operator.admins(&line).keys.contains(&key);
+    Ok(if may_sign { line } else { noted })
 }
