@@ -47,13 +47,16 @@ impl Audit {
             shared.count_read();
             !file.is_on_disk(disk, &file.name, file.durable())
         });
+        // The folder may be a volume, with names of its file system's own.
+        let is_state = |name: &&String| *name != "lost+found" && !name.starts_with('.');
         Audited {
             tick: self.tick,
             lost: files,
             reopened,
             space,
             listing: Listing::of(shared, all).ok(),
-            asides: disk.list_aside().ok().map(|it| it.len().min(255) as u8),
+            asides: (disk.list_aside().ok())
+                .map(|it| it.iter().filter(is_state).take(255).count() as u8),
         }
     }
 }

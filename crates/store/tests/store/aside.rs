@@ -55,3 +55,16 @@ fn links_outlast_their_files_and_missing_files_are_passed_over() {
     disk.remove_aside("x").unwrap();
     assert!(disk.list_aside().unwrap().is_empty());
 }
+
+#[test]
+fn a_file_systems_own_folders_are_no_states() {
+    let mut node = Node::with(2, &history(5, 1));
+    for label in ["lost+found", ".snapshot", "recovery-1"] {
+        let names = node.disk.list().unwrap();
+        node.disk.link_aside(label, &names).unwrap();
+    }
+    node.reopen();
+    node.tick();
+    node.settle();
+    assert_eq!(node.store.asides(), 1);
+}
