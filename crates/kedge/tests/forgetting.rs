@@ -61,11 +61,21 @@ fn revocations_that_said_done_outlast_the_registry_and_a_power_loss() {
         let revoked = admin(&cluster, &format!("app revoke demo --instance {it} --json"));
         assert_eq!(revoked.json()["saved"], true);
     }
+    let release = |cluster: &Cluster, verb| {
+        admin(
+            cluster,
+            &format!("release {verb} {} --json", "ab".repeat(32)),
+        )
+        .json()
+    };
+    release(&cluster, "allow");
+    release(&cluster, "deprecate");
     let nodes = cluster.manifest.nodes.clone();
     nodes.iter().for_each(|it| cluster.kill(it));
 
     let alone = admin(&cluster, "app revoke demo --instance d").ok();
     assert!(alone.starts_with("In the registry only"), "{alone}");
+    assert_eq!(release(&cluster, "allow")["saved"], false);
 
     lose_the_registrys_disks(&mut cluster);
     nodes.iter().for_each(|it| cluster.restart(it));

@@ -155,9 +155,8 @@ fn finish_release(
     release: &Endorsed<Release>,
     order: Option<&Endorsed<Order>>,
 ) -> Result<Report> {
-    if let Some(order) = order {
-        submit(operator, order)?;
-    }
+    let ordered = order.map(|it| submit(operator, it)).transpose()?;
+    let saved = ordered.and_then(|it| it.json["saved"].as_bool());
     let (mut release, measurement) = (release.clone(), release.statement.measurement);
     if release.statement.awaits_order {
         let receipt = Registry::connect(operator)?.receipt_for(measurement);
@@ -166,11 +165,18 @@ fn finish_release(
     }
     let file = files::release_path(&operator.releases(), &measurement);
     release.write(&file)?;
+    let start = match saved {
+        Some(false) => "In the registry only: allowed",
+        _ => "Allowed",
+    };
     let text = format!(
-        "Allowed release {measurement}. Copy this file into each machine's releases folder:\n  {}",
+        "{start} release {measurement}. Copy this file into each machine's releases folder:\n  {}",
         file.display()
     );
-    let json = json!({"measurement": measurement, "file": file.to_string_lossy()});
+    let mut json = json!({"measurement": measurement, "file": file.to_string_lossy()});
+    if let Some(saved) = saved {
+        json["saved"] = saved.into();
+    }
     Ok(Report::new(text, json))
 }
 
