@@ -233,6 +233,10 @@ fn a_development_clusters_admin_undoes_a_bad_deploy_and_clones_the_cluster() {
     });
     let clone = |line| run(&cluster.path(""), Some("clone/apps/demo.toml"), line).ok();
     assert_eq!(clone("get web/changed"), "good");
+    let ip = own_ip();
+    let shape = format!("--authority {ip}:7400 --registry a={ip}:7410 --node a={ip}:7443");
+    let again = format!("restore file --out again --old-is-dead --share share {shape}");
+    run(&cluster.path(""), Some("clone/cluster/admin.toml"), &again).fails(1, "still serves");
     assert_eq!(clone("keys hmac db/key"), keys("keys hmac db/key"));
     assert_eq!(
         clone("derive a"),

@@ -12,13 +12,12 @@ pub const FENCE: &str = "Writes that it takes are not in the new one: before any
 
 /// `None` without a profile of its own, or a quorum that answers.
 pub fn serves(profile: Option<Profile>, label: &Label) -> Option<bool> {
-    let operator = Operator::new(profile?)
-        .ok()
-        .filter(|it| it.trust().cluster() == label.cluster)?;
+    let operator = Operator::new(profile?).ok()?;
     let status = Registry::connect(&operator).ok()?.any_status().ok()?;
-    status
-        .confirmed
-        .then(|| status.nodes.iter().any(|it| it.live))
+    // A cluster that was restored has another id, and the same secret.
+    let is_its_own = operator.trust().cluster() == label.cluster
+        || status.view.secret.anchored_hash() == Some(label.secret);
+    (is_its_own && status.confirmed).then(|| status.nodes.iter().any(|it| it.live))
 }
 
 /// A drill must not stop it, and only the admin knows whether this is one.
