@@ -40,7 +40,10 @@ use rustix::process::{Resource, getrlimit};
 use tokio::{io::BufReader, sync::watch};
 
 use crate::{backend::Backend, listener::Stream, token::Token};
-pub use crate::{backend::Caching, duties::Duties, folders::Rendering, listener::Listener};
+pub use crate::{
+    backend::Caching, duties::Duties, folders::Rendering, listener::Listener,
+    vault::remember_before_hiding,
+};
 use listener::Caller;
 
 /// Each can hold a request's body in memory. Beyond it the oldest that has not shown the token goes,

@@ -10,7 +10,7 @@ use serde_json::json;
 
 pub(super) type Answer = Result<Response, Failure>;
 
-pub(crate) struct Failure(Error);
+pub(crate) struct Failure(pub(super) Error);
 
 pub(super) fn data<T: Serialize>(data: &T) -> Response {
     warned(data, &[])

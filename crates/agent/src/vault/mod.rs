@@ -17,6 +17,7 @@ use fields::Fields;
 use hyper::http::request::Parts;
 use kedge_api::{Response, check_coding, decode_path, decode_query};
 use kedge_core::{limits, revise::Revise};
+pub use plain::remember_before_hiding;
 pub(crate) use system::is_public;
 
 use crate::{backend::Backend, listener::Caller, native::read_body, token::Token};
