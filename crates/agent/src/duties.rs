@@ -89,6 +89,10 @@ impl Duties {
         let (health, mut tasks) = (Arc::<Health>::default(), JoinSet::new());
         let (changed, news) = mpsc::unbounded_channel();
         let has_service = self.signal.is_some() || self.command.is_some();
+        let service = Service {
+            signal: self.signal,
+            command: self.command,
+        };
         *health.troubles.lock() = vec![Some("it is starting".into()); 1 + self.renderings.len()];
         health.stale_folders.set(self.renderings.len() as i64);
         if let Some(listener) = self.metrics.take() {
@@ -97,6 +101,7 @@ impl Duties {
         }
         for (part, rendering) in (1..).zip(self.renderings.drain(..)) {
             let (health, changed, client) = (health.clone(), changed.clone(), client.clone());
+            let service = service.name();
             tasks.spawn(async move {
                 let stale = |why| Some(format!("{:?} is not current: {why}", rendering.folder));
                 // The claim outlasts a failure, or another prefix's agent could take the folder in an outage.
@@ -108,9 +113,11 @@ impl Duties {
                         claim.clone_from(&it.claim);
                         health.renders.inc_by(it.is_new.into());
                         // Another renderer may have made these files, or an earlier agent.
-                        let is_change = match last.replace(it.digest) {
-                            Some(before) => before != it.digest || it.was_empty,
-                            None => it.untold().is_marked(),
+                        let is_change = match last.replace((it.digest, it.version.clone())) {
+                            Some((digest, version)) => {
+                                digest != it.digest || it.was_empty || it.found != Some(version)
+                            }
+                            None => it.untold().is_news_to(&service),
                         };
                         if has_service {
                             let _ = changed.send((it.untold(), is_change));
@@ -124,10 +131,6 @@ impl Duties {
                 }
             });
         }
-        let service = Service {
-            signal: self.signal,
-            command: self.command,
-        };
         tasks.spawn(service.keep_told(news, move || _ = health.untold.inc()));
         tasks
     }

@@ -1,6 +1,7 @@
 //! Tells a service of its new files, by a signal and a command, until each has worked.
 
 use std::{
+    collections::BTreeMap,
     io,
     path::{Path, PathBuf},
     process::Stdio,
@@ -9,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kedge_client::files;
+use kedge_core::ids::Hash;
 use rustix::{
     io::Errno,
     process::{Pid, Signal, kill_process, kill_process_group},
@@ -44,13 +46,22 @@ impl Drop for Group {
 }
 
 impl Service {
+    /// The same after its agent's restart.
+    pub fn name(&self) -> String {
+        let pid_file = self.signal.as_ref().map(|it| it.1.to_string_lossy());
+        format!(
+            "{:.16}",
+            Hash::of("kedge service", &(pid_file, &self.command))
+        )
+    }
+
     /// Each mark comes with whether it is a change. A file that was only put back is none, or a command that removes one would never rest.
     pub async fn keep_told(
         self,
         mut news: mpsc::UnboundedReceiver<(Untold, bool)>,
         failed: impl Fn(),
     ) {
-        let (mut untold, mut pause) = (Vec::new(), FIRST_PAUSE);
+        let (mut untold, mut pause, name) = (BTreeMap::new(), FIRST_PAUSE, self.name());
         let (mut owes_signal, mut owes_command) = (false, false);
         let has_failed = |result: Result<()>| {
             let warn = |error| {
@@ -69,8 +80,7 @@ impl Service {
                     if heard.iter().any(|it| it.1) {
                         (owes_signal, owes_command, pause) = (true, true, FIRST_PAUSE);
                     }
-                    untold.extend(heard.into_iter().map(|it| it.0));
-                    untold.retain(Untold::is_marked);
+                    untold.extend(heard.into_iter().map(|(it, _)| (it.folder.clone(), it)));
                 }
                 () = sleep(pause), if owes_signal || owes_command => {
                     pause = (2 * pause).min(LONGEST_PAUSE);
@@ -83,7 +93,9 @@ impl Service {
                 owes_command = false;
             }
             if !owes_signal && !owes_command {
-                untold.drain(..).for_each(Untold::told);
+                std::mem::take(&mut untold)
+                    .into_values()
+                    .for_each(|it| it.told(&name));
             }
         }
     }

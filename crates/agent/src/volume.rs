@@ -26,6 +26,8 @@ const VERSION: &str = "..kedge-";
 const OF_PREFIX: &str = "-of-";
 /// After a version's name: an empty folder, which is there until the service has heard of that version.
 const UNTOLD: &str = "-untold";
+/// Before a service's name and the version that it last heard of: an empty folder. Another renderer can remove the mark above.
+const TOLD: &str = "..told-";
 /// The owner and the group, which is how a pod's containers share files.
 const FILE_MODE: u32 = 0o640;
 const FOLDER_MODE: u32 = 0o750;
@@ -50,7 +52,9 @@ pub(crate) struct Installed {
     /// Of the names and values.
     pub digest: Hash,
     /// The name of the folder that has the files.
-    version: String,
+    pub version: String,
+    /// The one that it had before, perhaps from another renderer.
+    pub found: Option<String>,
     folder: PathBuf,
     names: Vec<String>,
     stamped: BTreeSet<PathBuf>,
@@ -62,8 +66,11 @@ pub(crate) struct Installed {
 /// Of the folder, its version and the folders in that, which change when a name in them does.
 type Stamps = Vec<Option<(u64, SystemTime)>>;
 
-/// The mark of a version that the service has yet to hear of. It outlives the agent.
-pub(crate) struct Untold(PathBuf);
+/// A version that a service may have yet to hear of. Its marks outlive the agent.
+pub(crate) struct Untold {
+    pub folder: PathBuf,
+    version: String,
+}
 
 impl Volume {
     pub fn lock(folder: PathBuf, prefix: &str) -> Result<Self> {
@@ -104,6 +111,9 @@ impl Volume {
             );
         }
         let (is_new, was_empty) = (!holds(folder, &files), !folder.join(CURRENT).exists());
+        let current =
+            || fs::read_link(folder.join(CURRENT)).map(|it| it.to_string_lossy().into_owned());
+        let found = current().ok();
         if is_new {
             // What a killed renderer left may have the room.
             self.remove_other_versions()?;
@@ -117,8 +127,7 @@ impl Volume {
                 fs::remove_file(folder.join(name))?;
             }
         }
-        let version = fs::read_link(folder.join(CURRENT))?;
-        let version = version.to_string_lossy().into_owned();
+        let version = current()?;
         let inner = files
             .keys()
             .flat_map(|it| Path::new(it).ancestors().skip(1));
@@ -131,6 +140,7 @@ impl Volume {
             was_empty,
             digest: Hash::of("kedge rendered files", &files),
             version,
+            found,
             stamps: stamps(&stamped),
             stamped,
             claim: (File::open(folder.join(CURRENT)).ok())
@@ -185,7 +195,10 @@ impl Volume {
 
 impl Installed {
     pub fn untold(&self) -> Untold {
-        Untold(self.folder.join(format!("{}{UNTOLD}", self.version)))
+        Untold {
+            folder: self.folder.clone(),
+            version: self.version.clone(),
+        }
     }
 
     /// Cheap enough for every second.
@@ -202,13 +215,31 @@ impl Installed {
 }
 
 impl Untold {
-    pub fn is_marked(&self) -> bool {
-        self.0.exists()
+    pub fn is_news_to(&self, service: &str) -> bool {
+        self.mark().exists() || self.former_notes(service).next().is_some()
     }
 
-    /// If the mark stays, the service is only told once more.
-    pub fn told(self) {
-        let _ = fs::remove_dir(self.0);
+    /// If a mark stays, the service is only told once more.
+    pub fn told(self, service: &str) {
+        let _ = (DirBuilder::new().mode(FOLDER_MODE)).create(self.note(service));
+        for old in self.former_notes(service).chain([self.mark()]) {
+            let _ = fs::remove_dir(old);
+        }
+    }
+
+    fn mark(&self) -> PathBuf {
+        self.folder.join(format!("{}{UNTOLD}", self.version))
+    }
+
+    fn note(&self, service: &str) -> PathBuf {
+        self.folder.join(format!("{TOLD}{service}{}", self.version))
+    }
+
+    fn former_notes(&self, service: &str) -> impl Iterator<Item = PathBuf> {
+        let (start, own) = (format!("{TOLD}{service}"), self.note(service));
+        let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        let notes = entries.filter(move |it| it.file_name().to_string_lossy().starts_with(&start));
+        notes.map(|it| it.path()).filter(move |it| *it != own)
     }
 }
 
@@ -295,7 +326,7 @@ mod tests {
 
     fn install(folder: &Path, files: &Files) -> Result<bool> {
         let installed = Volume::lock(folder.into(), "")?.install(files.clone(), false)?;
-        installed.untold().told();
+        installed.untold().told("service");
         Ok(installed.is_new)
     }
 
@@ -335,7 +366,7 @@ mod tests {
             ["a", "tls", "own"].map(read),
             [None, Some("3".into()), Some("mine".into())]
         );
-        assert_eq!(fs::read_dir(path).unwrap().count(), 4);
+        assert_eq!(fs::read_dir(path).unwrap().count(), 5);
     }
 
     #[test]

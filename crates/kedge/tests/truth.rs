@@ -391,6 +391,47 @@ fn a_folder_is_given_to_another_prefix_only_once_its_agent_has_stopped() {
 }
 
 #[test]
+fn a_service_hears_of_changes_that_another_renderer_made() {
+    let cluster = Cluster::start();
+    let start = |name: &str| {
+        let options = format!("--render db/=db --on-change 'cat db/key >>{name}'");
+        let line = format!("k agent --socket {name}.sock {options}");
+        Running::start(
+            &mut shell(&cluster, &line),
+            &cluster.path(&format!("{name}.log")),
+        )
+    };
+    let marks = |part: &str| {
+        let names = fs::read_dir(cluster.path("db")).unwrap().flatten();
+        let names = names.map(|it| it.file_name().into_string().unwrap());
+        names.filter(|it| it.contains(part)).count()
+    };
+    let hears = |name: &str, values: &str| {
+        await_file(&cluster, name, values);
+        wait_until("the mark to go", || marks("-untold") == 0);
+    };
+    put(&cluster, "demo", "db/key", "1");
+    let mut worker = start("worker");
+    hears("worker", "1");
+    worker.stop(Signal::TERM);
+    put(&cluster, "demo", "db/key", "2");
+    let mut web = start("web");
+    hears("web", "2");
+    web.stop(Signal::TERM);
+    let worker = start("worker");
+    hears("worker", "12");
+
+    // A service that starts now gets a value of which its agent never hears.
+    signal(worker.pid(), Signal::STOP);
+    put(&cluster, "demo", "db/key", "3");
+    let once = shell(&cluster, "k agent --once --render db/=db").run();
+    put(&cluster, "demo", "db/key", "2");
+    signal(worker.pid(), Signal::CONT);
+    once.ok();
+    hears("worker", "122");
+}
+
+#[test]
 fn an_agent_that_is_refused_keeps_its_folder_from_another_prefix() {
     let cluster = Cluster::start();
     admin(&cluster, "app issue demo --instance first --out first.toml");
