@@ -18,3 +18,5 @@ versions. `test_a_plain_secret_goes_back_to_json_that_no_plain_value_reads_as` s
 **The other way round** stayed wrong for a while: `value=on` with `cas` made the JSON `{"value":"off"}` plain, if a kept version was the plain `on`. That too is both an edit and a rollback,
 and the rollback is how a secret that turned JSON by mistake is mended, so neither meaning is safe. It is now refused, and the message names a way to do each.
 A write that also drops fields, and equals a kept version, is still a rollback. `test_a_json_secret_stays_json_although_it_once_was_that_plain_value` shows it.
+That refusal at first went by the newest value that can be read, and so missed deleted JSON, as a model tester showed. A hidden value's fields are unknown, so any such write
+is refused then. `test_a_deleted_json_secret_does_not_come_back_plain` shows it.

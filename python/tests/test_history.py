@@ -163,6 +163,15 @@ def test_a_json_secret_stays_json_although_it_once_was_that_plain_value(
     assert direct.get(folder).value == b'{"value":"on"}'
 
 
+def test_a_deleted_json_secret_does_not_come_back_plain(agent, direct, folder):
+    direct.put(folder, "on")
+    direct.put(folder, '{"value":"off"}')
+    assert send(agent, "DELETE", f"data/{folder}").ok
+    assert put(agent, folder, {"value": "on"}, cas=2).status_code == 400
+    assert put(agent, folder, {"value": "on"}).ok
+    assert direct.get(folder).value == b'{"value":"on"}'
+
+
 def test_a_plain_secret_goes_back_to_json_that_no_plain_value_reads_as(
     agent, direct, folder
 ):

@@ -48,7 +48,7 @@ pub(super) fn bytes_for(
     is_edit: bool,
 ) -> Result<Bytes, Failure> {
     let mut kept = (history.revisions.iter().rev()).filter_map(|it| it.value.as_ref());
-    let newest = kept.clone().next();
+    let newest = history.revisions.last().and_then(|it| it.value.as_deref());
     let is_plain = has_plain_readers(history);
     // It may also be a rollback to JSON of that one field. The two look the same, and the present readers want bytes.
     if is_plain
@@ -60,10 +60,10 @@ pub(super) fn bytes_for(
     if is_edit
         && let Some(same) = kept.find(|it| document::is_same(&document::from_value(it), document))
     {
-        if !is_plain && newest.is_some_and(|it| may_be_edit(it, same)) {
+        if !is_plain && may_be_edit(newest, same) {
             return Err(invalid(
                 "this is either an edit of the JSON's one field, or a rollback to a plain version, and the two \
-                store different bytes; patch the field, or use `kedge rollback` or `kedge put`",
+                store different bytes; for an edit, patch it or leave out `cas`; for a rollback, use `kedge rollback` or `kedge put`",
             ));
         }
         return Ok(same.clone());
@@ -74,10 +74,10 @@ pub(super) fn bytes_for(
     }
 }
 
-/// Whether a rollback from `newest` to `kept` looks like an edit that leaves it JSON with the same fields.
-fn may_be_edit(newest: &[u8], kept: &[u8]) -> bool {
-    let [before, after] = [newest, kept].map(document::from_value);
-    !is_plain(newest) && is_plain(kept) && before.keys().eq(after.keys())
+/// Whether a rollback from JSON to `kept` looks like an edit of the same fields. Those of a hidden value are unknown.
+fn may_be_edit(newest: Option<&[u8]>, kept: &[u8]) -> bool {
+    let fields = |value| document::from_value(value).into_keys();
+    is_plain(kept) && newest.is_none_or(|it| fields(it).eq(fields(kept)))
 }
 
 /// Call it before a write that may take values out of reach.
