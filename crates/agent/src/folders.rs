@@ -101,17 +101,20 @@ impl Rendering {
             if since.elapsed() < LATE {
                 tell(News::Current);
             }
-            let next = match timeout(Duration::ZERO, watch.next()).await {
-                Ok(has_waited) => has_waited,
-                Err(_) => {
-                    tell(News::Current);
-                    // Without its heartbeats, a change may be waiting.
-                    let next = unless_late(Instant::now(), watch.next(), &mut tell).await;
-                    since = Instant::now();
-                    next
-                }
+            let (next, is_fresh) = match timeout(Duration::ZERO, watch.next()).await {
+                Ok(has_waited) => (has_waited, false),
+                // Without its heartbeats, a change may be waiting.
+                Err(_) => (
+                    unless_late(Instant::now(), watch.next(), &mut tell).await,
+                    true,
+                ),
             };
-            is_due = next?.changes.iter().any(|it| it.version > version);
+            let changes = next?.changes;
+            is_due = changes.iter().any(|it| it.version > version);
+            // A watch that has started again first gives what it has missed.
+            if is_fresh && starts == watch.starts() && (is_due || changes.is_empty()) {
+                since = Instant::now();
+            }
             if is_due {
                 sleep(SETTLE).await;
             } else if installed.may_be_altered() {

@@ -661,6 +661,22 @@ fn is_ready(metrics: &str) -> bool {
 
 #[test]
 fn a_slow_render_that_lacks_a_change_does_not_make_an_agent_ready() {
+    change_during_a_slow_render(|_| {});
+}
+
+#[test]
+fn a_watch_that_has_to_resume_after_a_slow_render_does_not_make_an_agent_ready() {
+    change_during_a_slow_render(|cluster| {
+        let version = || fs::read_link(cluster.path("db/..data")).unwrap();
+        let (before, curl) = (version(), cluster.curl("demo", 0));
+        // More than a watch holds for its reader.
+        (0..300).for_each(|it| _ = curl.put("db/counter", &it.to_string()).ok());
+        wait_until("the next render", || version() != before);
+        thread::sleep(std::time::Duration::from_secs(10));
+    });
+}
+
+fn change_during_a_slow_render(first: impl Fn(&Cluster)) {
     let (cluster, metrics) = (Cluster::start(), format!("{}:9100", own_ip()));
     let large = |name: usize| {
         put(
@@ -679,6 +695,7 @@ fn a_slow_render_that_lacks_a_change_does_not_make_an_agent_ready() {
         thread::sleep(std::time::Duration::from_secs(4));
         !is_ready(&metrics)
     });
+    first(&cluster);
     put(&cluster, "demo", "db/password", "new");
     thread::sleep(std::time::Duration::from_secs(4));
     admin(&cluster, "app rates demo --reads 3");
