@@ -91,7 +91,7 @@ impl Backend {
         (changes, key)
     }
 
-    /// A node before 0.4.0 names the app only when it is asked.
+    /// A node before 0.4.0 tells of a new mapping only when it is asked.
     pub async fn follow_app(&self) {
         let mut recent = None;
         while self.keys.is_some() || self.secrets.is_some() {

@@ -47,8 +47,6 @@ pub(crate) struct Session {
     moves_until_ms: AtomicU64,
     /// Whether the client follows a profile, or has another CA's certificate, whose mapping can change.
     may_change_app: AtomicBool,
-    /// The app that its newest certificate names.
-    pub certified_app: Mutex<Option<Box<str>>>,
     /// Says that a renewal could not be saved.
     pub unsaved: Mutex<Option<String>>,
 }
@@ -140,7 +138,6 @@ impl Session {
     }
 
     pub fn note(&self, credential: &Credential) {
-        *self.certified_app.lock() = credential.app();
         let ends_ms = credential.term().map_or(0, |it| it.ends_ms);
         self.expires_ms.store(ends_ms, Relaxed);
     }

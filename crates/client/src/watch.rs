@@ -52,9 +52,7 @@ impl Client {
         }
         let status = self.status().await?.json;
         let rest = status.split_once(r#""app":""#).map(|it| it.1);
-        let named = rest.and_then(|it| it.split('"').next()).map(Box::from);
-        // A node before 0.3.0 does not name it here either.
-        Ok(named.or_else(|| self.session.certified_app.lock().clone()))
+        Ok(rest.and_then(|it| it.split('"').next()).map(Box::from))
     }
 }
 
@@ -64,16 +62,16 @@ impl Watch {
             prefix: prefix.into(),
             after,
         };
-        let Answer::Watch(first, feed, app) = client.call(operation).await? else {
+        let Answer::Watch(first, feed, [named, certified]) = client.call(operation).await? else {
             unreachable!("the driver matches answers to operations")
         };
         let start = after.unwrap_or_else(|| match first.changes.first() {
             Some(change) => change.version.saturating_sub(1),
             None => first.through,
         });
-        // A node before 0.4.0 does not name it.
-        let app = match app {
-            None => client.app_by_status().await?,
+        // A node before 0.4.0 names it only in its status, and one before 0.3.0 nowhere.
+        let app = match named {
+            None => client.app_by_status().await?.or(certified),
             named => named,
         };
         Ok(Self {

@@ -408,6 +408,80 @@ fn known_issue_before_0_3_0_nothing_names_the_app_of_your_own_cas_client() {
 }
 
 #[test]
+fn a_plain_secret_that_a_rollback_hid_at_older_nodes_stays_plain() {
+    let cluster = Cluster::of_release(&Old::last().executable);
+    let (mut command, socket) = (cluster.kedge("demo"), cluster.path("agent.sock"));
+    command.args(["agent", "--socket"]).arg(&socket);
+    let _agent = Running::start(&mut command, &cluster.path("agent.log"));
+    let agent = Curl::through(&socket);
+    wait_until("the agent", || agent.derive("key").status == 200);
+    agent.put("db/password", "old").ok();
+    let rollback = ["rollback", "db/", "--to", "1h", "--yes"];
+    assert_eq!(cluster.kedge("demo").args(rollback).run().code, Some(3));
+    assert_eq!(agent.get("db/password").status, 404);
+    let body = br#"{"data": {"value": "new"}}"#;
+    (agent.request("POST", "/v1/secret/data/db/password", &[], body)).ok();
+    assert_eq!(agent.get("db/password").ok(), "new");
+}
+
+#[test]
+fn a_certificate_that_comes_and_goes_at_older_nodes_leaves_nothing_in_the_caches() {
+    let cluster = Cluster::of_release(&Old::last().executable);
+    let apps = ["demo", "other"].map(|app| {
+        cluster.curl(app, 0).put("key", app).ok();
+        cluster.manifest.apps[app].profile.with_extension("pem")
+    });
+    let pems = apps.each_ref().map(|it| fs::read(it).unwrap());
+    let (mut command, socket) = (cluster.kedge("demo"), cluster.path("agent.sock"));
+    command.args(["agent", "--cache-secrets", "9000", "--socket"]);
+    let _agent = Running::start(command.arg(&socket), &cluster.path("agent.log"));
+    let agent = Curl::through(&socket);
+    // A read of many is never cached.
+    let read = || agent.request("POST", "/v1/read", &[], br#"{"names": ["key"]}"#);
+    for _ in 0..3 {
+        for (pem, (app, in_base64)) in pems
+            .iter()
+            .zip([("demo", "ZGVtbw=="), ("other", "b3RoZXI=")])
+        {
+            kedge_client::files::replace(&apps[0], pem, 0o600).unwrap();
+            let is_right = |_| {
+                wait_until("the move", || {
+                    String::from_utf8_lossy(&read().body).contains(in_base64)
+                });
+                agent.get("key").body == app.as_bytes()
+            };
+            // The former connection may answer a few more.
+            assert!((0..5).any(is_right), "it gives what is not {app}'s");
+        }
+    }
+}
+
+#[test]
+fn a_watch_at_older_nodes_is_not_of_the_app_of_a_refused_certificate() {
+    let old = Old::second();
+    let cluster = Cluster::of_release(&old.executable);
+    (old.admin(&cluster, &["app", "revoke", "other"])).ok();
+    let (mut command, socket) = (cluster.kedge("demo"), cluster.path("agent.sock"));
+    command.args(["agent", "--socket"]).arg(&socket);
+    let _agent = Running::start(&mut command, &cluster.path("agent.log"));
+    let agent = Curl::through(&socket);
+    wait_until("the agent", || agent.derive("key").status == 200);
+    wait_until("the revocation", || {
+        (0..3).all(|node| cluster.curl("other", node).get("key").status != 404)
+    });
+    let pem = |app: &str| cluster.manifest.apps[app].profile.with_extension("pem");
+    fs::rename(pem("other"), pem("demo")).unwrap();
+    let log = || fs::read_to_string(cluster.path("agent.log")).unwrap();
+    wait_until("the new file", || log().contains("a new credential"));
+    let head = wait_for("a watch", || {
+        let mut curl = Command::new("curl");
+        curl.args(["-si", "-m", "2", "http://agent/v1/watch", "--unix-socket"]);
+        Some(curl.arg(&socket).run().text()).filter(|it| it.contains("kedge-app"))
+    });
+    assert!(head.contains("kedge-app: demo"), "{head}");
+}
+
+#[test]
 fn a_chain_that_the_last_release_took_past_a_change_of_holders_ends() {
     let old = Old::last();
     let cluster = Cluster::of_release(&old.executable);

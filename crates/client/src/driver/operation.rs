@@ -56,11 +56,11 @@ pub(crate) enum Answer {
     Secret(Secret),
     Listing(Listing),
     Written(Written),
-    /// With the app of the connection that serves it.
+    /// With the app of the connection that serves it: by its node, and by its certificate.
     Watch(
         Changes,
         mpsc::Receiver<Result<Changes, Error>>,
-        Option<Box<str>>,
+        [Option<Box<str>>; 2],
     ),
     Status(Status),
     Found(Box<Found>),

@@ -244,6 +244,7 @@ impl Pool {
         self.last_id = self.last_id.wrapping_add(1);
         let mut link = Link::new(self.last_id, dial.address, connection, dial.tls, now);
         link.outdated = !Arc::ptr_eq(&link.tls, &self.tls);
+        link.certified_app = self.certified_app.clone().filter(|_| !link.outdated);
         link.offered = dial.offered.filter(|_| self.atlas.is_blank());
         link.ping(epoch, now);
         self.links.push(link);
