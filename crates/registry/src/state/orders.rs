@@ -357,7 +357,7 @@ impl State {
             }
             Action::Recover(recover) => {
                 require(
-                    !self.has_later_recovery(signed.order.after, recover.clock_ms),
+                    self.view.format < Format::V4 || !self.has_later_recovery(&signed.order),
                     "a later `kedge recover` has taken this one's place: run it again if it is still wanted",
                 )?;
                 self.begin_recovery(signed, recover.accept_loss);

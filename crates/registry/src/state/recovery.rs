@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kedge_core::{
-    branches::{Cause, LEAPS, Mark, Version, Weighed},
+    branches::{Branch, Cause, LEAPS, Mark, Version, Weighed},
     format::Format,
     ids::{Hash, Nonce, PublicKey},
     log::{ERA_SHIFT, Head, Header},
@@ -20,7 +20,10 @@ use super::{
     orders::enough,
     words::{keep_foreign_revocations, revokes_release},
 };
-use crate::{admin::Action, candidate::Candidate};
+use crate::{
+    admin::{Action, Order},
+    candidate::Candidate,
+};
 
 const MAX_EARLIER_SIGNERS: usize = 256;
 
@@ -158,14 +161,16 @@ impl State {
     }
 
     /// † Replicas hold orders until a group forms, so a flag that the admins have since left out could come last.
-    /// An order that was made in sight of the one under way is the later, whatever its clock.
-    pub(super) fn has_later_recovery(&self, actions_seen: u64, clock_ms: u64) -> bool {
-        let Some(order) = self.recovery.as_ref().map(|it| &it.order.order) else {
-            return false;
+    /// An order that was made in sight of the other recovery is the later, whatever its clock.
+    pub fn has_later_recovery(&self, order: &Order) -> bool {
+        let is_before = |order: &Order, at_ms| matches!(&order.action, Action::Recover(it) if it.clock_ms < at_ms);
+        let is_under_way = |other: &Order| {
+            matches!(&other.action, Action::Recover(it) if is_before(order, it.clock_ms))
+                && (self.record_of(&other.hash())).is_some_and(|it| it.number > order.after)
         };
-        self.view.format >= Format::V4
-            && matches!(&order.action, Action::Recover(it) if it.clock_ms > clock_ms)
-            && (self.record_of(&order.hash())).is_some_and(|it| it.number > actions_seen)
+        let has_ended = |it: &Branch| it.era > order.era && is_before(order, it.weighed.ordered_ms);
+        (self.recovery.as_ref()).is_some_and(|it| is_under_way(&it.order.order))
+            || self.view.branches.0.iter().any(has_ended)
     }
 
     pub(super) fn begin_recovery(&mut self, order: SignedOrder, accept_loss: bool) {

@@ -574,3 +574,40 @@ fn an_earlier_recovery_does_not_take_the_place_of_a_later_one() {
     (0..3).for_each(|node| drop(world.reboot(node)));
     await_done(&mut world, &order);
 }
+
+#[test]
+fn nor_does_it_follow_one_that_has_ended() {
+    let mut world = World::serving(3);
+    world.kill_replica(4);
+    let earlier = world.recovery(|it| (it.accept_loss, it.dead) = (true, vec![4]));
+    world.start_replica(4);
+    world.run(3000);
+    let later = world.recovery(|_| {});
+    await_done(&mut world, &later);
+    world.kill_replica(4);
+    world.run(3000);
+    let answer = world.submit(&earlier, 10);
+    let is_refused = matches!(&answer, Answer::Refused(why) if why.contains("a later"));
+    assert!(is_refused, "{answer:?}");
+}
+
+/// An empty registry has the format at which the cluster began.
+#[test]
+fn nor_does_it_take_its_place_below_format_4() {
+    let mut world = World::at_format(5, kedge_core::format::Format::V3).with_members(3);
+    world.stop_nodes(0..3);
+    world.kill_replica(4);
+    let earlier = world.recovery(|it| (it.accept_loss, it.dead) = (true, vec![4]));
+    world.start_replica(4);
+    world.run(3000);
+    let later = world.recovery(|_| {});
+    world.submit(&later, 3);
+    world.kill_replica(4);
+    world.run(3000);
+    world.submit(&earlier, 10);
+    let note = world.status().recovery.unwrap();
+    assert!(
+        note.contains("or run `kedge recover --accept-loss`"),
+        "{note}"
+    );
+}
