@@ -8,6 +8,9 @@
 
 **Fix.** From format 4 an order is refused if the recovery under way has a later clock, and was not yet in the status that the order was made from. Clocks alone would let one admin's fast clock lock the others out.
 
+A model tester found two gaps on real processes, and seed 41071 the second too. The earlier order ran once the later had *ended*. And an upgraded cluster's empty registry has its first format, where the guard did not hold, so an acknowledged write was lost.
+An ended recovery now counts by its branch. Below format 4 the log must stay as older replicas apply it, so the leader proposes such orders one at a time, and leaves out an earlier one.
+
 **Cost.** Of two admins who run it at once, the one with the slower clock may have to run it again.
 
-**Test.** `an_earlier_recovery_does_not_take_the_place_of_a_later_one` in `registry/tests/rules/recovery.rs`. On real processes the orders came in reverse in one of four runs, which had the fix and refused the earlier.
+**Test.** `an_earlier_recovery_does_not_take_the_place_of_a_later_one` and the two after it, in `registry/tests/rules/recovery.rs`. On real processes the orders came in reverse in one of four runs, which had the fix and refused the earlier.

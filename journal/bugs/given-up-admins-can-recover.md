@@ -32,6 +32,6 @@ I did not let a given-up history simply lose. One node from a drill with `--acce
 **Cost.** Format 4: a byte for each branch, and earlier signers while a recovery runs. To put back a state with a given-up `admin set`, the admins in office run `recover` first, and then its own. If every server goes back to before both a set and the loss that it names, and knows of an earlier loss,
 only the former admins can recover. So too for a repeated set. The simulator's admins needed that in about one seed in 300.
 
-**What stays.** Given-up admins can certify nodes, and can stop a registry that is in doubt until the admins in office run `recover`. A given-up node that first returns during a recovery still counts as a second history.
+**What stays.** Given-up admins can certify nodes, and can stop a registry that is in doubt until the admins in office run `recover`. A given-up node that first returns during a recovery still counts as a second history. If most nodes are such, they outvote the loss, with or without an `admin set`. Counting them as silent would mend that where the registry knows the loss; I had no time left to try it.
 
 **Tests.** `registry/tests/rules/given_up.rs`, with four expected failures, and `an_admin_whom_a_loss_gave_up_…` and `a_registry_from_between_two_losses_…` in `kedge/tests/recover.rs`. On real processes, the tester's steps lost an acknowledged write before the fix, and none after it.

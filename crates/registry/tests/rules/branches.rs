@@ -1047,3 +1047,33 @@ fn a_recovery_that_old_disks_bring_back_repeats_no_versions() {
     });
     assert!(second > first);
 }
+
+/// A known issue: see docs/recovery.md. Only clocks say that their branch is not the later one.
+#[test]
+#[should_panic(expected = "the given-up history has won")]
+fn known_issue_most_nodes_outvote_the_loss_that_gave_them_up_if_they_return_during_a_recovery() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    restart_from(&mut world, old.registry.clone());
+    write_up_to(&mut world, 20);
+    go_back(&mut world, &old, 0..1);
+    accept_named_loss(&mut world);
+    let first = world.view().first_version();
+    let loss = world.view().branches.last().cloned().unwrap();
+    world.must(Action::Remove(vec![
+        world.nodes[1].id(),
+        world.nodes[2].id(),
+    ]));
+    write_up_to(&mut world, first + 5);
+    let order = world.recovery(|it| it.accept_loss = true);
+    world.stop_nodes([0]);
+    world.submit(&order, 3);
+    (0..3).for_each(|node| drop(world.reboot(node)));
+    if let Answer::WouldLose(told) = world.submit(&order, 40) {
+        let order = world.recovery(|it| (it.accept_loss, it.told) = (true, Some(told)));
+        await_done(&mut world, &order);
+    }
+    let is_kept = world.view().branches.0.contains(&loss);
+    assert!(is_kept, "the given-up history has won");
+}
