@@ -9,8 +9,11 @@
 **Cause.** A vote that is late looks like one from a slow clock. What bounds the harm is the round that each answer waits for: a replica's word in it comes behind its votes, so those are new.
 But that says nothing of a replica that the round did not need. And the votes were counted every 20 ms, so an answer could go by those from before its round had ended.
 
-**Fix.** Each vote comes with the last that its sender had from the receiver, which so knows by its own clock how late it may be. One that is a second later than the nearest majority's is left out,
-as if that replica were down. New votes are counted before the next answer.
+**Fix.** Each vote comes with the last that its sender had from the receiver, which so knows by its own clock how late it may be. One that is a second later than the nearest majority's stands for the whole span
+in which its clock may be. It raises the upper bound, sets no pace, and outvotes no clock within that span. New votes are counted before the next answer.
+
+**The first fix left such a vote out,** as if its replica were down. A model tester then slowed one link to 0.7 s each way, and booted the third replica 400 days ahead. Nothing outvoted it, and two of three nodes
+refused every client. A vote that is late by a second still shows that a year is wrong.
 
 **Tried and dropped.** On paper:
 
@@ -20,6 +23,6 @@ as if that replica were down. New votes are counted before the next answer.
 | Only raise the upper bound by the delay | The late vote and the slow clock agree, and outvote the replica's own, which then casts no doubt |
 | Measure the delay by a third replica's clock | One host that races its clock could make all the others look late |
 
-**Cost.** A field of format 4 in the replicas' gossip. A replica whose link is late or cut one way counts as down, so a clock that goes wrong meanwhile puts the time in doubt. Up to three times as many counts. Not measured.
+**Cost.** A field of format 4 in the replicas' gossip. A late link together with a wrong clock can put the time in doubt, by as much as the link's round trip. Up to three times as many counts. Not measured.
 
-**Tests.** `time::ever_later_votes_and_one_wrong_clock_do_not_hold_time_back_unseen` and `what_is_answered_as_a_jam_clears_goes_by_the_votes_that_came_with_it`.
+**Tests.** `time::ever_later_votes_and_one_wrong_clock_do_not_hold_time_back_unseen`, `a_late_vote_still_speaks_against_a_clock_that_is_far_ahead` and `what_is_answered_as_a_jam_clears_goes_by_the_votes_that_came_with_it`.

@@ -30,8 +30,17 @@ pub(super) struct Dissents {
 #[derive(Default, Clone, Copy)]
 struct BySlot([Option<Dissent>; MAX_SLOTS]);
 
-/// A process, what it read, and how long ago that was heard.
-type Reading = (Option<IncarnationId>, u64, Duration);
+#[derive(Clone, Copy)]
+struct Reading {
+    /// `None` for this one.
+    process: Option<IncarnationId>,
+    ms: u64,
+    /// Since it was heard.
+    age: Duration,
+    /// How much longer than most it may have been on its way, if that matters.
+    late_ms: u64,
+}
+
 /// By slot.
 type Readings = BTreeMap<usize, Reading>;
 
@@ -48,17 +57,18 @@ impl Dissents {
     /// `None` without a majority of votes.
     pub fn count(&mut self, cx: &Context) -> Option<Votes> {
         let mut by_slot = readings(cx, cx.vote_ms, |it| it.vote);
-        let all = in_order(by_slot.values().map(|it| it.1));
+        let all = in_order(by_slot.values().map(|it| it.ms));
         let minority = cx.state().view.policy.replicas.len() / 2;
-        let aged = in_order(by_slot.values().map(aged_ms));
+        let aged = in_order(by_slot.values().map(Reading::aged_ms));
         let (low, high) = (*all.iter().nth_back(minority)?, *aged.get(minority)?);
 
         self.votes.review(&by_slot, minority, cx);
         (self.walls).review(&readings(cx, cx.wall_ms, |it| it.wall), minority, cx);
 
         // A clock that the others have outvoted sets no pace, and casts no doubt, when one of them falls silent.
-        by_slot.retain(|slot, _| !self.is_wrong(*slot));
-        let sound = in_order(by_slot.values().map(|it| it.1));
+        // Nor does a late vote.
+        by_slot.retain(|slot, it| !self.is_wrong(*slot) && it.late_ms == 0);
+        let sound = in_order(by_slot.values().map(|it| it.ms));
         Some(Votes {
             reached_by_most: sound.first().map_or(low, |it| *it.clamp(&low, &high)),
             passed_by_few: sound.last().map_or(high, |it| *it.clamp(&low, &high)),
@@ -80,58 +90,84 @@ impl Dissents {
 
 impl BySlot {
     fn review(&mut self, by_slot: &Readings, minority: usize, cx: &Context) {
-        let all = in_order(by_slot.values().map(|it| it.1));
-        let Some(&low) = all.iter().nth_back(minority) else {
+        let all = in_order(by_slot.values().map(|it| it.ms));
+        let on_arrival = in_order(by_slot.values().map(Reading::on_arrival_ms));
+        let reached_by_most = |all: &[Duration]| all.iter().nth_back(minority).copied();
+        let Some((low, high)) = reached_by_most(&all).zip(reached_by_most(&on_arrival)) else {
             return;
         };
         let is_agreed = all.iter().filter(|it| it.abs_diff(low) < LEAP).count() > minority;
         for (slot, dissent) in self.0.iter_mut().enumerate() {
-            let Some(&(process, read_ms, _)) = by_slot.get(&slot) else {
+            let Some(reading) = by_slot.get(&slot) else {
                 continue;
             };
+            let process = reading.process;
             dissent.take_if(|it| it.process != process || !(is_agreed || it.is_lasting));
             if is_agreed {
+                let [read, arrived] =
+                    [reading.ms, reading.on_arrival_ms()].map(Duration::from_millis);
+                // A gap that a delay explains begins no dissent.
+                let is_shown = read > high + MAX_GAP
+                    || arrived + MAX_GAP < low
+                    || dissent.is_some_and(|it| it.is_lasting);
                 let since = dissent.map_or(cx.now, |it| it.since);
-                *dissent =
-                    (Duration::from_millis(read_ms).abs_diff(low) > MAX_GAP).then(|| Dissent {
-                        process,
-                        since,
-                        is_lasting: cx.since(since) >= SETTLES_IN,
-                    });
+                *dissent = (is_shown && read.abs_diff(low) > MAX_GAP).then(|| Dissent {
+                    process,
+                    since,
+                    is_lasting: cx.since(since) >= SETTLES_IN,
+                });
             }
         }
     }
 }
 
+impl Reading {
+    /// The most that its clock showed by then.
+    fn on_arrival_ms(&self) -> u64 {
+        self.ms.saturating_add(self.late_ms)
+    }
+
+    /// Each clock has gone on since.
+    fn aged_ms(&self) -> u64 {
+        (self.on_arrival_ms()).saturating_add(self.age.as_millis() as u64)
+    }
+}
+
 fn readings(cx: &Context, own_ms: u64, of: fn(&Fellow) -> Option<(u64, Duration)>) -> Readings {
+    let reading = |process, ms, at| Reading {
+        process,
+        ms,
+        age: cx.since(at),
+        late_ms: 0,
+    };
     let heard = cx.fellows.iter().filter_map(|(id, fellow)| {
-        let (read_ms, at) = of(fellow).filter(|it| cx.since(it.1) < VOTE_COUNTS_FOR)?;
-        Some((usize::from(fellow.slot), (Some(id), read_ms, cx.since(at))))
+        let (ms, at) = of(fellow).filter(|it| cx.since(it.1) < VOTE_COUNTS_FOR)?;
+        Some((usize::from(fellow.slot), reading(Some(id), ms, at)))
     });
     let mut heard = Vec::from_iter(heard);
     // † A slot's dead process may still be heard. Delay only makes a reading earlier, so the latest counts.
-    heard.sort_by_key(|(_, reading)| aged_ms(reading));
+    heard.sort_by_key(|it| it.1.aged_ms());
     let mut by_slot = Readings::new();
     by_slot.extend(heard);
-    by_slot.insert(cx.me.slot.into(), (None, own_ms, Duration::ZERO));
-    by_slot.retain(|_, (_, read_ms, _)| *read_ms > 0);
+    by_slot.insert(cx.me.slot.into(), reading(None, own_ms, cx.now));
+    by_slot.retain(|_, it| it.ms > 0);
 
-    let lag = |reading: &Reading| {
-        let fellow = reading.0.and_then(|id| cx.fellows.get(&id));
-        Duration::from_millis(fellow.map_or(0, |it| it.lag_ms))
+    let lag_ms = |reading: &Reading| {
+        let fellow = reading.process.and_then(|id| cx.fellows.get(&id));
+        fellow.map_or(0, |it| it.lag_ms)
     };
-    let mut lags = Vec::from_iter(by_slot.values().map(lag));
-    lags.sort_unstable();
+    let mut lags_ms = Vec::from_iter(by_slot.values().map(lag_ms));
+    lags_ms.sort_unstable();
     // † Each answer waits for a round of the nearest majority. A vote that is much later would pass for a slow clock's.
-    if let Some(&usual) = lags.get(cx.state().view.policy.replicas.len() / 2) {
-        by_slot.retain(|_, it| lag(it) < usual + LEAP);
+    if let Some(&usual_ms) = lags_ms.get(cx.state().view.policy.replicas.len() / 2) {
+        for reading in by_slot.values_mut() {
+            let late_ms = lag_ms(reading).saturating_sub(usual_ms);
+            if Duration::from_millis(late_ms) >= LEAP {
+                reading.late_ms = late_ms;
+            }
+        }
     }
     by_slot
-}
-
-/// Each clock has gone on since it was read.
-fn aged_ms(&(_, read_ms, age): &Reading) -> u64 {
-    read_ms.saturating_add(age.as_millis() as u64)
 }
 
 /// A vote of 0 is none.

@@ -457,6 +457,24 @@ fn ever_later_votes_and_one_wrong_clock_do_not_hold_time_back_unseen() {
 }
 
 #[test]
+fn a_late_vote_still_speaks_against_a_clock_that_is_far_ahead() {
+    for lag_ms in [1400, 5000] {
+        let mut world = World::with_replicas(3).with_members(3);
+        let leader = world.leader().unwrap();
+        let (late, fast) = ((leader + 1) % 3, (leader + 2) % 3);
+        world.replicas[late].lag_ms = lag_ms;
+        world.run(2 * lag_ms);
+        world.replicas[fast].shift = (MINUTE as u64, 4 * MINUTE);
+        world.run(5000);
+        for _ in 0..50 {
+            world.run(100);
+            assert_eq!(world.status().time_in_doubt, None);
+            assert!(lead(&world).abs() < 1500);
+        }
+    }
+}
+
+#[test]
 fn what_is_answered_as_a_jam_clears_goes_by_the_votes_that_came_with_it() {
     // Between two of the replica's ticks, whenever those are.
     for phase_ms in [0, 7] {
