@@ -8,6 +8,7 @@ A server sees only messages and its own host's clocks. Each limit is a pair of r
 | A hypervisor stops the replicas unnoticed | Every machine stands still for a minute, and then its wall clock is stepped. What ended in that minute must be gone | Every wall clock is stepped a minute ahead by mistake. It must be there | `…a_stop_that_no_kernel_notices_leaves_time_behind` |
 | A lifetime from a wrong time ends late | Every clock is a day ahead, and a secret gets an hour. The clocks and the time are set right. It must be gone an hour later | A day later, every clock is right, and a secret gets an hour. The clocks and the time are set a day back by mistake, and mended after 10 minutes. It must be there | `…a_lifetime_that_began_while_time_was_ahead_ends_late` |
 | Most clocks prolong a key node's certificate | Every clock steps a year ahead, and the clients' too. They must be able to connect | Only the servers' hosts step theirs, and a node is revoked later. Its certificate must end in two days | `…most_replicas_and_members_clocks_together_prolong_a_nodes_certificate` |
+| A replica's clock crawls beside a jam | One replica's clock crawls, and another's messages are held up. What has ended must be gone | The third replica's clock races. It must be there. [More](late-votes-held-time-back.md) | `…a_replica_whose_clock_crawls_is_slow_to_know_a_late_vote` |
 | An app creates again what it finds expired | The secret has ended | It is hidden by a wrong time, as in the first row | |
 
 Until the mistake is mended, the third pair are one run to every party, admins and writers too. An end can so be moved only if it can be moved back. We built the fix without that, and [undid it](lifetimes-outlived-a-correction.md).

@@ -17,7 +17,7 @@ use kedge_core::{
 use crate::{
     StartError,
     candidate::Lineage,
-    message::{Hello, Pins},
+    message::{Hello, Pins, Timers},
 };
 
 /// Many clones of each slot. A link beyond this gets no greeting until it sends one.
@@ -50,9 +50,9 @@ pub(crate) struct Fellow {
     pub vote: Option<(u64, Duration)>,
     /// Its wall clock, likewise.
     pub wall: Option<(u64, Duration)>,
-    /// Its last vote, even if that no longer counts.
-    pub last_vote_ms: u64,
-    /// At most how long its last readings were on their way, by this replica's vote.
+    /// Its timer, as last heard.
+    pub timer_ms: u64,
+    /// At most how long its last readings were on their way, by this replica's timer, which goes on if its clock stands.
     pub lag_ms: u64,
     /// Its last vote was well ahead of this replica's.
     is_ahead: bool,
@@ -83,7 +83,7 @@ impl Fellow {
             reads: Format::of_nonce(attested.claims.nonce),
             vote: None,
             wall: None,
-            last_vote_ms: 0,
+            timer_ms: 0,
             lag_ms: 0,
             is_ahead: false,
             leapt_at: None,
@@ -219,7 +219,6 @@ impl Fellows {
         let Some(fellow) = self.attested.get_mut(id) else {
             return false;
         };
-        fellow.last_vote_ms = clock_ms;
         let was_ahead = std::mem::replace(&mut fellow.is_ahead, clock_ms >= bar_ms);
         let has_leapt = fellow.is_ahead
             && !was_ahead
@@ -236,8 +235,11 @@ impl Fellows {
         (self.attested.entry(*id)).and_modify(|it| it.wall = wall_ms.map(|ms| (ms, now)));
     }
 
-    pub fn record_lag(&mut self, id: &IncarnationId, lag_ms: u64) {
-        (self.attested.entry(*id)).and_modify(|it| it.lag_ms = lag_ms);
+    pub fn record_lag(&mut self, id: &IncarnationId, timers: Option<Timers>, now: Duration) {
+        if let Some((fellow, timers)) = self.attested.get_mut(id).zip(timers) {
+            fellow.timer_ms = timers.own_ms;
+            fellow.lag_ms = (now.as_millis() as u64).saturating_sub(timers.echo_ms);
+        }
     }
 
     pub fn forget_votes(&mut self) {

@@ -71,9 +71,16 @@ pub(crate) struct Gossip {
     /// Unlike the vote in `clock_ms`, it may be behind cluster time.
     #[serde(with = "kedge_core::format::since_4")]
     pub wall_ms: Option<u64>,
-    /// The last vote that the sender had from the receiver, which so learns how late this may be.
     #[serde(with = "kedge_core::format::since_4")]
-    pub echo_ms: Option<u64>,
+    pub timers: Option<Timers>,
+}
+
+/// From these the receiver learns how late a message may be.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Timers {
+    pub own_ms: u64,
+    /// The receiver's, as the sender last heard it.
+    pub echo_ms: u64,
 }
 
 /// What only the leader can act on. Whoever asked repeats it, so it may be dropped.

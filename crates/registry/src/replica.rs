@@ -26,7 +26,7 @@ use crate::{
     fellows::{Fellow, Fellows},
     lead::{Leader, Time},
     log_file::LogFile,
-    message::{Body, Errand, Gossip, Hello, Pins},
+    message::{Body, Errand, Gossip, Hello, Pins, Timers},
     nodes::Nodes,
     publisher::Publisher,
     readers::Readers,
@@ -506,7 +506,10 @@ impl Registry {
             (gossip.loss, self.loss) = (leader.loss(), leader.loss());
         }
         for (id, fellow) in self.fellows.iter() {
-            gossip.echo_ms = is_format_4.then_some(fellow.last_vote_ms);
+            gossip.timers = is_format_4.then_some(Timers {
+                own_ms: self.timer.now().as_millis() as u64,
+                echo_ms: fellow.timer_ms,
+            });
             let message = PeerMessage(Body::Gossip(gossip.clone()));
             self.outputs.push_back(Output::ToReplica(id, message));
         }
@@ -520,8 +523,7 @@ impl Registry {
             self.time.forget_count();
         }
         self.fellows.record_wall(&from, gossip.wall_ms, now);
-        let lag_ms = (gossip.echo_ms).map_or(0, |it| self.time_vote.vote_ms().saturating_sub(it));
-        self.fellows.record_lag(&from, lag_ms);
+        self.fellows.record_lag(&from, gossip.timers, now);
         self.has_uncounted_votes = true;
         self.census.record_disk(from, gossip.has_hung_disk, now);
         for (id, report) in gossip.reports {

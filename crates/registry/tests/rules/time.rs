@@ -456,6 +456,41 @@ fn ever_later_votes_and_one_wrong_clock_do_not_hold_time_back_unseen() {
     }
 }
 
+/// One follower's clocks gain `gain_ms` in each 10, and the other's messages come ever later.
+fn ask_a_slow_follower_beside_a_jam(gain_ms: u64) {
+    let mut world = World::with_replicas(3).with_members(3);
+    let leader = world.leader().unwrap();
+    let (late, slow) = ((leader + 1) % 3, (leader + 2) % 3);
+    let stopped_at = world.now;
+    for step in 0..2000 {
+        world.replicas[slow].frozen_at = Some(stopped_at + step * gain_ms);
+        world.replicas[late].lag_ms += 40;
+        world.run(10);
+        let status = world.process(slow).unwrap().status();
+        let latest_ms = (status.time_in_doubt).map_or(status.stamp.time_ms, |it| it.latest_ms);
+        let is_answered = (world.nodes.iter_mut().filter(|it| it.boot.home == slow))
+            .flat_map(|it| std::mem::take(&mut it.boot.heard))
+            .any(|it| matches!(it, ToNode::Confirmed(_)));
+        let behind = world.unix_ms().saturating_sub(latest_ms);
+        assert!(
+            !is_answered || behind < 3000,
+            "its time is old: {behind} ms"
+        );
+    }
+}
+
+#[test]
+fn a_replica_whose_clock_stands_knows_a_late_vote_by_the_others_clocks() {
+    ask_a_slow_follower_beside_a_jam(0);
+}
+
+/// A known issue: see docs/time.md. To that replica, the one right clock is one that races.
+#[test]
+#[should_panic(expected = "its time is old")]
+fn known_issue_a_replica_whose_clock_crawls_is_slow_to_know_a_late_vote() {
+    ask_a_slow_follower_beside_a_jam(1);
+}
+
 #[test]
 fn a_late_vote_still_speaks_against_a_clock_that_is_far_ahead() {
     for lag_ms in [1400, 5000] {
