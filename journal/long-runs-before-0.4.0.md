@@ -29,7 +29,7 @@ before the check of a client's chain, so that the test's unknown CA never reache
 ## Fuzzers and models
 Each of the 23 targets ran for 300 s without a failure. The brief run in the tests later caught a panic in [new code](bugs/bad-sector-hid-an-audit-file.md). Every large model was explored completely, with no invariant broken.
 
-## Two hours of soak, which say little about waits
+## Three hours of soak, which say little about waits
 | | Seed 1, at f602a0b4 | Seed 2, at cba0be34 |
 |---|---|---|
 | On time | 42% | 62% |
@@ -41,6 +41,9 @@ I blamed the disk for the first, and ran the second in memory at a raised priori
 
 The second run's check said that two revoked nodes had answered 14 and 53 s after their revocations. It dates an answer by when the load reads it, and the load was up to 58 s behind just then. In the
 record, every request that a revoked node answered was sent before the order had returned, and the probes that ask such a node got no answer. The check was left as it is. A soak needs a quiet machine.
+
+A third hour ran seed 1 at 8e6955fe, in memory, on six cores that most other work was kept off. No promise was broken. 98.1% were on time, against a bound of 99%, and the load's own lag, of up to
+2.3 s, decided 139,748 of the 177,834 late requests. Writes paused for 4.5 s at most, and the slowest recovery took 13 s, against 4.1 s for 0.1.0 on a machine of its own. I did not trace either.
 
 ## 200 nodes, and loaded upgrades
 A genesis of 200 nodes, and 140 joining 60, broke no promise in three runs each on a quiet machine, at commit 88dbff3f. [Performance](../docs/evidence/performance.md#against-030) has the times.
