@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::{collections::BTreeSet, env, fs, path::Path, process::Command};
+use std::{env, fs, path::Path, process::Command};
 
 use common::{Cluster, Run, Server, signal, wait_for, wait_until};
 use rustix::process::Signal;
@@ -55,6 +55,15 @@ fn first_answer(cluster: &Cluster) -> String {
         get().filter(|it| ![0, 503].contains(&it.status))
     });
     answer.ok().to_string()
+}
+
+fn await_record(cluster: &Cluster, name: &str) {
+    wait_until("an audit record", || {
+        cluster.curl("demo", 0).get(name);
+        let data = cluster.manifest.nodes[0].data.to_str().unwrap();
+        let found = cluster.admin(&["--json", "audit", "find", "--app", "demo", data]);
+        found.text().contains(name)
+    });
 }
 
 fn has_logged(server: &Server, words: &str) -> bool {
@@ -129,13 +138,7 @@ fn what_was_written_beneath_moves_to_volumes_that_have_nothing_later() {
     copy_as(&cluster, "volume");
     lose_power(&mut cluster, |_| {});
     put(&cluster, "true");
-    let data = cluster.manifest.nodes[0].data.clone();
-    let names = |folder: &str| {
-        let trail = data.with_file_name(folder);
-        let files = fs::read_dir(trail.join("audit")).into_iter().flatten();
-        BTreeSet::from_iter(files.map(|it| it.unwrap().file_name()))
-    };
-    wait_until("records", || !names("data").is_subset(&names("volume")));
+    await_record(&cluster, "read-beneath");
     mount(&servers(&cluster));
     cluster.await_safe();
     let is_saved = |node: &Server| {
@@ -146,9 +149,7 @@ fn what_was_written_beneath_moves_to_volumes_that_have_nothing_later() {
         cluster.manifest.nodes.iter().all(is_saved)
     });
     put(&cluster, "later");
-    wait_until("its audit trail", || {
-        !names("data").is_subset(&names("hidden"))
-    });
+    await_record(&cluster, "read-on-the-volume");
     lose_power(&mut cluster, |_| {});
     assert_eq!(first_answer(&cluster), "later");
     let all = servers(&cluster);
