@@ -25,7 +25,8 @@ earlier. Now the last stored block is judged too. If the history lacks it, the n
 **The first fix let a replica start again on any other history.** A model tester had a cluster boot once on copies under its mount points, and detached the volumes much later. Every server went back
 to that stale fork by itself, and served it. [Detached volumes](written-under-a-detached-volume.md) now stay in use, but a stale volume that is mounted would do the same. So a replica starts again only if
 the log that it finds has all of its own. Beside a fork it stores nothing, and its operator chooses. The same tester found three more:
-- A node that refuses the registry has an open store that never audits, so it never saw its volume. It now starts again after 2 s.
+- A node that refuses the registry has an open store that never audits, so it never sees its volume. **That is open.** Starting again unread was tried, and undone: a node that rightly refused
+  then gave up the only true state for an earlier volume. It would need an audit that writes nothing. `known_issue_nodes_that_refuse_the_registry_do_not_see_their_late_volumes` shows it.
 - A new start failed once the executable had been installed anew.
 - A new start forgot a SIGTERM that had just come.
 
@@ -34,7 +35,7 @@ the log that it finds has all of its own. Beside a fork it stores nothing, and i
 - Knowing a file by its inode. A copy of a disk has the same numbers, and a volume that is mounted again has another device. Only one process ever writes a file, so its length says all.
 - Passing blank files while the registry is away. They may have read as zeros. A node that starts again on them copies the state from its peers.
 
-**What is left.** A cluster that starts wholly on old copies serves them until the volumes come, like any whose disks all go back. What it takes meanwhile stays under the mount points. If a node of that history reaches the
+**What is left.** A key node that has started again on a stale volume stays in it when that is taken off, so the replicas' message says to restart the nodes too. A cluster that starts wholly on old copies serves them until the volumes come, like any whose disks all go back. What it takes meanwhile stays under the mount points. If a node of that history reaches the
 true registry before it starts again, the cluster stops for `recover --accept-loss`, which kept the volumes' writes in every run.
 
 **Cost,** not measured. An audit opens each file once more, and a change of a name or a batch of audit records takes a few more calls to the kernel. No format changes.

@@ -7,12 +7,17 @@ Release 0.3.0 had refused there. And replicas whose volumes came back while they
 
 **Cause.** An empty folder at the path was taken for one whose files had been removed, and the state was written there again. That is right for a new volume, and wrong for a bare mount point.
 
-**Fix.** A server holds its folder open, and counts the mounts that lead to it. If it has been detached, and fewer lead to what is at the path now, the server goes on through that handle: the store, the sealed files,
+**Fix.** A server holds its folder open, and notes the system's mounts. If its own has left, and what is at the path now is of one that was there before, the server goes on through that handle: the store, the sealed files,
 the replica's log and shelf, and the audit trail. If the volume no longer works, that is a failing disk.
+
+**The first fix counted the mounts on the way up,** which misses mounts that are stacked in one place, and one that is moved away. It also stayed in a volume that had been mounted by mistake and taken off,
+so a plain restart went back to the folder beneath. A model tester showed both. Nothing tells where the next start will be, so a server moves back to the folder that it began in.
 
 **Not taken.** Comparing devices. A bind mount has the same one as its mount point, and a new volume, to which the server must move, has another too.
 
-**What is left.** A server that *starts* under the mount point can't tell. If each in turn does, and all are then stopped and given their volumes, every disk has gone back. Before Linux 5.8, a bind mount of the same device is not counted.
+**What is left.** A server that *starts* under the mount point can't tell. If each in turn does, and all are then stopped and given their volumes, every disk has gone back. The same holds if servers that began there
+lose their volumes again: `known_issue_servers_that_began_under_a_mount_point_go_back_there_when_the_volume_leaves`. Staying in the volume only moves that loss to a start without it.
+An audit export reads by the path, so it misses a detached volume's records until that is back.
 
 **Cost.** One open folder for each user of it. No format changes.
 

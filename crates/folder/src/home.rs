@@ -1,10 +1,11 @@
 //! The folder in which a server keeps its files, while volumes come and go at its path.
 
 use std::{
+    collections::BTreeMap,
     io,
-    os::unix::fs::DirBuilderExt,
+    os::{fd::AsRawFd, unix::fs::DirBuilderExt},
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, PoisonError},
+    sync::{Arc, Mutex, Once, PoisonError},
 };
 
 use rustix::fs::{self, AtFlags, StatxFlags};
@@ -20,8 +21,12 @@ pub struct Home {
 struct Used {
     folder: Folder,
     identity: Identity,
-    /// How many mounts led to it then.
-    mounts: usize,
+    /// Of the folder that this process began in.
+    first: Identity,
+    mount: Option<u64>,
+    /// All that there were then.
+    mounts: BTreeMap<u64, String>,
+    warning: Once,
 }
 
 impl Home {
@@ -41,17 +46,25 @@ impl Home {
     pub fn present(&self) -> io::Result<Folder> {
         let found = if_found(Folder::open(&self.path))?;
         let identity = found.as_ref().map(Folder::identity).transpose()?;
-        if let Some(used) = self.used().filter(|it| Some(it.identity) != identity) {
-            let is_bare = match &found {
-                Some(found) => mounts_to(found)? < used.mounts,
-                None => {
-                    let mut above = self.path.ancestors().skip(1).map(Folder::open);
-                    let nearest = above.find_map(Result::ok).ok_or(io::ErrorKind::NotFound)?;
-                    mounts_to(&nearest)? < used.mounts
-                }
+        // The next start will most likely be where the last one was.
+        let is_other = |it: &Arc<Used>| ![Some(it.identity), Some(it.first)].contains(&identity);
+        if let Some(used) = self.used().filter(is_other) {
+            let mut above = self.path.ancestors().map(Folder::open);
+            let mount = match &found {
+                Some(found) => mount_of(found),
+                None => above.find_map(Result::ok).as_ref().and_then(mount_of),
             };
+            let (then, now) = (&used.mounts, mounts()?);
+            let has_left = used
+                .mount
+                .is_some_and(|it| then.get(&it).is_some_and(|was| now.get(&it) != Some(was)));
+            let is_bare = mount.is_some_and(|it| now.get(&it) == then.get(&it));
             // † What is written under a mount point is hidden as soon as its volume is back.
-            if is_bare && !mounts_to(&used.folder).is_ok_and(|it| it >= used.mounts) {
+            if is_bare && has_left {
+                used.warning.call_once(|| {
+                    let path = self.path.display();
+                    tracing::warn!("goes on in the volume that was taken off {path}: mount it again, or the next start uses the folder beneath")
+                });
                 return used.folder.0.try_clone().map(Folder);
             }
         }
@@ -69,7 +82,10 @@ impl Home {
         let identity = folder.identity()?;
         if self.used().is_none_or(|it| it.identity != identity) {
             let used = Used {
-                mounts: mounts_to(folder)?,
+                first: self.used().map_or(identity, |it| it.first),
+                mount: mount_of(folder),
+                mounts: mounts().unwrap_or_default(),
+                warning: Once::new(),
                 folder: Folder(folder.0.try_clone()?),
                 identity,
             };
@@ -91,27 +107,30 @@ impl Home {
     }
 }
 
-/// How often the way up from it leaves a mount. A volume that has been detached has no way up.
-fn mounts_to(folder: &Folder) -> io::Result<usize> {
-    let place = |way: &Path| -> io::Result<_> {
-        let about = fs::statat(&folder.0, way, AtFlags::empty())?;
-        // Only this tells two mounts of one device apart, and older kernels lack it.
-        let mount = fs::statx(&folder.0, way, AtFlags::empty(), StatxFlags::MNT_ID);
-        let mount = mount.map(|it| it.stx_mnt_id).unwrap_or_default();
-        Ok(((about.st_dev, mount), about.st_ino))
+/// Each by its number: what it mounts, and where. Empty where the system does not say.
+fn mounts() -> io::Result<BTreeMap<u64, String>> {
+    let table = if_found(std::fs::read("/proc/self/mountinfo"))?.unwrap_or_default();
+    let entry = |line: &str| {
+        let fields = Vec::from_iter(line.split(' '));
+        Some((fields[0].parse().ok()?, fields.get(2..5)?.join(" ")))
     };
-    let (mut way, mut mounts) = (PathBuf::from("."), 0);
-    let mut below = place(&way)?;
-    loop {
-        way.push("..");
-        match place(&way) {
-            Ok(above) if above == below => return Ok(mounts),
-            Ok(above) => mounts += usize::from(std::mem::replace(&mut below, above).0 != above.0),
-            // A relative path may lie below a folder that this user can't enter.
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(mounts),
-            Err(error) => return Err(error),
-        }
-    }
+    Ok(String::from_utf8_lossy(&table)
+        .lines()
+        .filter_map(entry)
+        .collect())
+}
+
+/// No other mount gets that number while the folder is open.
+fn mount_of(folder: &Folder) -> Option<u64> {
+    let about = fs::statx(&folder.0, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).ok();
+    let about = about.filter(|it| it.stx_mask & StatxFlags::MNT_ID.bits() != 0);
+    // Before Linux 5.8 only this tells.
+    about.map(|it| it.stx_mnt_id).or_else(|| {
+        let path = format!("/proc/self/fdinfo/{}", folder.0.as_raw_fd());
+        let text = std::fs::read_to_string(path).ok()?;
+        let number = text.lines().find_map(|it| it.strip_prefix("mnt_id:"))?;
+        number.trim().parse().ok()
+    })
 }
 
 /// Makes a private folder and its parents, so that they outlast a power loss.

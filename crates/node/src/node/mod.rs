@@ -167,13 +167,8 @@ impl Node {
         self.cx.gate.clone()
     }
 
-    /// Whether it has a store that looks after its folder.
     pub fn has_store(&self) -> bool {
-        self.ledger.is_some() && self.may_write()
-    }
-
-    fn may_write(&self) -> bool {
-        self.enrolment.present_key().is_some() && self.empties_at.is_none()
+        self.ledger.is_some()
     }
 
     /// Asks the registry for new certificates, as it does every hour.
@@ -281,7 +276,7 @@ impl Node {
         );
         self.measure_disks();
         self.sequence();
-        let may_write = self.may_write();
+        let may_write = self.enrolment.present_key().is_some() && self.empties_at.is_none();
         if let Some(ack) = (self.ledger.as_mut().filter(|_| may_write))
             .and_then(|ledger| ledger.advance(self.enrolment.disk_keys(), &mut self.cx))
         {

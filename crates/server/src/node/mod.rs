@@ -61,7 +61,7 @@ const HAND_OVER_LIMIT: Duration = Duration::from_secs(3);
 /// With the drain, within the 30 s that orchestrators usually allow.
 const LEAVE_LIMIT: Duration = Duration::from_secs(18);
 const FOLDER_CHECK: Duration = Duration::from_millis(250);
-/// In a row, since a store rests for a moment while its keys change.
+/// In a row, since a store that gets more keys is opened anew.
 const STRANDED_CHECKS: u32 = 8;
 
 /// Serves until SIGTERM or SIGINT.

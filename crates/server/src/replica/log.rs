@@ -92,7 +92,8 @@ type Judge = Box<dyn Fn(&[u8], &[u8]) -> FoundLog + Send>;
 #[derive(Debug, thiserror::Error)]
 #[error(
     "stores nothing more, since its data directory now has the log of another history. To go on from that one, \
-     restart it. To keep the one that it began on, take that volume off again"
+     restart it. To keep the one that it began on, take that volume off again here and at the key nodes, \
+     and then restart those"
 )]
 struct RivalLog;
 
