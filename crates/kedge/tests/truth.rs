@@ -667,12 +667,17 @@ fn a_slow_render_that_lacks_a_change_does_not_make_an_agent_ready() {
 #[test]
 fn a_watch_that_has_to_resume_after_a_slow_render_does_not_make_an_agent_ready() {
     change_during_a_slow_render(|cluster| {
-        let version = || fs::read_link(cluster.path("db/..data")).unwrap();
-        let (before, curl) = (version(), cluster.curl("demo", 0));
+        let (turn, curl) = (
+            fs::File::open(cluster.path("db")).unwrap(),
+            cluster.curl("demo", 0),
+        );
+        turn.lock().unwrap();
         // More than a watch holds for its reader.
-        (0..300).for_each(|it| _ = curl.put("db/counter", &it.to_string()).ok());
-        wait_until("the next render", || version() != before);
-        thread::sleep(std::time::Duration::from_secs(10));
+        (0..400).for_each(|it| _ = curl.put("db/counter", &it.to_string()).ok());
+        // Until the rate allows a first page, and then until that is read.
+        thread::sleep(std::time::Duration::from_secs(15));
+        drop(turn);
+        thread::sleep(std::time::Duration::from_secs(2));
     });
 }
 
