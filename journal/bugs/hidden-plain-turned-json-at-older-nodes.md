@@ -13,3 +13,6 @@
 **Cost.** Such a rollback reads each secret that it hides, and writes a plain one twice. While only some nodes are older, it may hide at a newer one, with no mark.
 
 **Test.** `a_plain_secret_that_a_rollback_hid_at_older_nodes_stays_plain` in `crates/kedge/tests/upgrade.rs`.
+
+**The fix made a worse bug,** as the next model tester showed. Those nodes take no mark past the quota, so a bad deploy that had filled it could not be hidden. Such a secret is now hidden
+with no mark, as before. `a_rollback_at_older_nodes_hides_what_has_filled_the_quota` shows it.

@@ -482,6 +482,19 @@ fn a_watch_at_older_nodes_is_not_of_the_app_of_a_refused_certificate() {
 }
 
 #[test]
+fn a_rollback_at_older_nodes_hides_what_has_filled_the_quota() {
+    let old = Old::last();
+    let cluster = Cluster::of_release(&old.executable);
+    let curl = cluster.curl("demo", 0);
+    curl.put("db/bad", &"x".repeat(2000)).ok();
+    (old.admin(&cluster, &["app", "quota", "demo", "--max-bytes", "1000"])).ok();
+    wait_until("the quota", || curl.put("more", "x").status == 429);
+    let rollback = ["rollback", "db/", "--to", "1h", "--yes"];
+    cluster.kedge("demo").args(rollback).run();
+    assert_eq!(curl.get("db/bad").status, 404);
+}
+
+#[test]
 fn a_chain_that_the_last_release_took_past_a_change_of_holders_ends() {
     let old = Old::last();
     let cluster = Cluster::of_release(&old.executable);

@@ -88,7 +88,11 @@ impl Rollback {
                 // Its nodes may be of a release that can't tell whether a hidden value is JSON.
                 if *step == Step::Hide && plan.blind.is_some() {
                     let remember = || kedge_agent::remember_before_hiding(client, name);
-                    asker.patience.persist(remember).await?;
+                    match asker.patience.persist(remember).await {
+                        // They take no mark past the quota, and the value must go all the same.
+                        Err(error) if error.code == Code::QuotaExceeded => {}
+                        marked => marked?,
+                    }
                 }
                 asker.carry_out(name, *step, history).await
             };
