@@ -85,6 +85,7 @@ impl Rendering {
         };
         // No change that the folder lacks has waited for longer than since then.
         let mut since = Instant::now();
+        let mut app_changes = client.app_changes();
         let (mut installed, mut version) = self.render(client, has_service).await?;
         tell(News::Installed(&installed));
         let (mut watch, mut is_due, mut starts) = (watch?, false, 1);
@@ -92,6 +93,8 @@ impl Rendering {
             // Below format 4, a share that begins while no node holds the watch is in no node's changes.
             is_due |= self.prefix.starts_with('@') && starts != watch.starts();
             starts = watch.starts();
+            // The watch misses an app that comes and goes during a render.
+            is_due |= std::mem::replace(&mut app_changes, client.app_changes()) != app_changes;
             if is_due {
                 let (began, render) = (Instant::now(), self.render(client, has_service));
                 (installed, version) = unless_late(since, render, &mut tell).await?;

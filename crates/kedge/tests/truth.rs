@@ -431,6 +431,66 @@ fn a_service_hears_of_changes_that_another_renderer_made() {
     hears("worker", "122");
 }
 
+/// A known issue: see journal/bugs/a-service-was-not-told-beside-another-renderer.md.
+#[test]
+#[should_panic(expected = "the second service is not told")]
+fn known_issue_of_two_agents_that_first_start_after_a_change_only_one_tells_its_service() {
+    let cluster = Cluster::start();
+    put(&cluster, "demo", "db/key", "old");
+    shell(&cluster, "k agent --once --render db/=db").run().ok();
+    put(&cluster, "demo", "db/key", "new");
+    for (name, notes) in [("first", 1), ("second", 2)] {
+        let mut agent = agent(
+            &cluster,
+            &format!("--render db/=db --on-change 'touch {name}'"),
+        );
+        wait_until("its note", || {
+            let names = fs::read_dir(cluster.path("db")).unwrap().flatten();
+            let names = Vec::from_iter(names.map(|it| it.file_name().into_string().unwrap()));
+            let count = |part| names.iter().filter(|it| it.contains(part)).count();
+            (count("..told-"), count("-untold")) == (notes, 0)
+        });
+        agent.stop(Signal::TERM);
+        assert!(
+            cluster.path(name).exists(),
+            "the {name} service is not told"
+        );
+    }
+}
+
+#[test]
+fn a_folder_keeps_nothing_of_an_app_that_came_and_went_during_a_render() {
+    let cluster = Cluster::start();
+    let pem = |app: &str| cluster.manifest.apps[app].profile.with_extension("pem");
+    let [own, other] = ["demo", "other"].map(|app| {
+        put(&cluster, app, "db/key", app);
+        fs::read(pem(app)).unwrap()
+    });
+    // So the other app's second page has to wait.
+    (0..40).for_each(|it| put(&cluster, "other", &format!("db/z{it}"), &"x".repeat(60_000)));
+    admin(&cluster, "app rates other --reads 1");
+    let _agent = agent(&cluster, "--render db/=db");
+    await_file(&cluster, "db/key", "demo");
+    let pause = || thread::sleep(std::time::Duration::from_secs(2));
+    let move_to = |app: &str, bytes| {
+        kedge_client::files::replace(&pem("demo"), bytes, 0o600).unwrap();
+        let curl = Curl::through(&cluster.path("socket"));
+        wait_until("the move", || {
+            let status = curl.request("GET", "/v1/status", &[], b"");
+            status.status == 200 && status.json()["app"] == app
+        });
+    };
+    let turn = fs::File::open(cluster.path("db")).unwrap();
+    turn.lock().unwrap();
+    put(&cluster, "demo", "db/key", "newer");
+    pause();
+    move_to("other", &other);
+    drop(turn);
+    pause();
+    move_to("demo", &own);
+    await_file(&cluster, "db/key", "newer");
+}
+
 #[test]
 fn an_agent_that_is_refused_keeps_its_folder_from_another_prefix() {
     let cluster = Cluster::start();
