@@ -24,7 +24,7 @@ earlier. Now the last stored block is judged too. If the history lacks it, the n
 
 **The first fix let a replica start again on any other history.** A model tester had a cluster boot once on copies under its mount points, and detached the volumes much later. Every server went back
 to that stale fork by itself, and served it. [Detached volumes](written-under-a-detached-volume.md) now stay in use, but a stale volume that is mounted would do the same. So a replica starts again only if
-the log that it finds has all of its own. Beside a fork it stores nothing, and its operator chooses. The same tester found three more:
+the log that it finds has all of its own, or if it still stands where its process began. Without that last case, one late replica held up a whole cold start below format 4. Beside a fork it stores nothing, and its operator chooses. The same tester found three more:
 - A node that refuses the registry has an open store that never audits, so it never sees its volume. **That is open.** Starting again unread was tried, and undone: a node that rightly refused
   then gave up the only true state for an earlier volume. It would need an audit that writes nothing. `known_issue_nodes_that_refuse_the_registry_do_not_see_their_late_volumes` shows it.
 - A new start failed once the executable had been installed anew.

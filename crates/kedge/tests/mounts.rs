@@ -106,10 +106,7 @@ fn mount_a_rival(cluster: &Cluster) {
     assert!(!replicas.iter().any(|it| has_logged(it, "starts again")));
 }
 
-/// A known issue: see the README.
-#[test]
-#[should_panic(expected = "they stay on the folders beneath")]
-fn known_issue_nodes_that_refuse_the_registry_do_not_see_their_late_volumes() {
+fn with_a_fork_beneath() -> Cluster {
     let mut cluster = Cluster::start();
     put(&cluster, "old");
     copy_as(&cluster, "beneath");
@@ -119,6 +116,31 @@ fn known_issue_nodes_that_refuse_the_registry_do_not_see_their_late_volumes() {
     cluster.admin(&["app", "create", "beneath"]).ok();
     lose_power(&mut cluster, |it| replace(it, ["beneath", "volume"]));
     put(&cluster, "true");
+    cluster
+}
+
+#[test]
+fn a_replica_that_has_served_nothing_starts_again_from_any_history() {
+    let mut cluster = with_a_fork_beneath();
+    let all = servers(&cluster);
+    let late = cluster.manifest.registry[0].clone();
+    all.iter().for_each(|it| cluster.kill(it));
+    replace(&late, ["volume", "beneath"]);
+    let log = || fs::read(late.data.join("registry.log")).unwrap();
+    let before = log();
+    cluster.restart(&late);
+    wait_until("its first write", || log() != before);
+    mount(&cluster.manifest.registry[..1]);
+    wait_until("a new start", || has_logged(&late, "starts again"));
+    (all.iter().filter(|it| it.data != late.data)).for_each(|it| cluster.restart(it));
+    assert_eq!(first_answer(&cluster), "true");
+}
+
+/// A known issue: see the README.
+#[test]
+#[should_panic(expected = "they stay on the folders beneath")]
+fn known_issue_nodes_that_refuse_the_registry_do_not_see_their_late_volumes() {
+    let mut cluster = with_a_fork_beneath();
     let nodes = cluster.manifest.nodes.clone();
     nodes.iter().for_each(|it| cluster.kill(it));
     (nodes.iter()).for_each(|it| replace(it, ["volume", "beneath"]));
@@ -142,6 +164,8 @@ fn known_issue_servers_that_began_under_a_mount_point_go_back_there_when_the_vol
     put(&cluster, "old");
     await_checkpoints(&cluster);
     while_paused(&all, |it| replace(it, ["volume", "hidden"]));
+    // The first write still reaches the volume, through the files that are open.
+    put(&cluster, "old");
     put(&cluster, "true");
     lose_power(&mut cluster, |it| replace(it, ["hidden", "volume"]));
     let mut answer = None;

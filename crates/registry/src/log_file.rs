@@ -5,6 +5,7 @@
 
 use kedge_consensus::Write;
 use kedge_core::{
+    branches::Mark,
     crypto::{Cipher, SecretKey},
     format::Format,
     ids::Nonce,
@@ -54,17 +55,18 @@ pub fn is_own_log(root: &RegistryRoot, sealing_key: &SecretKey, file: &[u8]) -> 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum FoundLog {
     NothingNew,
-    /// All of it, and more.
+    /// More, and all that this process has added.
     Later,
     /// Each may have what the other lacks.
     Rival,
 }
 
 /// Compares a log file with this replica's own, by the test that makes a key node object.
-pub fn log_judge(config: &Config) -> impl Fn(&[u8], &[u8]) -> FoundLog + Send + use<> {
+/// One that still stands where its process began has served nothing that a start on the other would not have dropped.
+pub fn log_judge(config: &Config) -> impl Fn(&[u8], &[u8], &Mark) -> FoundLog + Send + use<> {
     let trust = config.trust.clone();
     let file = LogFile::new(trust.charter.format, &config.root, &config.sealing_key);
-    move |found, own| {
+    move |found, own, began_at| {
         let state_in = |log| -> Result<State, StartError> {
             let mut state = State::blank(&trust);
             kedge_consensus::replay(&file.open(log)?, &mut state)?;
@@ -83,7 +85,8 @@ pub fn log_judge(config: &Config) -> impl Fn(&[u8], &[u8]) -> FoundLog + Send + 
         };
         // Below format 4, higher numbers may be another history's.
         let may_have_more = lacks(&found, &own) || (!own.blank && own.view.format < Format::V4);
-        match (lacks(&own, &found), may_have_more) {
+        let has_moved = own.stamp(0).mark() != *began_at;
+        match (lacks(&own, &found), may_have_more && has_moved) {
             (false, _) => FoundLog::NothingNew,
             (true, false) => FoundLog::Later,
             (true, true) => FoundLog::Rival,

@@ -105,8 +105,10 @@ async fn serve(config: ReplicaConfig) -> Result<()> {
         seed: fresh_seed(),
     };
     let memory = Memory::of(crate::files::folder_of(&config.trust_root), &boot.root)?;
-    let judge = Box::new(kedge_registry::log_judge(&setup));
+    let judge = kedge_registry::log_judge(&setup);
     let mut registry = Registry::new(setup, &stored)?.knowing(memory.genesis());
+    let began_at = registry.status().stamp.mark();
+    let judge = Box::new(move |found: &[u8], own: &[u8]| judge(found, own, &began_at));
     let (early, memory) = (memory.before_format_3()?, memory.saving_aside()?);
     if let Some(memo) = memory.registry().or(early.registry()) {
         registry = registry.remembering(&memo.successions, &memo.replicas, &memo.roots);
