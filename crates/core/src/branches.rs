@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ids::NodeId,
     log::{ERA_SHIFT, Head, Header},
-    trust::LossTag,
 };
 
 /// How far epoch and term rise at a new branch.
@@ -77,8 +76,6 @@ pub struct Weighed {
     pub sure_version: u64,
     /// The revocations and restorations that it has repeated or dropped, each by the start of its hash.
     pub orders: Vec<u64>,
-    /// Whether the admins in office ordered it, and not later ones whom the history has forgotten.
-    pub is_by_admins_in_office: bool,
 }
 
 /// The last block of a term that a chain has.
@@ -245,22 +242,11 @@ impl Branches {
 
     /// Whether the admins have since given up what this node had, while it was silent.
     pub fn has_given_up(&self, node: &NodeId, seen: &Mark) -> bool {
-        (self.losses_ordered_after(seen)).any(|it| !it.weighed.heard.contains(node))
-    }
-
-    pub(crate) fn losses_ordered_after(&self, seen: &Mark) -> impl Iterator<Item = &Branch> {
-        // † The hosts may have let it write on older disks after that loss.
-        (self.losses_after(seen))
-            .filter(|it| seen.began_ms.is_some_and(|at| at < it.weighed.ordered_ms))
-    }
-
-    /// Of the last loss that the admins in office have accepted.
-    pub fn loss_tag(&self) -> Option<LossTag> {
-        let is_theirs = |it: &&Branch| it.cause == Cause::Loss && it.weighed.is_by_admins_in_office;
-        self.0
-            .iter()
-            .rfind(is_theirs)
-            .map(|it| LossTag::of(it.epoch))
+        self.losses_after(seen).any(|it| {
+            // † The hosts may have let it write on older disks after that loss.
+            seen.began_ms.is_some_and(|at| at < it.weighed.ordered_ms)
+                && !it.weighed.heard.contains(node)
+        })
     }
 
     pub(crate) fn losses_after(&self, seen: &Mark) -> impl Iterator<Item = &Branch> {

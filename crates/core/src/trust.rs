@@ -126,7 +126,7 @@ impl TrustRoot {
     ) -> Result<&'a AdminSet, NotEndorsed> {
         let mut admins = &self.admins;
         for next in successions {
-            if !Format::all().any(|it| next.admins.follows(admins, it)) {
+            if !Format::all().any(|it| admins.next_generation(it) == next.admins.generation) {
                 return Err(NotEndorsed::BrokenSuccession);
             }
             admins.check(&self.cluster(), &next.admins, &next.signatures)?;
@@ -174,7 +174,7 @@ impl TrustRoot {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AdminSet {
-    /// 0 in the trust root, and then by [`Self::next_generation`]. From format 4 its top bits may hold a [`LossTag`].
+    /// 0 in the trust root, and then by [`Self::next_generation`].
     pub generation: u32,
     pub keys: Vec<PublicKey>,
     pub threshold: u8,
@@ -190,27 +190,6 @@ pub type Signatures = BTreeMap<PublicKey, Signature>;
 /// are checked with no view at hand, so the set itself must say how it signs.
 const FIRST_BINDING_GENERATION: u32 = 1 << 20;
 
-const LOSS_TAG_SHIFT: u32 = 21;
-
-/// Names the last loss that had been accepted when a set of admins was made, so their signers vouch for that.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct LossTag(u32);
-
-impl LossTag {
-    /// By the first epoch of that loss's branch, which is drawn by chance.
-    pub fn of(epoch: u64) -> Self {
-        Self((epoch % u64::from(u32::MAX >> LOSS_TAG_SHIFT)) as u32 + 1)
-    }
-
-    pub fn add_to(self, generation: u32) -> u32 {
-        generation | self.0 << LOSS_TAG_SHIFT
-    }
-
-    pub fn is_on(self, admins: &AdminSet) -> bool {
-        admins.generation >> LOSS_TAG_SHIFT == self.0
-    }
-}
-
 /// A statement, as these very admins give it.
 #[derive(Serialize)]
 struct Bound<'a, T>(&'a AdminSet, &'static str, &'a T);
@@ -220,20 +199,9 @@ impl<T: Statement> Statement for Bound<'_, T> {
 }
 
 impl AdminSet {
-    /// Its generation without a [`LossTag`]. It rises with each change of admins.
-    pub fn number(&self) -> u32 {
-        self.generation % (1 << LOSS_TAG_SHIFT)
-    }
-
-    /// Whether its generation is the one after that of `before`, in a cluster at `format`.
-    pub fn follows(&self, before: &Self, format: Format) -> bool {
-        self.number() == before.next_generation(format)
-            && (format >= Format::V4 || self.number() == self.generation)
-    }
-
     /// Of the set that follows this one, in a cluster at `format`.
     pub fn next_generation(&self, format: Format) -> u32 {
-        let next = self.number() + 1;
+        let next = self.generation.saturating_add(1);
         match format >= Format::V4 {
             true => next | FIRST_BINDING_GENERATION,
             false => next,

@@ -16,7 +16,7 @@ use crate::{
     log::ERA_SHIFT,
     policy::{self, Policy, PolicyChange},
     seats::{Seat, Seats},
-    trust::{AdminSet, TrustRoot},
+    trust::TrustRoot,
 };
 
 /// Cheap to clone. Waiting nodes have no slot.
@@ -196,31 +196,6 @@ impl View {
     /// shows neither: the recovery may not have heard of it, or the cluster may have gone back since.
     pub fn has_left(&self, seen: &Mark) -> bool {
         seen.era < self.era && !self.has_dropped(seen)
-    }
-
-    /// Of a set of admins that is to follow this view's.
-    pub fn next_admins_generation(&self) -> u32 {
-        let next = self.policy.admins.next_generation(self.format);
-        self.branches.loss_tag().map_or(next, |it| it.add_to(next))
-    }
-
-    /// † Whether the admins have accepted a loss, and this line has a set that the view lacks and that is not shown
-    /// to be later. That loss has then given it up, even if it never heard of it.
-    pub fn has_ended<'a>(&self, line: impl IntoIterator<Item = &'a AdminSet>) -> bool {
-        let Some(tag) = self.branches.loss_tag() else {
-            return false;
-        };
-        // Only the first such set is signed by admins whom this history has had, so no later one's tag counts.
-        let mut own = self.policy.successions.iter().map(|it| &it.admins);
-        let mut earlier = line.into_iter().take_while(|it| !tag.is_on(it));
-        earlier.any(|it| own.next() != Some(it))
-    }
-
-    /// Whether `other` is of a branch from before a loss in this history, and that loss has ended its admins.
-    pub fn has_given_up_admins_of(&self, other: &Self) -> bool {
-        let seen = other.date(Mark::of_epoch(other.era, other.epoch));
-        self.branches.losses_ordered_after(&seen).next().is_some()
-            && self.has_ended(other.policy.successions.iter().map(|it| &it.admins))
     }
 
     /// Whether that epoch is of a branch in this view's history, though it may be further on.

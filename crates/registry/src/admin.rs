@@ -40,10 +40,6 @@ pub const FOR_NOW: &str = "for now, ";
 /// A replica says so by its own state, which may be behind.
 pub const NO_ADMIN: &str =
     "this key is not one of the cluster's admins, nor a delegate for this: use another profile";
-/// Why a recovery does not go on with its signers.
-pub const NEWER_ADMINS: &str = "the key nodes know of newer admins";
-pub const GIVEN_UP: &str = "an accepted loss has given up the `admin set` behind these signers: \
-                            the admins in office must run `kedge recover`";
 pub const CHANGED_SINCE: &str = "what this proposal would change has changed since it was made: \
                                  see `kedge admin log`, and make it again if it is still wanted";
 

@@ -45,10 +45,6 @@ impl Lineage {
         Self(successions.iter().map(|next| next.admins.clone()).collect())
     }
 
-    pub fn sets(&self) -> &[AdminSet] {
-        &self.0
-    }
-
     /// Whether the present admins made the endorsement, or named those who did.
     pub fn is_current(&self, policy: &Policy) -> bool {
         policy.admins.generation == 0 || self.0.contains(&policy.admins)

@@ -228,11 +228,6 @@ impl Registry {
             None if recover.challenge == self.desk.challenge => {
                 self.state().check_order(&order.signed)?;
                 self.state().scrutinize(&order.signed)?;
-                // A registry in doubt may itself be of a dropped history. The recovery then judges by the one that it takes.
-                let state = self.state();
-                if state.is_open() && !state.is_on_probation() && self.blocked().is_none() {
-                    order.signed.check_not_given_up(&state.view)?;
-                }
                 // An absent slot's disk may know of a higher group than all those present.
                 let by_clock = (recover.clock_ms / 1000)
                     .checked_sub(FIRST_GROUP_SECOND)

@@ -71,17 +71,11 @@ impl Command {
                 );
                 let status = Registry::connect(operator)?.status(operator)?;
                 let policy = &status.view.policy;
-                // A repeat of a lost order makes that very set, so that its papers and disks' keys hold again.
-                let lost = (operator.with_given_up()?.into_iter()).nth(policy.successions.len());
-                let lost = lost.map(|it| it.admins).filter(|it| {
-                    (&it.keys, it.threshold) == (&keys, threshold)
-                        && it.follows(&policy.admins, status.view.format)
-                });
-                let admins = lost.unwrap_or(AdminSet {
-                    generation: status.view.next_admins_generation(),
+                let admins = AdminSet {
+                    generation: policy.admins.next_generation(status.view.format),
                     keys,
                     threshold,
-                });
+                };
                 let admins = Endorsed::unsigned(admins, policy.successions.clone());
                 proposal::propose(operator, Change::Admins(admins), None)
             }

@@ -289,7 +289,6 @@ impl Shape {
                 key_file: key.is_none().then(|| ADMIN_KEY_FILE.into()),
                 issuer: None,
                 successions: None,
-                given_up: None,
             },
         }
     }

@@ -9,7 +9,6 @@ use kedge_core::{
     crypto::SecretKey,
     error::{Code, Error},
     format::Format,
-    keying::are_rivals,
     trust::{AdminSet, Endorsed, RegistryRoot, Succession, TrustRoot},
     view::View,
 };
@@ -45,8 +44,6 @@ pub struct Settings {
     pub key_file: Option<PathBuf>,
     pub issuer: Option<String>,
     pub successions: Option<String>,
-    /// What `successions` was until an accepted loss ended it.
-    pub given_up: Option<String>,
 }
 
 /// Before format 3 a key comes with the registry's root, which `registry replace` needs.
@@ -87,7 +84,6 @@ impl Settings {
             key_file: None,
             issuer: None,
             successions: None,
-            given_up: None,
         }
     }
 }
@@ -187,19 +183,7 @@ impl Operator {
     }
 
     pub fn successions(&self) -> Result<Vec<Succession>> {
-        self.line_in(self.settings.successions.as_deref())
-    }
-
-    /// The profile's successions, with any that a loss has given up and that still go on from them.
-    pub fn with_given_up(&self) -> Result<Vec<Succession>> {
-        let known = self.successions()?;
-        let given_up = self.line_in(self.settings.given_up.as_deref())?;
-        let goes_on = given_up.len() > known.len() && !are_rivals(&known, &given_up);
-        Ok(if goes_on { given_up } else { known })
-    }
-
-    fn line_in(&self, text: Option<&str>) -> Result<Vec<Succession>> {
-        let Some(text) = text else {
+        let Some(text) = &self.settings.successions else {
             return Ok(Vec::new());
         };
         let known = Successions::from_text(text);
@@ -253,25 +237,11 @@ impl Operator {
 
     /// As [`Self::learn`], for those that are known to hold. They also replace a rival `admin set` that was lost.
     pub fn follow(&mut self, successions: &[Succession]) -> Result<()> {
-        if are_rivals(&self.successions()?, successions) {
+        let known = self.successions()?;
+        if (known.iter().zip(successions)).any(|(old, new)| old.admins != new.admins) {
             self.note_successions(successions);
         }
         self.learn(successions)
-    }
-
-    /// For a view that is known to hold. An older or empty registry could not say later that its loss ended a set.
-    pub fn forget_given_up(&mut self, view: &View) -> Result<()> {
-        let known = self.successions()?;
-        if view.has_ended(known.iter().map(|it| &it.admins))
-            // Any other admin needs that line to be let in at all.
-            && (view.policy.admins.keys).contains(&self.key()?.signer().public())
-        {
-            let text = Successions(known).to_text();
-            self.rewrite("given_up", &text, "note the admins who were given up in");
-            self.settings.given_up = Some(text);
-            self.note_successions(&view.policy.successions);
-        }
-        Ok(())
     }
 
     fn note_successions(&mut self, successions: &[Succession]) {

@@ -38,10 +38,7 @@ impl Recover {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
         let status = unsafe_status(operator)?;
         operator.learn_view(&status.view)?;
-        // A replica's folder also keeps an `admin set` that was given up.
-        if status.forgotten_successions != operator.with_given_up()? {
-            operator.learn(&status.forgotten_successions)?;
-        }
+        operator.learn(&status.forgotten_successions)?;
         if status.view.secret.is_anchored() {
             operator
                 .check_genesis(&status.view)

@@ -88,7 +88,6 @@ impl Operator {
     fn learn_status(&mut self, status: &Status) -> Result<()> {
         self.learn_view(&status.view)?;
         if is_serving(status) {
-            self.forget_given_up(&status.view)?;
             self.follow(&status.view.policy.successions)?;
         }
         Ok(())

@@ -24,7 +24,7 @@ use witnesses::{Panel, Witness, Witnesses};
 
 use super::context::Context;
 use crate::{
-    admin::{Action, GIVEN_UP, Loss, NEWER_ADMINS, Recover},
+    admin::{Action, Loss, Recover},
     state::{Adoption, Command, Recovery, SignedOrder, State, keep_foreign_revocations},
 };
 
@@ -145,28 +145,15 @@ impl Review<'_> {
             .ok_or_else(|| String::from("no key node has shown a view: start the key nodes"))?;
         let (source, view) = (choice.seal, choice.view);
         self.require_one_secret(view)?;
-        self.require_signers(&choice)?;
+        (self
+            .recovery
+            .order
+            .check_signers(&self.with_keys(view.clone()).policy))
+        .map_err(|why| format!("the key nodes know of newer admins: {why}"))?;
         if self.recovery.adopted.as_ref() != Some(source) || self.has_new_revocations(&choice) {
             self.adoption(&choice).map(Command::Adopt)
         } else {
             self.resumption(&choice).map(Command::Resume)
-        }
-    }
-
-    fn require_signers(&self, choice: &Choice) -> Result<(), String> {
-        let (order, keyed) = (&self.recovery.order, self.with_keys(choice.view.clone()));
-        (order.check_signers(&keyed.policy)).map_err(|why| format!("{NEWER_ADMINS}: {why}"))?;
-        order.check_not_given_up(&keyed)?;
-        // † Admins whom a loss gave up come back with a node's old state only if those who gave them up agree.
-        let staying = self.with_notes(choice.view.clone(), false);
-        let rivals = choice.rivals.iter().copied();
-        let mut judges =
-            (rivals.filter(|it| it.has_given_up_admins_of(choice.view))).chain([&staying]);
-        let line = keyed.policy.successions.iter().map(|it| &it.admins);
-        match judges.any(|it| it.has_ended(line.clone()) && !self.recovery.has_leave_of(&it.policy))
-        {
-            true => Err(GIVEN_UP.into()),
-            false => Ok(()),
         }
     }
 
@@ -231,17 +218,13 @@ impl Review<'_> {
     }
 
     /// † A disk may have keys from an order that no saved view has.
-    fn with_keys(&self, view: View) -> View {
-        // The admins go back to a state that was set aside by starting its node alone.
-        let is_going_back = self.inquiry.may_lose && self.panel.witnesses.len() == 1;
-        self.with_notes(view, is_going_back)
-    }
-
-    fn with_notes(&self, mut view: View, is_going_back: bool) -> View {
+    fn with_keys(&self, mut view: View) -> View {
         // Nor may a later adoption go back on the admins: the node that showed them may have been revoked since.
         let state = self.cx.state();
         let is_adopted = state.descent.has_adopted && state.view.format >= Format::V4;
         let adopted = is_adopted.then(|| Keying::of(&state.view));
+        // The admins go back to a state that was set aside by starting its node alone.
+        let is_going_back = self.inquiry.may_lose && self.panel.witnesses.len() == 1;
         let noted = self.panel.witnesses.values().filter_map(|it| {
             let saved = it.view.and_then(|it| self.panel.view(&it));
             let saved = saved.filter(|_| is_going_back).map(Keying::of);

@@ -20,7 +20,7 @@ impl State {
         match (&order.order.action, &self.descent.heirs) {
             (Action::ReplaceAdmins(next), _) => {
                 let is_signed = enough(&order.appointers, policy.admins.threshold, policy, "");
-                if is_signed.is_ok() && next.admins.number() > policy.admins.number() {
+                if is_signed.is_ok() && next.admins.generation > policy.admins.generation {
                     self.descent.heirs = Some(next.admins.clone());
                 }
                 true

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::State;
 use crate::{
-    admin::{Action, ActionRecord, Certify, GIVEN_UP, Order, Revocation},
+    admin::{Action, ActionRecord, Certify, Order, Revocation},
     candidate::Lineage,
 };
 
@@ -96,20 +96,6 @@ impl SignedOrder {
             ),
             _ => why,
         })
-    }
-
-    /// Whether the threshold has signed, so that it does not rest on admins whom the policy has forgotten.
-    pub fn is_by_admins_in_office(&self, policy: &Policy) -> bool {
-        enough(&self.signers, policy.admins.threshold, policy, "").is_ok()
-    }
-
-    /// For a recovery that passes [`Self::check_signers`].
-    pub fn check_not_given_up(&self, view: &View) -> Result<(), String> {
-        let is_ended = (self.heirs.as_ref()).is_some_and(|it| view.has_ended(it.sets()));
-        require(
-            !is_ended || self.is_by_admins_in_office(&view.policy),
-            GIVEN_UP,
-        )
     }
 
     fn needs_one_admin(&self) -> bool {
@@ -457,7 +443,7 @@ fn check_succession(
     let policy = &view.policy;
     let (next, threshold) = (&succession.admins, policy.admins.threshold);
     require(
-        next.follows(&policy.admins, view.format),
+        policy.admins.next_generation(view.format) == next.generation,
         "the new admin set does not follow the present one: make it again",
     )?;
     enough(appointers, threshold, policy, "the new admin set")?;

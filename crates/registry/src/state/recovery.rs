@@ -5,9 +5,9 @@ use std::sync::Arc;
 use kedge_core::{
     branches::{Branch, Cause, LEAPS, Mark, Version, Weighed},
     format::Format,
-    ids::{Hash, Nonce, PublicKey},
+    ids::{Hash, Nonce},
     log::{ERA_SHIFT, Head, Header},
-    policy::{Policy, PolicyChange},
+    policy::PolicyChange,
     seats::Seat,
     session::Stamp,
     status::Refusal,
@@ -17,15 +17,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Leap, SignedOrder, State,
-    orders::enough,
     words::{keep_foreign_revocations, revokes_release},
 };
 use crate::{
     admin::{Action, Order},
     candidate::Candidate,
 };
-
-const MAX_EARLIER_SIGNERS: usize = 256;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Recovery {
@@ -38,9 +35,6 @@ pub(crate) struct Recovery {
     pub adopted: Option<ViewSeal>,
     /// Revoked while it runs. A view of format 1 keeps no trace of that, so adopting one would undo it.
     pub revoked_cas: Vec<Hash>,
-    /// Who signed an order with `accept_loss` whose place this one has taken, the latest first.
-    #[serde(with = "kedge_core::format::since_4")]
-    pub earlier_signers: Vec<PublicKey>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -121,19 +115,6 @@ impl Recovery {
     pub fn attempt(&self) -> Nonce {
         self.order.order.nonce
     }
-
-    /// Whether these admins have ordered it, or have accepted a loss in an order that it took over from.
-    pub fn has_leave_of(&self, policy: &Policy) -> bool {
-        self.order.is_by_admins_in_office(policy)
-            || enough(&self.earlier_signers, policy.admins.threshold, policy, "").is_ok()
-    }
-
-    fn signers_of_a_loss(&self) -> Vec<PublicKey> {
-        let own = self.order.signers.iter().filter(|_| self.accept_loss);
-        let earlier = (self.earlier_signers.iter()).filter(|it| !own.clone().any(|own| own == *it));
-        let all = own.clone().chain(earlier);
-        all.take(MAX_EARLIER_SIGNERS).copied().collect()
-    }
 }
 
 impl State {
@@ -174,8 +155,6 @@ impl State {
     }
 
     pub(super) fn begin_recovery(&mut self, order: SignedOrder, accept_loss: bool) {
-        let earlier = (self.recovery.as_ref()).filter(|_| self.view.format >= Format::V4);
-        let earlier_signers = earlier.map(Recovery::signers_of_a_loss).unwrap_or_default();
         let (own_view, own_stamp, revoked_cas) = match self.recovery.take() {
             Some(earlier) => (earlier.own_view, earlier.own_stamp, earlier.revoked_cas),
             None => {
@@ -197,7 +176,6 @@ impl State {
             own_stamp,
             adopted: None,
             revoked_cas,
-            earlier_signers,
         });
         self.begin_term(None);
         // A replica that has confirmed this epoch knows that it must not answer.

@@ -21,14 +21,6 @@ fn sign_as(world: &mut World, (keys, successions): Line) -> Line {
     )
 }
 
-fn accept_any_loss(world: &mut World) {
-    let mut order = world.recovery(|it| it.accept_loss = true);
-    if let Answer::WouldLose(loss) = world.submit(&order, 40) {
-        order = world.recovery(|it| (it.accept_loss, it.told) = (true, Some(loss)));
-    }
-    await_done(world, &order);
-}
-
 /// The first admins have accepted a loss that never heard of these.
 fn with_given_up_admins() -> (World, Line) {
     given_up_on_a_branch(false)
@@ -54,102 +46,46 @@ fn given_up_on_a_branch(restarts: bool) -> (World, Line) {
     (world, given_up)
 }
 
+/// A known issue: see docs/recovery.md. To the registry they are admins whom it may have forgotten.
 #[test]
-fn an_admin_set_that_was_given_up_orders_no_recovery() {
+#[should_panic(expected = "given-up admins have recovered the cluster")]
+fn known_issue_an_admin_set_that_was_given_up_still_orders_a_recovery() {
     let (mut world, given_up) = with_given_up_admins();
     sign_as(&mut world, given_up);
     let order = world.recovery(|it| it.accept_loss = true);
-    let answer = world.submit(&order, 40);
-    assert!(
-        matches!(&answer, Answer::Refused(why) if why == GIVEN_UP),
-        "{answer:?}"
-    );
-    assert!(world.status().recovery.is_none());
+    let is_done = matches!(world.submit(&order, 40), Answer::Done { .. });
+    assert!(!is_done, "given-up admins have recovered the cluster");
 }
 
-#[test]
-fn nor_does_its_recovery_end_after_a_restart_or_on_a_registry_that_forgot_the_loss() {
-    for is_emptied in [false, true] {
-        let (mut world, given_up) = with_given_up_admins();
-        let first = sign_as(&mut world, given_up);
-        let (era, same) = (world.view().era, disks(&world));
-        restart_from(
-            &mut world,
-            if is_emptied {
-                vec![Vec::new(); 5]
-            } else {
-                same
-            },
-        );
-        let order = world.recovery(|it| (it.accept_loss, it.accept_empty) = (true, is_emptied));
-        let answer = world.submit(&order, 40);
-        assert!(
-            matches!(&answer, Answer::Pending(why) if why == GIVEN_UP),
-            "{answer:?}"
-        );
-
-        sign_as(&mut world, first);
-        let order = world.recovery(|it| it.accept_empty = is_emptied);
-        await_done(&mut world, &order);
-        assert_eq!(world.view().era, era + 1);
-    }
-}
-
-#[test]
-fn it_cannot_date_itself_by_a_further_set() {
-    let (mut world, given_up) = with_given_up_admins();
+/// Their node first returns during their own recovery, with so many others running.
+fn given_up_admins_return(restarts: bool, others: usize) {
+    let (mut world, given_up) = given_up_on_a_branch(restarts);
     sign_as(&mut world, given_up);
-    let mut admins = world.keys.successions[0].admins.clone();
-    let tag = world.view().branches.loss_tag().unwrap();
-    admins.generation = tag.add_to(admins.next_generation(world.view().format));
-    let signatures = world.keys.endorse(admins.clone()).signatures;
-    (world.keys.successions).push(Succession { admins, signatures });
-    let order = world.recovery(|it| it.accept_loss = true);
-    let answer = world.submit(&order, 40);
-    assert!(
-        matches!(&answer, Answer::Refused(why) if why == GIVEN_UP),
-        "{answer:?}"
-    );
-}
-
-#[test]
-fn its_own_node_alone_brings_it_back_only_after_the_admins_in_office() {
-    for restarts in [false, true] {
-        let (mut world, given_up) = given_up_on_a_branch(restarts);
-        let (admins, same) = (given_up.1[0].admins.clone(), disks(&world));
-        let first = sign_as(&mut world, given_up);
-        world.stop_nodes(0..2);
-        restart_from(&mut world, same);
-        let order = world.recovery(|it| it.accept_loss = true);
-        world.submit(&order, 3);
-        world.reboot(2);
-        stays_pending(&mut world, &order, GIVEN_UP);
-
-        let given_up = sign_as(&mut world, first);
-        let order = world.recovery(|it| it.accept_loss = true);
-        stays_pending(&mut world, &order, NEWER_ADMINS);
-        sign_as(&mut world, given_up);
-        accept_any_loss(&mut world);
-        assert_eq!(world.view().policy.admins, admins);
-    }
-}
-
-#[test]
-fn its_history_is_not_the_newer_when_its_node_returns_during_a_recovery() {
-    let (mut world, given_up) = given_up_on_a_branch(true);
-    let (head, same) = (world.stamp().head, disks(&world));
-    let first = sign_as(&mut world, given_up);
     world.stop_nodes(0..2);
-    restart_from(&mut world, same);
     let order = world.recovery(|it| it.accept_loss = true);
     world.submit(&order, 3);
-    (0..3).for_each(|node| drop(world.reboot(node)));
-    stays_pending(&mut world, &order, GIVEN_UP);
+    (2 - others..3).for_each(|node| drop(world.reboot(node)));
+    let mut answer = world.submit(&order, 40);
+    if let Answer::WouldLose(loss) = answer {
+        let order = world.recovery(|it| (it.accept_loss, it.told) = (true, Some(loss)));
+        answer = world.submit(&order, 40);
+    }
+    let is_out = world.view().policy.successions.is_empty();
+    assert!(is_out, "given-up admins are in office: {answer:?}");
+}
 
-    sign_as(&mut world, first);
-    accept_any_loss(&mut world);
-    assert!(world.view().policy.successions.is_empty());
-    assert_eq!(world.stamp().head, head);
+/// A known issue: see docs/recovery.md. That is also how a state that was set aside is put back.
+#[test]
+#[should_panic(expected = "given-up admins are in office")]
+fn known_issue_given_up_admins_return_to_office_if_their_node_answers_alone() {
+    given_up_admins_return(false, 0);
+}
+
+/// A known issue: see docs/recovery.md. The loss could as well be a former admin's, on old copies.
+#[test]
+#[should_panic(expected = "given-up admins are in office")]
+fn known_issue_a_given_up_history_wins_by_its_admins_if_its_node_returns_during_a_recovery() {
+    given_up_admins_return(true, 2);
 }
 
 /// A known issue: see docs/recovery.md. A moment earlier, that node would have set its state aside.
@@ -162,7 +98,7 @@ fn known_issue_a_given_up_node_that_returns_during_a_recovery_needs_another_acce
     world.submit(&order, 3);
     (0..3).for_each(|node| drop(world.reboot(node)));
     assert!(
-        !matches!(world.submit(&order, 40), Answer::Pending(why) if why.contains("more than one history")),
+        matches!(world.submit(&order, 40), Answer::Done { .. }),
         "it takes that node for a second history"
     );
 }
@@ -245,14 +181,7 @@ fn recovers_with_no_trace_of_its_admins(losses: usize) {
 
 #[test]
 fn admins_from_after_a_loss_can_recover_although_no_server_remembers_them() {
-    recovers_with_no_trace_of_its_admins(1);
-}
-
-/// A known issue: see docs/recovery.md. Their loss could as well be of a history that the other gave up.
-#[test]
-#[should_panic(expected = "the true admins can't recover")]
-fn known_issue_admins_from_after_a_loss_that_no_server_remembers_cannot_recover() {
-    recovers_with_no_trace_of_its_admins(2);
+    (1..=2).for_each(recovers_with_no_trace_of_its_admins);
 }
 
 #[test]
@@ -280,7 +209,7 @@ fn an_admin_set_that_was_repeated_after_the_loss_recovers_by_the_nodes_word() {
 
     let repeated = sign_as(&mut world, first);
     let order = world.recovery(|_| {});
-    stays_pending(&mut world, &order, NEWER_ADMINS);
+    stays_pending(&mut world, &order, "newer admins");
     sign_as(&mut world, repeated);
     let order = world.recovery(|_| {});
     await_done(&mut world, &order);

@@ -22,7 +22,11 @@ pub fn create(names: &[&str]) -> Action {
 pub fn replace_admins(world: &mut World) {
     let heir = key("heir", 0);
     let admins = AdminSet {
-        generation: world.view().next_admins_generation(),
+        generation: world
+            .view()
+            .policy
+            .admins
+            .next_generation(world.view().format),
         keys: vec![heir.public()],
         threshold: 1,
     };

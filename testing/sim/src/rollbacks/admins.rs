@@ -200,19 +200,13 @@ impl Stage {
     }
 
     pub fn replace_admins(&mut self) -> Checked {
-        let old = self.office.true_admins();
-        // Only a registry that takes the old admins' orders now can be handed over.
-        let status = self.status(&old)?;
-        let status = status.filter(|it| it.confirmed && it.view.format == Format::NEWEST);
-        let Some(status) = status.filter(|it| it.view.policy.admins.number() == generation(&old))
-        else {
-            return Ok(());
-        };
-        let world = &mut self.world;
+        let (old, world) = (self.office.true_admins(), &mut self.world);
         let [first, second, absent] =
             [(); 3].map(|()| SigningKey::from_seed(&SecretKey::random(&mut world.rng)));
+        let before = old.successions.last();
+        let before = before.map_or(&world.keys.trust.admins, |it| &it.admins);
         let admins = AdminSet {
-            generation: status.view.next_admins_generation(),
+            generation: before.next_generation(Format::NEWEST),
             keys: vec![first.public(), second.public(), absent.public()],
             threshold: 2,
         };
@@ -225,6 +219,11 @@ impl Stage {
             ]
             .concat(),
         };
+        // Only a registry that takes the old admins' orders now can be handed over.
+        let status = self.status(&old)?.filter(|it| it.confirmed);
+        if status.is_none_or(|it| it.view.policy.admins.generation != generation(&old)) {
+            return Ok(());
+        }
         self.office.admins.push(new.clone());
         self.world.keys.admins = new;
         self.hand_over(self.office.admins.len() - 2)

@@ -39,7 +39,7 @@ impl Office {
 
     /// Where no trace of a change of admins is left, the true admins must borrow the former ones' keys.
     pub fn in_office(&self, status: &Status) -> usize {
-        let present = status.view.policy.admins.number();
+        let present = status.view.policy.admins.generation;
         let found = self.admins.iter().position(|it| generation(it) == present);
         found.expect("no others were made")
     }
@@ -50,7 +50,7 @@ impl Office {
 }
 
 pub(super) fn generation(admins: &Admins) -> u32 {
-    (admins.successions.last()).map_or(0, |it| it.admins.number())
+    (admins.successions.last()).map_or(0, |it| it.admins.generation)
 }
 
 /// What the admin has done about the last disaster.
@@ -64,8 +64,6 @@ pub(super) struct Incident {
     pub advice: Option<(Recover, Duration)>,
     pub last_status: String,
     pub has_gone_back: bool,
-    /// Whether the former admins sign too, since the registry has asked for those in office.
-    pub borrows_keys: bool,
     /// Since when a node has refused an open registry.
     pub unheard_since: Option<Duration>,
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kedge_core::{ids::Nonce, status::Refusal, write::Outcome};
-use kedge_registry::admin::{Action, Answer, Call, GIVEN_UP, Order, Recover, Revocation, Status};
+use kedge_registry::admin::{Action, Answer, Call, Order, Recover, Revocation, Status};
 use kedge_server::overview::{Health, Overview};
 use kedge_store::Disk;
 
@@ -200,10 +200,8 @@ impl Stage {
             world.replica_is_harmed((*slot).into(), false);
         }
         world.forks().recovery_is_ordered(nonce, recover);
-        let (incident, mut order) = (&mut self.office.incident, world.keys.endorse(order));
-        let lenders = self.office.admins.iter().filter(|_| incident.borrows_keys);
-        (lenders.flat_map(|it| &it.keys)).for_each(|key| order.sign(key, &world.keys.cluster));
-        incident.order = Some((status.replica.into(), Box::new(order)));
+        let incident = &mut self.office.incident;
+        incident.order = Some((status.replica.into(), Box::new(world.keys.endorse(order))));
         (incident.ordered_at, incident.advice) = (world.now, None);
     }
 
@@ -214,19 +212,6 @@ impl Stage {
         };
         let admins = self.office.true_admins();
         match self.call(&admins, slot, Call::Order(order))? {
-            Some(Answer::Refused(why) | Answer::Pending(why))
-                if why == GIVEN_UP && !self.office.incident.borrows_keys =>
-            {
-                self.office.incident.borrows_keys = true;
-                self.world
-                    .forks()
-                    .count("recoveries that former admins signed");
-                if let (Some(terms), Some(status)) =
-                    (self.office.incident.terms(), self.status(&admins)?)
-                {
-                    self.recover(terms, &status);
-                }
-            }
             Some(answer @ (Answer::Done { .. } | Answer::Refused(_))) => {
                 tracing::info!("the recovery is answered: {answer:?}");
                 self.office.incident.order = None;

@@ -13,13 +13,11 @@ use kedge_core::{
     format::Format,
     ids::{Hash, NodeId},
     roots::RootChange,
-    trust::{Endorsed, Succession},
+    trust::Endorsed,
     view::SlotState,
     wire,
 };
-use kedge_registry::admin::{
-    self, Action, Destruction, GIVEN_UP, Loss, NEWER_ADMINS, Order, Revocation,
-};
+use kedge_registry::admin::{self, Action, Destruction, Loss, Order, Revocation};
 use kedge_server::overview::findings;
 use serde_json::json;
 
@@ -100,7 +98,6 @@ fn submit_recovery(
     };
     let status = registry.status(operator)?;
     operator.check_genesis(&status.view)?;
-    operator.forget_given_up(&status.view)?;
     ensure!(
         status.view.secret.is_anchored(),
         "the registry runs again, but no key node has shown it a master secret; if the cluster ever \
@@ -275,26 +272,7 @@ pub fn propose_recovery(
     status: &admin::Status,
 ) -> Result<Report> {
     let mut order = draft(Action::Recover(recover), status);
-    order.successions = signers_of_a_recovery(operator, status)?;
+    // A registry that was rolled back may know older admins than the profile does.
+    order.successions = operator.successions()?;
     propose(operator, Change::Order(order), None)
-}
-
-/// A registry that was rolled back may know older admins than the profile does. But a profile that has not been
-/// used since a loss still has an `admin set` that was given up.
-fn signers_of_a_recovery(operator: &Operator, status: &admin::Status) -> Result<Vec<Succession>> {
-    let noted = operator.successions()?;
-    let waits_for = |why| status.recovery.as_ref().is_some_and(|it| it.contains(why));
-    let is_undoubted = status.confirmed && status.recovery.is_none() && status.objectors.is_empty();
-    let is_ended = status.view.has_ended(noted.iter().map(|it| &it.admins));
-    let line = if waits_for(NEWER_ADMINS) {
-        operator.with_given_up()?
-    } else if is_ended && (is_undoubted || waits_for(GIVEN_UP)) {
-        status.view.policy.successions.clone()
-    } else {
-        // Only the key nodes may know of that loss.
-        noted[..noted.len().saturating_sub(waits_for(GIVEN_UP).into())].to_vec()
-    };
-    let key = operator.key()?.signer().public();
-    let may_sign = operator.admins(&line).keys.contains(&key);
-    Ok(if may_sign { line } else { noted })
 }

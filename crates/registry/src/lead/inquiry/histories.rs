@@ -42,12 +42,9 @@ impl<'a> Histories<'a> {
         let &&(seal, view) = ends.iter().max_by_key(|&&&(_, view)| {
             let views = self.panel.witnesses.values().filter_map(|it| it.view);
             let votes = views.filter(|it| self.panel.view(it).is_some_and(|it| follows(view, it)));
-            // An `admin set` that a rival's loss has ended makes its history no newer than that one.
-            let enders = rivals_of(view).filter(|it| it.has_given_up_admins_of(view));
-            let enders = enders.map(|it| it.policy.admins.number());
             (
                 // † Former admins and their hosts can make a history, with any number of writes.
-                enders.fold(view.policy.admins.number(), u32::min),
+                view.policy.admins.generation,
                 rivals_of(view).any(|rival| self.may_have_writes(view, rival)),
                 votes.count(),
                 (view.era, view.epoch),

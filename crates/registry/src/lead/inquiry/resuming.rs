@@ -77,7 +77,6 @@ impl Review<'_> {
                 ordered_ms: self.cx.wall_clocks().fold(self.clock_ms(), u64::min),
                 sure_version,
                 orders: state.word_ids(),
-                is_by_admins_in_office: self.recovery.order.is_by_admins_in_office(&view.policy),
             };
             self.resume(choice.view, tip, onset, weighed)
         };
@@ -269,7 +268,7 @@ impl Review<'_> {
         }
         Err(
             "no member that answers has both the master secret and a whole state: bring one back, or a state \
-             that one has set aside (see docs/recovery.md); if none is left, restore a backup"
+             that one has set aside (see docs/recovery.md)"
                 .into(),
         )
     }

@@ -59,7 +59,7 @@ impl Effect {
         let policy = &view.policy;
         match self {
             Self::App(name) => policy.apps.get(name).is_some(),
-            Self::Admins(generation) => policy.admins.number() >= *generation,
+            Self::Admins(generation) => policy.admins.generation >= *generation,
             Self::Generation(number, hash) => {
                 (policy.generations.anchored.get(number)).is_some_and(|it| it.hash == *hash)
             }
@@ -100,7 +100,7 @@ impl Standing {
 
     /// Whether the view has the order, or is of the admins who undid it.
     pub fn is_met(&self, effect: &Effect, view: &View) -> bool {
-        effect.is_in(view) || self.undone_by >= Some(view.policy.admins.number())
+        effect.is_in(view) || self.undone_by >= Some(view.policy.admins.generation)
     }
 }
 
@@ -132,9 +132,9 @@ impl World {
         for (effect, by) in &self.forks().trespasses {
             require!(
                 P3Sealed,
-                view.policy.admins.number() <= *by || !effect.is_in(view),
+                view.policy.admins.generation <= *by || !effect.is_in(view),
                 "a former admin's order counts: {effect:?} of admins {by}, under admins {}",
-                view.policy.admins.number()
+                view.policy.admins.generation
             );
         }
         Ok(())

@@ -253,7 +253,7 @@ impl World {
                         is_saved: false,
                         admins: 0,
                     });
-                    seen.admins = view.policy.admins.number();
+                    seen.admins = view.policy.admins.generation;
                     seen.serving_since = serves.then(|| seen.serving_since.unwrap_or(now));
                     seen.is_saved |= seen.serving_since.is_some_and(|it| now >= it + SAVED_AFTER);
                 } else if standing.waived_at.is_some() || (serves && standing.is_met(effect, view))

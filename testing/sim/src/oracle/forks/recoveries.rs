@@ -218,7 +218,7 @@ impl World {
             let witness = witnesses.clone().find(|(_, it)| match fact {
                 // Under other admins, its signers may not count.
                 Fact::Order(effect) if effect.is_revocation() => (it.orders.get(effect))
-                    .is_some_and(|seen| seen.admins == view.policy.admins.number()),
+                    .is_some_and(|seen| seen.admins == view.policy.admins.generation),
                 _ => it.has(fact),
             });
             let witness = witness.map(|it| it.0);
@@ -227,7 +227,7 @@ impl World {
                 Fact::Order(Effect::App(_) | Effect::Generation(..)) => order.accept_loss,
                 // No two sets of admins here share a key. To the adopted history, its signers may be former admins on old disks.
                 Fact::Order(effect) if effect.is_revocation() && witness.is_none() => {
-                    order.accept_loss && standing.by != view.policy.admins.number()
+                    order.accept_loss && standing.by != view.policy.admins.generation
                 }
                 Fact::Order(_) => false,
             };

@@ -155,7 +155,7 @@ impl World {
                 // It may have been ordered again just now, or by admins who have been replaced since.
                 let seen = memory.orders[effect];
                 seen.at < began
-                    && (!effect.is_revocation() || seen.admins >= view.policy.admins.number())
+                    && (!effect.is_revocation() || seen.admins >= view.policy.admins.generation)
             }
         });
         // A process that was told of its revocation stays out until its restart.
@@ -192,7 +192,7 @@ impl World {
             PlatformCertificate::ByAdmins(platform) => &platform.successions,
             PlatformCertificate::ByIssuer { issuer, .. } => &issuer.successions,
         };
-        admins.number() > 0
+        admins.generation > 0
             && !successions.iter().any(|it| it.admins == *admins)
             && view.seat_of_node(&host.node).is_none()
     }
