@@ -353,11 +353,14 @@ fn a_recovery_does_not_wait_for_a_node_whose_disk_has_only_a_claim() -> Checked 
     let others = copy_disks(&world, early + 1..world.nodes().end);
     world.demand_progress(PATIENCE)?;
     world.run_for(SECOND)?;
-    for (machine, disk) in others.into_iter().chain([(early, claim)]) {
+    world.end_all(early, Ending::Kill);
+    for (machine, disk) in others {
         restart_from(&mut world, machine, &disk);
     }
     world.oracle.losses.may_lose_above = Some(stored);
     world.order(Action::Recover(recovery(|it| it.accept_loss = true)));
+    world.run_for(2 * SECOND)?;
+    restart_from(&mut world, early, &claim);
     world.await_orders()?;
     world.demand_progress(PATIENCE)
 }
