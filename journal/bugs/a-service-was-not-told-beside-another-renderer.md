@@ -12,5 +12,8 @@ Beside another renderer, a service may be told of files that are as they were.
 
 **Test.** `a_service_hears_of_changes_that_another_renderer_made` in `crates/kedge/tests/truth.rs`.
 
-**Open,** as the next model tester showed. An agent that has no note yet goes by the one mark, and two agents with the same command and pid file share a note. Nothing in a folder says
+**The second fix made a loop,** as the next model tester showed. Two agents whose commands remove a file each took the other's repair for a change, and reloaded their services without end.
+A render that only puts files back now goes by the values alone. The same test shows it.
+
+**Open,** as that tester showed too. An agent that has no note yet goes by the one mark, and two agents with the same command and pid file share a note. Nothing in a folder says
 which services have read it, and telling a service at each start [was turned down](service-never-told.md). `known_issue_of_two_agents_that_first_start_after_a_change_only_one_tells_its_service` shows the first.

@@ -115,7 +115,9 @@ impl Duties {
                         // Another renderer may have made these files, or an earlier agent.
                         let is_change = match last.replace((it.digest, it.version.clone())) {
                             Some((digest, version)) => {
-                                digest != it.digest || it.was_empty || it.found != Some(version)
+                                let was_anothers =
+                                    it.found.as_ref().is_some_and(|it| *it != version);
+                                digest != it.digest || it.was_empty || was_anothers
                             }
                             None => it.untold().is_news_to(&service),
                         };

@@ -89,6 +89,7 @@ impl Rendering {
         let (mut installed, mut version) = self.render(client, has_service).await?;
         tell(News::Installed(&installed));
         let (mut watch, mut is_due, mut starts) = (watch?, false, 1);
+        let mut is_repair = false;
         loop {
             // Below format 4, a share that begins while no node holds the watch is in no node's changes.
             is_due |= self.prefix.starts_with('@') && starts != watch.starts();
@@ -98,6 +99,10 @@ impl Rendering {
             if is_due {
                 let (began, render) = (Instant::now(), self.render(client, has_service));
                 (installed, version) = unless_late(since, render, &mut tell).await?;
+                // Two renderers that put files back must not take each other's versions for changes.
+                if std::mem::take(&mut is_repair) {
+                    installed.found = None;
+                }
                 tell(News::Installed(&installed));
                 since = began;
             }
@@ -123,6 +128,7 @@ impl Rendering {
             } else if installed.may_be_altered() {
                 let check = move || (!installed.is_intact(), installed);
                 (is_due, installed) = spawn_blocking(check).await?;
+                is_repair = is_due;
             }
         }
     }
