@@ -429,6 +429,17 @@ fn a_service_hears_of_changes_that_another_renderer_made() {
     signal(worker.pid(), Signal::CONT);
     once.ok();
     hears("worker", "122");
+
+    // A file that another renderer has only put back is no change.
+    signal(worker.pid(), Signal::STOP);
+    let thin = "rm db/..data/key";
+    let again = format!("{thin} && (k agent --once --render db/=db) && {thin}");
+    let thinned = shell(&cluster, &again).run();
+    signal(worker.pid(), Signal::CONT);
+    thinned.ok();
+    await_file(&cluster, "db/key", "2");
+    hears("worker", "122");
+    assert_eq!(fs::read(cluster.path("worker")).unwrap(), b"122");
 }
 
 /// A known issue: see journal/bugs/a-service-was-not-told-beside-another-renderer.md.
@@ -466,12 +477,8 @@ fn a_folder_keeps_nothing_of_an_app_that_came_and_went_during_a_render() {
         put(&cluster, app, "db/key", app);
         fs::read(pem(app)).unwrap()
     });
-    // So the other app's second page has to wait.
-    (0..40).for_each(|it| put(&cluster, "other", &format!("db/z{it}"), &"x".repeat(60_000)));
-    admin(&cluster, "app rates other --reads 1");
     let _agent = agent(&cluster, "--render db/=db");
     await_file(&cluster, "db/key", "demo");
-    let pause = || thread::sleep(std::time::Duration::from_secs(2));
     let move_to = |app: &str, bytes| {
         kedge_client::files::replace(&pem("demo"), bytes, 0o600).unwrap();
         let curl = Curl::through(&cluster.path("socket"));
@@ -480,14 +487,13 @@ fn a_folder_keeps_nothing_of_an_app_that_came_and_went_during_a_render() {
             status.status == 200 && status.json()["app"] == app
         });
     };
-    let turn = fs::File::open(cluster.path("db")).unwrap();
-    turn.lock().unwrap();
-    put(&cluster, "demo", "db/key", "newer");
-    pause();
-    move_to("other", &other);
-    drop(turn);
-    pause();
+    let render = stall_a_render(&cluster, || {
+        put(&cluster, "demo", "db/key", "newer");
+        thread::sleep(std::time::Duration::from_secs(2));
+        move_to("other", &other);
+    });
     move_to("demo", &own);
+    drop(render);
     await_file(&cluster, "db/key", "newer");
 }
 
@@ -719,53 +725,48 @@ fn is_ready(metrics: &str) -> bool {
     curl.args(["-sf", "--noproxy", "*", &url]).run().code == Some(0)
 }
 
+/// Holds the next render of `db` before its read while `first` runs, and after its read until the file is dropped.
+fn stall_a_render(cluster: &Cluster, first: impl FnOnce()) -> fs::File {
+    let turn = fs::File::open(cluster.path("db")).unwrap();
+    turn.lock().unwrap();
+    first();
+    // A render reads the old files, to compare.
+    shell(cluster, "mkfifo db/..data/pipe").run().ok();
+    drop(turn);
+    let pipe = cluster.path("db/..data/pipe");
+    fs::OpenOptions::new().write(true).open(pipe).unwrap()
+}
+
 #[test]
 fn a_slow_render_that_lacks_a_change_does_not_make_an_agent_ready() {
-    change_during_a_slow_render(|_| {});
+    change_during_a_slow_render(1);
 }
 
+/// A watch holds fewer changes than these for its reader.
 #[test]
 fn a_watch_that_has_to_resume_after_a_slow_render_does_not_make_an_agent_ready() {
-    change_during_a_slow_render(|cluster| {
-        let (turn, curl) = (
-            fs::File::open(cluster.path("db")).unwrap(),
-            cluster.curl("demo", 0),
-        );
-        turn.lock().unwrap();
-        // More than a watch holds for its reader.
-        (0..400).for_each(|it| _ = curl.put("db/counter", &it.to_string()).ok());
-        // Until the rate allows a first page, and then until that is read.
-        thread::sleep(std::time::Duration::from_secs(15));
-        drop(turn);
-        thread::sleep(std::time::Duration::from_secs(2));
-    });
+    change_during_a_slow_render(400);
 }
 
-fn change_during_a_slow_render(first: impl Fn(&Cluster)) {
+fn change_during_a_slow_render(earlier_writes: usize) {
     let (cluster, metrics) = (Cluster::start(), format!("{}:9100", own_ip()));
-    let large = |name: usize| {
-        put(
-            &cluster,
-            "demo",
-            &format!("db/z{name}"),
-            &"x".repeat(60_000),
-        )
-    };
-    (0..40).for_each(large);
     let _agent = agent(&cluster, &format!("--render db/=db --metrics {metrics}"));
     wait_until("the agent", || is_ready(&metrics));
-    admin(&cluster, "app rates demo --reads 1");
-    wait_until("a slow render", || {
-        large(0);
-        thread::sleep(std::time::Duration::from_secs(4));
-        !is_ready(&metrics)
+    let curl = cluster.curl("demo", 0);
+    let render = stall_a_render(&cluster, || {
+        (0..earlier_writes).for_each(|_| _ = curl.put("db/early", "x").ok());
     });
-    first(&cluster);
     put(&cluster, "demo", "db/password", "new");
+    let turn = fs::File::open(cluster.path("db")).unwrap();
+    let next_turn = thread::spawn(move || turn.lock().map(|()| turn).unwrap());
     thread::sleep(std::time::Duration::from_secs(4));
-    admin(&cluster, "app rates demo --reads 3");
-    wait_until("the agent", || is_ready(&metrics));
-    assert!(cluster.path("db/password").exists());
+    wait_until("it to be late", || !is_ready(&metrics));
+    drop(render);
+    let _turn = next_turn.join().unwrap();
+    for _ in 0..20 {
+        assert!(!is_ready(&metrics) || cluster.path("db/password").exists());
+        thread::sleep(std::time::Duration::from_millis(100));
+    }
 }
 
 #[test]
