@@ -17,10 +17,33 @@ Seeds 0 to 99,999 took 505 simulated hours. Seven failed. None lost a write or g
 In seeds 21871, 34893, 65311 and 72931 the admin overruled a doubt, and nothing was lost. That is within the allowed one in 20,000. They were not traced.
 
 ## Rounds of rollbacks
-Only 4,750 seeds ran on the present design (5,000 to 9,749, near commit 74f39f05), for want of CPU. Three fail, and are **open**:
-- 8072: every disk is damaged, empty, or under keys that a loss gave up. All nodes wait for the secret, and `status` names no way out.
-- 6996: a node that had objected still refuses 3 s after the replicas' next rollback, and no objection is recorded. The cause was not found.
-- 8232: a node "follows no block" after a recovery from a damaged disk whose nodes wrote a value off. The oracle may never have seen that block applied.
+Seeds 5,000 to 9,749 ran near commit 74f39f05, and 6996, 8072 and 8232 failed. They pass at that commit and at 8e6955fe, so the build that ran them is lost and they can't be traced. By their messages, 6996 is like 31539 below, and 8072 like 31817.
+Nothing like 8232, a node that "follows no block", came again. Its cause is unknown.
+
+Then 21,000 seeds ran under a stricter oracle, on six builds. **Only the last 4,500 ran on the registry as it is released**, and not the 20,000 that were wanted. The others had [a rule that was undone](bugs/given-up-admins-can-recover.md).
+Each build was made just before the commit named.
+
+| Build | Seeds | Failed |
+|---|---|---|
+| 74699eb6, with an earlier harness | 20,000 to 22,499 | 4 |
+| 74699eb6 | 30,000 to 34,999 | 5 |
+| e169f3f8 | 40,000 to 42,999 | 1 |
+| 69553e6a | 50,000 to 54,249 | 0 |
+| 895bb005, just after it | 60,000 to 61,749 | 0 |
+| 6a001dee, without the last two changes to late mounts | 70,000 to 74,499 | 1 |
+
+| Seed | Cause | End |
+|---|---|---|
+| 20893, 21270, 21789 | A change of the harness drafted an `admin set` at an empty registry's format | Gone with that change |
+| 21349 | The oracle held a node to a write whose loss had been accepted, since a history that no disk knew of had revived it | The oracle notes which write revived it |
+| 31539 | A node that had objected waited 4 s for its turn to join, and said "rolled back" until its first confirm. `status` was right | The oracle allows that, and still requires it to serve |
+| 31817 | [No node had the secret](bugs/no-way-out-without-the-secret.md), but one had set it aside | `status` says so, and the admin puts it back |
+| 32187, 33825, 41071 | [An earlier `recover` overtook a later](bugs/an-earlier-recovery-overtook-a-later.md) | Fixed |
+| 32926 | Former admins made an app on old disks. Every view of their heirs was then lost, and an accepted loss kept the app | **Open**: `known_issue_former_admins_orders_stay_…` |
+| 72824 | Two of five replicas had [an abandoned recovery's disks](bugs/a-disk-from-an-abandoned-recovery.md), and stay out until blocks are stored. The admin asked replicas at random, got two kinds of advice, and followed neither | **Open**: `known_issue_a_replica_of_an_abandoned_recovery_stays_out_…` |
+
+One of the oracle's excuses had been far too wide: a node could drop a write whenever its disk already stood at the new place, as after a copy. It now holds only where that process has stood before.
+And a disk that is swapped in is excused only for what it newly brings, after its branch's first block.
 
 ## Mutations
 Of 507, five survived, and two more were marked as having no test. In each of the five, later code had made the named test pass without the rule. For example, a filter by the issuer's name had come

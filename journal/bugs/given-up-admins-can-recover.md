@@ -34,7 +34,7 @@ A second model tester found as quickly:
 Two sets of admins each have a history that does not know the other's, and nothing on any disk says which is meant. Every rule that picks one is wrong in the mirrored accident. So the admins must say it: an order that names the history to keep, and the admins who then rule,
 [as for rival admins](rival-admins-left-no-way-on.md). The same order would let a history that a loss kept win against silent nodes that outvote it. And a profile must keep every line that it has seen, and offer each, instead of guessing at one.
 
-The simulator found none of this in over 14,000 seeds. Its admins are one line, hold every key, have no profiles, and former ones never run `recover`.
+The simulator found none of this in 16,500 seeds. Its admins are one line, hold every key, have no profiles, and former ones never run `recover`.
 
 **Weighed and not tried.** A loss that lists the lines it heard of: it often hears of none. A count of losses as the date: two histories with one loss each look alike. Refusing given-up admins' papers: a node that joined under them may have the only copy of the data.
 

@@ -330,3 +330,73 @@ fn status_names_a_backup_when_no_key_node_has_the_secret() {
     restart(&mut cluster, &nodes);
     await_advice(&cluster, "restore a backup");
 }
+
+/// Returns all servers, which run again.
+fn copy_every_disk(cluster: &mut Cluster) -> Vec<Server> {
+    let all = servers(cluster);
+    kill(cluster, &all);
+    keep_disks(&all);
+    restart(cluster, &all);
+    cluster.await_safe();
+    servers(cluster)
+}
+
+/// A known issue: see docs/recovery.md. His session names a line of admins that ends without him.
+#[test]
+#[should_panic(expected = "an admin in office is refused")]
+fn known_issue_a_profile_with_an_abandoned_line_of_admins_is_refused_by_an_empty_registry() {
+    let mut cluster = Cluster::start();
+    let unaware = cluster.manifest.admin.with_file_name("unaware.toml");
+    copy(&cluster.manifest.admin, &unaware);
+    let [bob, carol] = ["bob.toml", "carol.toml"].map(|file| {
+        let made = cluster.admin(&["admin", "new", "--out", file, "--json"]);
+        made.json()["key"].as_str().unwrap().to_owned()
+    });
+    let bobs = cluster.path("bob.toml");
+    let run = |profile: &Path, line: &str| common::kedge(profile).args(line.split(' ')).run();
+    let all = copy_every_disk(&mut cluster);
+    (cluster.admin(&["admin", "set", &bob, "--threshold", "1"])).ok();
+    run(&bobs, &format!("admin set {carol} --threshold 1")).ok();
+    kill(&mut cluster, &all);
+    roll_back(&all);
+    restart(&mut cluster, &all);
+    run(&unaware, "status --wait 2m").ok();
+    run(&unaware, &format!("admin set {bob} {carol} --threshold 1")).ok();
+
+    let replicas = cluster.manifest.registry.clone();
+    kill(&mut cluster, &replicas);
+    (replicas.iter()).for_each(|replica| fs::remove_dir_all(&replica.data).unwrap());
+    restart(&mut cluster, &replicas);
+    wait_until("an answer", || {
+        run(&unaware, "status").text().contains("--accept-empty")
+    });
+    let said = run(&bobs, "recover --accept-empty").stderr;
+    assert!(
+        !said.contains("admin"),
+        "an admin in office is refused: {said}"
+    );
+}
+
+/// A known issue: see docs/recovery.md. To the servers that run, it is a restart.
+#[test]
+#[should_panic(expected = "one generation has two keys")]
+fn known_issue_an_unnoticed_rollback_gives_a_generation_a_second_seed() {
+    let mut cluster = Cluster::start();
+    let all = copy_every_disk(&mut cluster);
+    let rotate = |cluster: &Cluster| {
+        cluster.admin(&["secret", "rotate"]).ok();
+        common::wait_for("its key", || {
+            let mut derive = cluster.kedge("demo");
+            let ran = derive
+                .args(["derive", "db/main", "--generation", "1"])
+                .run();
+            (ran.code == Some(0)).then(|| ran.ok())
+        })
+    };
+    let first = rotate(&cluster);
+    kill(&mut cluster, &all);
+    roll_back(&all[..5]);
+    restart(&mut cluster, &all[..5]);
+    put(&cluster, "name", "value");
+    assert!(rotate(&cluster) == first, "one generation has two keys");
+}

@@ -536,6 +536,25 @@ fn a_replica_with_a_disk_from_an_abandoned_recovery_votes_again() -> Checked {
     })
 }
 
+/// A known issue: see the README. Its `status` tells of its own history meanwhile.
+#[test]
+#[should_panic(expected = "it does not vote")]
+fn known_issue_a_replica_of_an_abandoned_recovery_stays_out_while_no_block_is_stored() {
+    let play = || {
+        let mut stage = cluster(3, 0)?;
+        stage.strike_as(0, "bbb ...");
+        stage.demand_recovery()?;
+        let recovered = stage.mark();
+        stage.strike_as(0, "bbb ooo");
+        stage.pass(3 * SECOND)?;
+        stage.strike_as(recovered, "b.. ooo");
+        stage.pass(PATIENCE)?;
+        let pid = stage.world.machines[0].running[0];
+        Checked::Ok(stage.world.processes[pid].registry().unwrap().is_voting())
+    };
+    assert!(play().unwrap(), "it does not vote");
+}
+
 #[test]
 fn the_oracle_notices_a_rollback_that_it_is_not_told_of() -> Checked {
     let mut stage = cluster(3, 0)?;
