@@ -346,7 +346,12 @@ fn a_new_agent_on_the_first_releases_nodes_names_the_cause_and_is_not_healthy() 
 }
 
 /// Gives a new agent a certificate of the app `demo`, and then one of `other`, until its folder and caches follow.
-fn move_an_agent(cluster: &Cluster, [first, second]: [PathBuf; 2], patience: Duration) {
+fn move_an_agent(
+    cluster: &Cluster,
+    [first, second]: [PathBuf; 2],
+    caches: bool,
+    patience: Duration,
+) {
     for app in ["demo", "other"] {
         cluster.curl(app, 0).put("db/key", app).ok();
     }
@@ -354,7 +359,9 @@ fn move_an_agent(cluster: &Cluster, [first, second]: [PathBuf; 2], patience: Dur
     fs::rename(first, &own).unwrap();
     let (mut command, folder) = (cluster.kedge("demo"), cluster.path("db"));
     command.args(["agent", "--render", &format!("db/={}", folder.display())]);
-    command.args(["--cache-keys", "9000", "--cache-secrets", "9000"]);
+    if caches {
+        command.args(["--cache-keys", "9000", "--cache-secrets", "9000"]);
+    }
     command.arg("--socket").arg(cluster.path("agent.sock"));
     let _agent = Running::start(&mut command, &cluster.path("agent.log"));
     let agent = Curl::through(&cluster.path("agent.sock"));
@@ -374,11 +381,12 @@ fn move_an_agent(cluster: &Cluster, [first, second]: [PathBuf; 2], patience: Dur
 
 #[test]
 fn a_new_agent_follows_its_certificate_into_another_app_at_older_nodes() {
-    for old in [Old::second(), Old::last()] {
+    let olds = [Old::second(), Old::last()];
+    for (old, caches) in olds.iter().flat_map(|it| [(it, false), (it, true)]) {
         let cluster = Cluster::of_release(&old.executable);
         let pem = |app: &str| cluster.manifest.apps[app].profile.with_extension("pem");
         let patience = Duration::from_secs(120);
-        move_an_agent(&cluster, ["demo", "other"].map(pem), patience);
+        move_an_agent(&cluster, ["demo", "other"].map(pem), caches, patience);
     }
 }
 
@@ -404,7 +412,7 @@ fn known_issue_before_0_3_0_nothing_names_the_app_of_your_own_cas_client() {
     });
     let ca = cluster.path("ca.crt").display().to_string();
     (old.admin(&cluster, &["ca", "add", &ca, "--map", "spiffe://a/{app}"])).ok();
-    move_an_agent(&cluster, pems, Duration::from_secs(20));
+    move_an_agent(&cluster, pems, true, Duration::from_secs(20));
 }
 
 #[test]
