@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kedge_core::{ids::Nonce, status::Refusal, write::Outcome};
+use kedge_core::{branches::Mark, ids::Nonce, status::Refusal, write::Outcome};
 use kedge_registry::admin::{Action, Answer, Call, Order, Recover, Revocation, Status};
 use kedge_server::overview::{Health, Overview};
 use kedge_store::Disk;
@@ -149,10 +149,7 @@ impl Stage {
         let is_called_for = (text.contains("kedge recover") || text.contains("have more sign"))
             && !(text.contains("--dead") && advice.dead.is_empty());
         // A recovery that is under way needs a new order only for new terms, or new signers.
-        // An earlier order, at another replica, may have taken this one's place. Only that one is shown the loss.
-        let is_under_way = status.recovery.is_some()
-            && !text.contains("lost its state")
-            && !(given.is_some() && text.contains("agree to that"));
+        let is_under_way = status.recovery.is_some() && !text.contains("lost its state");
         let is_repeat = match &given {
             Some(given) => {
                 *given == advice && (is_under_way || world.now < incident.ordered_at + TAKES_HOLD)
@@ -241,7 +238,12 @@ impl Stage {
         let waits = |pid: &usize| {
             let node = world.machines[world.processes[*pid].machine].node;
             let mut outsiders = status.outsiders.iter();
-            outsiders.any(|it| it.node == node && it.refusal == Refusal::Waiting)
+            let view = (world.processes[*pid].gate()).and_then(|it| it.standing().view.clone());
+            let knows_more = view.is_some_and(|it| {
+                let seen = it.date(Mark::of_epoch(it.era, it.epoch));
+                it.epoch > status.view.epoch || status.view.is_refuted_by(&node, &seen)
+            });
+            !knows_more && outsiders.any(|it| it.node == node && it.refusal == Refusal::Waiting)
         };
         let objects =
             |pid: usize| world.processes[pid].refusal() == Some(Refusal::RegistryRolledBack);

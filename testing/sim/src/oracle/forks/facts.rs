@@ -41,6 +41,8 @@ pub(super) struct Standing {
     pub is_in_registry: bool,
     /// When a recovery last had the right to give it up. A later write on top of it ends that.
     pub waived_at: Option<Duration>,
+    /// The era that this recovery began.
+    pub waived_in: u32,
     /// The write that last ended it. To a disk from before that one, the waiver still holds.
     pub revived_by: Option<usize>,
     /// The generation of the former admins who have undone it. That holds only in a view of their time.
@@ -93,6 +95,7 @@ impl Standing {
             by: 0,
             is_in_registry: true,
             waived_at: None,
+            waived_in: 0,
             revived_by: None,
             undone_by: None,
         }

@@ -76,8 +76,9 @@ impl Forks {
                 for (fact, standing) in &mut self.facts {
                     if matches!(fact, Fact::Write(_))
                         && standing.version > loss.weighed.sure_version
+                        && standing.waived_at.is_none()
                     {
-                        standing.waived_at.get_or_insert(now);
+                        (standing.waived_at, standing.waived_in) = (Some(now), loss.era);
                     }
                 }
             }
@@ -235,7 +236,9 @@ impl World {
             let is_kept = matches!(fact, Fact::Order(it) if it.is_revocation() && it.is_in(view));
             let is_given_up = is_given_up && !is_kept;
             if standing.waived_at.is_some() || is_given_up || (!is_known && order.accept_loss) {
-                waived += u64::from(standing.waived_at.replace(now).is_none());
+                if standing.waived_at.replace(now).is_none() {
+                    (waived, standing.waived_in) = (waived + 1, view.era);
+                }
                 continue;
             }
             // A node that was away must still object.

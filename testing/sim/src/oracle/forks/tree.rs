@@ -8,7 +8,7 @@ use std::{
 use kedge_core::{
     branches::are_near,
     ids::Hash,
-    log::{Block, Header},
+    log::{Block, ERA_SHIFT, Header},
 };
 
 use super::{Fact, facts::Standing};
@@ -140,7 +140,9 @@ impl World {
         let dropped = left.find(|&(write, version)| {
             let standing = forks.facts.get(&Fact::Write(*write));
             let is_due = |it: &Standing| {
-                it.waived_at.is_none() && it.revived_by.is_none_or(|it| before.contains_key(&it))
+                let is_elsewhere = header.version >> ERA_SHIFT != u64::from(it.waived_in);
+                let is_revived = |by| is_elsewhere || before.contains_key(&by);
+                it.waived_at.is_none() && it.revived_by.is_none_or(is_revived)
             };
             *version <= header.version && standing.is_some_and(is_due)
         });
