@@ -45,7 +45,7 @@ Each build was made just before the commit named.
 One of the oracle's excuses had been far too wide: a node could drop a write whenever its disk already stood at the new place, as after a copy. It now holds only where that process has stood before.
 And a disk that is swapped in is excused only for what it newly brings, after its branch's first block.
 
-A second reader then narrowed what 21349 and 31539 had added, and took out a second order that the admin had given since 32187. Only seeds 80,000 to 80,299 ran with that oracle, and the four old ones, whose runs may have moved. All pass.
+A second reader then narrowed what 21349 and 31539 had added. The admin still orders again when `status` asks to agree to a loss, as since 32187, which would hide that bug's return. Only seeds 80,000 to 80,299 ran with that oracle, without the second order, and the four old ones, whose runs may have moved. All pass.
 
 ## Mutations
 Of 507, five survived, and two more were marked as having no test. In each of the five, later code had made the named test pass without the rule. For example, a filter by the issuer's name had come

@@ -149,7 +149,10 @@ impl Stage {
         let is_called_for = (text.contains("kedge recover") || text.contains("have more sign"))
             && !(text.contains("--dead") && advice.dead.is_empty());
         // A recovery that is under way needs a new order only for new terms, or new signers.
-        let is_under_way = status.recovery.is_some() && !text.contains("lost its state");
+        // An earlier order, at another replica, may have taken this one's place. Only that one is shown the loss.
+        let is_under_way = status.recovery.is_some()
+            && !text.contains("lost its state")
+            && !(given.is_some() && text.contains("agree to that"));
         let is_repeat = match &given {
             Some(given) => {
                 *given == advice && (is_under_way || world.now < incident.ordered_at + TAKES_HOLD)
