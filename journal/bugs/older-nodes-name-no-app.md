@@ -17,7 +17,7 @@ A watch, and so a folder, had that second fault too, and now goes by the certifi
 
 **Cost.** An agent with a cache sends a status request every 5 s. At older nodes each renewal empties its caches, and a mapping that is undone within 5 s can go unnoticed.
 
-**Open: a client of your own CA, at nodes before 0.3.0.** Neither its certificate nor any answer names its app. A derived key would tell two apps apart, but a role may forbid
+**Open: a client of your own CA, at nodes before 0.3.0.** Neither its certificate nor any answer names its app. An agent follows a new certificate all the same, but not a new mapping, and a watch neither. A derived key would tell two apps apart, but a role may forbid
 derives, and a key can't be compared with the name that a newer node gives. Ending the watch at each new connection would end it at every fail-over. Neither was built.
 
 **Tests.** `a_new_agent_follows_its_certificate_into_another_app_at_older_nodes`, `a_certificate_that_comes_and_goes_at_older_nodes_leaves_nothing_in_the_caches` and `known_issue_before_0_3_0_nothing_names_the_app_of_your_own_cas_client` in `crates/kedge/tests/upgrade.rs`.

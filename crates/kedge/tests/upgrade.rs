@@ -345,18 +345,11 @@ fn a_new_agent_on_the_first_releases_nodes_names_the_cause_and_is_not_healthy() 
     assert_eq!(get("/v1/sys/health").status, 503);
 }
 
-/// Gives a new agent a certificate of the app `demo`, and then one of `other`, until its folder and caches follow.
-fn move_an_agent(
-    cluster: &Cluster,
-    [first, second]: [PathBuf; 2],
-    caches: bool,
-    patience: Duration,
-) {
+/// Starts a new agent as the app `demo`, lets `change` make it `other`'s, and waits until its folder and caches follow.
+fn move_an_agent(cluster: &Cluster, change: impl Fn(), caches: bool, patience: Duration) {
     for app in ["demo", "other"] {
         cluster.curl(app, 0).put("db/key", app).ok();
     }
-    let own = cluster.manifest.apps["demo"].profile.with_extension("pem");
-    fs::rename(first, &own).unwrap();
     let (mut command, folder) = (cluster.kedge("demo"), cluster.path("db"));
     command.args(["agent", "--render", &format!("db/={}", folder.display())]);
     if caches {
@@ -371,7 +364,7 @@ fn move_an_agent(
     };
     wait_until("the first app's secret", || has("demo"));
     let former = agent.derive("key").ok();
-    fs::rename(second, own).unwrap();
+    change();
     let end = Instant::now() + patience;
     while !has("other") || agent.derive("key").ok() == former {
         assert!(Instant::now() < end, "it keeps what was the former app's");
@@ -386,7 +379,8 @@ fn a_new_agent_follows_its_certificate_into_another_app_at_older_nodes() {
         let cluster = Cluster::of_release(&old.executable);
         let pem = |app: &str| cluster.manifest.apps[app].profile.with_extension("pem");
         let patience = Duration::from_secs(120);
-        move_an_agent(&cluster, ["demo", "other"].map(pem), caches, patience);
+        let change = || fs::rename(pem("other"), pem("demo")).unwrap();
+        move_an_agent(&cluster, change, caches, patience);
     }
 }
 
@@ -403,16 +397,22 @@ fn known_issue_before_0_3_0_nothing_names_the_app_of_your_own_cas_client() {
         shell.args(["-c", &format!("{new} {options}")]).run().ok();
     };
     make("-subj /CN=ca -keyout ca.key -out ca.crt -addext keyUsage=keyCertSign");
-    let pems = ["demo", "other"].map(|app| {
-        make(&format!(
-            "-subj /CN=web -keyout {app}.pem -CA ca.crt -CAkey ca.key -addext basicConstraints=CA:FALSE \
-            -addext subjectAltName=URI:spiffe://a/{app} -out crt && cat crt >>{app}.pem"
-        ));
-        cluster.path(&format!("{app}.pem"))
-    });
+    make(
+        "-subj /CN=web -keyout web.pem -CA ca.crt -CAkey ca.key -addext basicConstraints=CA:FALSE \
+        -addext subjectAltName=URI:spiffe://a/web -out crt && cat crt >>web.pem",
+    );
     let ca = cluster.path("ca.crt").display().to_string();
-    (old.admin(&cluster, &["ca", "add", &ca, "--map", "spiffe://a/{app}"])).ok();
-    move_an_agent(&cluster, pems, true, Duration::from_secs(20));
+    let map = |app: &str| {
+        let mapping = format!("spiffe://a/web,app={app},write");
+        (old.admin(&cluster, &["ca", "add", &ca, "--map", &mapping])).ok();
+    };
+    map("demo");
+    let own = cluster.manifest.apps["demo"].profile.with_extension("pem");
+    fs::rename(cluster.path("web.pem"), own).unwrap();
+    wait_until("the mapping", || {
+        cluster.curl("demo", 0).get("key").status == 404
+    });
+    move_an_agent(&cluster, || map("other"), true, Duration::from_secs(20));
 }
 
 #[test]
