@@ -130,7 +130,7 @@ fn pipelined_requests_are_answered_in_order_and_a_refused_body_is_no_request() {
 fn answers_that_are_never_read_count_in_their_apps_memory_until_it_is_cut_off() {
     let mut cluster = Cluster::start();
     // Memory grows with the threads, and must fill before the first reader is cut off, also on a busy machine.
-    reconfigure(&mut cluster, 0, |it| it.threads = NonZeroUsize::new(1));
+    reconfigure(&mut cluster, 0, |it| it.threads = NonZeroUsize::new(2));
     let requests = vec![json!({"path": "a", "length": 1024}); 1000];
     let body = json!({"requests": requests}).to_string();
     let request = format!(
