@@ -258,6 +258,16 @@ impl Node {
         match checkpoint.filter(|_| self.height() == 0 && glanced.height > 0) {
             None => assert_eq!(glanced, *self.store.applied()),
             Some(checkpoint) => {
+                let later = (*self.disk).clone();
+                let order =
+                    |name: &str| Some(name.split_once("-v1-")?.1.split('-').next()?.to_owned());
+                for name in later.list().unwrap() {
+                    if order(&name).is_some_and(|it| Some(it) < order(&checkpoint)) {
+                        later.remove(&name).unwrap();
+                    }
+                }
+                let from_there = kedge_store::last_applied(&later, &self.keys).unwrap();
+                assert_eq!(from_there.height, 0, "the start passed over a header");
                 let mut without = Self::tuned(0, self.tuning.clone());
                 (without.disk, without.keys) = (Arc::new((*self.disk).clone()), self.keys.clone());
                 without.disk.remove(&checkpoint).unwrap();
