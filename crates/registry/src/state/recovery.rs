@@ -150,7 +150,9 @@ impl State {
                 && (self.record_of(&other.hash())).is_some_and(|it| it.number > order.after)
         };
         let has_ended = |it: &Branch| it.era > order.era && is_before(order, it.weighed.ordered_ms);
-        (self.recovery.as_ref()).is_some_and(|it| is_under_way(&it.order.order))
+        // Clocks may be wrong, so a plain order always takes over. At worst it waits.
+        let may_lose = matches!(&order.action, Action::Recover(it) if it.accept_loss);
+        (self.recovery.as_ref()).is_some_and(|it| may_lose && is_under_way(&it.order.order))
             || self.view.branches.0.iter().any(has_ended)
     }
 

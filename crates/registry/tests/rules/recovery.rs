@@ -570,9 +570,33 @@ fn an_earlier_recovery_does_not_take_the_place_of_a_later_one() {
     assert!(is_refused, "{answer:?}");
 
     // One that is made in sight of the other counts, whatever its clock.
-    let order = world.recovery(|it| (it.dead, it.clock_ms) = (vec![4], it.clock_ms - 3_600_000));
+    let order = world.recovery(|it| {
+        (it.accept_loss, it.dead) = (true, vec![4]);
+        it.clock_ms -= 3_600_000;
+    });
     (0..3).for_each(|node| drop(world.reboot(node)));
     await_done(&mut world, &order);
+}
+
+#[test]
+fn no_fast_clock_keeps_an_accepted_loss_against_a_plain_recovery() {
+    let mut world = World::serving(3);
+    world.stop_nodes(0..3);
+    world.kill_replica(4);
+    let plain = world.recovery(|it| it.dead = vec![4]);
+    world.start_replica(4);
+    world.run(3000);
+    let fast = world.recovery(|it| (it.accept_loss, it.clock_ms) = (true, it.clock_ms + 60_000));
+    world.submit(&fast, 3);
+    world.kill_replica(4);
+    world.run(3000);
+    let answer = world.submit(&plain, 10);
+    assert!(!matches!(answer, Answer::Refused(_)), "{answer:?}");
+    let note = world.status().recovery.unwrap();
+    assert!(
+        note.contains("or run `kedge recover --accept-loss`"),
+        "{note}"
+    );
 }
 
 #[test]
