@@ -11,6 +11,11 @@
 A model tester found two gaps on real processes, and seed 41071 the second too. The earlier order ran once the later had *ended*. And an upgraded cluster's empty registry has its first format, where the guard did not hold, so an acknowledged write was lost.
 An ended recovery now counts by its branch. Below format 4 the log must stay as older replicas apply it, so the leader proposes such orders one at a time, and leaves out an earlier one.
 
-**Cost.** Of two admins who run it at once, the one with the slower clock may have to run it again.
+A third tester showed that the fix itself could lose a write: an admin whose clock was a minute fast abandoned `--accept-loss`, and the plain order that followed passed for the earlier. A plain order now always takes over from a recovery under way.
+So the seeds' own case is back: a late plain order can replace an `--accept-loss`, which then has to be given again. That only waits, and the simulator's admin does so. No tester has tried this last change.
 
-**Test.** `an_earlier_recovery_does_not_take_the_place_of_a_later_one` and the two after it, in `registry/tests/rules/recovery.rs`. On real processes the orders came in reverse in one of four runs, which had the fix and refused the earlier.
+**What is left.** Clocks decide, so a wrong one lets an abandoned `--accept-loss` through as before. The tester showed that with one replica five minutes slow: the order ran after the later had ended, and stopped service for 5 to 7 s.
+
+**Cost.** Of two admins who accept a loss at once, the one with the slower clock may have to run it again.
+
+**Test.** `an_earlier_recovery_does_not_take_the_place_of_a_later_one` and the three after it, in `registry/tests/rules/recovery.rs`. On real processes the orders came in reverse in one of four runs, which had the fix and refused the earlier.

@@ -13,6 +13,9 @@ the replica's log and shelf, and the audit trail. If the volume no longer works,
 **The first fix counted the mounts on the way up,** which misses mounts that are stacked in one place, and one that is moved away. It also stayed in a volume that had been mounted by mistake and taken off,
 so a plain restart went back to the folder beneath. A model tester showed both. Nothing tells where the next start will be, so a server moves back to the folder that it began in.
 
+**The second took any folder on an earlier mount for the bare one.** A model tester moved `data/` off its volume under running servers, with `cp -a`, `umount -l` and `mv`. They stayed in the volume, and a restart served the old password.
+Nothing can fill a folder while a volume covers it. So one that has files, and has changed since the server settled, is now judged like any newcomer. That goes by the host's clock, and misses a link that is turned to an older copy. No tester has tried it.
+
 **Not taken.** Comparing devices. A bind mount has the same one as its mount point, and a new volume, to which the server must move, has another too.
 
 **What is left.** A server that *starts* under the mount point can't tell. If each in turn does, and all are then stopped and given their volumes, every disk has gone back. The same holds if servers that began there
@@ -21,4 +24,5 @@ An audit export reads by the path, so it misses a detached volume's records unti
 
 **Cost.** One open folder for each user of it. No format changes.
 
-**Test.** `nothing_is_written_under_the_mount_point_of_a_volume_that_is_detached` in `kedge/tests/mounts.rs`. It needs a mount namespace, and says so where it gets none.
+**Tests.** `nothing_is_written_under_the_mount_point_of_a_volume_that_is_detached` and the two after it, in `kedge/tests/mounts.rs`. They need a mount namespace, and say so where they get none.
+The last at first waited for a checkpoint on every node, and failed one run in ten: a node that starts again on the copy needs none.

@@ -3,9 +3,13 @@
 use std::{
     collections::BTreeMap,
     io,
-    os::{fd::AsRawFd, unix::fs::DirBuilderExt},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{DirBuilderExt, MetadataExt},
+    },
     path::{Path, PathBuf},
     sync::{Arc, Mutex, Once, PoisonError},
+    time::{Duration, SystemTime},
 };
 
 use rustix::fs::{self, AtFlags, StatxFlags};
@@ -26,6 +30,7 @@ struct Used {
     mount: Option<u64>,
     /// All that there were then.
     mounts: BTreeMap<u64, String>,
+    since: SystemTime,
     warning: Once,
 }
 
@@ -58,7 +63,9 @@ impl Home {
             let has_left = used
                 .mount
                 .is_some_and(|it| then.get(&it).is_some_and(|was| now.get(&it) != Some(was)));
-            let is_bare = mount.is_some_and(|it| now.get(&it) == then.get(&it));
+            let is_new = found.as_ref().map(|it| is_filled_since(it, used.since));
+            let is_bare = mount.is_some_and(|it| now.get(&it) == then.get(&it))
+                && is_new.transpose()? != Some(true);
             // † What is written under a mount point is hidden as soon as its volume is back.
             if is_bare && has_left {
                 used.warning.call_once(|| {
@@ -85,6 +92,7 @@ impl Home {
                 first: self.used().map_or(identity, |it| it.first),
                 mount: mount_of(folder),
                 mounts: mounts().unwrap_or_default(),
+                since: SystemTime::now(),
                 warning: Once::new(),
                 folder: Folder(folder.0.try_clone()?),
                 identity,
@@ -105,6 +113,13 @@ impl Home {
     fn used(&self) -> Option<Arc<Used>> {
         (self.used.lock().unwrap_or_else(PoisonError::into_inner)).clone()
     }
+}
+
+/// Nothing can fill or move a folder while a volume covers it.
+fn is_filled_since(folder: &Folder, since: SystemTime) -> io::Result<bool> {
+    let about = folder.0.metadata()?;
+    let changed = Duration::new(about.ctime().max(0) as u64, about.ctime_nsec() as u32);
+    Ok(SystemTime::UNIX_EPOCH + changed > since && !folder.names()?.is_empty())
 }
 
 /// Each by its number: what it mounts, and where. Empty where the system does not say.

@@ -275,6 +275,29 @@ fn servers_move_back_to_the_folders_that_they_began_in() {
     assert_eq!(first_answer(&cluster), "true");
 }
 
+#[test]
+fn servers_move_to_copies_that_take_the_place_of_their_mount_points() {
+    if !may_mount("servers_move_to_copies_that_take_the_place_of_their_mount_points") {
+        return;
+    }
+    let mut cluster = Cluster::start();
+    put(&cluster, "old");
+    copy_as(&cluster, "copy");
+    lose_power(&mut cluster, |server| {
+        replace(server, ["volume", "beneath"]);
+        bind(server);
+    });
+    assert_eq!(first_answer(&cluster), "old");
+    for server in servers(&cluster) {
+        detach(&server);
+        fs::rename(server.data.with_file_name("copy"), &server.data).unwrap();
+    }
+    put(&cluster, "true");
+    cluster.await_safe();
+    lose_power(&mut cluster, |_| {});
+    assert_eq!(first_answer(&cluster), "true");
+}
+
 fn bind(server: &Server) {
     bind_as(server, "volume");
 }
