@@ -133,11 +133,15 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 
 - [A certificate from before the genesis could get keys of two secrets](bugs/a-certificate-from-before-the-genesis.md)
 - [A change of keys stopped nodes whose disks were full](bugs/a-change-of-keys-stopped-full-disks.md)
+- [A node with only a claim held up a recovery for ever](bugs/a-claim-held-up-a-recovery.md)
 - [A client stayed with nodes that had been revoked or removed](bugs/a-client-stayed-with-revoked-nodes.md)
 - [A cold start gave up on each log before it had arrived](bugs/a-cold-start-gave-up-on-each-log.md)
+- [A dead process's late vote took the place of its successor's](bugs/a-dead-process-outvoted-its-successor.md)
 - [A replica with a disk from an abandoned recovery never voted again](bugs/a-disk-from-an-abandoned-recovery.md)
 - [A fenced node stuck to a dead replica](bugs/a-fenced-node-stuck-to-a-dead-replica.md)
+- [A folder kept the secrets of an app that came and went](bugs/a-folder-kept-a-passing-app.md)
 - [A guard that was given up barred every later replica](bugs/a-given-up-guard-barred-new-replicas.md)
+- [The store's random test failed once in a few thousand cases](bugs/a-glance-past-a-damaged-checkpoint.md)
 - [A node that had only glimpsed old disks brought a given-up admin back](bugs/a-glimpse-of-old-disks-revived-an-admin.md)
 - [A mount that hung stopped derives](bugs/a-hung-mount-stopped-derives.md)
 - [A joiner with one unreadable file never asked again](bugs/a-joiner-with-a-bad-file-stays-out.md)
@@ -158,20 +162,24 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A refused replacement certificate locked out a quiet client](bugs/a-refused-replacement-locks-a-client-out.md)
 - [`registry replace` counted a replica whose disk hung](bugs/a-replacement-beside-a-hung-disk.md)
 - [A replica that restarted while another of three was down stopped the registry](bugs/a-restart-beside-a-lost-replica.md)
+- [A restart forgets which clock was outvoted (open)](bugs/a-restart-forgot-an-outvoted-clock.md)
 - [A restored cluster could not dismiss the old one's certifiers](bugs/a-restored-certifier-stayed.md)
 - [Revoking a node froze servers whose disks hung](bugs/a-revocation-waited-for-a-hung-disk.md)
 - [A script's `time set` took any clock](bugs/a-script-set-a-wrong-time.md)
 - [A second recovery hid the first one's loss from a running client](bugs/a-second-recovery-hid-the-firsts-loss.md)
+- [A service was not told of a change that another renderer made](bugs/a-service-was-not-told-beside-another-renderer.md)
 - [A session that was probed too soon was lost, and its client stayed on TLS](bugs/a-session-probed-too-soon.md)
 - [A shut HTTP/2 window had no timer](bugs/a-shut-http2-window-had-no-timer.md)
 - [A name that did not resolve stalled a server's other work](bugs/a-silent-name-stalled-other-work.md)
+- [`registry replace` with the slot's own key said that the old machine was shut out](bugs/a-slots-own-key-replaced-it.md)
 - [An admin's slow clock could make a recovery needed twice](bugs/a-slow-admin-numbered-the-group.md)
 - [A replica's slow clock was never outvoted](bugs/a-slow-clock-was-never-outvoted.md)
+- [A profile with an abandoned line of admins is refused by an older registry (open)](bugs/a-stale-line-shuts-an-admin-out.md)
 - [A stalled reader of the log froze a server](bugs/a-stalled-log-reader-froze-a-server.md)
 - [A stopping leader handed over to nobody](bugs/a-stopping-leader-had-no-heir.md)
 - [A storm of joins that was short of CPU fed itself](bugs/a-storm-of-joins-fed-itself.md)
 - [One admin could prolong a probation, and so stay in office](bugs/a-thief-prolonged-the-probation.md)
-- [A torn audit file fails every export](bugs/a-torn-audit-file-fails-every-export.md)
+- [A torn audit file failed every export](bugs/a-torn-audit-file-fails-every-export.md)
 - [A client without a lease yet read behind itself](bugs/a-vouched-client-read-behind-itself.md)
 - [A recovery that only waited let another history's admins rule](bugs/a-waiting-recovery-gave-another-history-the-rule.md)
 - [A write was dated before its sequencer's machine slept](bugs/a-write-dated-before-a-suspension.md)
@@ -182,8 +190,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [The agent dated a repeated write anew](bugs/agent-dropped-a-writes-date.md)
 - [An agent was healthy without a role, and its patches queued through an outage](bugs/agent-healthy-without-a-role.md)
 - [With a million revoked clients, writes stalled at every snapshot](bugs/all-replicas-wrote-their-snapshots-at-once.md)
+- [An agent was ready for too long](bugs/an-agent-was-ready-for-too-long.md)
+- [An earlier `recover` took the place of a later one](bugs/an-earlier-recovery-overtook-a-later.md)
 - [One old entry let replicas follow their clocks' step back](bugs/an-old-entry-bore-out-a-step-back.md)
 - [An order for a new mapping brought back withdrawn keys](bugs/an-old-file-undid-a-keepers-keys.md)
+- [An outage gave a rendered folder to another prefix](bugs/an-outage-gave-a-folder-away.md)
+- [A rollback that nobody notices gives a generation a second seed (open)](bugs/an-unnoticed-rollback-repeats-seeds.md)
 - [Long answers were charged only once they were ready to send](bugs/answers-were-charged-too-late.md)
 - [A backup held the policy of one moment and the records of an earlier one](bugs/backup-of-two-moments.md)
 - [One bad sector hid the rest of an audit file](bugs/bad-sector-hid-an-audit-file.md)
@@ -236,6 +248,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Admins whose `admin set` was given up can still order a recovery (open)](bugs/given-up-admins-can-recover.md)
 - [A suspended node applied an old write over a newer one](bugs/held-write-applies-again.md)
 - [A held write applied again if it had no `Date`, or a new one](bugs/held-write-without-a-date.md)
+- [A plain secret that a rollback hid turned into JSON at older nodes](bugs/hidden-plain-turned-json-at-older-nodes.md)
 - [A new kind of frame was taken for the answer](bugs/hints-taken-for-answers.md)
 - [HTTP/1.1 went on after a framing error, and `x#old` erased `x`](bugs/http1-goes-on-after-an-error.md)
 - [A node whose reads hung stayed ready](bugs/hung-reads-stay-ready.md)
@@ -259,6 +272,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Joiners with very slow disks passed for ones that keep up](bugs/late-acks-passed-for-keeping-up.md)
 - [A late body got 400, which a client in doubt took as settled](bugs/late-body-got-400.md)
 - [A late repeat of a put brought an expired value back](bugs/late-repeat-revives-an-expired-value.md)
+- [A late volume was changed on the strength of another folder](bugs/late-volume-erased-by-name.md)
+- [Late votes held cluster time back, with no doubt shown](bugs/late-votes-held-time-back.md)
 - [After a planned stop and start, nodes were thrown out and looked healthy](bugs/leaver-removed-after-its-restart.md)
 - [A lifetime that began while time was ahead outlives `time set`](bugs/lifetimes-outlived-a-correction.md)
 - [What the clients and tools still get wrong](bugs/limits-of-the-tools.md)
@@ -273,6 +288,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A page of over 1,000 names was of several moments](bugs/long-page-of-two-moments.md)
 - [A client stayed on datagrams that could not carry its secrets](bugs/long-secrets-stuck-on-datagrams.md)
 - [`status` advised a loss on one node's word](bugs/loss-advised-on-one-word.md)
+- [`lost+found` passed for a state that was set aside](bugs/lost-and-found-passed-for-a-state.md)
 - [A key whose stored answer was lost kept the cluster degraded](bugs/lost-key-answer-stays.md)
 - [A lost value failed every read by prefix around it](bugs/lost-value-hides-its-neighbours.md)
 - [A damaged value in the very last block stopped all reads and writes](bugs/lost-value-in-the-last-block.md)
@@ -285,12 +301,15 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [An intermediate with `--name` escaped revocation and narrowing](bugs/named-intermediate.md)
 - [Before the raise, a node stored audit records that the old release called damaged](bugs/new-audit-record-before-raise.md)
 - [A listing of a share gave a `next` that no request could send](bugs/next-too-long-under-a-share.md)
+- [`status` named no way out when no key node had the secret](bugs/no-way-out-without-the-secret.md)
 - [A plain client could take a revoked node for a good one for 30 days](bugs/node-certificates-last-a-month.md)
 - [The command said "not applied" for changes that were](bugs/not-applied-but-applied.md)
 - ["Not found" had no version](bugs/not-found-had-no-version.md)
 - [An authority that was not upgraded attested nobody after the next `admin set`](bugs/old-authority-after-the-raise.md)
 - [After a restore, the old cluster could still acknowledge writes](bugs/old-cluster-after-a-restore.md)
 - [Old registry disks gave old orders again](bugs/old-disks-gave-old-orders-again.md)
+- [`--old-is-dead` missed a cluster that was itself restored](bugs/old-is-dead-missed-a-restored-cluster.md)
+- [Older nodes name no app](bugs/older-nodes-name-no-app.md)
 - [Far past capacity, one app's crowd cost other apps their sessions](bugs/one-apps-crowd-costs-others-their-sessions.md)
 - [One replica's clock made key nodes' certificates last for years](bugs/one-clock-lengthened-node-certificates.md)
 - [One wrong clock took an app's idempotency keys until its time came](bugs/one-date-ahead-locks-the-keys.md)
@@ -324,6 +343,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Nothing checked that a node's records had the digest that it claimed](bugs/records-taken-on-trust.md)
 - [`recover` counted nodes that could not know, and missed some that did](bugs/recover-took-any-witness.md)
 - [An order was refused, and then carried out](bugs/refused-but-applied.md)
+- [`release allow` hid that only the registry had its order](bugs/release-allow-hid-that-it-was-unsaved.md)
 - [A volume that was mounted again was never read again](bugs/remounted-volume-is-never-read-again.md)
 - [A renewal replaced a good certificate with one that no node took](bugs/renewal-locks-out.md)
 - [A renewal was dropped unless its folder could be written](bugs/renewal-needed-a-writable-folder.md)
@@ -356,6 +376,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Two histories with an `admin set` each leave no way on (open)](bugs/rival-admins-left-no-way-on.md)
 - [`rollback` trusted dates that `time set` had made wrong](bugs/rollback-across-a-correction.md)
 - [`rollback` kept a bad deploy's lifetime](bugs/rollback-kept-a-bad-lifetime.md)
+- [A rollback left a revived secret](bugs/rollback-left-a-revived-secret.md)
 - [`rollback` left bad values, revived hidden ones, and exited with 0](bugs/rollback-misjudges.md)
 - [After a time that was set back, a rollback changed nothing and exited with 0](bugs/rollback-trusted-a-lowered-floor.md)
 - [A registry that went back overtook the true one](bugs/rolled-back-registry-overtakes.md)
@@ -383,6 +404,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A cut-off node lost its last refusal over HTTP/2](bugs/the-last-refusal-over-http2-was-lost.md)
 - [The last acknowledged write went when the registry went back a moment](bugs/the-last-write-before-a-power-loss.md)
 - [Replacing the only replica lost every later root](bugs/the-only-replica-was-replaced.md)
+- [The test of slow readers needed a fast machine](bugs/the-slow-readers-test-needed-a-fast-machine.md)
 - [Cluster time stopped for good after `time set`](bugs/time-stopped-after-a-correction.md)
 - [After `root replace`, the command said to replace the root](bugs/told-to-replace-the-root-again.md)
 - [A watch was too old although nodes remembered](bugs/too-old-although-a-node-remembers.md)
@@ -399,6 +421,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A used proposal for a rotation said "Done" again](bugs/used-rotation-says-done.md)
 - [Patches crowded each other out, and a refused encryption made a key](bugs/vault-small-faults.md)
 - [A token that was asked for with limits had every right, for ever](bugs/vault-token-limits.md)
+- [A change of metadata erased a secret that a wrong time had hidden](bugs/vault-write-erased-a-hidden-secret.md)
 - [A volume that was mounted late lost the writes that followed](bugs/volume-mounted-late.md)
 - [A watch that resumed from before a share didn't tell of it](bugs/watch-from-before-a-share.md)
 - [A watch skipped its first changes after a lapsed lease](bugs/watch-skips.md)
@@ -412,4 +435,5 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A recovery went on without a node that it had itself turned away](bugs/witnesses-that-cannot-speak.md)
 - [One lost value stopped disks that something else had filled](bugs/write-off-stops-full-disks.md)
 - [Writes whose bodies had no clear end were carried out](bugs/writes-without-a-clear-end.md)
+- [Servers moved under the mount point of a detached volume](bugs/written-under-a-detached-volume.md)
 - [What a wrong time had dated outlived `time set`](bugs/wrong-time-outlived-its-correction.md)

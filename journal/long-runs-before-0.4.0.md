@@ -20,7 +20,7 @@ In seeds 21871, 34893, 65311 and 72931 the admin overruled a doubt, and nothing 
 Seeds 5,000 to 9,749 ran near commit 74f39f05, and 6996, 8072 and 8232 failed. They pass at that commit and at 8e6955fe, so the build that ran them is lost and they can't be traced. By their messages, 6996 is like 31539 below, and 8072 like 31817.
 Nothing like 8232, a node that "follows no block", came again. Its cause is unknown.
 
-Then 21,000 seeds ran under a stricter oracle, on six builds. **Only the last 4,500 ran on the registry as it is released**, and not the 20,000 that were wanted. The others had [a rule that was undone](bugs/given-up-admins-can-recover.md).
+Then 21,000 seeds ran under a stricter oracle, on six builds. **Only the last 4,500 ran on the registry as it is released, but for one later change to the order of two `recover`s**, and not the 20,000 that were wanted. The others had [a rule that was undone](bugs/given-up-admins-can-recover.md).
 Each build was made just before the commit named.
 
 | Build | Seeds | Failed |
@@ -38,7 +38,7 @@ Each build was made just before the commit named.
 | 21349 | The oracle held a node to a write whose loss had been accepted, since a history that no disk knew of had revived it | The oracle notes which write revived it |
 | 31539 | A node that had objected waited 4 s for its turn to join, and said "rolled back" until its first confirm. `status` was right | The oracle allows that, and still requires it to serve |
 | 31817 | [No node had the secret](bugs/no-way-out-without-the-secret.md), but one had set it aside | `status` says so, and the admin puts it back |
-| 32187, 33825, 41071 | [An earlier `recover` overtook a later](bugs/an-earlier-recovery-overtook-a-later.md) | Fixed |
+| 32187, 33825, 41071 | [An earlier `recover` overtook a later](bugs/an-earlier-recovery-overtook-a-later.md) | Fixed where the earlier accepts a loss. A late plain one still takes over, which only waits |
 | 32926 | Former admins made an app on old disks. Every view of their heirs was then lost, and an accepted loss kept the app | **Open**: `known_issue_former_admins_orders_stay_…` |
 | 72824 | Two of five replicas had [an abandoned recovery's disks](bugs/a-disk-from-an-abandoned-recovery.md), and stay out until blocks are stored. The admin asked replicas at random, got two kinds of advice, and followed neither | **Open**: `known_issue_a_replica_of_an_abandoned_recovery_stays_out_…` |
 
@@ -69,6 +69,14 @@ record, every request that a revoked node answered was sent before the order had
 
 A third hour ran seed 1 at 8e6955fe, in memory, on six cores that most other work was kept off. No promise was broken. 98.1% were on time, against a bound of 99%, and the load's own lag, of up to
 2.3 s, decided 139,748 of the 177,834 late requests. Writes paused for 4.5 s at most, and the slowest recovery took 13 s, against 4.1 s for 0.1.0 on a machine of its own. I did not trace either.
+
+## Behind HAProxy
+`flash-sale.toml` ran three times each on 9b6987fc and 0.3.0, in turn, on an idle 32-core machine. It gave no usable figure. From the sale's start the load itself lagged, and only 17 to 38% were on time
+with either release and any kind of client. The library's were 24 to 25% now, and 25 to 38% with 0.3.0. I did not trace why that machine could not carry it.
+
+## The last check of the promises
+A model tester that did not write the code judged 144 promises at 6a001dee, by loads under faults, scripts and the known issues. 93 held, 48 were broken, and 3 were not checked. At 0.3.0 that was 61, 79 and 4.
+A promise counted as broken if any known issue breaks it, or if the manual now words it more weakly.
 
 ## 200 nodes, and loaded upgrades
 A genesis of 200 nodes, and 140 joining 60, broke no promise in three runs each on a quiet machine, at commit 88dbff3f. [Performance](../docs/evidence/performance.md#against-030) has the times.

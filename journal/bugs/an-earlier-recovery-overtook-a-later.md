@@ -14,7 +14,7 @@ An ended recovery now counts by its branch. Below format 4 the log must stay as 
 A third tester showed that the fix itself could lose a write: an admin whose clock was a minute fast abandoned `--accept-loss`, and the plain order that followed passed for the earlier. A plain order now always takes over from a recovery under way.
 So the seeds' own case is back: a late plain order can replace an `--accept-loss`, which then has to be given again. That only waits, and the simulator's admin does so. No tester has tried this last change.
 
-**What is left.** Clocks decide, so a wrong one lets an abandoned `--accept-loss` through as before. The tester showed that with one replica five minutes slow: the order ran after the later had ended, and stopped service for 5 to 7 s.
+**What is left.** Clocks decide, so a wrong one lets an abandoned `--accept-loss` through as before. The tester showed that with one replica five minutes slow: the order ran after the later had ended, and stopped service for 5 to 7 s: `known_issue_it_follows_one_that_has_ended_beside_a_slow_clock`.
 
 **Cost.** Of two admins who accept a loss at once, the one with the slower clock may have to run it again.
 

@@ -29,6 +29,9 @@ The expected failure is `known_issue_a_replica_whose_clock_crawls_is_slow_to_kno
 | Only raise the upper bound by the delay | The late vote and the slow clock agree, and outvote the replica's own, which then casts no doubt |
 | Measure the delay by a third replica's clock | One host that races its clock could make all the others look late |
 
+**Open, and new with this fix.** A model tester restarted one replica 400 days ahead, and slowed the link between the other two to 8 s each way. A late vote agrees with no other (`is_agreed`), so that clock is never outvoted, `status` does not
+name it, and writes without `Date` get 503. The fix stays, since the old bug served what had expired. No mend was tried. Three tries at a rule test did not show it; their links can only be slowed for all of a replica's messages.
+
 **Cost.** A field of format 4 in the replicas' gossip. A late link together with a wrong clock can put the time in doubt, by as much as the link's round trip. Up to three times as many counts. Not measured.
 
 **Tests.** `time::ever_later_votes_and_one_wrong_clock_do_not_hold_time_back_unseen`, `a_replica_whose_clock_stands_knows_a_late_vote_by_the_others_clocks`, `a_late_vote_still_speaks_against_a_clock_that_is_far_ahead` and `what_is_answered_as_a_jam_clears_goes_by_the_votes_that_came_with_it`.

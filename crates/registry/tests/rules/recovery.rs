@@ -615,6 +615,24 @@ fn nor_does_it_follow_one_that_has_ended() {
     assert!(is_refused, "{answer:?}");
 }
 
+/// A known issue: see the README. A recovery is dated by the earliest clock that it hears.
+#[test]
+#[should_panic(expected = "it is carried out")]
+fn known_issue_it_follows_one_that_has_ended_beside_a_slow_clock() {
+    let mut world = World::serving(3);
+    world.replicas[1].shift.1 = -300_000;
+    world.kill_replica(4);
+    let earlier = world.recovery(|it| (it.accept_loss, it.dead) = (true, vec![4]));
+    world.start_replica(4);
+    world.run(3000);
+    let later = world.recovery(|_| {});
+    await_done(&mut world, &later);
+    world.kill_replica(4);
+    world.run(3000);
+    let answer = world.submit(&earlier, 10);
+    assert!(matches!(answer, Answer::Refused(_)), "it is carried out");
+}
+
 /// An empty registry has the format at which the cluster began.
 #[test]
 fn nor_does_it_take_its_place_below_format_4() {
