@@ -12,7 +12,7 @@ A model tester found two gaps on real processes, and seed 41071 the second too. 
 An ended recovery now counts by its branch. Below format 4 the log must stay as older replicas apply it, so the leader proposes such orders one at a time, and leaves out an earlier one.
 
 A third tester showed that the fix itself could lose a write: an admin whose clock was a minute fast abandoned `--accept-loss`, and the plain order that followed passed for the earlier. A plain order now always takes over from a recovery under way.
-So the seeds' own case is back: a late plain order can replace an `--accept-loss`, which then has to be given again. That only waits, and the simulator's admin does so. No tester has tried this last change.
+So the seeds' own case is back: a late plain order can replace an `--accept-loss`, which then has to be given again. That only waits, and the simulator's admin does so.
 
 **What is left.** Clocks decide, so a wrong one lets an abandoned `--accept-loss` through as before. The tester showed that with one replica five minutes slow: the order ran after the later had ended, and stopped service for 5 to 7 s: `known_issue_it_follows_one_that_has_ended_beside_a_slow_clock`.
 

@@ -14,7 +14,11 @@ the replica's log and shelf, and the audit trail. If the volume no longer works,
 so a plain restart went back to the folder beneath. A model tester showed both. Nothing tells where the next start will be, so a server moves back to the folder that it began in.
 
 **The second took any folder on an earlier mount for the bare one.** A model tester moved `data/` off its volume under running servers, with `cp -a`, `umount -l` and `mv`. They stayed in the volume, and a restart served the old password.
-Nothing can fill a folder while a volume covers it. So one that has files, and has changed since the server settled, is now judged like any newcomer. That goes by the host's clock, and misses a link that is turned to an older copy. No tester has tried it.
+Nothing can fill a folder while a volume covers it. So one that has files, and has changed since the server settled, is now judged like any newcomer. That goes by the host's clock.
+
+**The third is no better than a guess,** as the next model tester showed, and both cases are open. A link that is turned to an empty folder or an older copy is not followed, which it was before any of these fixes.
+And one file that is put in the bare mount point draws the server beneath: `known_issue_a_file_put_in_a_bare_mount_point_draws_servers_beneath`. The fixes stay, since a volume that is merely detached is the likelier case.
+No rule can tell where the next start will be. A next try should refuse to acknowledge anything while that is unclear, as 0.3.0 did, and choose neither folder.
 
 **Not taken.** Comparing devices. A bind mount has the same one as its mount point, and a new volume, to which the server must move, has another too.
 

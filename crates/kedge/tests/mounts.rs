@@ -298,6 +298,29 @@ fn servers_move_to_copies_that_take_the_place_of_their_mount_points() {
     assert_eq!(first_answer(&cluster), "true");
 }
 
+/// A known issue: see the README. It runs in a process of its own, so it asserts the failure.
+#[test]
+fn known_issue_a_file_put_in_a_bare_mount_point_draws_servers_beneath() {
+    if !may_mount("known_issue_a_file_put_in_a_bare_mount_point_draws_servers_beneath") {
+        return;
+    }
+    let mut cluster = Cluster::start();
+    lose_power(&mut cluster, |server| {
+        replace(server, ["volume", "beneath"]);
+        bind(server);
+    });
+    put(&cluster, "old");
+    let all = servers(&cluster);
+    for server in &all {
+        detach(server);
+        fs::write(server.data.join("not-mounted"), "").unwrap();
+    }
+    wait_until("the bug to show: a log beneath", || {
+        cluster.curl("demo", 0).put("name", "true");
+        all.iter().any(|it| it.data.join("registry.log").exists())
+    });
+}
+
 fn bind(server: &Server) {
     bind_as(server, "volume");
 }
