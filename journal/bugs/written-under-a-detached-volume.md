@@ -16,8 +16,8 @@ so a plain restart went back to the folder beneath. A model tester showed both. 
 **The second took any folder on an earlier mount for the bare one.** A model tester moved `data/` off its volume under running servers, with `cp -a`, `umount -l` and `mv`. They stayed in the volume, and a restart served the old password.
 Nothing can fill a folder while a volume covers it. So one that has files, and has changed since the server settled, is now judged like any newcomer. That goes by the host's clock.
 
-**The third is no better than a guess,** as the next model tester showed, and both cases are open. A link that is turned to an empty folder or an older copy is not followed, which it was before any of these fixes.
-And one file that is put in the bare mount point draws the server beneath: `known_issue_a_file_put_in_a_bare_mount_point_draws_servers_beneath`. The fixes stay, since a volume that is merely detached is the likelier case.
+**The third is no better than a guess,** as the next model tester showed. A link that was turned to an empty folder or an older copy was not followed, which it had been before any of these fixes. A path that now leads to another place is no longer taken for bare. No tester has tried that.
+**Still open:** one file that is put in the bare mount point draws the server beneath: `known_issue_a_file_put_in_a_bare_mount_point_draws_servers_beneath`. The fixes stay, since a volume that is merely detached is the likelier case.
 No rule can tell where the next start will be. A next try should refuse to acknowledge anything while that is unclear, as 0.3.0 did, and choose neither folder.
 
 **Not taken.** Comparing devices. A bind mount has the same one as its mount point, and a new volume, to which the server must move, has another too.
@@ -28,5 +28,5 @@ An audit export reads by the path, so it misses a detached volume's records unti
 
 **Cost.** One open folder for each user of it. No format changes.
 
-**Tests.** `nothing_is_written_under_the_mount_point_of_a_volume_that_is_detached` and the two after it, in `kedge/tests/mounts.rs`. They need a mount namespace, and say so where they get none.
-The last at first waited for a checkpoint on every node, and failed one run in ten: a node that starts again on the copy needs none.
+**Tests.** `nothing_is_written_under_the_mount_point_of_a_volume_that_is_detached` and the three after it, in `kedge/tests/mounts.rs`. They need a mount namespace, and say so where they get none.
+The third at first waited for a checkpoint on every node, and failed one run in ten: a node that starts again on the copy needs none.

@@ -31,6 +31,8 @@ struct Used {
     /// All that there were then.
     mounts: BTreeMap<u64, String>,
     since: SystemTime,
+    /// Its path, without links.
+    place: Option<PathBuf>,
     warning: Once,
 }
 
@@ -63,9 +65,11 @@ impl Home {
             let has_left = used
                 .mount
                 .is_some_and(|it| then.get(&it).is_some_and(|was| now.get(&it) != Some(was)));
+            let places = self.path.canonicalize().ok().zip(used.place.as_ref());
             let is_new = found.as_ref().map(|it| is_filled_since(it, used.since));
             let is_bare = mount.is_some_and(|it| now.get(&it) == then.get(&it))
-                && is_new.transpose()? != Some(true);
+                && is_new.transpose()? != Some(true)
+                && places.is_none_or(|(now, then)| now == *then);
             // † What is written under a mount point is hidden as soon as its volume is back.
             if is_bare && has_left {
                 used.warning.call_once(|| {
@@ -93,6 +97,7 @@ impl Home {
                 mount: mount_of(folder),
                 mounts: mounts().unwrap_or_default(),
                 since: SystemTime::now(),
+                place: self.path.canonicalize().ok(),
                 warning: Once::new(),
                 folder: Folder(folder.0.try_clone()?),
                 identity,

@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::{env, fs, path::Path, process::Command, thread, time::Duration};
+use std::{env, fs, os::unix::fs::symlink, path::Path, process::Command, thread, time::Duration};
 
 use common::{Cluster, Run, Server, signal, wait_for, wait_until};
 use rustix::process::Signal;
@@ -292,6 +292,33 @@ fn servers_move_to_copies_that_take_the_place_of_their_mount_points() {
         detach(&server);
         fs::rename(server.data.with_file_name("copy"), &server.data).unwrap();
     }
+    put(&cluster, "true");
+    cluster.await_safe();
+    lose_power(&mut cluster, |_| {});
+    assert_eq!(first_answer(&cluster), "true");
+}
+
+#[test]
+fn servers_follow_a_link_that_is_turned_away_from_a_detached_volume() {
+    if !may_mount("servers_follow_a_link_that_is_turned_away_from_a_detached_volume") {
+        return;
+    }
+    let mut cluster = Cluster::start();
+    put(&cluster, "old");
+    copy_as(&cluster, "copy");
+    lose_power(&mut cluster, |server| {
+        let [volume, point] = ["volume", "point"].map(|it| server.data.with_file_name(it));
+        fs::rename(&server.data, volume).unwrap();
+        fs::create_dir(point).unwrap();
+        symlink("point", &server.data).unwrap();
+        bind(server);
+    });
+    assert_eq!(first_answer(&cluster), "old");
+    while_paused(&servers(&cluster), |server| {
+        detach(server);
+        fs::remove_file(&server.data).unwrap();
+        symlink("copy", &server.data).unwrap();
+    });
     put(&cluster, "true");
     cluster.await_safe();
     lose_power(&mut cluster, |_| {});
