@@ -401,6 +401,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Suspended replicas left time behind for good](bugs/suspended-replicas-left-time-behind.md)
 - [Sweeps of expiries slow other apps, and make none late](bugs/sweeps-of-expiries-slow-others.md)
 - [The shipped HAProxy file never failed over to another region](bugs/the-balancer-never-went-abroad.md)
+- [The tests' fake beacon died of a stray datagram](bugs/the-fake-beacon-died-of-a-stray-datagram.md)
 - [A cut-off node lost its last refusal over HTTP/2](bugs/the-last-refusal-over-http2-was-lost.md)
 - [The last acknowledged write went when the registry went back a moment](bugs/the-last-write-before-a-power-loss.md)
 - [Replacing the only replica lost every later root](bugs/the-only-replica-was-replaced.md)

@@ -42,8 +42,10 @@ impl Cluster {
         };
         tokio::spawn(async move {
             while let Ok((_, client)) = socket.recv_from(&mut datagram).await {
-                let reply = answer(Query::decode(&datagram).unwrap());
-                let _ = socket.send_to(&reply, client).await;
+                // Clients also try UDP at their nodes' TCP ports, one of which may have this number.
+                if let Some(query) = Query::decode(&datagram) {
+                    let _ = socket.send_to(&answer(query), client).await;
+                }
             }
         });
         seed
