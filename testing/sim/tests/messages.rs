@@ -1,6 +1,7 @@
 //! Released layouts are frozen: each kind of message that an earlier release sent reads and writes the same.
 
 use kedge_core::{
+    frames::{ReplyFrame, RequestFrame},
     session::{ToNode, ToRegistry},
     wire,
 };
@@ -9,9 +10,9 @@ use kedge_registry::{
     PeerMessage,
     admin::{Reply, Request},
 };
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 
-fn written_again<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<Vec<u8>> {
+fn written_again<'a, T: Serialize + Deserialize<'a>>(bytes: &'a [u8]) -> Option<Vec<u8>> {
     Some(wire::encode(&wire::decode::<T>(bytes).ok()?))
 }
 
@@ -21,6 +22,7 @@ fn each_message_of_an_earlier_release_keeps_its_bytes() {
         include_str!("releases/0.1.0.txt"),
         include_str!("releases/0.2.0.txt"),
         include_str!("releases/0.3.0.txt"),
+        include_str!("releases/0.4.0.txt"),
     ];
     for line in releases.into_iter().flat_map(str::lines) {
         let (kind, bytes) = line.split_once(' ').unwrap();
@@ -32,6 +34,8 @@ fn each_message_of_an_earlier_release_keeps_its_bytes() {
             "PeerMessage" => written_again::<PeerMessage>(&bytes),
             "Request" => written_again::<Request>(&bytes),
             "Reply" => written_again::<Reply>(&bytes),
+            "RequestFrame" => written_again::<RequestFrame>(&bytes),
+            "ReplyFrame" => written_again::<ReplyFrame>(&bytes),
             _ => panic!("{kind} is no kind of message"),
         };
         assert!(again == Some(bytes), "{line}");

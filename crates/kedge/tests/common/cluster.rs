@@ -66,14 +66,16 @@ impl Cluster {
     }
 
     pub fn with(arguments: &[&str]) -> Self {
-        let mut cluster = Self::launch(arguments);
-        cluster.await_manifest();
-        cluster
+        Self::of_release_with(KEDGE.as_ref(), arguments)
     }
 
     /// Like [`Self::start`], made and run by another `kedge`.
     pub fn of_release(executable: &Path) -> Self {
-        let mut cluster = Self::launch_as(executable, &["--nodes", "3"]);
+        Self::of_release_with(executable, &["--nodes", "3"])
+    }
+
+    pub fn of_release_with(executable: &Path, arguments: &[&str]) -> Self {
+        let mut cluster = Self::launch_as(executable, arguments);
         cluster.await_manifest();
         cluster
     }

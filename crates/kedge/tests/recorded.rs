@@ -1,0 +1,83 @@
+//! A cluster that has used every stored feature of its release gives the same answers in every later one.
+//!
+//! `recorded/` has an archive for each: a `kedge dev` folder after a power cut, a chain of backups,
+//! and the release's own answers to some questions. Their keys protect nothing.
+
+mod common;
+#[path = "recorded/questions.rs"]
+mod questions;
+#[path = "recorded/record.rs"]
+mod record;
+
+use std::{fs, process::Command};
+
+use common::{Cluster, KEDGE, Run, archive, wait_until};
+use questions::{Asker, Known, archive_of};
+use rustix::process::Signal;
+use serde_json::json;
+
+fn opens_whole(release: &str) {
+    let cluster = archive::open(&archive_of(release));
+    let known = Known::read(&cluster);
+    let asker = Asker::new(KEDGE.as_ref(), &cluster);
+    asker.must_answer(&known.data);
+    asker.must_answer(&known.access);
+    asker.must_still_list(&known.records);
+    for node in 0..cluster.manifest.nodes.len() {
+        assert_eq!(cluster.curl("demo", node).get("last").ok(), "write");
+    }
+
+    let written = cluster.curl("demo", 0).put("new", "x").json();
+    assert!(written["version"].as_u64().unwrap() > known.last_version);
+    let order = |profile| asker.run(profile, "app create later", b"");
+    assert_eq!(order("dismissed.toml").code, Some(1));
+    order("second.toml").ok();
+    let rotated = |profile, line| asker.run(profile, line, b"").ok();
+    rotated("second.toml", "secret rotate");
+    rotated("dev/apps/demo.toml", "keys rotate cards");
+    wait_until("a new generation", || {
+        let newest = json!({"path": "db", "generation": "newest"}).to_string();
+        let key = (cluster.curl("demo", 0)).request("POST", "/v1/derive", &[], newest.as_bytes());
+        key.json()["generation"].as_u64() > Some(known.last_generation)
+    });
+}
+
+fn backups_restore(release: &str) {
+    let mut cluster = Cluster::start();
+    cluster.dev.stop(Signal::TERM);
+    fs::remove_dir_all(cluster.path("dev")).unwrap();
+    let (unpack, files) = (["--no-same-owner", "-xzf"], ["known.json", "backups"]);
+    archive::tar(&cluster, &unpack, &archive_of(release), &files);
+    // One share is the old release's, and one is made now.
+    for line in [
+        "backup share full more --key b.key --out b.share",
+        "backup verify full more --share a.share --share b.share",
+        "restore full more --share a.share --share b.share --dev ../dev",
+    ] {
+        let mut kedge = Command::new(KEDGE);
+        kedge.current_dir(cluster.path("backups"));
+        kedge.args(line.split(' ')).run().ok();
+    }
+    cluster.run_again(KEDGE);
+    Asker::new(KEDGE.as_ref(), &cluster).must_answer(&Known::read(&cluster).data);
+}
+
+#[test]
+fn the_cluster_of_0_3_0_opens_whole() {
+    opens_whole("0.3.0");
+}
+
+#[test]
+fn the_cluster_of_0_4_0_opens_whole() {
+    opens_whole("0.4.0");
+}
+
+#[test]
+fn the_backups_of_0_3_0_restore() {
+    backups_restore("0.3.0");
+}
+
+#[test]
+fn the_backups_of_0_4_0_restore() {
+    backups_restore("0.4.0");
+}

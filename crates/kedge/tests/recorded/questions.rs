@@ -1,0 +1,137 @@
+//! Questions to a cluster, and the answers that a release gave to them.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::common::{Cluster, Curl, Ran, Run, Running, wait_until};
+
+pub const DEMO: &str = "dev/apps/demo.toml";
+
+pub fn archive_of(release: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/recorded/{release}.tar.gz"))
+}
+
+/// `known.json`
+#[derive(Default, Serialize, Deserialize)]
+pub struct Known {
+    /// A restored cluster answers these too.
+    pub data: Vec<(Question, Value)>,
+    /// These are asked with the old cluster's own certificates.
+    pub access: Vec<(Question, Value)>,
+    /// Lists to which an upgrade may add.
+    pub records: Vec<(Question, Value)>,
+    pub last_version: u64,
+    pub last_generation: u64,
+}
+
+impl Known {
+    pub fn read(cluster: &Cluster) -> Self {
+        serde_json::from_slice(&fs::read(cluster.path("known.json")).unwrap()).unwrap()
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Question {
+    Command {
+        profile: String,
+        line: String,
+        input: String,
+    },
+    /// A path of Vault's interface, under `/v1/`.
+    Vault(String),
+}
+
+/// One release's command and agent, in a cluster's folder.
+pub struct Asker {
+    executable: PathBuf,
+    folder: PathBuf,
+    pub agent: Curl,
+    _agent: Running,
+}
+
+impl Asker {
+    pub fn new(executable: &Path, cluster: &Cluster) -> Self {
+        let (mut command, socket) = (Command::new(executable), cluster.path("agent.sock"));
+        command.arg("--profile").arg(cluster.path(DEMO));
+        command.args(["agent", "--socket"]).arg(&socket);
+        let running = Running::start(&mut command, &cluster.path("agent.log"));
+        let agent = Curl::through(&socket);
+        wait_until("the agent", || agent.derive("db").status == 200);
+        Self {
+            executable: executable.into(),
+            folder: cluster.path(""),
+            agent,
+            _agent: running,
+        }
+    }
+
+    pub fn run(&self, profile: &str, line: &str, input: &[u8]) -> Ran {
+        let mut command = Command::new(&self.executable);
+        command.current_dir(&self.folder);
+        command.args(["--profile", profile]).args(line.split(' '));
+        command.feed(input)
+    }
+
+    pub fn ask(&self, question: &Question) -> Value {
+        match question {
+            Question::Command {
+                profile,
+                line,
+                input,
+            } => {
+                let ran = self.run(profile, &format!("--json {line}"), input.as_bytes());
+                let printed = serde_json::Deserializer::from_slice(&ran.stdout).into_iter();
+                let printed: Vec<Value> = printed.map(Result::unwrap).collect();
+                json!({"code": ran.code, "printed": printed})
+            }
+            Question::Vault(path) => {
+                let answer = self.agent.request("GET", &format!("/v1/{path}"), &[], b"");
+                json!({"status": answer.status, "data": answer.json()["data"]})
+            }
+        }
+    }
+
+    pub fn must_answer(&self, known: &[(Question, Value)]) {
+        self.compare(known, Lists::Same);
+    }
+
+    pub fn must_still_list(&self, known: &[(Question, Value)]) {
+        self.compare(known, Lists::MayGrow);
+    }
+
+    fn compare(&self, known: &[(Question, Value)], lists: Lists) {
+        assert!(!known.is_empty());
+        for (question, then) in known {
+            let now = self.ask(question);
+            let is_kept = keeps(&now, then, lists);
+            assert!(is_kept, "{question:?} gave\n{then}\nand now gives\n{now}");
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Lists {
+    Same,
+    MayGrow,
+}
+
+/// A later release may add fields.
+fn keeps(now: &Value, then: &Value, lists: Lists) -> bool {
+    match (now, then) {
+        (Value::Object(_), Value::Object(then)) => {
+            then.iter().all(|(key, it)| keeps(&now[key], it, lists))
+        }
+        (Value::Array(now), Value::Array(then)) => {
+            let mut rest = now.iter();
+            (lists == Lists::MayGrow || now.len() == then.len())
+                && then.iter().all(|it| rest.any(|now| keeps(now, it, lists)))
+        }
+        _ => now == then,
+    }
+}
