@@ -21,8 +21,9 @@ impl Format {
     pub const V2: Self = Self(2);
     pub const V3: Self = Self(3);
     pub const V4: Self = Self(4);
+    pub const V5: Self = Self(5);
     /// This release reads every format up to this one.
-    pub const NEWEST: Self = Self::V4;
+    pub const NEWEST: Self = Self::V5;
 
     /// Those that this release reads, oldest first.
     pub fn all() -> impl Iterator<Item = Self> {
@@ -120,6 +121,7 @@ macro_rules! since {
 since!(since_2, Format::V2);
 since!(since_3, Format::V3);
 since!(since_4, Format::V4);
+since!(since_5, Format::V5);
 
 fn write_since<T, S>(since: Format, value: &T, serializer: S) -> Result<S::Ok, S::Error>
 where

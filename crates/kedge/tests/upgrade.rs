@@ -256,7 +256,7 @@ fn roll_back_and_forth_and_raise(old: &Old) {
         let refused = wait_for("the replicas to ask the authority again", || {
             Some(raise(cluster)).filter(|it| !it.stderr.contains("the authority at"))
         });
-        refused.fails(1, "not known to read format 4");
+        refused.fails(1, "not known to read format 5");
         roll(cluster, &[4], new);
         assert_eq!(cluster.status()["format"], old.format);
         let names_risks = |cluster: &Cluster| {
@@ -267,12 +267,12 @@ fn roll_back_and_forth_and_raise(old: &Old) {
         wait_for("the raise", || {
             (raise(cluster).code == Some(0)).then_some(())
         });
-        assert_eq!(cluster.status()["format"], 4);
+        assert_eq!(cluster.status()["format"], 5);
         assert!(!names_risks(cluster));
         await_progress();
         check_facts(cluster);
 
-        for (index, saying) in [(0, "can't read this cluster's format"), (1, "has format 4")] {
+        for (index, saying) in [(0, "can't read this cluster's format"), (1, "has format 5")] {
             await_log(&restart_as(cluster, index, &old.executable), saying);
             await_progress();
             restart_as(cluster, index, new);
@@ -310,7 +310,7 @@ fn the_last_releases_clients_work_with_a_new_cluster() {
 
 fn use_a_new_cluster(old: &Old) {
     let mut cluster = Cluster::start();
-    assert_eq!(cluster.status()["format"], 4);
+    assert_eq!(cluster.status()["format"], 5);
     under_load(old, &mut cluster, |cluster, _| {
         let derive = |mut kedge: Command| kedge.args(["derive", "db/main"]).run().ok();
         let profile = &cluster.manifest.apps["demo"].profile;

@@ -39,7 +39,7 @@ pub fn run(seed: u64) -> Report {
         },
     };
     // The promises hold from the raise on.
-    let format = [Format::V3, Format::NEWEST][usize::from(!rng.random_ratio(1, 4))];
+    let format = [Format::V4, Format::NEWEST][usize::from(!rng.random_ratio(1, 4))];
     let mut stage = Stage::new(World::at_format(layout, format, rng));
     let violation = violation_in(|| play(&mut stage));
     let world = &mut stage.world;

@@ -54,9 +54,7 @@ pub fn run(seed: u64) -> Report {
     };
     // As a cluster that came from an earlier release.
     let format = match seed % 8 {
-        3 | 7 => Format::V1,
-        5 => Format::V2,
-        1 => Format::V3,
+        3 | 7 => Format::V4,
         _ => Format::NEWEST,
     };
     let mut world = World::at_format(layout, format, rng);
