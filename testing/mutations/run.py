@@ -147,9 +147,7 @@ def mutate(file: str, mutations: list[Mutation]) -> str:
     return text
 
 
-def build(
-    mutations: list[Mutation], scratch: Path, packages: set[str]
-) -> dict[str, Binary]:
+def write_copy(mutations: list[Mutation], scratch: Path) -> None:
     by_file = defaultdict(list)
     for it in mutations:
         by_file[it.file].append(it)
@@ -168,20 +166,27 @@ def build(
     for stale in rust_files(scratch):
         if not (ROOT / stale.relative_to(scratch)).exists():
             stale.unlink()
-    command = ["cargo", "nextest", "list", "--message-format=json", "--cargo-quiet"]
-    # The lab's tests run the command.
-    packages = packages | {"kedge"} if "kedge-lab" in packages else packages
-    command += [f"--package={package}" for package in sorted(packages)]
+
+
+def cargo(arguments: list[str], scratch: Path) -> str:
     # Never the repository's own target folder: these executables have the switches.
-    command.append(f"--target-dir={scratch / 'target'}")
+    command = ["cargo", *arguments, f"--target-dir={scratch / 'target'}"]
     built = subprocess.run(
         command, cwd=scratch, text=True, capture_output=True, check=False
     )
     if built.returncode != 0:
         sys.exit(f"{built.stderr}\nthe mutated copy in {scratch} does not build")
+    return built.stdout
+
+
+def build(scratch: Path, packages: set[str]) -> dict[str, Binary]:
+    arguments = ["nextest", "list", "--message-format=json", "--cargo-quiet"]
+    # The lab's tests run the command.
+    packages = packages | {"kedge"} if "kedge-lab" in packages else packages
+    arguments += [f"--package={package}" for package in sorted(packages)]
     return {
         name: Binary(suite["binary-path"], suite["cwd"], list(suite["testcases"]))
-        for name, suite in json.loads(built.stdout)["rust-suites"].items()
+        for name, suite in json.loads(cargo(arguments, scratch))["rust-suites"].items()
     }
 
 
@@ -221,7 +226,7 @@ def search(chosen: list[Mutation], binaries: dict[str, Binary], jobs: int) -> No
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("command", choices=["run", "search", "check"])
+    parser.add_argument("command", choices=["run", "search", "check", "compile"])
     parser.add_argument(
         "names", nargs="*", help="only the mutations whose names start so"
     )
@@ -239,15 +244,19 @@ def main() -> None:
         parser.error("search needs --in PACKAGE")
 
     problems = check(mutations) if options.command == "check" else misplaced(mutations)
+    if problems or options.command == "check":
+        sys.exit("\n".join(problems) or None)
     scratch = options.scratch.resolve()
-    if options.command == "search" and not problems:
-        search(chosen, build(mutations, scratch, set(options.packages)), options.jobs)
-    elif options.command == "run" and not problems:
+    write_copy(mutations, scratch)
+    if options.command == "compile":
+        cargo(["check", "--workspace", "--all-targets", "--keep-going"], scratch)
+    elif options.command == "search":
+        search(chosen, build(scratch, set(options.packages)), options.jobs)
+    else:
         chosen = [it for it in chosen if it.caught_by]
         packages = {re.split("[ :]", it.caught_by)[0] for it in chosen}
-        problems = run(chosen, build(mutations, scratch, packages), options.jobs)
-    if problems:
-        sys.exit("\n".join(problems))
+        problems = run(chosen, build(scratch, packages), options.jobs)
+        sys.exit("\n".join(problems) or None)
 
 
 if __name__ == "__main__":
