@@ -136,14 +136,14 @@ pub enum Message {
         writes: Vec<Forwarded>,
         hops: u8,
     },
-    /// To the sequencer, at format 2: the sender's disk is short, and has room for this many bytes.
+    /// To the sequencer: the sender's disk is short, and has room for this many bytes.
     Room(u64),
     /// From the sequencer to a far region's first relay: the acks of the sequencer's own region.
     HomeAcks {
         term: u64,
         groups: Vec<AckGroup>,
     },
-    /// To the sequencer, at format 3: the sender holds writes back for want of [`Credit`].
+    /// To the sequencer: the sender holds writes back for want of [`Credit`].
     WantsCredit,
 }
 

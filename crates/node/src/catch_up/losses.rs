@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{
-    format::Format,
     ids::IncarnationId,
     log::{ERA_LEAP, ERA_SHIFT},
     view::{Slot, SlotState, View},
@@ -140,14 +139,8 @@ fn is_proof(lacking: &[IncarnationId], ledger: &Ledger, view: &View) -> bool {
             && !ledger.lacks_anchored()
     };
     let counted = members(view).filter(|it| !is_given_up(it));
-    // † Before format 4 an ack can't tell of a write-off, which would end the removal of what may be the last holder.
-    let is_awaited = |it: &Slot| {
-        view.format < Format::V4 && it.leaving && !view.policy.banned_platforms.contains(&it.node)
-    };
-    let is_anyone_awaited = counted.clone().any(|it| is_awaited(it) && !lacks(&it));
     // † A minority that is cut off must not call a value lost, and vouch for a state without it.
-    let is_majority = 2 * counted.clone().filter(lacks).count() > counted.count();
-    is_majority && !is_anyone_awaited
+    2 * counted.clone().filter(lacks).count() > counted.count()
 }
 
 /// Whether the admins have given up what silent nodes have, since the newest block was made.

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use kedge_core::format::Format;
 use kedge_store::{CopyReply, CopyRequest, Unpacked};
 
 use super::{
@@ -65,12 +64,8 @@ impl Pieces {
             return;
         };
         let store = &mut ledger.store;
-        if cx.view.format >= Format::V2 {
-            store.allow_spans();
-        }
-        if cx.view.format >= Format::V4 {
-            store.allow_twin_frames();
-        }
+        store.allow_spans();
+        store.allow_twin_frames();
         while self.unpacking < MAX_UNPACKING
             && let Some(at) = (self.early.iter()).position(|(_, it)| it.head().height <= height)
         {

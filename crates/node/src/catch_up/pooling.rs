@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kedge_core::{format::Format, ids::IncarnationId, seats::Seat, view::SlotState};
+use kedge_core::{ids::IncarnationId, seats::Seat, view::SlotState};
 use kedge_store::{CopyReply, CopyRequest, Pool};
 use rand::seq::IteratorRandom;
 
@@ -32,7 +32,7 @@ struct Attempt {
 
 impl Pooling {
     pub fn advance(&mut self, ledger: &mut Ledger, peers: &mut Peers, cx: &mut Context) {
-        let may_pool = cx.view.format >= Format::V3 && cx.is_member();
+        let may_pool = cx.is_member();
         let height = (ledger.height()).filter(|_| may_pool && !ledger.store.has_all_records());
         let Some(height) = height else {
             return *self = Self::default();

@@ -5,10 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kedge_core::{
-    format::Format,
-    log::{Block, Head},
-};
+use kedge_core::log::{Block, Head};
 
 use super::peers::Peers;
 use crate::{
@@ -40,7 +37,7 @@ impl Replay {
         let last = ledger.highest_anchored()?;
         let most = ledger.store.run_blocks();
         let is_far = last > anchored.height + most / 2 && blocks.last()?.head() == anchored;
-        if !is_far || cx.view.format < Format::V2 {
+        if !is_far {
             return None;
         }
         tracing::info!(from = anchored.height, to = last, "replaying blocks");

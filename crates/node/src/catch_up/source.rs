@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kedge_core::{format::Format, ids::IncarnationId, log::Head};
+use kedge_core::{ids::IncarnationId, log::Head};
 
 use super::{
     blocks::Reading,
@@ -113,7 +113,7 @@ impl Source {
                     Err(secret.seal_for(process, nonce, cx).map(Answer::Secret))
                 }
                 (Ask::Blocks { applied, tip }, Some(ledger)) => {
-                    let reading = Reading::new(ledger, head, [applied, tip], view.format);
+                    let reading = Reading::new(ledger, head, [applied, tip]);
                     match reading.needs_disk() {
                         true => Ok(Lookup::Blocks(Box::new(reading))),
                         false => Err(reading.answer()),
@@ -157,10 +157,9 @@ impl Source {
 
 impl Reading {
     /// `confirmed` is the height of the newest confirmed head.
-    fn new(ledger: &Ledger, confirmed: u64, [applied, tip]: [Head; 2], format: Format) -> Self {
+    fn new(ledger: &Ledger, confirmed: u64, [applied, tip]: [Head; 2]) -> Self {
         let own = ledger.applied().height;
-        let is_far =
-            own > tip.height.saturating_add(ledger.store.run_blocks() / 2) && format >= Format::V2;
+        let is_far = own > tip.height.saturating_add(ledger.store.run_blocks() / 2);
         let bytes = if is_far { SAMPLE_BYTES } else { ANSWER_BYTES };
         let run = |start: Head| {
             let first = start.height.saturating_add(1);

@@ -6,7 +6,6 @@ use kedge_core::{
     attest::Attestation,
     audit::AuditKey,
     crypto::SecretKey,
-    format::Format,
     guard::Guard,
     session::{Admission, Registration, ToRegistry},
     status::Refusal,
@@ -144,7 +143,7 @@ impl Enrolment {
         // Its certificate was dated by a time that the admins may since have corrected.
         let moved = Duration::from_millis(cx.gate.time_ms().abs_diff(self.admitted_ms));
         let age = moved.max(cx.now.saturating_sub(self.admitted_at));
-        let is_stale = cx.view.format >= Format::V3 && age >= RENEWAL;
+        let is_stale = age >= RENEWAL;
         let is_certified = self.certified_by >= cx.view.policy.custody.roots.newest();
         if self.refusal.is_none() && has_keys && is_certified && !is_stale {
             self.replica = None;

@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use kedge_core::{
-    format::Format,
     seats::Seat,
     status::{DiskSpace, of_most},
     view::SlotState,
@@ -62,18 +61,17 @@ impl Node {
         self.cx.gate.counters.disk_room.store(room, Relaxed);
         let used = self.disks.own.map_or(0, |it| it.used);
         self.cx.gate.counters.disk_used.store(used, Relaxed);
-        let is_shared = self.cx.view.format >= Format::V2;
         if let Some(DiskSpace { room, .. }) = self.disks.own.filter(DiskSpace::may_refuse) {
             self.on_room(self.cx.seat, room);
             let sequencer = self.knowledge.stamp.sequencer;
-            if let Some(sequencer) = sequencer.filter(|it| is_shared && *it != self.cx.me) {
+            if let Some(sequencer) = sequencer.filter(|it| *it != self.cx.me) {
                 self.cx.send_to(&sequencer, Message::Room(room));
             }
         }
         let (disks, now) = (&mut self.disks, self.cx.now);
         disks.full_at.retain(|_, (_, at)| now < *at + HEARD_FOR);
         let full_at = |seat: &Seat| disks.full_at.get(seat).map(|(count, _)| *count);
-        disks.limit = if is_shared && !disks.full_at.is_empty() {
+        disks.limit = if !disks.full_at.is_empty() {
             let slots = &self.cx.view.slots;
             let members = slots.iter().filter(|(_, it)| it.state == SlotState::Member);
             let prompt = self.relay.prompt();
@@ -82,8 +80,7 @@ impl Node {
             let counts = storing.map(|(seat, _)| full_at(seat).unwrap_or(u64::MAX));
             of_most(counts.collect(), members.count())
         } else {
-            // At format 1, the sequencer's disk stands for all.
-            self.cx.seat.as_ref().and_then(full_at)
+            None
         };
     }
 }

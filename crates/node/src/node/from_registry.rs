@@ -8,7 +8,6 @@ use std::{
 use kedge_core::{
     branches::are_near,
     carry::CarriedBlock,
-    format::Format,
     session::{Confirmed, Stamp, ToNode, ToRegistry},
     status::Refusal,
     view::{View, ViewUpdate},
@@ -83,7 +82,7 @@ impl Node {
             ToNode::Denied(refusal) => {
                 self.knowledge.is_disputed = false;
                 // † Without a slot it gets no confirm, so it leaves the check to the registry.
-                if refusal == Refusal::Waiting && self.knowledge.format() >= Format::V4 {
+                if refusal == Refusal::Waiting {
                     for seen in self
                         .knowledge
                         .marks(&self.known())
@@ -215,10 +214,7 @@ impl Node {
             false => self.catch_up.turns_to_registry(cx),
         };
         if is_due {
-            let ask = match cx.view.format >= Format::V2 {
-                true => ToRegistry::FetchCarriedAbove(applied),
-                false => ToRegistry::FetchCarried,
-            };
+            let ask = ToRegistry::FetchCarriedAbove(applied);
             cx.tell_registry(self.replicas.best(cx.now), ask);
         }
     }

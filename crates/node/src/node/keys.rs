@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use kedge_core::{format::Format, guard::Guard, ids::IncarnationId, keying::Keying};
+use kedge_core::{guard::Guard, ids::IncarnationId, keying::Keying};
 
 use super::Node;
 use crate::{aside::start_empty, knowledge::Known};
@@ -31,7 +31,7 @@ impl Node {
                 return false;
             }
             Some(noted) if noted.covers(&keying) => {}
-            _ if keying.is_first() || view.format < Format::V4 => {}
+            _ if keying.is_first() => {}
             _ => note.set(keying, &mut self.cx),
         }
         if self.enrolment.write_as_in(&view, &self.setup) {

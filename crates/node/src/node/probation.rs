@@ -10,7 +10,7 @@ use super::Node;
 /// A stored block that it leaves unacknowledged for this long shows that it does not keep up.
 const ACK_WITHIN: Duration = Duration::from_secs(2);
 const HUNG_AFTER: Duration = Duration::from_secs(1);
-/// With a store that does not open. It doubles at each try, since before format 4 each may hold up anchors.
+/// With a store that does not open. It doubles at each try, since each takes a place in the join window.
 const STAY_OUT_FOR: Duration = Duration::from_secs(5);
 const MAX_DOUBLINGS: u32 = 5;
 

@@ -4,7 +4,6 @@
 use std::time::Duration;
 
 use kedge_core::{
-    format::Format,
     ids::IncarnationId,
     seats::Seats,
     session::{Links, Reach, ToRegistry},
@@ -103,11 +102,7 @@ impl Node {
         let period = match reaching.troubled_since {
             Some(since) if now < since + EAGER_FOR => EAGER_PERIOD,
             _ if is_troubled || is_needy => PERIOD,
-            _ if self.cx.view.format >= Format::V4
-                && self.relay.contacts.need_watching(&self.cx) =>
-            {
-                WATCHFUL_PERIOD
-            }
+            _ if self.relay.contacts.need_watching(&self.cx) => WATCHFUL_PERIOD,
             _ => CALM_PERIOD,
         };
         if reaching
@@ -157,10 +152,9 @@ impl Node {
     }
 
     /// † A node that would not acknowledge, or whose disk may yet show the registry to be behind,
-    /// makes no majority for another. From format 3 one whose store is still opening does for keys.
+    /// makes no majority for another. One whose store is still opening does for keys.
     fn is_company(&self) -> bool {
-        let is_for_keys = self.cx.view.format >= Format::V3 && self.is_disk_heeded;
-        self.cx.view.format >= Format::V2 && self.may_vote() && (self.is_checked() || is_for_keys)
+        self.may_vote() && (self.is_checked() || self.is_disk_heeded)
     }
 
     fn is_checked(&self) -> bool {

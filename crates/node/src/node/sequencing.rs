@@ -99,7 +99,6 @@ impl Node {
             let facts = Facts {
                 store: &ledger.store,
                 policy: &view.policy,
-                format: view.format,
                 disk_room: self.disks.room(&ledger.store),
                 receipts_since: self.receipts.since(),
                 large_batch_bytes: self.tuning.large_batch_bytes,
@@ -127,7 +126,7 @@ impl Node {
 
     fn begin_term(&mut self) {
         let stamp = self.knowledge.stamp;
-        // † Revoking a client begins a term at format 1, so no write is judged by a view from before it.
+        // † No write is judged by a view from before its term.
         if self.cx.view.epoch < self.knowledge.term_epoch {
             return;
         }

@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use kedge_core::{
     branches::Cause,
-    format::Format,
     status::{Refusal, Report, Served, Unheard, Waits},
     timing::OUT_OF_TOUCH,
     view::View,
@@ -137,9 +136,8 @@ impl Node {
     }
 
     pub(super) fn report(&self) -> Report {
-        let is_told = self.cx.view.format >= Format::V2;
-        let served = self.cx.gate.served.load_full().filter(|_| is_told);
-        let waits = self.ledger.as_ref().filter(|_| is_told).map(|it| Waits {
+        let served = self.cx.gate.served.load_full();
+        let waits = self.ledger.as_ref().map(|it| Waits {
             sync_ms: it
                 .usual_sync
                 .max(self.disks.syncing_for(self.cx.now))
@@ -147,26 +145,19 @@ impl Node {
             confirm_ms: self.rounds.usual().as_millis() as u64,
         });
         let store = self.ledger.as_ref().map(|it| &*it.store);
-        let store = store.filter(|_| self.cx.view.format >= Format::V4);
         // The registry takes these two, and a height, for a joiner's word that it stores blocks.
         let is_idle = self.probation.is_idle();
         let refusal = match &self.published.refusal {
             Some(Refusal::Copying | Refusal::CatchingUp) if is_idle => Some(Refusal::Opening),
             refusal => refusal.clone(),
         };
-        let is_format_4 = self.cx.view.format >= Format::V4;
-        let unheard = is_format_4.then(|| Unheard {
-            replicas: self.replicas.unheard(self.cx.now),
-            peers: self.relay.contacts.unheard(&self.cx),
-        });
         Report {
-            saved_epoch: if is_format_4 {
-                self.knowledge.saved_epoch
-            } else {
-                0
+            saved_epoch: self.knowledge.saved_epoch,
+            lacks_newest: self.published.seeds.lacks_newest(&self.cx.view),
+            unheard: Unheard {
+                replicas: self.replicas.unheard(self.cx.now),
+                peers: self.relay.contacts.unheard(&self.cx),
             },
-            lacks_newest: is_format_4 && self.published.seeds.lacks_newest(&self.cx.view),
-            unheard: unheard.unwrap_or_default(),
             served: served.map(|it| Box::new(Served::clone(&it))),
             waits: waits.unwrap_or_default(),
             refusal,
@@ -181,7 +172,7 @@ impl Node {
             clock_ms: self.cx.unix_ms,
             stalled_term: self.published.stalled_term,
             audit: self.cx.gate.audit_head.load().as_deref().copied(),
-            disk: (self.disks.own).filter(|_| self.cx.view.format >= Format::V2),
+            disk: self.disks.own,
         }
     }
 

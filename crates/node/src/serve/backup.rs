@@ -1,7 +1,7 @@
 //! A backup of this node's state, which leaves the process only sealed to the escrow holders.
 
 use kedge_backup::{Base, Label, Writer};
-use kedge_core::{branches::Mark, format::Format, ids::Nonce, trust::TrustRoot};
+use kedge_core::{branches::Mark, ids::Nonce, trust::TrustRoot};
 use kedge_store::Snapshot;
 use rand::CryptoRng;
 
@@ -47,12 +47,11 @@ impl Gate {
         let escrow = escrow.map_err(|why| format!("the escrow is not valid: {why}"))?;
         // † A recovery can bring back a record that the base no longer had.
         let base = base.filter(|it| it.era == view.era && it.version <= header.version);
-        let has_marks = view.format >= Format::V4;
         // † After a rollback of every machine, the base's versions have been given to other writes.
-        let is_ancestor = |it: &Base| it.mark.map_or(!has_marks, |it| view.descends_from(&it));
+        let is_ancestor = |it: &Base| it.mark.is_some_and(|it| view.descends_from(&it));
         let base = base.filter(is_ancestor);
         let label = Label {
-            mark: has_marks.then(|| Mark::of_block(&header)),
+            mark: Some(Mark::of_block(&header)),
             id: Nonce::random(rng),
             cluster: trust.cluster(),
             secret: secret.hash(),
@@ -62,11 +61,7 @@ impl Gate {
             time_ms: self.time_ms(),
             base: base.map(|it| it.id),
             escrow,
-            // An older label could not say that the backup lacks them.
-            lost_values: match view.format >= Format::V4 {
-                true => snapshot.leave_out_lost(),
-                false => 0,
-            },
+            lost_values: snapshot.leave_out_lost(),
         };
         let writer = Writer::new(&label, secret, view.policy.clone(), rng);
         Ok(Some(Backup {

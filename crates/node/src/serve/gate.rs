@@ -20,7 +20,6 @@ use kedge_core::{
     clock::{Span, in_doubt},
     derive::{DeriveRequest, Deriver},
     error::{Code, Error},
-    format::Format,
     generations::NEWEST,
     ids::{AppId, AppName, NodeId},
     lease::{Lease, Roster},
@@ -29,7 +28,7 @@ use kedge_core::{
     status::{Refusal, Served},
     timing::MAX_REGISTRY_SILENCE,
     view::View,
-    write::{Action, Write},
+    write::Write,
 };
 use kedge_store::{PastBlocks, Reader};
 
@@ -296,16 +295,7 @@ impl Gate {
     /// Makes a write ready for [`crate::Request::Write`], which also judges its caller.
     pub fn take_write(&self, write: Write) -> Result<TakenWrite, Error> {
         let standing = self.standing();
-        let (right, view) = standing.reading()?;
-        if matches!(write.action, Action::Key(_)) && view.format < Format::V3 {
-            let why = "named keys need format 3, and an admin's `kedge format raise`; nothing was changed";
-            return Err(Error::new(Code::Invalid, why));
-        }
-        if matches!(write.action, Action::Revise(_)) && view.format < Format::V2 {
-            let why = "secrets have no history until an admin runs `kedge format raise`; nothing was changed";
-            return Err(Error::new(Code::Invalid, why));
-        }
-        TakenWrite::new(write, view.format, &right.digest_key)
+        TakenWrite::new(write, &standing.reading()?.0.digest_key)
     }
 
     /// Oldest first, and none until the node is admitted.

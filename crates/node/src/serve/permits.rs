@@ -2,9 +2,6 @@
 //!
 //! A lease also waits out a refusal that will pass. Its nonces go with each new try, so the round
 //! that brings the node back brings the lease, and no client's back-off outlasts an outage.
-//!
-//! Below format 4 a replica may be of a release that answers before cluster time has caught up with an
-//! outage. Reads then wait a moment for it. This node's clock only says when to wait.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -14,19 +11,15 @@ use std::{
 
 use kedge_core::{
     clock::Span,
-    format::Format,
     ids::Hash,
     lease::{Lease, MerkleTree, Roster},
     session::Stamp,
     status::Refusal,
-    timing::{CONFIRM_PATIENCE, MAX_REGISTRY_SILENCE},
+    timing::CONFIRM_PATIENCE,
     view::View,
 };
 
 use crate::{Permit, Reply, context::Context, serve::rounds::Rounds};
-
-/// Twice the step of cluster time. If it has not moved by then, it can't.
-const TIME_CATCHES_UP_IN: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Permits {
@@ -39,8 +32,6 @@ pub(crate) struct Permits {
     /// Those of the rounds that are out, oldest first.
     nonces: VecDeque<Nonces>,
     roster: Option<(Hash, Arc<Roster>)>,
-    /// The cluster time that a read first found far behind this node's clock, and when.
-    old_time: Option<(u64, Duration)>,
 }
 
 struct Waiter {
@@ -137,21 +128,12 @@ impl Permits {
         let lease = lease.filter(|(lease, (hash, _))| lease.terms.unverified().roster == *hash);
         let nonces = std::iter::from_fn(|| self.nonces.pop_front_if(|it| it.round <= round));
         let nonces = nonces.last().filter(|it| it.round == round);
-        let is_far_behind = cx.view.format < Format::V4
-            && Duration::from_millis(cx.unix_ms.saturating_sub(stamp.time_ms))
-                > MAX_REGISTRY_SILENCE;
-        self.old_time.take_if(|_| !is_far_behind);
         while let Some(mut waiter) = self.confirming.pop_front_if(|waiter| waiter.round <= round) {
-            let awaits_time = waiter.read && is_far_behind && {
-                // Its first move is the leap. If it is still behind after that, this node's clock is wrong.
-                let (time_ms, since) = *self.old_time.get_or_insert((stamp.time_ms, cx.now));
-                time_ms == stamp.time_ms && cx.now < since + TIME_CATCHES_UP_IN
-            };
             let path =
                 (nonces.as_ref()).and_then(|it| Some(it.tree.path(*it.leaves.get(&waiter.token)?)));
             let lease = match (waiter.nonces, lease.zip(path)) {
-                (None, _) if !awaits_time => None,
-                (Some(_), Some(((lease, (_, roster)), path))) if !awaits_time => {
+                (None, _) => None,
+                (Some(_), Some(((lease, (_, roster)), path))) => {
                     Some((lease.for_leaf(path), roster.clone()))
                 }
                 _ => {

@@ -19,7 +19,6 @@ use std::{
 
 use kedge_core::{
     error::{Code, Error},
-    format::Format,
     ids::AppName,
     session::Stamp,
     timing::{CONFIRM_PATIENCE, MAX_WRITE_HOLD},
@@ -34,7 +33,7 @@ use crate::{
 
 /// How often a node that holds writes says so, and looks for those that have waited too long.
 pub(crate) const ASK_PERIOD: Duration = Duration::from_millis(50);
-/// Stands in for the window where the sequencer names none, as before format 3.
+/// Stands in for the window until the sequencer has named one.
 const UNNAMED_WINDOW: usize = 16 << 20;
 /// So many more may write before those with nothing on its way are next forgotten.
 const FEW_APPS: usize = 64;
@@ -133,7 +132,7 @@ impl Admission {
             self.refuse_with(&error, self.flow.until - MAX_WRITE_HOLD, cx);
         }
         self.refuse(cx.now.saturating_sub(CONFIRM_PATIENCE), cx);
-        let sequencer = stamp.sequencer.filter(|_| cx.view.format >= Format::V3);
+        let sequencer = stamp.sequencer;
         if let Some(other) = sequencer.filter(|it| *it != cx.me) {
             cx.send_to(&other, Message::WantsCredit);
         }

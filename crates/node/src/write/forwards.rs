@@ -7,7 +7,6 @@ use std::{
 
 use kedge_core::{
     error::{Code, Error},
-    format::Format,
     ids::IncarnationId,
     limits::IDEMPOTENCY_WINDOW,
     log::Block,
@@ -314,7 +313,6 @@ impl Forwards {
             if self.is_ignored(cx.now)
                 && cx.reordering().is_zero()
                 && stamp.sequencer != Some(cx.me)
-                && cx.view.format >= Format::V2
             {
                 relay.fostering.on_ignored(cx.now);
                 self.rerouted_at = cx.now;
@@ -336,7 +334,7 @@ impl Forwards {
         let is_far = cx
             .seat_of(&sequencer)
             .is_some_and(|it| cx.view.slots[&it].region != cx.region);
-        let is_cold = is_far && cx.now < self.term_at + COLD_FOR && cx.view.format >= Format::V2;
+        let is_cold = is_far && cx.now < self.term_at + COLD_FOR;
         if is_cold && !self.unsent.is_empty() {
             if !std::mem::replace(&mut self.has_dialled, true) {
                 let ping = Message::Ping {

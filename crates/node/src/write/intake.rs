@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use kedge_core::{
     error::{Code, Error},
-    format::Format,
     log::DigestKey,
     policy::Caller,
     wire,
@@ -32,9 +31,9 @@ pub struct HashedWrite {
 }
 
 impl TakenWrite {
-    pub(crate) fn new(write: Write, format: Format, key: &DigestKey) -> Result<Self, Error> {
+    pub(crate) fn new(write: Write, key: &DigestKey) -> Result<Self, Error> {
         write.check()?;
-        let write = Arc::new(HashedWrite::new(write, format, key));
+        let write = Arc::new(HashedWrite::new(write, key));
         Ok(Self {
             write,
             clock_ms: None,
@@ -47,39 +46,26 @@ impl TakenWrite {
 }
 
 impl HashedWrite {
-    fn new(write: Write, format: Format, key: &DigestKey) -> Self {
-        let value_hash = (write.action.value()).map_or([0; 16], |value| key.value_hash(value));
-        let mut hashed = Self {
-            write,
-            request_hash: [0; 16],
-            value_hash,
-        };
-        hashed.request_hash = hashed.hash_in(format, key);
-        hashed
-    }
-
-    /// Whether an earlier attempt with this hash asked for the same.
-    pub(crate) fn repeats(&self, request: [u8; 16], key: &DigestKey) -> bool {
-        // † The format may have risen between two attempts, or between their nodes' views.
-        request == self.request_hash
-            || [Format::V2, Format::V3]
-                .map(|it| self.hash_in(it, key))
-                .contains(&request)
-    }
-
-    /// From format 3 the value's hash stands for the value, which so is hashed only once.
-    fn hash_in(&self, format: Format, key: &DigestKey) -> [u8; 16] {
-        if format < Format::V3 {
-            let room = Vec::with_capacity(self.write.weight());
-            return key.value_hash(&wire::encode_onto(&self.write, room));
-        }
-        let mut bytes = Vec::with_capacity(128 + self.write.name.len());
+    fn new(write: Write, key: &DigestKey) -> Self {
+        let value = write.action.value();
+        let value_hash = value.map_or([0; 16], |value| key.value_hash(value));
+        // The value's hash stands for the value, which so is hashed only once.
+        let mut bytes = Vec::with_capacity(128 + write.name.len());
         // No encoding starts with a zero.
         bytes.push(0);
-        bytes.extend_from_slice(&self.value_hash);
-        let value = self.write.action.value().map_or(&[][..], |it| it);
-        wire::encode_without(&self.write, value, &mut bytes);
-        key.value_hash(&bytes)
+        bytes.extend_from_slice(&value_hash);
+        wire::encode_without(&write, value.map_or(&[][..], |it| it), &mut bytes);
+        Self {
+            write,
+            request_hash: key.value_hash(&bytes),
+            value_hash,
+        }
+    }
+
+    /// Whether a stored idempotency key with this hash was for the same write.
+    pub(crate) fn repeats(&self, request: [u8; 16], key: &DigestKey) -> bool {
+        // † Keys that 0.1.0 and 0.2.0 stored have the hash of the whole encoding.
+        request == self.request_hash || request == key.value_hash(&wire::encode(&self.write))
     }
 }
 
@@ -94,4 +80,23 @@ pub(crate) struct NewWrite {
 pub(crate) fn never_sent() -> Error {
     let why = "this node can't reach a sequencer, and wrote nothing; try another node";
     Error::new(Code::Unavailable, why)
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_core::{
+        crypto::SecretKey,
+        write::{Action, Condition},
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_repeat_is_known_by_the_hash_that_an_early_release_stored() {
+        let key = DigestKey::new(&SecretKey::from_bytes([1; 32]));
+        let delete = |name| Write::new(name, Action::Delete, Condition::Always);
+        let stored = key.value_hash(&wire::encode(&delete("a")));
+        assert!(HashedWrite::new(delete("a"), &key).repeats(stored, &key));
+        assert!(!HashedWrite::new(delete("b"), &key).repeats(stored, &key));
+    }
 }

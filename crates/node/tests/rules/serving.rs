@@ -91,31 +91,6 @@ fn a_rebooted_node_serves_only_once_it_has_applied_a_head_that_it_confirmed() {
 }
 
 #[test]
-fn below_format_4_after_an_outage_a_read_waits_a_moment_for_cluster_time_and_a_derive_does_not() {
-    const DAY_MS: u64 = 86_400_000;
-    // It catches up; it moves, so the node's clock is wrong; it can't move.
-    for (time_ms, wait) in [(DAY_MS, MOMENT), (500, MOMENT), (0, SECOND)] {
-        let mut script = Script::serving();
-        script.view.format = kedge_core::format::Format::V3;
-        script.change_policy(kedge_core::policy::PolicyChange::MinNodes(1));
-        script.confirm();
-        script.unix_ms = DAY_MS;
-        for read in [false, true] {
-            request_permit(&mut script, read);
-            script.confirm();
-        }
-        assert_eq!(script.replies().count(), 1);
-        script.stamp.time_ms = time_ms;
-        script.pass(wait);
-        script.confirm();
-        request_permit(&mut script, true);
-        script.confirm();
-        let is_granted = |it: &&Reply| matches!(it, Reply::Confirmed { result: Ok(_), .. });
-        assert_eq!(script.replies().filter(is_granted).count(), 3);
-    }
-}
-
-#[test]
 fn a_failing_disk_stops_reads_but_not_derives() {
     let mut script = Script::serving();
     script.disk.set_full(true);

@@ -4,7 +4,6 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use kedge_core::{
     error::Code,
-    format::Format,
     ids::{Hash, Nonce},
     log::{Block, Head, Header},
     policy::{Fate, PolicyChange},
@@ -361,24 +360,6 @@ fn a_node_with_many_damaged_values_refuses() {
     script.confirm();
     zero_the_log(&mut script);
     assert_eq!(script.refusal(), Some(Refusal::Copying));
-}
-
-#[test]
-fn a_retry_is_known_although_the_format_has_risen() {
-    let mut script = Script::sequencing();
-    let receipts = [Format::V2, Format::V3].map(|format| {
-        script.view.format = format;
-        script.change_policy(PolicyChange::MinNodes(1));
-        script.confirm();
-        request_write(&mut script);
-        script.pass(MOMENT);
-        script.last_block().unwrap().receipts()[0]
-    });
-    assert_ne!(receipts[0].request, receipts[1].request);
-    assert_eq!(
-        receipts.map(|it| it.outcome),
-        [Outcome::Done { version: 1 }; 2]
-    );
 }
 
 #[test]

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use kedge_core::{format::Format, session::Stamp, timing::MAJORITY_PROOF_FOR};
+use kedge_core::{session::Stamp, timing::MAJORITY_PROOF_FOR};
 
 use crate::{Spread, context::Context, message::HEARD_FOR};
 
@@ -32,9 +32,7 @@ pub(crate) struct Company {
 impl Company {
     pub fn on_spread(&mut self, spread: &Spread, is_heard: bool, cx: &Context) {
         // † News that only comes in shows nothing: the sequencer must hear this node too.
-        if cx.view.format < Format::V2 {
-            self.fed = Some((spread.term, cx.now));
-        } else if is_heard {
+        if is_heard {
             self.fed = Some((spread.term, cx.now.saturating_sub(HEARD_FOR)));
         }
     }

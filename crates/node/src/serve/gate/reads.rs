@@ -8,7 +8,6 @@ use bytes::Bytes;
 use kedge_core::{
     clock::in_doubt,
     error::{Code, Error},
-    format::Format,
     frames::Change,
     ids::AppId,
     limits,
@@ -28,7 +27,6 @@ struct Judge<'a> {
     policy: &'a Policy,
     app: &'a App,
     caller: &'a Caller,
-    format: Format,
 }
 
 /// Why a read has no answer.
@@ -88,7 +86,6 @@ impl Permit {
                 }
                 Query::Use(_) => unreachable!("uses go through `unlock`"),
                 Query::Timeline(_) => unreachable!("the store has none"),
-                Query::Settings if judge.format < Format::V2 => Found::Settings(None),
                 Query::Settings => Found::Settings(Some(reader.settings(judge.app.id)?)),
                 Query::Secrets(asked) => {
                     let (wanted, after) = (judge.split(asked)?, asked.after.as_deref());
@@ -130,7 +127,6 @@ impl Permit {
                 policy: &view.policy,
                 app,
                 caller,
-                format: view.format,
             };
             let mut result = read(&judge, &reader);
             // † Cluster time may be behind, so that secret may have ended.

@@ -13,7 +13,7 @@ use kedge_core::{
 pub(crate) struct Ack {
     pub head: Head,
     pub whole: bool,
-    /// The digest of the values that a whole state goes on without. From format 4.
+    /// The digest of the values that a whole state goes on without.
     pub lost: Option<u64>,
 }
 

@@ -6,9 +6,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::{
-    format::Format, ids::IncarnationId, log::Block, seats::Seats, timing::TREE_QUIET_AFTER,
-};
+use kedge_core::{ids::IncarnationId, log::Block, seats::Seats, timing::TREE_QUIET_AFTER};
 
 use crate::{
     context::Context,
@@ -97,7 +95,7 @@ impl Fostering {
     /// Passes news on to the wards.
     pub fn spread(&mut self, spread: &Spread, cx: &mut Context) {
         let detours = spread.route.detours + 1;
-        if cx.view.format < Format::V2 || detours > MAX_DETOURS {
+        if detours > MAX_DETOURS {
             return;
         }
         let route = Route {

@@ -9,7 +9,6 @@ mod tree;
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{
-    format::Format,
     ids::IncarnationId,
     log::Head,
     seats::{Seat, Seats},
@@ -121,7 +120,7 @@ impl Relay {
         {
             let seat = parent.and_then(|it| cx.seat_of(&it));
             let is_far = seat.is_some_and(|it| cx.view.slots[&it].region != cx.region);
-            self.hub = (is_far && cx.view.format >= Format::V2).then(Hub::default);
+            self.hub = is_far.then(Hub::default);
         }
         if let Some((hub, block)) = self.hub.as_mut().zip(spread.block.as_ref()) {
             hub.on_block(block);
@@ -229,10 +228,7 @@ impl Relay {
         self.fostering.advance(cx);
         let (term, foster) = (self.term, self.fostering.foster());
         // Acks for blocks that came by way of the registry would keep a sequencer that reaches nobody in office.
-        let (height, is_strict) = (
-            self.height,
-            foster.is_none() && cx.view.format >= Format::V2,
-        );
+        let (height, is_strict) = (self.height, foster.is_none());
         let may_pass = |ack: &Ack| !is_strict || ack.head.height <= height;
         let has_any = self.acks.values().any(may_pass) || !self.fostered.is_empty();
         let Some(way_up) = self.way_up().filter(|_| has_any) else {

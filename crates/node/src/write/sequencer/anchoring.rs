@@ -5,7 +5,6 @@ use std::{collections::VecDeque, time::Duration};
 
 use kedge_core::{
     carry::{CarryKey, max_carried_bytes},
-    format::Format,
     log::{Block, Head},
     session::{Anchor, Stamp, ToRegistry},
 };
@@ -95,7 +94,6 @@ impl Anchoring {
         (self.requested, self.stored) = (Some((head.height, since)), self.stored.max(head.height));
         cx.due(since + RETRY);
         let block = flight.get(flight.partition_point(|it| it.head().height < head.height));
-        let block = block.filter(|_| cx.view.format >= Format::V2);
         let anchor = ToRegistry::Anchor(Anchor {
             version: block.map(|it| it.header().version),
             term: self.term,
@@ -151,10 +149,7 @@ impl Anchoring {
         if let Some((anchor, _)) = self.held.take() {
             cx.tell_registry(leader, anchor);
         }
-        let last = unsent
-            .clone()
-            .next_back()
-            .filter(|_| cx.view.format >= Format::V4);
+        let last = unsent.clone().next_back();
         let version = last.map(|block| block.header().version);
         let blocks: Vec<_> = unsent.map(|block| self.key.seal(block)).collect();
         self.carried.0 = blocks

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use kedge_core::{
     audit::{Verb, WriteRecord},
-    format::Format,
     log::{
         Digest, DigestKey, Effect, Entries, Entry, Header, Notes, Packed, PutsAt, PutsRecord,
         Record,
@@ -19,7 +18,6 @@ use crate::message::ClientWrite;
 pub(crate) struct Batch {
     /// Without its hashes.
     pub header: Header,
-    pub format: Format,
     pub key: DigestKey,
     pub time_ms: u64,
     pub effects: Arc<Drafted>,
@@ -100,7 +98,6 @@ impl Batch {
                     for record in old.iter().chain(effect.record()) {
                         shift ^= self.key.record(record);
                     }
-                    let old = old.filter(|_| self.format >= Format::V4);
                     formers.extend(old.and_then(|old| former(&old, effect)));
                     values.extend(effect.value().map(|it| &it[..]));
                 }
@@ -116,13 +113,11 @@ impl Batch {
                 }
             }
             total ^= shift;
-            if self.format >= Format::V3 {
-                shifts.extend_from_slice(&shift.0);
-            }
+            shifts.extend_from_slice(&shift.0);
         }
         let mut audit = Vec::new();
         // † A write's audit record is in its own block, so neither outlives the other.
-        for (job, version) in authors.into_iter().filter(|_| self.format >= Format::V2) {
+        for (job, version) in authors {
             let (caller, write) = (&job.caller, &job.hashed.write);
             let record = WriteRecord {
                 time_ms: self.time_ms,

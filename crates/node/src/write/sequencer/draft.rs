@@ -20,7 +20,6 @@ use hashbrown::HashMap;
 use kedge_core::{
     clock::Span,
     crypto::SecretKey,
-    format::Format,
     ids::{AppId, AppName, Hash, Nonce},
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
     log::{Block, DigestKey, Effect, Header, Key, Record, Settings, Space, ValueRef},
@@ -46,7 +45,6 @@ use crate::{
 pub(crate) struct Facts<'a> {
     pub store: &'a Store,
     pub policy: &'a Policy,
-    pub format: Format,
     /// What most members' disks can still take.
     pub disk_room: u64,
     pub receipts_since: u64,
@@ -169,7 +167,7 @@ impl Draft {
     }
 
     /// `floor` is the epoch of the view that judged its writes.
-    pub fn finish(&mut self, term: u64, floor: u64, facts: &Facts<'_>) -> Batch {
+    pub fn finish(&mut self, term: u64, floor: u64) -> Batch {
         self.header = Header {
             height: self.header.height + 1,
             term,
@@ -179,7 +177,6 @@ impl Draft {
         self.bytes = 0;
         Batch {
             header: self.header.clone(),
-            format: facts.format,
             key: self.digest_key.clone(),
             // A rollback dates an erasure by this, so it must agree with the dates of versions.
             time_ms: self.lifetimes.date_ms(),

@@ -22,7 +22,6 @@ pub(crate) use draft::{Facts, write_key};
 pub(crate) use inbox::Inbox;
 use kedge_core::{
     derive::MasterSecret,
-    format::Format,
     log::{Block, Head, Header},
     seats::{Seat, Seats},
     session::Stamp,
@@ -319,7 +318,7 @@ impl Sequencer {
 
     fn finish_batch(&mut self, facts: &Facts<'_>, cx: &mut Context) {
         let is_large = self.draft.bytes >= facts.large_batch_bytes;
-        let batch = self.draft.finish(self.term, cx.view.epoch, facts);
+        let batch = self.draft.finish(self.term, cx.view.epoch);
         (self.made_at, self.floor) = (Some(cx.now), cx.view.epoch);
         self.packing.add(batch, is_large, cx);
     }
@@ -327,11 +326,9 @@ impl Sequencer {
     fn next_block(&mut self, cx: &Context) -> Option<Block> {
         let block = self.packing.next_block()?;
         self.tally.on_sent(block.head(), cx.now);
-        if cx.view.format >= Format::V3 {
-            self.tally.route.credit = self.window.credit(cx.now);
-        }
+        self.tally.route.credit = self.window.credit(cx.now);
         self.window.on_sent(block.bytes().len(), cx.now);
-        let may_stripe = cx.view.format >= Format::V2 && is_far(&self.tally, cx);
+        let may_stripe = is_far(&self.tally, cx);
         let round_trip = may_stripe.then(|| self.tally.quorum_wait());
         let is_held = self.window.is_holding_back();
         (self.weight).on_block(block.bytes().len(), is_held, round_trip, cx.now);
@@ -345,7 +342,7 @@ impl Sequencer {
     pub fn tell_hubs(&mut self, relay: &Relay, cx: &mut Context) {
         let is_of_use = !self.awaited.is_empty();
         let acks = self.tally.take_home_acks(cx);
-        if let Some(groups) = acks.filter(|_| is_of_use && cx.view.format >= Format::V2) {
+        if let Some(groups) = acks.filter(|_| is_of_use) {
             for hub in relay.hubs(cx) {
                 let (term, groups) = (self.term, groups.clone());
                 cx.send(hub, Message::HomeAcks { term, groups });

@@ -6,7 +6,6 @@ use std::{
 };
 
 use kedge_core::{
-    format::Format,
     log::Head,
     seats::{Seat, Seats},
     view::{SlotState, Storers, View},
@@ -55,8 +54,8 @@ pub(super) struct Tally {
     late_at: BTreeMap<Seat, Duration>,
     /// The seats whose acks the far regions have not been told of.
     untold: Seats,
-    /// For each seat, a time before its last ack. `None` while the format has no room for that.
-    heard_at: Option<BTreeMap<Seat, Duration>>,
+    /// For each seat, a time before its last ack.
+    heard_at: BTreeMap<Seat, Duration>,
     /// Whether an ack has come through a foster since the last review.
     is_fostering: bool,
     began_at: Duration,
@@ -82,7 +81,7 @@ impl Tally {
             fresh: Seats::default(),
             late_at: BTreeMap::new(),
             untold: Seats::default(),
-            heard_at: (cx.view.format >= Format::V2).then(BTreeMap::new),
+            heard_at: BTreeMap::new(),
             is_fostering: false,
             began_at: cx.now,
             reviewed_at: cx.now,
@@ -147,10 +146,7 @@ impl Tally {
             .collect();
         self.route.below = others(cx);
         self.in_tree.retain(|seat, _| self.acks.contains_key(seat));
-        if cx.view.format >= Format::V2 {
-            let heard_at = self.heard_at.get_or_insert_default();
-            heard_at.retain(|seat, _| self.acks.contains_key(seat));
-        }
+        self.heard_at.retain(|seat, _| self.acks.contains_key(seat));
         self.changed = true;
     }
 
@@ -200,9 +196,7 @@ impl Tally {
             Some(_) => (in_time.chain(self.route.prompt.iter().filter(is_awaited))).collect(),
             None => in_time.chain(self.route.prompt.iter()).collect(),
         };
-        if self.heard_at.is_some() {
-            self.review_shaky(&prompt, view, now);
-        }
+        self.review_shaky(&prompt, view, now);
         if prompt != self.route.prompt {
             // A relay that acks but holds back others' blocks is soon given another place.
             let lost_one = self.route.prompt.iter().any(|seat| !prompt.contains(seat));
@@ -241,11 +235,9 @@ impl Tally {
     fn review_heard(&mut self, now: Duration) {
         let since = std::mem::replace(&mut self.reviewed_at, now);
         let fresh = std::mem::take(&mut self.fresh);
-        if let Some(heard_at) = &mut self.heard_at {
-            heard_at.extend(fresh.iter().map(|seat| (seat, since)));
-            heard_at.retain(|_, at| now < *at + HEARD_FOR);
-            self.route.heard = heard_at.keys().copied().collect();
-        }
+        self.heard_at.extend(fresh.iter().map(|seat| (seat, since)));
+        self.heard_at.retain(|_, at| now < *at + HEARD_FOR);
+        self.route.heard = self.heard_at.keys().copied().collect();
     }
 
     /// The best block above `height` to anchor now, with who has stored it.
@@ -339,8 +331,8 @@ impl Tally {
 
     /// The seats whose acks have come since then.
     pub fn heard_since(&self, since: Duration) -> impl Iterator<Item = Seat> {
-        let heard = self.heard_at.iter().flatten();
-        heard
+        self.heard_at
+            .iter()
             .filter(move |(_, at)| **at >= since)
             .map(|(&seat, _)| seat)
     }

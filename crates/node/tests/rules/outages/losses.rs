@@ -1,8 +1,7 @@
 //! When a node goes on without a value that it has lost.
 
 use kedge_core::{
-    format::Format,
-    log::{Block, ERA_LEAP, Notes},
+    log::{Block, Notes},
     seats::Seat,
     session::{ToNode, ToRegistry},
     view::{Change, Slot},
@@ -95,20 +94,6 @@ fn edit_slot(script: &mut Script, seat: Seat, edit: impl FnOnce(&mut Slot)) {
 
 fn mark_leaving(script: &mut Script, seat: Seat) {
     edit_slot(script, seat, |slot| slot.leaving = true);
-}
-
-#[test]
-fn before_format_4_a_silent_member_that_leaves_is_given_up_only_by_accepting_a_loss() {
-    let mut script = with_a_lost_value(true);
-    script.view.format = Format::V3;
-    mark_leaving(&mut script, SEQUENCER);
-    assert!(!is_whole_beside(&mut script, &[OTHER]));
-    for (eras, is_whole) in [(1, false), (ERA_LEAP, true)] {
-        script.view.era += eras;
-        script.stamp.era += eras;
-        mark_leaving(&mut script, OTHER);
-        assert_eq!(is_whole_beside(&mut script, &[]), is_whole);
-    }
 }
 
 #[test]

@@ -46,7 +46,6 @@ impl Keys<'_> {
             policy: &view.policy,
             app: view.policy.apps.get(self.app)?,
             caller,
-            format: view.format,
         };
         let unlocked = judge.unlock(&reader, uses).ok()?;
         unlocked.iter().all(Result::is_ok).then_some(unlocked)

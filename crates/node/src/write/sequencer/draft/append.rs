@@ -3,7 +3,6 @@
 //! It takes only a put that [`Draft::write`] would simply grant, and gives the same record. Any other it leaves alone.
 
 use kedge_core::{
-    format::Format,
     ids::AppId,
     log::{Entry, Key, PutsAt, PutsRecord, Record, Space, ValueRef},
     policy::Quota,
@@ -34,9 +33,6 @@ impl Draft {
         else {
             return None;
         };
-        if facts.format < Format::V3 {
-            return None;
-        }
         let value = ValueRef {
             version: self.header.version + 1,
             len: value.len() as u32,

@@ -6,7 +6,6 @@
 use bytes::Bytes;
 use kedge_core::{
     clock::MAX_TIME_GAP_MS,
-    format::Format,
     ids::AppId,
     limits::IDEMPOTENCY_WINDOW,
     log::{Effect, Key, Record, Space, ValueRef},
@@ -84,7 +83,7 @@ impl Draft {
         facts: &Facts<'_>,
     ) -> u64 {
         let near_ms = self.lifetimes.date_ms() + 2 * IDEMPOTENCY_WINDOW.as_millis() as u64;
-        if end_ms <= near_ms || facts.format < Format::V2 {
+        if end_ms <= near_ms {
             return self.put(key, old, (value, hash), Some(end_ms), facts);
         }
         let (version, len) = (self.header.version + 1, value.len() as u32);

@@ -9,7 +9,6 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 use kedge_core::{
     clock::Span,
-    format::Format,
     ids::AppId,
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
     log::{Effect, Key, Record, Space},
@@ -367,10 +366,6 @@ impl Draft {
         else {
             return 0;
         };
-        if facts.format < Format::V2 {
-            self.delete(key.clone(), Some(old), facts);
-            return 0;
-        }
         let mut record = Record {
             version: self.header.version + 1,
             expired: !old.expired,

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use kedge_core::{
-    format::Format,
     log::{ERA_SHIFT, Key},
     policy::Fate,
 };
@@ -16,7 +15,7 @@ impl Draft {
     /// Call it before deciding writes.
     pub fn note_mounts(&mut self, facts: &Facts<'_>) {
         let apps = &facts.policy.apps;
-        if facts.format < Format::V4 || self.mounted.replace(apps.clone()).as_ref() == Some(apps) {
+        if self.mounted.replace(apps.clone()).as_ref() == Some(apps) {
             return;
         }
         let shares = apps.iter().flat_map(|(owner, app)| {

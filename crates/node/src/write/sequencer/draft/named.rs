@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use kedge_core::{
-    format::Format,
     ids::AppId,
     log::{Effect, Key, Record, Revision, ValueRef},
     named::{KeyChange, KeyRefusal, KeyState},
@@ -24,8 +23,6 @@ impl Draft {
         job: &ClientWrite,
         facts: &Facts<'_>,
     ) -> Option<Outcome> {
-        // Its node knew of the raise before this sequencer did.
-        (facts.format >= Format::V3).then_some(())?;
         let key = Key::named(app, &job.hashed.write.name);
         let (old, version, now_s) = (
             self.record(&key, facts),

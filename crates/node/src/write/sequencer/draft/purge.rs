@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use kedge_core::{
-    format::Format,
     limits::IDEMPOTENCY_WINDOW,
     log::{Effect, Record, Revision, Space},
     policy::Fate,
@@ -41,8 +40,7 @@ impl Draft {
         };
         for old in facts.store.lost_records(&mut self.next_lost, MAX_ERASED) {
             let is_wanted = old.key.space != Space::Idempotency || !has_ended(&old);
-            if is_wanted || facts.format < Format::V2 || self.overlay.get(old.key.parts()).is_some()
-            {
+            if is_wanted || self.overlay.get(old.key.parts()).is_some() {
                 continue;
             }
             let emptied = old

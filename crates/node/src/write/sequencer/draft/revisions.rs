@@ -19,11 +19,6 @@ pub(super) struct Edit {
 }
 
 impl Edit {
-    /// Format 1 keeps two values, which go by their versions.
-    pub fn put_plain(&mut self, value: ValueRef) {
-        self.push(Revision::plain(value), KEPT_BY_PUT);
-    }
-
     /// A put keeps the previous value, whatever the settings say.
     pub fn put(&mut self, value: ValueRef, app: Settings) {
         self.count(value, self.kept(app).max(KEPT_BY_PUT));

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use kedge_core::{
-    format::Format,
     ids::AppId,
     log::{Effect, Key, Record, Revision, Settings, ValueRef},
     policy::Quota,
@@ -58,10 +57,7 @@ impl Draft {
         }
         let disputed = old.as_ref().filter(|it| it.expired && outlives(it, job));
         // † It would erase what a correction of the time is to bring back, or say that it had hidden it.
-        if disputed.is_some()
-            && matches!(write.action, Action::Revise(_))
-            && facts.format >= Format::V4
-        {
+        if disputed.is_some() && matches!(write.action, Action::Revise(_)) {
             return Some(Outcome::TimeInDoubt);
         }
         let kept = seen.or(disputed.filter(|_| matches!(write.action, Action::Put { .. })));
@@ -76,7 +72,7 @@ impl Draft {
             write.action,
             Action::Put { .. } | Action::Revise(Revise::Add { .. })
         );
-        let (stored, bytes) = match is_new && facts.format >= Format::V3 {
+        let (stored, bytes) = match is_new {
             true => value.written_by(&bytes, &job.caller.instance),
             false => (value.shortened(), bytes),
         };
@@ -106,20 +102,13 @@ impl Draft {
             Action::Put { ttl_seconds, .. } => {
                 edit.record.expires_ms =
                     ttl_seconds.map(|it| self.lifetimes.end_after(it.into(), job));
-                match facts.format {
-                    Format::V1 => edit.put_plain(value),
-                    _ => {
-                        let settings = self.settings(app, facts);
-                        edit.put(stored, settings);
-                        if edit.keeps_as_room_allows(settings) {
-                            self.make_room(quota, old.as_ref(), &mut edit.record, facts);
-                        }
-                    }
+                let settings = self.settings(app, facts);
+                edit.put(stored, settings);
+                if edit.keeps_as_room_allows(settings) {
+                    self.make_room(quota, old.as_ref(), &mut edit.record, facts);
                 }
                 Verdict::Store(Outcome::Done { version })
             }
-            // Its node knew of the raise before this sequencer did.
-            Action::Revise(_) if facts.format == Format::V1 => return None,
             Action::Revise(revise) => self.revise(revise, &mut edit, seen, [value, stored], facts),
         };
         let are_labels = |text: &[u8]| {
@@ -141,10 +130,7 @@ impl Draft {
             },
             Verdict::Store(_) if !is_free && !fits(self, &record) => Outcome::QuotaExceeded,
             Verdict::Store(_) if !is_free && !self.has_disk_for(old.as_ref(), &record, facts) => {
-                match facts.format {
-                    Format::V1 => Outcome::QuotaExceeded,
-                    _ => Outcome::DisksFull,
-                }
+                Outcome::DisksFull
             }
             Verdict::Store(outcome) => {
                 self.bytes += REVISION_BYTES * record.revisions.len().saturating_sub(2);
