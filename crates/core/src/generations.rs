@@ -2,24 +2,27 @@
 //!
 //! A generation's seed is a record in the data log, so it is stored, copied, repaired and backed up
 //! as a write is, and reaches only those who get that write. The view anchors its hash.
-//! A number is given out in one era only, and each restore goes on from a place of its own, so no
-//! number stands for two seeds. Named keys number their versions in the same way.
+//! Each era, each restore and each branch goes on from a number of its own, so no number stands for
+//! two seeds. Named keys number their versions in the same way.
+
+mod leaps;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use leaps::{CHOICES, Leaps, PER_ERA, last_client_version};
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    branches::Branches,
     error::{Code, Error},
+    format::since_5,
     ids::{AppId, AppName, Hash},
     log::{ERA_SHIFT, Key, Record},
 };
 
 /// As a request's generation, it asks for the newest, and to be told which that is.
 pub const NEWEST: u32 = u32::MAX;
-/// Each era begins this many numbers after the one before.
-pub const PER_ERA: u32 = 1000;
 /// Under which the seeds are stored. No app has it.
 pub const OWNER: AppId = AppId([0; 8]);
 
@@ -32,6 +35,8 @@ pub struct Generations {
     pub retired: BTreeMap<AppName, BTreeSet<u32>>,
     /// Added to every number that is given out. Each restore raises it.
     pub offset: u32,
+    #[serde(with = "since_5")]
+    pub leaps: Leaps,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,9 +87,24 @@ impl Generations {
         u64::from(self.offset) + u64::from(era) * u64::from(PER_ERA)
     }
 
-    /// In which the number was given out, or an earlier one if that was before a restore.
+    /// In which the number was given out, or an earlier one if that was before a restore or a leap.
     pub fn era_of(&self, number: u32) -> u32 {
-        number.saturating_sub(self.offset) / PER_ERA
+        number
+            .saturating_sub(self.offset)
+            .saturating_sub(self.leaps.generations)
+            / PER_ERA
+    }
+
+    /// For a branch that has just begun. A rotation that is under way goes on under a new number.
+    pub fn leap(&mut self, branches: &Branches, era: u32) {
+        let pending = self.pending(era);
+        self.leaps = Leaps::draw(branches).unwrap_or_default();
+        // † A history that the disks have lost may have given the old number another seed.
+        self.ordered
+            .take_if(|it| !self.anchored.contains_key(&it.number));
+        if let Some((rotation, number)) = pending.zip(self.next(era)) {
+            self.ordered = Some(Rotation { number, ..rotation });
+        }
     }
 
     /// † Restores of one backup know nothing of each other, so only chance can part their numbers.
@@ -93,15 +113,23 @@ impl Generations {
         self.offset += rng.random_range(0..=room / 4);
     }
 
-    /// The number for a named key's new seed, which is written as `version` of the log.
-    pub fn next_version(&self, key: &Record, version: u64) -> u64 {
+    /// The number for a named key's new seed, which is written as `version` of the log. `None` if none is left.
+    pub fn next_version(&self, key: &Record, version: u64, chance: u64) -> Option<u32> {
         let era = version >> ERA_SHIFT;
         let last = key.revisions.last().map_or(0, |it| {
             let made_in = it.value.map_or(era, |seed| seed.version >> ERA_SHIFT);
             it.number + era.saturating_sub(made_in) * u64::from(PER_ERA)
         });
         // † An earlier era, or another restore, may have given the next number to a seed that is lost here.
-        last.max(self.floor(era as u32)) + 1
+        let past = last.max(self.floor(era as u32));
+        let newest = key.revisions.last().and_then(|it| it.value);
+        let after = match self.leaps.version {
+            0 => past,
+            // † A history that the disks have lost may have rotated this key, or made one of its name.
+            start if newest.is_some_and(|it| it.version > start) => last,
+            _ => past + u64::from(leaps::seed_leap(chance)),
+        };
+        u32::try_from(after + 1).ok().filter(|it| *it < NEWEST)
     }
 
     /// The rotation that is under way.
@@ -114,7 +142,8 @@ impl Generations {
     /// `None` once there have been too many.
     pub fn next(&self, era: u32) -> Option<u32> {
         let last = self.ordered.map_or(0, |it| it.number);
-        let number = u32::try_from(self.floor(era).max(last.into()) + 1).ok()?;
+        let floor = self.floor(era) + u64::from(self.leaps.generations);
+        let number = u32::try_from(floor.max(last.into()) + 1).ok()?;
         (self.era_of(number) == era && number < NEWEST).then_some(number)
     }
 
@@ -142,7 +171,11 @@ impl Generations {
     pub fn apply(&mut self, change: GenerationChange) {
         match change {
             GenerationChange::Order(rotation) => self.ordered = Some(rotation),
-            GenerationChange::Anchor(number, it) => drop(self.anchored.insert(number, it)),
+            GenerationChange::Anchor(number, it) => {
+                self.anchored.insert(number, it);
+                let leap = std::mem::take(&mut self.leaps.generations);
+                self.offset = self.offset.saturating_add(leap);
+            }
             GenerationChange::Retire(app, number, is_retired) => {
                 let mut retired = self.retired.remove(&app).unwrap_or_default();
                 retired.remove(&number);

@@ -205,6 +205,8 @@ pub enum Outcome {
     KeyRefused(KeyRefusal),
     /// Format 4's, and like [`Self::DisksFull`] an error to clients.
     TimeInDoubt,
+    /// Format 5's, and an error to clients too.
+    OutOfVersions,
 }
 
 impl Outcome {
@@ -249,6 +251,10 @@ impl Outcome {
             Self::DisksFull => (
                 Code::QuotaExceeded,
                 "the cluster's disks are nearly full, and this app has more than its share of them; delete secrets, or ask an admin for larger disks",
+            ),
+            Self::OutOfVersions => (
+                Code::QuotaExceeded,
+                "the cluster has used up this era's versions, and nothing was written; ask an admin to run `kedge recover`, which begins a new era and loses nothing",
             ),
             Self::TooManyIdempotencyKeys => (
                 Code::Overloaded,

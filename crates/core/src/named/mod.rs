@@ -1,4 +1,4 @@
-//! Named keys: random seeds that an app makes by name, which never leave the cluster. They need format 3.
+//! Named keys: random seeds that an app makes by name, which never leave the cluster.
 //!
 //! A key is a record in [`Space::Key`](crate::log::Space), and each of its revisions' values is the seed of one version.
 
@@ -95,6 +95,11 @@ pub enum KeyRefusal {
     Newest,
     #[error("a key has at most 1,000 versions; retire the oldest first")]
     TooManyVersions,
+    /// From format 5. Clients get it as an error, which those of every release can read.
+    #[error(
+        "this key has used up its version numbers; it still works, but make a new key in place of a rotation"
+    )]
+    OutOfNumbers,
 }
 
 /// All that a key's record says besides its versions.
@@ -212,7 +217,7 @@ impl From<KeyRefusal> for Error {
     fn from(refusal: KeyRefusal) -> Self {
         let code = match refusal {
             KeyRefusal::Missing => Code::NotFound,
-            KeyRefusal::TooManyVersions => Code::QuotaExceeded,
+            KeyRefusal::TooManyVersions | KeyRefusal::OutOfNumbers => Code::QuotaExceeded,
             _ => Code::VersionMismatch,
         };
         Self::new(code, refusal.to_string())

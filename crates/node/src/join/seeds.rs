@@ -46,8 +46,8 @@ impl Seeds {
             _ if self.era != Some(view.era) => false,
             // † Only the seed that the registry has anchored.
             Some(anchored) => anchored.hash == seed.secret.hash(),
-            // A recovery may have lost the view that had it, and its keys may be in use.
-            None => generations.era_of(seed.rotation.number) < view.era,
+            // A recovery or a cold start may have lost the view that had it, and its keys may be in use.
+            None => seed.record.version <= last_of_earlier_branches(view),
         };
         let usable = Vec::from_iter(self.held.iter().filter(may_use));
         let hashes = BTreeMap::from_iter(
@@ -55,7 +55,9 @@ impl Seeds {
                 .iter()
                 .map(|it| (it.rotation.number, it.secret.hash())),
         );
+        let began_at = view.branches.last().map_or(0, |it| it.after.head.height);
         let has_all = is_read
+            && height >= began_at
             && generations
                 .anchored
                 .keys()
@@ -112,6 +114,12 @@ impl Seeds {
         }
         is_read
     }
+}
+
+/// A seed up to this version may be of a generation that the view does not know.
+fn last_of_earlier_branches(view: &View) -> u64 {
+    view.first_version()
+        .max(view.policy.generations.leaps.version)
 }
 
 #[cfg(test)]

@@ -377,10 +377,13 @@ impl Keys<'_> {
         let (RightToDerive { deriver }, view) = self.standing.deriving()?;
         let generations = &view.policy.generations;
         let generation = generations.resolve(self.app, request.generation)?;
-        // After a recovery, only the data may tell of a generation.
-        let may_be_stored =
-            generations.era_of(generation) < view.era && self.standing.refusal().is_some();
-        if !deriver.has(generation) && (generations.knows(generation) || may_be_stored) {
+        // After a recovery or a cold start, only the data may tell of a generation.
+        let may_be_stored = || {
+            let may_be_earlier =
+                generations.era_of(generation) < view.era || generations.leaps.version > 0;
+            may_be_earlier && self.standing.refusal().is_some()
+        };
+        if !deriver.has(generation) && (generations.knows(generation) || may_be_stored()) {
             let why = format!("this node does not have generation {generation}; try another node");
             return Err(Error::new(Code::Unavailable, why));
         }

@@ -10,6 +10,7 @@ use kedge_core::{
     ids::IncarnationId,
     limits::IDEMPOTENCY_WINDOW,
     log::Block,
+    named::KeyRefusal,
     session::Stamp,
     timing::{RESEND_WRITE_AFTER, WRITE_PATIENCE},
     write::{Outcome, WriteId},
@@ -223,7 +224,10 @@ impl Forwards {
                 continue;
             };
             let mut result = match receipt.outcome {
-                refused @ (Outcome::DisksFull | Outcome::TimeInDoubt) => {
+                refused @ (Outcome::DisksFull
+                | Outcome::TimeInDoubt
+                | Outcome::OutOfVersions
+                | Outcome::KeyRefused(KeyRefusal::OutOfNumbers)) => {
                     refused.into_result().map(|_| refused)
                 }
                 outcome => Ok(outcome),

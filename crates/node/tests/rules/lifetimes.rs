@@ -82,7 +82,7 @@ impl Scene {
     }
 
     /// Anchors whatever the node makes for a second, and returns what it applied.
-    fn run(&mut self) -> Vec<Block> {
+    pub fn run(&mut self) -> Vec<Block> {
         let script = &mut self.script;
         for _ in 0..20 {
             script.pass(5 * MOMENT);

@@ -175,3 +175,19 @@ fn the_registry_carries_no_seed() {
     };
     assert!(!script.outputs.iter().any(carries));
 }
+
+#[test]
+fn a_generation_whose_anchoring_a_cold_start_has_lost_still_gives_its_keys() {
+    let mut script = Script::serving();
+    change(&mut script, GenerationChange::Order(FIRST));
+    let block = minted(&script, &MasterSecret::from_key(key(9)));
+    script.spread(&block);
+    script.anchor(&block);
+    script.confirm();
+    assert_eq!(derive(&script, 1), Err(Code::Invalid));
+
+    crate::leaps::start_cold(&mut script, |_| {});
+    script.commit_in_term();
+    script.confirm();
+    assert_eq!(derive(&script, 1), Ok(1));
+}

@@ -12,7 +12,7 @@ mod revisions;
 mod rotation;
 mod secrets;
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 use bytes::Bytes;
 use decided::{Decided, WriteKey};
@@ -20,11 +20,14 @@ use hashbrown::HashMap;
 use kedge_core::{
     clock::Span,
     crypto::SecretKey,
+    format::Format,
+    generations::last_client_version,
     ids::{AppId, AppName, Hash, Nonce},
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
     log::{Block, DigestKey, Effect, Header, Key, Record, Settings, Space, ValueRef},
     named::KeyRefusal,
     policy::{App, Apps, Policy},
+    view::View,
     wire,
     write::{Outcome, Receipt},
 };
@@ -45,6 +48,7 @@ use crate::{
 pub(crate) struct Facts<'a> {
     pub store: &'a Store,
     pub policy: &'a Policy,
+    pub format: Format,
     /// What most members' disks can still take.
     pub disk_room: u64,
     pub receipts_since: u64,
@@ -60,6 +64,8 @@ pub(super) struct Draft {
     fresh: SecretKey,
     /// The last batch's height, and the version of the last effect.
     header: Header,
+    /// The versions that the first effect leaps over. Until then blocks keep the version at its start.
+    leap: Range<u64>,
     decisions: Decisions,
     pub bytes: usize,
     overlay: Overlay,
@@ -84,21 +90,25 @@ pub(super) struct Draft {
 impl Draft {
     pub fn new(
         base: &Header,
-        first_version: u64,
+        view: &View,
         digest_key: DigestKey,
         fresh: SecretKey,
         receipts: &Receipts,
     ) -> Self {
         let mut lifetimes = Lifetimes::default();
         lifetimes.date_ms = receipts.last_date_ms();
+        let last = base.version.max(view.first_version());
+        // † A history that the disks have lost may have given out the next versions.
+        let leap = last..last.max(view.policy.generations.leaps.version);
         Self {
             digest_key,
             fresh,
             header: Header {
-                version: base.version.max(first_version),
+                version: leap.end,
                 height: base.height,
                 ..Header::default()
             },
+            leap,
             decisions: Decisions::default(),
             bytes: 0,
             overlay: Overlay::default(),
@@ -175,8 +185,12 @@ impl Draft {
             ..self.header.clone()
         };
         self.bytes = 0;
+        let mut header = self.header.clone();
+        if header.version == self.leap.end {
+            header.version = self.leap.start;
+        }
         Batch {
-            header: self.header.clone(),
+            header,
             key: self.digest_key.clone(),
             // A rollback dates an erasure by this, so it must agree with the dates of versions.
             time_ms: self.lifetimes.date_ms(),
@@ -207,6 +221,11 @@ impl Draft {
         let Some(app) = authorized else {
             return Some(Outcome::Forbidden);
         };
+        // † A higher version would pass for the next era's.
+        if self.header.version >= last_client_version(self.leap.start) && facts.format >= Format::V5
+        {
+            return Some(Outcome::OutOfVersions);
+        }
         let (request, clock_ms) = (job.hashed.request_hash, job.id.clock_ms());
         self.lifetimes.date(job, facts.now?)?;
         let usage = *self.usage(app.id, facts);

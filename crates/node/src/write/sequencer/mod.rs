@@ -98,7 +98,7 @@ impl Sequencer {
             term: stamp.term,
             draft: Draft::new(
                 base,
-                cx.view.first_version(),
+                &cx.view,
                 secret.digest_key(),
                 cx.fresh.clone(),
                 receipts,

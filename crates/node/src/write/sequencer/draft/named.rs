@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kedge_core::{
-    ids::AppId,
+    ids::{AppId, Hash},
     log::{Effect, Key, Record, Revision, ValueRef},
     named::{KeyChange, KeyRefusal, KeyState},
     policy::Quota,
@@ -49,11 +49,20 @@ impl Draft {
         }
         let mut value = Bytes::new();
         if matches!(change, KeyChange::Create(_) | KeyChange::Rotate) {
-            let seed = (self.fresh).subkey("seed", &wire::encode(&(&key, version)));
+            let fresh = |purpose| self.fresh.subkey(purpose, &wire::encode(&(&key, version)));
+            let chance = u64::from_le_bytes(Hash(*fresh("leap").expose()).truncated());
+            let Some(number) = facts
+                .policy
+                .generations
+                .next_version(&record, version, chance)
+            else {
+                return Some(Outcome::KeyRefused(KeyRefusal::OutOfNumbers));
+            };
+            let seed = fresh("seed");
             value = Bytes::copy_from_slice(seed.expose());
             let (len, hash) = (value.len() as u32, self.digest_key.value_hash(&value));
             record.revisions.push(Revision {
-                number: facts.policy.generations.next_version(&record, version),
+                number: number.into(),
                 created_s: now_s,
                 ..Revision::plain(ValueRef { version, len, hash }.shortened())
             });
