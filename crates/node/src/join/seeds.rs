@@ -72,7 +72,7 @@ impl Seeds {
         has_changed
     }
 
-    /// What the registry may anchor, once a majority has stored the blocks through `stored`.
+    /// What the registry may anchor, once a majority has stored the blocks through `stored`, and this node has marked them.
     pub fn report(&self, view: &View, stored: u64) -> Option<(u32, Hash)> {
         let seed = self.of(view.policy.generations.pending(view.era)?)?;
         // † Its keys must be as safe as a write that was acknowledged.

@@ -161,7 +161,8 @@ impl Node {
             served: served.map(|it| Box::new(Served::clone(&it))),
             waits: waits.unwrap_or_default(),
             refusal,
-            seed: (self.published.seeds).report(&self.cx.view, self.knowledge.stamp.stored),
+            seed: (self.published.seeds)
+                .report(&self.cx.view, self.marks.limit(self.knowledge.stamp.stored)),
             height: self.offered_height().filter(|_| !is_idle),
             copied: self
                 .ledger
@@ -193,6 +194,7 @@ impl Node {
         Ok(RightToRead {
             digest_key: secret.digest_key().ok_or(Refusal::AwaitingSecret)?,
             reader: self.ledger.as_ref().ok_or(Refusal::Opening)?.store.reader(),
+            unmarked: self.cx.gate.unmarked.clone(),
         })
     }
 

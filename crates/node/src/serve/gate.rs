@@ -32,7 +32,10 @@ use kedge_core::{
 };
 use kedge_store::{PastBlocks, Reader};
 
-use crate::write::intake::TakenWrite;
+use crate::{
+    serve::unmarked::{Touched, Unmarked},
+    write::intake::TakenWrite,
+};
 
 /// How many keys a node hands out between signs of life from both the registry and a majority.
 /// It bounds what a frozen clock can buy, and is ten times what a busy node needs.
@@ -59,6 +62,7 @@ pub struct Gate {
     past_blocks: Mutex<Option<PastBlocks>>,
     pub(crate) audit_head: ArcSwapOption<AuditHead>,
     pub(crate) served: ArcSwapOption<Served>,
+    pub(crate) unmarked: Arc<Unmarked>,
 }
 
 /// What is left of [`ANSWER_BUDGET`], and how often it has been refilled.
@@ -105,6 +109,7 @@ pub(crate) struct RightToDerive {
 pub(crate) struct RightToRead {
     pub digest_key: DigestKey,
     pub reader: Reader,
+    pub unmarked: Arc<Unmarked>,
 }
 
 impl Standing {
@@ -167,6 +172,7 @@ impl Gate {
             audit_keys: ArcSwap::default(),
             past_blocks: Mutex::default(),
             served: ArcSwapOption::empty(),
+            unmarked: Arc::new(Unmarked::new()),
             audit_head: ArcSwapOption::empty(),
         }
     }
@@ -292,6 +298,12 @@ impl Gate {
         view.policy.allow(app, caller, right, name)
     }
 
+    /// Ends once all that this node has applied so far may be shown. A watch awaits it before it tells of changes.
+    pub async fn marked(&self) -> Result<(), Error> {
+        let change = self.unmarked.awaited_by(Touched::Everything);
+        self.unmarked.wait_for(change).await
+    }
+
     /// Makes a write ready for [`crate::Request::Write`], which also judges its caller.
     pub fn take_write(&self, write: Write) -> Result<TakenWrite, Error> {
         let standing = self.standing();
@@ -408,6 +420,7 @@ pub struct Permit {
     pub(crate) gate: Arc<Gate>,
     pub(crate) read: bool,
     pub(crate) is_cached_only: bool,
+    pub(crate) awaited: AwaitedChange,
     /// The era and the height that were confirmed.
     pub head: (u32, u64),
     /// Cluster time at the confirmed head.
@@ -420,7 +433,25 @@ pub struct Permit {
     pub lease: Option<(Lease, Arc<Roster>)>,
 }
 
+/// The last unmarked change that a permit's reads have touched. A copy of the permit has read nothing.
+#[derive(Default)]
+pub(crate) struct AwaitedChange(AtomicU64);
+
+impl Clone for AwaitedChange {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
 impl Permit {
+    /// Ends once what was read with this permit may be shown, "not found" too. That is at once, unless it has just been written.
+    pub async fn marked(&self) -> Result<(), Error> {
+        self.gate
+            .unmarked
+            .wait_for(self.awaited.0.load(SeqCst))
+            .await
+    }
+
     /// One whose reads fail as [`Code::Overloaded`] where they would wait for the disk.
     pub fn cached_only(&self) -> Self {
         Self {

@@ -6,3 +6,4 @@ pub mod permits;
 mod reached;
 pub mod rounds;
 pub(crate) mod time;
+pub(crate) mod unmarked;

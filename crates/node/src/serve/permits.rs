@@ -144,6 +144,7 @@ impl Permits {
             };
             let permit = Permit {
                 is_cached_only: false,
+                awaited: Default::default(),
                 gate: cx.gate.clone(),
                 read: waiter.read,
                 epoch: cx.view.epoch,

@@ -5,7 +5,6 @@ use super::gate::Standing;
 impl Standing {
     /// No answer so far has rested on a higher version. `None` while it refuses reads.
     pub fn version(&self) -> Option<u64> {
-        let (_, version) = self.to_read.as_ref().ok()?.reader.applied().ok()?;
-        Some(version)
+        Some(self.to_read.as_ref().ok()?.unmarked.marked_version())
     }
 }

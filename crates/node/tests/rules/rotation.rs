@@ -191,3 +191,16 @@ fn a_generation_whose_anchoring_a_cold_start_has_lost_still_gives_its_keys() {
     script.confirm();
     assert_eq!(derive(&script, 1), Ok(1));
 }
+
+#[test]
+fn a_seed_is_not_reported_before_its_block_is_marked() {
+    let mut script = Script::serving();
+    change(&mut script, GenerationChange::Order(FIRST));
+    let block = minted(&script, &MasterSecret::from_key(key(9)));
+    script.spread(&block);
+    script.held_syncs = Some(Vec::new());
+    script.anchor(&block);
+    assert_eq!(reported(&mut script), None);
+    script.finish_syncs();
+    assert!(reported(&mut script).is_some());
+}

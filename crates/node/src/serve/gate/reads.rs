@@ -2,7 +2,11 @@
 
 mod named;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    cell::Cell,
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::SeqCst},
+};
 
 use bytes::Bytes;
 use kedge_core::{
@@ -19,6 +23,7 @@ use kedge_core::{
 use kedge_store::{Page, ReadError, Reader, Wanted, Which};
 
 use super::{Gate, Permit};
+use crate::serve::unmarked::Touched;
 
 /// Each costs a page of its own.
 const MAX_APPS_A_READ: usize = 8;
@@ -27,6 +32,8 @@ struct Judge<'a> {
     policy: &'a Policy,
     app: &'a App,
     caller: &'a Caller,
+    /// By the names that it has judged.
+    touched: Cell<Touched>,
 }
 
 /// Why a read has no answer.
@@ -82,11 +89,15 @@ impl Permit {
                 Query::Key(name) => Found::Key(judge.describe(reader, name)?),
                 Query::Keys { prefix, after } => {
                     let prefix = judge.named(Right::Describe, prefix)?;
+                    judge.touched.set(Touched::Everything);
                     Found::Names(reader.key_names(&prefix, after.as_deref())?)
                 }
                 Query::Use(_) => unreachable!("uses go through `unlock`"),
                 Query::Timeline(_) => unreachable!("the store has none"),
-                Query::Settings => Found::Settings(Some(reader.settings(judge.app.id)?)),
+                Query::Settings => {
+                    judge.touch(Key::settings(judge.app.id));
+                    Found::Settings(Some(reader.settings(judge.app.id)?))
+                }
                 Query::Secrets(asked) => {
                     let (wanted, after) = (judge.split(asked)?, asked.after.as_deref());
                     let page = reader.secrets(&wanted, after);
@@ -127,8 +138,12 @@ impl Permit {
                 policy: &view.policy,
                 app,
                 caller,
+                touched: Cell::default(),
             };
             let mut result = read(&judge, &reader);
+            if let change @ 1.. = right.unmarked.awaited_by(judge.touched.get()) {
+                self.awaited.0.fetch_max(change, SeqCst);
+            }
             // † Cluster time may be behind, so that secret may have ended.
             if reader.has_met_an_end() {
                 result = Err(in_doubt("whether a secret's lifetime has ended").into());
@@ -180,10 +195,17 @@ impl Gate {
 impl<'a> Judge<'a> {
     fn key(&self, name: &str) -> Result<Key, Error> {
         let place = (self.policy).allow(self.app, self.caller, Right::Read, name)?;
-        Ok(Key::secret(place.app, place.name))
+        Ok(self.touch(Key::secret(place.app, place.name)))
+    }
+
+    fn touch(&self, key: Key) -> Key {
+        self.touched.update(|it| it.and(key.parts()));
+        key
     }
 
     fn sight(&self, right: Right, name: &'a str) -> Result<(Sight<'a>, &'a str), Error> {
+        // A page names the version of the whole state.
+        self.touched.set(Touched::Everything);
         self.policy.sight(self.app, self.caller, right, name)
     }
 

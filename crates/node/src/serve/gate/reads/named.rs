@@ -46,16 +46,18 @@ impl Keys<'_> {
             policy: &view.policy,
             app: view.policy.apps.get(self.app)?,
             caller,
+            touched: Default::default(),
         };
         let unlocked = judge.unlock(&reader, uses).ok()?;
-        unlocked.iter().all(Result::is_ok).then_some(unlocked)
+        let is_marked = right.unmarked.awaited_by(judge.touched.get()) == 0;
+        (is_marked && unlocked.iter().all(Result::is_ok)).then_some(unlocked)
     }
 }
 
 impl Judge<'_> {
     pub(super) fn named(&self, right: Right, name: &str) -> Result<Key, Error> {
         (self.policy).allow(self.app, self.caller, right, name)?;
-        Ok(Key::named(self.app.id, name))
+        Ok(self.touch(Key::named(self.app.id, name)))
     }
 
     pub(super) fn describe(&self, reader: &Reader, name: &str) -> Result<KeyInfo, Failure> {

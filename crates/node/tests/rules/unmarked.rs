@@ -1,0 +1,175 @@
+//! What was read is shown only once the node's disk has marked its block as anchored.
+
+use std::{
+    pin::{Pin, pin},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    task::{Context, Poll, Wake, Waker},
+};
+
+use kedge_core::{
+    error::{Code, Error},
+    frames::Which,
+    named::{KeyChange, KeyOp, KeyUse, Kind},
+    query::{Query, Values},
+    timing::CONFIRM_PATIENCE,
+    write::{Action, Condition, Write},
+};
+use kedge_node::{Event, Permit, Reply, Request};
+use kedge_testkit::script::*;
+
+use crate::lifetimes::Scene;
+
+fn put(name: &str) -> Write {
+    let (value, ttl_seconds) = ("value".into(), None);
+    Write::new(name, Action::Put { value, ttl_seconds }, Condition::Always)
+}
+
+fn change_key(change: KeyChange) -> Write {
+    Write::new("k", Action::Key(change), Condition::Always)
+}
+
+/// A node that has the secrets `a` and `b` and the key `k`, and has applied this write while its disk stands still.
+fn after(write: Write) -> (Script, Permit) {
+    let mut scene = Scene::new();
+    for earlier in [
+        put("a"),
+        put("b"),
+        change_key(KeyChange::Create(Kind::Aes256)),
+    ] {
+        scene.write(earlier).into_result().unwrap();
+    }
+    let mut script = scene.script;
+    apply(&mut script, write);
+    let (token, read, nonces) = (0, true, None);
+    script.handle(Event::Request(Request::Confirm {
+        token,
+        read,
+        nonces,
+    }));
+    script.confirm();
+    let permit = script.replies().find_map(|reply| match reply {
+        Reply::Confirmed { result, .. } => result.clone().ok(),
+        _ => None,
+    });
+    (script, permit.unwrap())
+}
+
+fn apply(script: &mut Script, write: Write) {
+    script.outputs.clear();
+    script.handle(Event::Request(Request::Write {
+        token: 1,
+        caller: caller().into(),
+        floor: script.view.epoch,
+        id: None,
+        write: script.node.gate().take_write(write).unwrap(),
+    }));
+    script.pass(MOMENT);
+    let block = script.last_block().unwrap();
+    script.held_syncs = Some(Vec::new());
+    script.anchor(&block);
+    script.confirm();
+    assert!(script.has_applied(&block) && !block.is_empty());
+}
+
+/// One that was running already, and then that of the mark.
+fn finish_all_syncs(script: &mut Script) {
+    (0..2).for_each(|_| script.finish_syncs());
+}
+
+fn poll(
+    wait: Pin<&mut impl Future<Output = Result<(), Error>>>,
+    waker: &Waker,
+) -> Poll<Result<(), Code>> {
+    wait.poll(&mut Context::from_waker(waker))
+        .map_err(|it| it.code)
+}
+
+fn waits<T>(permit: &Permit, read: impl FnOnce(&Permit) -> T) -> bool {
+    let permit = permit.clone();
+    read(&permit);
+    poll(pin!(permit.marked()), Waker::noop()).is_pending()
+}
+
+#[test]
+fn only_reads_that_touch_an_unmarked_block_wait() {
+    let caller = &caller();
+    for write in [put("a"), Write::new("a", Action::Delete, Condition::Always)] {
+        let (mut script, permit) = after(write);
+        let gate = script.node.gate();
+        let history = |name: &str| Query::History {
+            name: name.into(),
+            values: Values::None,
+        };
+        let waiting = || {
+            let by_name = ["a", "b", "missing"].map(|name| {
+                let by_get = waits(&permit, |it| it.get(caller, name, Which::Current));
+                assert_eq!(
+                    by_get,
+                    waits(&permit, |it| it.query(caller, &history(name)))
+                );
+                by_get
+            });
+            let by_list = waits(&permit, |it| it.list(caller, "", None, 10));
+            assert_eq!(
+                by_list,
+                poll(pin!(gate.marked()), Waker::noop()).is_pending()
+            );
+            (by_name, by_list, gate.standing().version())
+        };
+        assert_eq!(waiting(), ([true, false, false], true, Some(3)));
+        finish_all_syncs(&mut script);
+        assert_eq!(waiting(), ([false; 3], false, Some(4)));
+    }
+}
+
+#[test]
+fn a_read_is_woken_by_its_own_mark_although_the_secret_is_written_again() {
+    struct Flag(AtomicBool);
+    impl Wake for Flag {
+        fn wake(self: Arc<Self>) {
+            self.0.store(true, SeqCst);
+        }
+    }
+    let (mut script, permit) = after(put("a"));
+    permit.get(&caller(), "a", Which::Current).unwrap();
+    let woken = Arc::new(Flag(false.into()));
+    let (mut wait, waker) = (pin!(permit.marked()), woken.clone().into());
+    assert!(poll(wait.as_mut(), &waker).is_pending() && !woken.0.load(SeqCst));
+
+    finish_all_syncs(&mut script);
+    script.held_syncs = None;
+    apply(&mut script, put("a"));
+    assert!(woken.0.load(SeqCst));
+    assert_eq!(poll(wait, &waker), Poll::Ready(Ok(())));
+}
+
+#[test]
+fn a_read_is_refused_if_no_mark_comes() {
+    let (mut script, permit) = after(put("a"));
+    permit.get(&caller(), "a", Which::Current).unwrap();
+    script.pass(CONFIRM_PATIENCE);
+    assert_eq!(
+        poll(pin!(permit.marked()), Waker::noop()),
+        Poll::Ready(Err(Code::Unavailable))
+    );
+}
+
+#[test]
+fn no_lease_unlocks_a_key_whose_change_is_unmarked() {
+    let (mut script, permit) = after(change_key(KeyChange::Rotate));
+    let (gate, caller) = (script.node.gate(), caller());
+    let uses = [KeyUse::new(KeyOp::Encrypt, "k", "", "")];
+    let is_held = || {
+        let keys = gate.leased(&caller, 1, 1, 0).unwrap().unwrap();
+        [
+            keys.unlock(&caller, &uses, (0, 0)).is_none(),
+            waits(&permit, |it| it.unlock(&caller, &uses, 1)),
+        ]
+    };
+    assert_eq!(is_held(), [true; 2]);
+    finish_all_syncs(&mut script);
+    assert_eq!(is_held(), [false; 2]);
+}
