@@ -17,6 +17,7 @@ pub struct Allowance {
     /// Of the node's budget, each of which takes a new confirm.
     refills: u64,
     spent: usize,
+    spent_before_refill: usize,
     /// A round, and how many keys had been spent before it began.
     asked: Option<(Ticket, usize)>,
 }
@@ -25,15 +26,21 @@ impl Allowance {
     /// `confirm` joins a round, which is asked for early so that a busy client seldom waits.
     pub fn spend(&mut self, count: usize, refills: u64, confirm: impl FnOnce() -> Ticket) -> bool {
         if refills > self.refills {
-            *self = Self {
-                refills,
-                ..Self::default()
+            // † A host can hold a confirm back. That of a refill may have begun just after the refill before.
+            let vouched = if refills == self.refills + 1 {
+                self.spent_before_refill
+            } else {
+                self.spent
             };
+            self.give_back(vouched);
+            (self.refills, self.spent_before_refill) = (refills, self.spent);
         }
-        if let Some((ticket, before)) = self.asked.take_if(|(it, _)| it.0.initialized())
+        if let Some((ticket, before)) = self
+            .asked
+            .take_if(|(it, before)| it.0.initialized() || *before == 0)
             && matches!(ticket.0.get(), Some(Ok(_)))
         {
-            self.spent -= before;
+            self.give_back(before);
         }
         // † Or a revoked client could take all of the node's budget.
         let is_allowed = self.spent + count <= KEYS;
@@ -44,6 +51,15 @@ impl Allowance {
             self.asked = Some((confirm(), self.spent));
         }
         is_allowed
+    }
+
+    /// The oldest of what is spent.
+    fn give_back(&mut self, count: usize) {
+        self.spent -= count;
+        let before_round = self.asked.iter_mut().map(|it| &mut it.1);
+        for earlier in before_round.chain([&mut self.spent_before_refill]) {
+            *earlier = earlier.saturating_sub(count);
+        }
     }
 }
 
@@ -58,6 +74,29 @@ impl Allowances {
 
     /// Forgets those for which a new one would do as well, so that hanging up gains a client nothing.
     pub fn prune(&self, refills: u64) {
-        (self.0.lock()).retain(|_, it| Arc::strong_count(it) > 1 || it.lock().refills >= refills);
+        (self.0.lock())
+            .retain(|_, it| Arc::strong_count(it) > 1 || it.lock().refills + 1 >= refills);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Over a new connection, whose own confirms are never answered.
+    fn take_all(allowances: &Allowances, refills: u64) -> usize {
+        allowances.prune(refills);
+        let allowance = allowances.of("instance");
+        let unanswered = || Ticket(Arc::default());
+        (0..)
+            .take_while(|_| allowance.lock().spend(1, refills, unanswered))
+            .count()
+    }
+
+    #[test]
+    fn a_refill_returns_only_what_was_spent_before_its_confirm_began() {
+        let allowances = Allowances::default();
+        let taken = [1, 1, 2, 3, 5].map(|refills| take_all(&allowances, refills));
+        assert_eq!(taken, [KEYS, 0, 0, KEYS, KEYS]);
     }
 }

@@ -100,7 +100,8 @@ impl Node {
         let (proofs, round) = published.refill_after;
         if published.company.proofs != proofs && self.rounds.is_answered(round) {
             published.refill_after = (published.company.proofs, self.rounds.next());
-            self.cx.gate.refill();
+            // † A host can hold an answer back, so it says nothing of the keys given since its round began.
+            self.cx.gate.refill(self.rounds.spent_before);
         } else if derive_refusal.is_none()
             && !self.rounds.is_answered(round)
             && self.cx.gate.is_budget_low()

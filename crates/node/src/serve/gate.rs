@@ -49,6 +49,8 @@ pub struct Gate {
     /// Unless `time_ms` is current.
     now: ArcSwapOption<Span>,
     budget: AtomicI64,
+    /// All that refills have added to the budget.
+    granted: AtomicI64,
     refills: AtomicU64,
     /// When, on the host's wall clock, the node's news gets too old. After a pause, clients' threads
     /// can run before the node's own has noticed.
@@ -163,6 +165,7 @@ impl Gate {
             time_ms: AtomicU64::new(0),
             now: ArcSwapOption::empty(),
             budget: AtomicI64::new(0),
+            granted: AtomicI64::new(0),
             refills: AtomicU64::new(0),
             lapses_ms: AtomicU64::new(0),
             out_of_touch: AtomicBool::new(false),
@@ -356,8 +359,18 @@ impl Gate {
         }
     }
 
-    pub(crate) fn refill(&self) {
-        self.budget.store(ANSWER_BUDGET, SeqCst);
+    /// How much of its budget this process has spent in all.
+    pub(crate) fn spent(&self) -> i64 {
+        self.granted.load(SeqCst) - self.budget.load(SeqCst).max(0)
+    }
+
+    /// Gives back what had been [spent](Self::spent) at some earlier moment.
+    pub(crate) fn refill(&self, spent: i64) {
+        let granted = spent + ANSWER_BUDGET;
+        let more = granted - self.granted.swap(granted, SeqCst);
+        _ = self
+            .budget
+            .fetch_update(SeqCst, SeqCst, |left| Some(left.max(0) + more));
         self.refills.fetch_add(1, SeqCst);
     }
 

@@ -26,6 +26,8 @@ const MAX_OPEN: usize = 256;
 pub(crate) struct Rounds {
     next: u64,
     answered: u64,
+    /// How much of the gate's budget had been spent when that round started.
+    pub spent_before: i64,
     wanted: bool,
     open: VecDeque<Round>,
     started_at: Duration,
@@ -41,6 +43,7 @@ pub(crate) struct Round {
     /// The replica that was asked, until it has been given up on. Its answer still counts then.
     awaited: Option<u8>,
     pub known: Known,
+    spent_before: i64,
 }
 
 impl Rounds {
@@ -48,6 +51,7 @@ impl Rounds {
         Self {
             next: 1,
             answered: 0,
+            spent_before: 0,
             wanted: false,
             open: VecDeque::new(),
             started_at: Duration::ZERO,
@@ -145,6 +149,7 @@ impl Rounds {
             started_at: cx.now,
             awaited: Some(slot),
             known,
+            spent_before: cx.gate.spent(),
         });
         (self.next, self.wanted, self.started_at) = (id + 1, false, cx.now);
         cx.tell_registry(
@@ -171,6 +176,6 @@ impl Rounds {
 
     /// Releases those who waited for this round, once its answer has been checked and adopted.
     pub fn vouch(&mut self, round: &Round) {
-        self.answered = round.id;
+        (self.answered, self.spent_before) = (round.id, round.spent_before);
     }
 }

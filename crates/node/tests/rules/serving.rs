@@ -134,6 +134,18 @@ fn confirms_without_anchors_earn_no_answers() {
 }
 
 #[test]
+fn a_confirm_that_was_held_back_returns_only_what_was_spent_before_it_began() {
+    let mut script = Script::serving();
+    assert!(may_derive(&script, 10));
+    script.confirm();
+    let held_back = script.await_round();
+    assert!(may_derive(&script, ANSWER_BUDGET - 10));
+    script.commit();
+    script.answer(script.confirmed(held_back));
+    assert!(may_derive(&script, 10) && !may_derive(&script, 1));
+}
+
+#[test]
 fn anchors_without_confirms_earn_no_answers() {
     let mut script = Script::serving();
     assert!(may_derive(&script, ANSWER_BUDGET));
