@@ -42,7 +42,7 @@ pub fn open(archive: &Path) -> Cluster {
     tar(&cluster, &["--no-same-owner", "-xzf"], archive, &[]);
     let old = first_port(&cluster);
     let files = Command::new("find")
-        .arg(cluster.path("dev"))
+        .arg(cluster.path(""))
         .args(["-name", "*.toml"])
         .run()
         .ok();
