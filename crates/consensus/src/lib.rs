@@ -22,6 +22,7 @@ mod membership;
 mod message;
 mod peers;
 mod replica;
+mod stored;
 #[cfg(test)]
 mod tests;
 
@@ -33,6 +34,7 @@ pub use disk::{first_record, replay};
 pub use event::Event;
 pub use message::Message;
 pub use replica::Replica;
+pub use stored::StoredLog;
 
 /// The longest that a caller should leave between polls.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(10);

@@ -1,0 +1,78 @@
+//! A keeper's new roots or keys for a named CA, which need no admin.
+
+use kedge_core::{
+    format::Format,
+    ids::Hash,
+    login::Publication,
+    policy::{Caller, ClientCa, PolicyChange, check_anchors},
+};
+
+use super::{State, orders::require};
+use kedge_registry::admin::ActionRecord;
+
+impl State {
+    pub(super) fn check_named(&self, ca: &ClientCa) -> Result<(), String> {
+        let Some(named) = &ca.named else {
+            return Ok(());
+        };
+        check_anchors(&named.anchors)?;
+        let namesake = self.view.policy.ca_named(&named.name);
+        require(
+            namesake.is_none_or(|(_, other)| other.der == ca.der),
+            format!(
+                "another CA is named {}, with another issuer, audience or claims: choose another name, or revoke that one",
+                named.name
+            ),
+        )
+    }
+
+    /// The CA as it would then be, unless the publication is not to be taken.
+    pub fn published(&self, publication: &Publication) -> Option<ClientCa> {
+        let Publication { keeper, ca, .. } = publication;
+        let mut ca = ClientCa::clone(self.view.policy.client_cas.get(ca)?);
+        let named = ca.named.as_mut()?;
+        let keeper = &self.without_intermediates(keeper.clone());
+        let is_due = self.view.authorize(keeper, self.time_ms).is_ok()
+            && named.is_kept_by(keeper)
+            && publication.as_of_ms > named.as_of_ms;
+        let is_news = named.anchors != publication.anchors;
+        (named.anchors, named.as_of_ms) = (publication.anchors.clone(), publication.as_of_ms);
+        let is_fit = self.view.format >= Format::V3 && check_anchors(&named.anchors).is_ok();
+        (is_due && is_news && is_fit).then_some(ca)
+    }
+
+    /// Format 3 overlooks a named intermediate CA.
+    fn without_intermediates(&self, mut keeper: Caller) -> Caller {
+        let policy = &self.view.policy;
+        let cas = || {
+            policy
+                .client_cas
+                .values()
+                .chain(policy.revoked_cas.values())
+        };
+        (keeper.chain.issuers).retain(|key| cas().any(|it| it.key() == Some(*key)));
+        keeper
+    }
+
+    pub(super) fn publish(&mut self, publication: &Publication) {
+        let Some(ca) = self.published(publication) else {
+            return;
+        };
+        let description = format!("keeper {:?}: trust {ca}", publication.keeper.uri());
+        self.set(PolicyChange::AddClientCa(ca));
+        self.close_batch();
+        self.cut_off = self.view.epoch;
+        let record = ActionRecord {
+            number: self.action_count() + 1,
+            previous: (self.actions.back()).map_or_else(Hash::default, ActionRecord::hash),
+            order: Hash::of("kedge publication", publication),
+            signers: Vec::new(),
+            description,
+            time_ms: self.time_ms,
+            epoch: self.view.epoch,
+            refusal: None,
+            topic: None,
+        };
+        self.record(record, false);
+    }
+}

@@ -1,0 +1,101 @@
+//! Terms and anchors: who may move the head, and what an anchor proves.
+
+use kedge_core::{
+    format::Format,
+    ids::IncarnationId,
+    session::Anchor,
+    status::Refusal,
+    view::{SlotState, Storers},
+};
+
+use super::{Carry, State};
+
+impl State {
+    /// The height that a majority has stored.
+    pub fn stored(&self) -> u64 {
+        self.head.height - self.carried.len() as u64
+    }
+
+    pub fn is_sequencer(&self, from: IncarnationId, term: u64) -> bool {
+        term == self.term && self.sequencer == Some(from)
+    }
+
+    /// All but the storers.
+    pub fn may_anchor(&self, from: IncarnationId, anchor: &Anchor) -> bool {
+        self.is_sequencer(from, anchor.term)
+            && anchor.base == self.base
+            && anchor.head.height > self.stored()
+            && anchor.known_height <= self.head.height
+    }
+
+    pub(super) fn carry(&mut self, carry: Carry) {
+        let (term, blocks) = (carry.term, carry.blocks);
+        if !self.is_sequencer(carry.from, term) {
+            return;
+        }
+        let max_bytes = match self.view.format {
+            Format::V1 => 512 << 10,
+            _ => 4 << 20,
+        };
+        let mut bytes: usize = self.carried.iter().map(|block| block.sealed.len()).sum();
+        for block in blocks {
+            let continues =
+                block.parent == self.head.hash && block.head.height == self.head.height + 1;
+            if continues && bytes + block.sealed.len() <= max_bytes {
+                bytes += block.sealed.len();
+                (self.head, self.head_term) = (block.head, term);
+                self.carried.push_back(block);
+            }
+        }
+    }
+
+    pub(super) fn anchor(&mut self, from: IncarnationId, anchor: &Anchor) {
+        let storers = &anchor.storers;
+        let completes_removal = self.view.completes_removal(storers);
+        if !self.may_anchor(from, anchor) || !(completes_removal || self.view.is_quorum(storers)) {
+            return;
+        }
+        self.stored_version = anchor.version;
+        self.carried
+            .retain(|block| block.head.height > anchor.head.height);
+        if self.carried.is_empty() {
+            (self.head, self.head_term) = (anchor.head, anchor.term);
+        }
+        if completes_removal {
+            for seat in self.seats_where(|slot| slot.leaving) {
+                self.vacate(seat, Some(Refusal::Removed));
+            }
+        }
+        self.promote(storers);
+        self.judge_by(anchor.floor);
+    }
+
+    fn promote(&mut self, storers: &Storers) {
+        for seat in self.seats_where(|slot| slot.state == SlotState::Joining) {
+            if storers.whole.contains(seat) && self.view.seated_since(seat, storers.epoch) {
+                self.edit(seat, |slot| slot.state = SlotState::Member);
+                self.retire_banned();
+            }
+        }
+    }
+
+    pub(super) fn grant(&mut self, after: u64, sequencer: Option<IncarnationId>) {
+        if after == self.term && sequencer.is_none_or(|id| self.is_member(&id)) {
+            self.begin_term(sequencer);
+        }
+    }
+
+    pub(super) fn begin_term(&mut self, sequencer: Option<IncarnationId>) {
+        self.term += 1;
+        self.sequencer = sequencer;
+        self.base = self.head;
+        self.note_term_end();
+        self.judge_by(self.view.epoch);
+    }
+
+    fn judge_by(&mut self, epoch: u64) {
+        if self.view.format >= Format::V2 {
+            self.judged = self.judged.max(epoch);
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! The chain of admin actions.
+//!
+//! From format 2 on none is forgotten. The chain is cut into *volumes*, which each replica keeps as
+//! files. The state holds the newest few, and only the hashes of the rest.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use kedge_core::{format::Format, ids::Hash, wire};
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use kedge_registry::admin::{ActionRecord, Order};
+
+/// An order lapses after this many others of its weight, while its record is still at hand.
+const ORDER_LIFETIME: usize = 1024;
+const MAX_RECORDS_IN_FORMAT_1: usize = 4096;
+/// About a thousand ordinary records.
+const VOLUME_BYTES: usize = 192 << 10;
+/// Seconds' worth in a storm of revocations, so that a repeated call finds its record.
+const VOLUMES_AT_HAND: usize = 4;
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Volumes {
+    pub closed: Vec<Volume>,
+    /// How many of them have left the state.
+    shelved: usize,
+    open_bytes: usize,
+    /// The newest records of orders that needed the threshold, without their descriptions. One
+    /// admin's orders don't count here, or he could make every proposal lapse, his own removal too.
+    weighty: VecDeque<ActionRecord>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Volume {
+    /// The number of its last record.
+    pub last: u64,
+    /// The hash of its records' encoding.
+    pub name: Hash,
+    /// One bit for each registry slot that has reported it on its disk.
+    holders: u64,
+}
+
+/// The number of each record in [`State::actions`], by its order's hash.
+pub(crate) type RecordIndex = BTreeMap<Hash, u64>;
+
+impl Volumes {
+    /// Those whose records are still in the state.
+    pub fn at_hand(&self) -> &[Volume] {
+        &self.closed[self.shelved..]
+    }
+}
+
+impl State {
+    pub fn action_count(&self) -> u64 {
+        self.actions.back().map_or(0, |record| record.number)
+    }
+
+    pub fn record_of(&self, order: &Hash) -> Option<&ActionRecord> {
+        match self.record_index.get(order) {
+            Some(number) => self.actions.get((number - self.actions[0].number) as usize),
+            None => self.volumes.weighty.iter().rfind(|it| it.order == *order),
+        }
+    }
+
+    /// Whether it would have a record at hand, had it been carried out.
+    pub(super) fn is_fresh(&self, order: &Order) -> bool {
+        let records = match self.view.format {
+            Format::V1 => &self.actions,
+            _ => &self.volumes.weighty,
+        };
+        let oldest = records.iter().nth_back(ORDER_LIFETIME - 1);
+        let oldest = oldest.map_or(0, |record| record.number);
+        order.era == self.view.era && (oldest..=self.action_count()).contains(&order.after)
+    }
+
+    pub(super) fn has_set_since(&self, topic: Hash, number: u64) -> bool {
+        let newest_first = self.volumes.weighty.iter().rev();
+        (newest_first.take_while(|it| it.number > number)).any(|it| it.topic == Some(topic))
+    }
+
+    pub(super) fn record(&mut self, record: ActionRecord, is_weighty: bool) {
+        self.record_index.insert(record.order, record.number);
+        self.actions.push_back(record);
+        if self.view.format == Format::V1 {
+            let number = self.action_count();
+            return self.forget_through(number.saturating_sub(MAX_RECORDS_IN_FORMAT_1 as u64));
+        }
+        // The records from format 1 don't say which were weighty.
+        let is_first = self.volumes == Volumes::default();
+        let new = if is_first { self.actions.len() } else { 1 };
+        let volumes = &mut self.volumes;
+        for record in self.actions.range(self.actions.len() - new..) {
+            volumes.open_bytes += wire::encode(record).len();
+            if is_weighty || is_first {
+                volumes.weighty.push_back(ActionRecord {
+                    description: String::new(),
+                    signers: Vec::new(),
+                    refusal: record.refusal.clone(),
+                    ..*record
+                });
+            }
+        }
+        let excess = volumes.weighty.len().saturating_sub(ORDER_LIFETIME);
+        volumes.weighty.drain(..excess);
+        if volumes.open_bytes >= VOLUME_BYTES {
+            let last = self.action_count();
+            let name = Hash::of_bytes(&self.encode_volume(last));
+            let holders = 0;
+            self.volumes.open_bytes = 0;
+            self.volumes.closed.push(Volume {
+                last,
+                name,
+                holders,
+            });
+            self.drop_shelved();
+        }
+    }
+
+    /// The volume at hand that ends with record `last`.
+    pub fn encode_volume(&self, last: u64) -> Vec<u8> {
+        let before = self.volumes.closed.iter().rfind(|it| it.last < last);
+        let numbers = before.map_or(0, |it| it.last + 1)..=last;
+        let records = (self.actions.iter()).filter(|it| numbers.contains(&it.number));
+        wire::encode(&Vec::from_iter(records))
+    }
+
+    pub(super) fn note_shelved(&mut self, slot: u8, name: Hash) {
+        let at_hand = &mut self.volumes.closed[self.volumes.shelved..];
+        if let Some(volume) = at_hand.iter_mut().find(|it| it.name == name) {
+            volume.holders |= bit(slot);
+        }
+        self.drop_shelved();
+    }
+
+    pub(super) fn index_records(&mut self) {
+        let numbers = self.actions.iter().map(|it| (it.order, it.number));
+        self.record_index = numbers.collect();
+    }
+
+    fn drop_shelved(&mut self) {
+        while let Some(&oldest) = self.volumes.at_hand().first()
+            && self.volumes.at_hand().len() > VOLUMES_AT_HAND
+            && 2 * oldest.holders.count_ones() as usize > self.view.policy.replicas.len()
+        {
+            self.volumes.shelved += 1;
+            self.forget_through(oldest.last);
+        }
+    }
+
+    fn forget_through(&mut self, number: u64) {
+        while let Some(record) = self.actions.pop_front_if(|it| it.number <= number) {
+            self.record_index.remove(&record.order);
+        }
+    }
+}
+
+fn bit(slot: u8) -> u64 {
+    1u64.checked_shl(slot.into()).unwrap_or(0)
+}

@@ -1,0 +1,214 @@
+//! Who holds the slots, and genesis, which makes the first members.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use kedge_core::{
+    ids::{Hash, IncarnationId, NodeId, PublicKey},
+    policy::{PolicyChange, ReleaseState},
+    seats::Seat,
+    status::Refusal,
+    view::{Change, SecretState, Slot, SlotState},
+};
+
+use super::{SlotChanges, State, candidate::Candidate};
+
+/// Ten restarts of 200 nodes. A process that is forgotten counts as one more boot, which is safe.
+const MAX_DEPARTED: usize = 2048;
+
+/// Members that were revoked and have not come back, with their issuers. Format 4 keeps them.
+pub(super) type CutOffMembers = BTreeMap<NodeId, Option<PublicKey>>;
+
+impl State {
+    /// Why this process will never have a slot again.
+    pub fn departure(&self, id: &IncarnationId) -> Option<&Refusal> {
+        let departed = self.departed.iter().find(|(departed, _)| departed == id);
+        departed.map(|(_, why)| why)
+    }
+
+    fn check_candidate(&self, candidate: &Candidate) -> Result<(), Refusal> {
+        match self.departure(&candidate.incarnation.id) {
+            Some(why) => Err(why.clone()),
+            None => candidate.check(&self.view),
+        }
+    }
+
+    pub fn slot_of(&self, id: &IncarnationId) -> Option<(Seat, &Slot)> {
+        let seat = self.view.seat_of(id)?;
+        Some((seat, &self.view.slots[&seat]))
+    }
+
+    pub fn is_member(&self, id: &IncarnationId) -> bool {
+        self.slot_of(id)
+            .is_some_and(|(_, slot)| slot.state == SlotState::Member)
+    }
+
+    pub fn count(&self, counts: impl Fn(&Slot) -> bool) -> usize {
+        self.view.slots.values().filter(|slot| counts(slot)).count()
+    }
+
+    pub fn may_claim(&self, hash: &Hash) -> bool {
+        let is_new = !self.dropped_claims.contains(hash);
+        is_new && self.view.secret == SecretState::Unclaimed && self.has_min_nodes()
+    }
+
+    pub fn may_anchor_secret(&self) -> bool {
+        self.has_min_nodes() && 2 * self.count(|slot| slot.holds_claim) > self.view.slots.len()
+    }
+
+    pub fn may_leave(&self, id: &IncarnationId) -> bool {
+        let staying = self.count(|slot| slot.state == SlotState::Member && !slot.leaving);
+        let is_spare = staying > usize::from(self.view.policy.min_nodes.max(1));
+        self.slot_of(id)
+            .is_some_and(|(_, slot)| slot.state != SlotState::Member || (is_spare && !slot.leaving))
+    }
+
+    fn has_min_nodes(&self) -> bool {
+        self.view.slots.len() >= usize::from(self.view.policy.min_nodes)
+    }
+
+    /// Whether a new boot may take its platform's slot, and so get its keys.
+    pub fn takes_reboots(&self) -> bool {
+        match &self.recovery {
+            Some(recovery) => recovery.adopted.is_some(),
+            // Under a dispute too: without a certificate, a node could not tell its clients why it refuses.
+            None => !self.blank,
+        }
+    }
+
+    pub(super) fn change_slots(&mut self, changes: SlotChanges) {
+        for candidate in changes.reboots {
+            if self.takes_reboots() && self.view.seat_of_node(&candidate.node).is_some() {
+                self.seat(candidate);
+            }
+        }
+        if !self.is_open() {
+            return;
+        }
+        for id in changes.back_to_waiting {
+            if let Some((seat, slot)) = self.slot_of(&id)
+                && slot.state != SlotState::Member
+            {
+                self.vacate(seat, None);
+            }
+        }
+        changes
+            .joins
+            .into_iter()
+            .for_each(|joiner| self.seat(joiner));
+        for (id, hash) in changes.holding {
+            if let Some((seat, slot)) = self.slot_of(&id)
+                && self.view.secret == SecretState::Claimed(hash)
+                && !slot.holds_claim
+            {
+                self.edit(seat, |slot| slot.holds_claim = true);
+            }
+        }
+        for id in changes.leaving {
+            if let Some(seat) = self.view.seat_of(&id).filter(|_| self.may_leave(&id)) {
+                self.start_removal(seat);
+            }
+        }
+    }
+
+    fn seat(&mut self, candidate: Candidate) {
+        let id = candidate.incarnation.id;
+        if self.view.seat_of(&id).is_some() || self.check_candidate(&candidate).is_err() {
+            return;
+        }
+        let mut incarnation = candidate.incarnation;
+        incarnation.since_epoch = self.view.epoch + 1;
+        if !self.view.policy.releases.contains_key(&incarnation.release) {
+            let allow = PolicyChange::Release(incarnation.release, ReleaseState::Allowed);
+            self.change(Change::Policy(allow));
+        }
+        if let Some(seat) = self.view.seat_of_node(&candidate.node) {
+            self.dismiss(seat, Refusal::Replaced);
+            return self.edit(seat, |slot| {
+                slot.incarnation = Some(incarnation);
+                slot.holds_claim = false;
+            });
+        }
+        let slot = Slot {
+            node: candidate.node,
+            region: candidate.region,
+            issuer: candidate.issuer.map(|issuer| issuer.key),
+            state: SlotState::Joining,
+            leaving: false,
+            holds_claim: false,
+            accepts_loss: false,
+            incarnation: Some(incarnation),
+        };
+        if let Some(seat) = (0..Seat::MAX).find(|seat| !self.view.slots.contains_key(seat)) {
+            self.change(Change::Slot(seat, Arc::new(slot)));
+        }
+    }
+
+    /// A joiner goes at once, since no data depends on it. A member goes in an anchor.
+    pub(super) fn start_removal(&mut self, seat: Seat) {
+        match self.view.slots[&seat].state {
+            SlotState::Member => self.edit(seat, |slot| slot.leaving = true),
+            _ => self.vacate(seat, Some(Refusal::Removed)),
+        }
+    }
+
+    pub(super) fn claim(&mut self, from: IncarnationId, hash: Hash) {
+        if self.may_claim(&hash) && self.view.seat_of(&from).is_some() {
+            self.change(Change::Secret(SecretState::Claimed(hash)));
+        }
+    }
+
+    pub(super) fn drop_claim(&mut self, hash: Hash) {
+        if self.view.secret == SecretState::Claimed(hash) {
+            self.dropped_claims.insert(hash);
+            self.change(Change::Secret(SecretState::Unclaimed));
+            for seat in self.seats_where(|slot| slot.holds_claim) {
+                self.edit(seat, |slot| slot.holds_claim = false);
+            }
+        }
+    }
+
+    pub(super) fn anchor_secret(&mut self, hash: Hash) {
+        if self.view.secret != SecretState::Claimed(hash) || !self.may_anchor_secret() {
+            return;
+        }
+        self.dropped_claims.clear();
+        let generation = 0;
+        self.change(Change::Secret(SecretState::Anchored { generation, hash }));
+        for seat in self.seats_where(|_| true) {
+            if self.view.slots[&seat].holds_claim {
+                self.edit(seat, |slot| slot.state = SlotState::Member);
+            } else {
+                self.vacate(seat, None);
+            }
+        }
+    }
+
+    pub(super) fn seats_where(&self, matches: impl Fn(&Slot) -> bool) -> Vec<Seat> {
+        let slots = self.view.slots.iter().filter(|(_, slot)| matches(slot));
+        slots.map(|(&seat, _)| seat).collect()
+    }
+
+    pub(super) fn edit(&mut self, seat: Seat, edit: impl FnOnce(&mut Slot)) {
+        let mut slot = Slot::clone(&self.view.slots[&seat]);
+        edit(&mut slot);
+        slot.accepts_loss &= slot.leaving;
+        self.change(Change::Slot(seat, Arc::new(slot)));
+    }
+
+    /// Without a reason, its process may register again.
+    pub(super) fn vacate(&mut self, seat: Seat, why: Option<Refusal>) {
+        if let Some(why) = why {
+            self.dismiss(seat, why);
+        }
+        self.change(Change::Vacate(seat));
+    }
+
+    pub(super) fn dismiss(&mut self, seat: Seat, why: Refusal) {
+        if let Some(id) = self.view.incarnation(seat).map(|current| current.id) {
+            if self.departed.len() == MAX_DEPARTED {
+                self.departed.pop_front();
+            }
+            self.departed.push_back((id, why));
+        }
+    }
+}
