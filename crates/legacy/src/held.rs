@@ -27,12 +27,6 @@ pub fn is_held(status: &Status) -> bool {
 /// A log that may not be migrated yet, by the last state that it shows as committed.
 pub struct Held(State);
 
-pub enum Verdict {
-    Stay(Answer),
-    /// The admins have given this order.
-    Migrate(Box<Endorsed<Order>>),
-}
-
 impl Held {
     pub(crate) fn new(committed: State) -> Self {
         Self(committed)
@@ -63,26 +57,32 @@ impl Held {
         }
     }
 
-    /// `status` is from [`Self::status`].
+    /// Also returns the order to migrate, if this is it. `status` is from [`Self::status`].
     pub fn answer_admin(
         &self,
         from: IncarnationId,
         request: Request,
         trust: &TrustRoot,
         status: &Status,
-    ) -> Verdict {
-        Verdict::Stay(match request.call {
+    ) -> (Answer, Option<Endorsed<Order>>) {
+        let answer = match request.call {
             Call::Successions => Answer::Successions(self.0.view.policy.successions.clone()),
             Call::Status if self.is_admin(from, &request.session, trust) => {
                 Answer::Status(Box::new(status.clone()))
             }
             Call::Status => Answer::Refused(NO_ADMIN.into()),
             Call::Order(order) => match self.check_order(&order, trust) {
-                Ok(()) => return Verdict::Migrate(order),
+                Ok(()) => {
+                    return (
+                        Answer::Pending("the registry is starting".into()),
+                        Some(*order),
+                    );
+                }
                 Err(why) => Answer::Refused(why),
             },
             _ => Answer::Refused(HELD.into()),
-        })
+        };
+        (answer, None)
     }
 
     /// A key node that is turned away gets no disk keys, so it leaves its data alone too. It reports the reason.

@@ -12,5 +12,5 @@ mod state;
 #[cfg(test)]
 mod tests;
 
-pub use held::{HELD, Held, Verdict, is_held};
+pub use held::{HELD, Held, is_held};
 pub use log::open_log;
