@@ -37,6 +37,8 @@ pub(crate) struct Census {
     pub graph: Graph,
     /// The replicas that say that their disks hang, and when they last did.
     pub hung: BTreeMap<IncarnationId, Duration>,
+    /// The other replicas that can't note their logs' ranks, and when each last said so.
+    pub without_note: BTreeMap<IncarnationId, Duration>,
 }
 
 pub(crate) struct Seated {
@@ -123,6 +125,7 @@ impl Census {
 
     pub fn expire(&mut self, now: Duration) {
         self.hung.retain(|_, at| now < *at + LIVE_FOR);
+        self.without_note.retain(|_, at| now < *at + LIVE_FOR);
         self.waiting.retain(|_, (candidate, at)| {
             now < *at + WAITS_FOR && !self.seated.contains_key(&candidate.incarnation.id)
         });

@@ -73,6 +73,9 @@ pub(crate) struct Gossip {
     pub wall_ms: Option<u64>,
     #[serde(with = "kedge_core::format::since_4")]
     pub timers: Option<Timers>,
+    /// It can't note its log's rank outside its data folder.
+    #[serde(with = "kedge_core::format::since_5")]
+    pub lacks_note: bool,
 }
 
 /// From these the receiver learns how late a message may be.

@@ -41,6 +41,7 @@ impl Registry {
         Status {
             cut_replicas: cut_pairs(&group.processes),
             stalled_replicas: self.stalled(&group.processes),
+            replicas_without_note: self.without_note(&group.processes),
             confirmed,
             replica: self.me.slot,
             challenge: self.desk.challenge,
@@ -97,6 +98,19 @@ impl Registry {
             id => self.census.hung.contains_key(&id),
         };
         (processes.iter().filter(is_hung).map(|it| it.peer.slot)).collect()
+    }
+
+    /// False at a format that has no word for it.
+    pub(crate) fn lacks_note(&self) -> bool {
+        !self.keeps_note && self.state().view.format >= kedge_core::format::Format::V5
+    }
+
+    fn without_note(&self, processes: &[ProcessStatus]) -> Vec<u8> {
+        let lacks_it = |it: &&ProcessStatus| match IncarnationId(it.peer.incarnation) {
+            id if id == self.id => self.lacks_note(),
+            id => self.census.without_note.contains_key(&id),
+        };
+        (processes.iter().filter(lacks_it).map(|it| it.peer.slot)).collect()
     }
 
     pub(crate) fn cloned_slots(&self) -> Vec<ReplicaStatus> {

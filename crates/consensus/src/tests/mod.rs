@@ -3,6 +3,7 @@
 mod called_off;
 mod checker;
 mod early;
+mod notes;
 mod rules;
 mod seeds;
 mod service;

@@ -60,6 +60,9 @@ pub struct Status {
     /// The registry slots that answer, but whose logs stand still.
     #[serde(with = "since_4")]
     pub stalled_replicas: Vec<u8>,
+    /// The registry slots that can't note their logs' ranks, and so count as empty after a restart.
+    #[serde(with = "kedge_core::format::since_5")]
+    pub replicas_without_note: Vec<u8>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
