@@ -39,7 +39,6 @@ use crate::{
 /// How long a plain client can take a revoked node for a good one. A node renews every hour, and at once after an outage,
 /// so only clocks need room: a client's certificate is good a day early, and a wrong time zone adds up to 14 hours.
 const CERTIFICATE_LIFETIME_MS: u64 = 2 * 24 * 3_600_000;
-const EARLIER_LIFETIME_MS: u64 = 30 * 24 * 3_600_000;
 const ROOTS_CHECK: Duration = Duration::from_millis(100);
 const LINK_CHECK: Duration = Duration::from_millis(100);
 const AUTHORITY_CHECK: Duration = Duration::from_secs(1);
@@ -167,7 +166,7 @@ impl Driver {
             } => {
                 self.registry.note_authority_release(&address, is_old);
                 // It can't check what later admins certify.
-                let attests = attests && !(is_old && self.registry.view().format >= Format::V4);
+                let attests = attests && !(is_old && self.registry.view().format >= Format::NEWEST);
                 self.registry.tried_authority(address, attests)
             }
             Input::Shelved(name, file) => self.registry.shelved(name, file),
@@ -248,14 +247,8 @@ impl Driver {
     fn certify(&self, admit: Admit) -> Result<Admission> {
         let mut names = admit.names.clone();
         names.insert(0, host_of(&admit.client_address)?.to_owned());
-        let format = self.registry.view().format;
-        let lifetime_ms = match format {
-            // Release 0.3.0 renews by its uptime alone, and earlier ones never do.
-            Format::V3 => Some(EARLIER_LIFETIME_MS),
-            _ => (format >= Format::V4).then_some(CERTIFICATE_LIFETIME_MS),
-        };
         let from_ms = self.registry.certificates_from_ms(admit.time_ms);
-        let end_ms = lifetime_ms.map(|it| from_ms.saturating_add(it));
+        let end_ms = Some(from_ms.saturating_add(CERTIFICATE_LIFETIME_MS));
         let issue = |root: &Held| (root.nodes).issue_node(&admit.tls_key, &names, end_ms);
         let later = self.roots().later.iter();
         let later = later.filter_map(|root| Some((root.number, self.keyring.open(root)?)));
