@@ -144,6 +144,9 @@ class Host:
 
     async def restore_disk(self, name: str) -> None:
         await asyncio.to_thread(_copy, self.folder / name, self.data)
+        # A hostile host also removes the note by which a replica would notice.
+        for note in self.folder.glob("reached-*"):
+            note.unlink()
 
     def stored(self) -> dict[Path, int]:
         """The length of each segment of its log."""

@@ -5,8 +5,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    fs, io,
-    path::Path,
+    io,
 };
 
 use kedge_core::{
@@ -15,6 +14,7 @@ use kedge_core::{
     log::{Block, ERA_SHIFT, Effect, Header},
     write::Outcome,
 };
+use kedge_folder::Folder;
 
 use crate::{Event, Owner, Record, files, thin::each_remnant};
 
@@ -143,13 +143,13 @@ impl Recorder {
 
 /// The highest version whose record this node has taken from a block and written. The host's word
 /// on which files are newest can only make it too low, and records repeat.
-pub fn recorded_through(folder: &Path, owner: &dyn Owner) -> io::Result<u64> {
+pub fn recorded_through(folder: &Folder, owner: &dyn Owner) -> io::Result<u64> {
     let mut files = files::list(folder)?;
     files.retain(|(name, _)| name.node == owner.node() && !name.is_kept);
-    files.sort_by_cached_key(|(_, path)| fs::metadata(path).and_then(|it| it.modified()).ok());
-    for (name, path) in files.iter().rev().take(FILES_SEARCHED) {
+    files.sort_by_key(|(_, about)| about.modified().ok());
+    for (name, _) in files.iter().rev().take(FILES_SEARCHED) {
         let mut highest = None;
-        each_remnant(name, path, &owner.keys(), |remnant| {
+        each_remnant(folder, name, &owner.keys(), |remnant| {
             for (_, record) in remnant.records.iter().filter(|(_, it)| it.is_copy()) {
                 highest = highest.max(match record.event {
                     Event::Applied { through, .. } => Some(through),

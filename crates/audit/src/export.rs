@@ -8,7 +8,7 @@ use std::{
 };
 
 use kedge_core::{audit::AuditHead, ids::Nonce, wire};
-use kedge_folder::{Folder, if_found};
+use kedge_folder::{Folder, Subfolder, if_found};
 use serde::{Deserialize, Serialize};
 
 use crate::{files::Name, pieces::Pieces};
@@ -51,10 +51,10 @@ pub struct Unseen {
 }
 
 impl Unseen {
-    pub fn new(folder: &Path, seen: Seen) -> io::Result<Self> {
+    pub fn new(folder: &Subfolder, seen: Seen) -> io::Result<Self> {
         let mut unseen = Self {
             seen,
-            folder: if_found(Folder::open_within(folder))?,
+            folder: if_found(folder.open())?,
             files: Default::default(),
             current: None,
             sent: BTreeMap::new(),
@@ -98,7 +98,7 @@ impl Unseen {
     }
 
     fn open(&self, name: Name, folder: &Folder) -> io::Result<File> {
-        let mut file = folder.file(&name.to_string())?;
+        let mut file = name.open_in(folder)?;
         // † A hard link looks like any file, and may lead to the platform's key.
         let is_own = begins_a_trail(&mut file, name)?;
         let from = match self.seen.chains.get(&name.chain) {
@@ -219,10 +219,12 @@ mod tests {
             std::fs::write(node.path().join(Name::of(&header).to_string()), batch).unwrap();
         };
         add_file();
-        let pieces = Unseen::new(node.path(), Seen::default()).unwrap();
+        let place = Subfolder::at(node.path()).unwrap();
+        let folder = place.open().unwrap();
+        let pieces = Unseen::new(&place, Seen::default()).unwrap();
         // The third record's file is thinned, and the second's is not.
         add_file();
-        let mut draft = Draft::new(node.path(), id, &key).unwrap();
+        let mut draft = Draft::new(&folder, id, &key).unwrap();
         let thinned = Remnant {
             chain,
             numbers: 3..4,

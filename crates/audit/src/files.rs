@@ -1,9 +1,11 @@
 //! The trail's files: their names, and the authentic batches in them.
 
 use std::{
-    fmt, fs, io,
+    fmt,
+    fs::{File, Metadata},
+    io,
     ops::Range,
-    path::{Path, PathBuf},
+    path::Path,
 };
 
 use kedge_core::{
@@ -12,7 +14,7 @@ use kedge_core::{
     wire,
 };
 
-use kedge_folder::{if_found, open_file};
+use kedge_folder::{Folder, if_found};
 
 use crate::{
     Record,
@@ -48,13 +50,15 @@ pub struct Batch {
 }
 
 /// The trail files that are directly in `folder`. A link or a pipe is none.
-pub fn list(folder: &Path) -> io::Result<Vec<(Name, PathBuf)>> {
+pub fn list(folder: &Folder) -> io::Result<Vec<(Name, Metadata)>> {
     let mut files = Vec::new();
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        let is_file = if_found(entry.file_type())?.is_some_and(|it| it.is_file());
-        let path = entry.path();
-        files.extend((Name::parse(&path).filter(|_| is_file)).map(|name| (name, path)));
+    for name in folder
+        .names()?
+        .iter()
+        .filter_map(|it| Name::parse(it.as_ref()))
+    {
+        let about = if_found(name.open_in(folder).and_then(|it| it.metadata()))?;
+        files.extend(about.map(|about| (name, about)));
     }
     Ok(files)
 }
@@ -68,6 +72,10 @@ impl Name {
             chain: first.chain,
             first_batch: first.number,
         }
+    }
+
+    pub(crate) fn open_in(&self, folder: &Folder) -> io::Result<File> {
+        folder.file(&self.to_string())
     }
 
     pub(crate) fn parse(path: &Path) -> Option<Self> {
@@ -93,15 +101,15 @@ impl fmt::Display for Name {
 }
 
 impl Batches {
-    pub fn open(path: &Path, name: Name, keys: &[AuditKey]) -> io::Result<Self> {
-        Ok(Self {
-            pieces: Pieces::new(open_file(path)?, name.node, name.chain),
+    pub fn new(file: File, name: Name, keys: &[AuditKey]) -> Self {
+        Self {
+            pieces: Pieces::new(file, name.node, name.chain),
             keys: match name.is_kept {
                 true => keys.iter().map(kept_key).collect(),
                 false => keys.to_vec(),
             },
             is_in_damage: false,
-        })
+        }
     }
 
     fn read(&mut self) -> io::Result<Option<(u64, Option<Batch>)>> {

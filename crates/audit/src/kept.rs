@@ -4,7 +4,6 @@ use std::{
     fs::File,
     io::{self, Write as _},
     ops::Range,
-    path::Path,
 };
 
 use kedge_core::{
@@ -46,8 +45,8 @@ struct Run {
 }
 
 /// A kept file in the making.
-pub struct Draft {
-    folder: Folder,
+pub struct Draft<'a> {
+    folder: &'a Folder,
     name: Name,
     file: File,
     sealer: Sealer,
@@ -90,10 +89,9 @@ impl<'a> Remnant<'a> {
     }
 }
 
-impl Draft {
-    pub fn new(folder: &Path, node: NodeId, newest: &AuditKey) -> io::Result<Self> {
+impl<'a> Draft<'a> {
+    pub fn new(folder: &'a Folder, node: NodeId, newest: &AuditKey) -> io::Result<Self> {
         let chain = Nonce::random(&mut rand::rng());
-        let folder = Folder::open_within(folder)?;
         Ok(Self {
             name: Name {
                 node,

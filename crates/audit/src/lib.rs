@@ -24,6 +24,7 @@ mod writes;
 pub use batch::Sealer;
 pub use export::{Seen, Unseen, spool};
 pub use files::Name;
+pub use kedge_folder::Subfolder;
 pub use log::Log;
 pub use owner::Owner;
 pub use record::{Event, Record};

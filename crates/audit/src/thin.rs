@@ -2,13 +2,10 @@
 //!
 //! † Only an account that has more than all those that lose nothing loses records, and then its oldest.
 
-use std::{
-    collections::HashMap,
-    fs, io,
-    path::{Path, PathBuf},
-};
+use std::{collections::HashMap, io};
 
 use kedge_core::{audit::AuditKey, ids::NodeId, wire};
+use kedge_folder::Folder;
 
 use crate::{
     Record,
@@ -25,7 +22,6 @@ pub struct Room {
 }
 
 pub struct Thinner {
-    folder: PathBuf,
     node: NodeId,
     room: Room,
     /// Of files that no longer grow. `None` for one that this node cannot show to be its own.
@@ -50,9 +46,8 @@ impl Default for Room {
 }
 
 impl Thinner {
-    pub fn new(folder: PathBuf, node: NodeId, room: Room) -> Self {
+    pub fn new(node: NodeId, room: Room) -> Self {
         Self {
-            folder,
             node,
             room,
             surveys: HashMap::new(),
@@ -62,56 +57,58 @@ impl Thinner {
     /// `growing` names the file that is being written. It is asked after the folder is listed.
     pub fn make_room(
         &mut self,
+        folder: &Folder,
         keys: &[AuditKey],
         growing: impl FnOnce() -> Option<Name>,
     ) -> io::Result<()> {
-        let (mut files, growing) = (files::list(&self.folder)?, growing());
+        let (mut files, growing) = (files::list(folder)?, growing());
         files.retain(|(name, _)| name.node == self.node && Some(*name) != growing);
-        let sizes = files.iter().map(|(_, path)| Ok(fs::metadata(path)?.len()));
+        let sizes = files.iter().map(|(_, about)| about.len());
         let most = self.room.folder_bytes - self.room.file_bytes;
-        if sizes.sum::<io::Result<u64>>()? <= most {
+        if sizes.sum::<u64>() <= most {
             return Ok(());
         }
         let mut known = std::mem::take(&mut self.surveys);
-        for (name, path) in &files {
+        for (name, about) in &files {
             let survey = known.remove(name);
-            let survey = survey.map_or_else(|| Survey::of(name, path, keys), Ok)?;
+            let survey = survey.map_or_else(|| Survey::of(folder, name, about.len(), keys), Ok)?;
             self.surveys.insert(*name, survey);
         }
-        let surveyed = |(name, path)| Some((self.surveys[&name].as_ref()?, name, path));
+        let surveyed = |(name, _)| Some((self.surveys[&name].as_ref()?, name));
         let mut files: Vec<_> = files.into_iter().filter_map(surveyed).collect();
-        files.sort_by_key(|(survey, name, _)| (survey.from_ms, !name.is_kept, *name));
+        files.sort_by_key(|(survey, name)| (survey.from_ms, !name.is_kept, *name));
         // An eighth at a time, since a pass may rewrite every file.
         let excess = excess(files.iter().map(|it| it.0), (most - most / 8) as f64);
-        self.remove(excess, &files, keys)
+        self.remove(folder, excess, &files, keys)
     }
 
     /// Only neighbours in age are merged, so the files keep their order.
     fn remove(
         &self,
+        folder: &Folder,
         mut excess: HashMap<Account, f64>,
-        oldest_first: &[(&Survey, Name, PathBuf)],
+        oldest_first: &[(&Survey, Name)],
         keys: &[AuditKey],
     ) -> io::Result<()> {
         let Some(newest_key) = keys.last() else {
             return Ok(());
         };
-        let mut open: Option<(Draft, Vec<&Path>)> = None;
-        for (survey, name, path) in oldest_first {
+        let mut open: Option<(Draft<'_>, Vec<Name>)> = None;
+        for (survey, name) in oldest_first {
             let is_scrap = name.is_kept && survey.bytes < self.room.file_bytes / 16;
             let is_due = is_scrap || survey.parts.keys().any(|it| excess.contains_key(it));
             let is_full = |draft: &Draft| draft.bytes >= self.room.file_bytes / 2;
             if let Some(done) = open.take_if(|(draft, _)| !is_due || is_full(draft)) {
-                replace(done)?;
+                replace(folder, done)?;
             }
             if !is_due {
                 continue;
             }
             let (draft, sources) = match &mut open {
                 Some(open) => open,
-                None => open.insert((Draft::new(&self.folder, self.node, newest_key)?, Vec::new())),
+                None => open.insert((Draft::new(folder, self.node, newest_key)?, Vec::new())),
             };
-            each_remnant(name, path, keys, |mut remnant| {
+            each_remnant(folder, name, keys, |mut remnant| {
                 remnant.records.retain(|(_, record)| {
                     let account = record.account();
                     let Some(left) = excess.get_mut(&account) else {
@@ -125,23 +122,22 @@ impl Thinner {
                 });
                 draft.add(remnant)
             })?;
-            sources.push(path);
+            sources.push(*name);
         }
-        open.map_or(Ok(()), replace)
+        open.map_or(Ok(()), |done| replace(folder, done))
     }
 }
 
 impl Survey {
-    fn of(name: &Name, path: &Path, keys: &[AuditKey]) -> io::Result<Option<Self>> {
+    fn of(folder: &Folder, name: &Name, bytes: u64, keys: &[AuditKey]) -> io::Result<Option<Self>> {
         let (mut from_ms, mut parts) = (None, HashMap::<_, f64>::new());
-        each_remnant(name, path, keys, |remnant| {
+        each_remnant(folder, name, keys, |remnant| {
             from_ms.get_or_insert(remnant.from_ms);
             for (_, record) in &remnant.records {
                 *parts.entry(record.account()).or_default() += weight(record);
             }
             Ok(())
         })?;
-        let bytes = fs::metadata(path)?.len();
         let ratio = bytes as f64 / parts.values().sum::<f64>().max(1.0);
         parts.values_mut().for_each(|part| *part *= ratio);
         Ok(from_ms.map(|from_ms| Self {
@@ -174,12 +170,12 @@ fn excess<'a>(surveys: impl Iterator<Item = &'a Survey>, mut room: f64) -> HashM
 
 /// Skips what is damaged, which then shows as missing.
 pub fn each_remnant(
+    folder: &Folder,
     name: &Name,
-    path: &Path,
     keys: &[AuditKey],
     mut each: impl FnMut(Remnant<'_>) -> io::Result<()>,
 ) -> io::Result<()> {
-    for batch in Batches::open(path, *name, keys)? {
+    for batch in Batches::new(name.open_in(folder)?, *name, keys) {
         let (_, batch) = batch?;
         let remnant = batch.as_ref().and_then(|it| Remnant::of_any(name, it));
         remnant.map_or(Ok(()), &mut each)?;
@@ -188,9 +184,9 @@ pub fn each_remnant(
 }
 
 /// A crash in between leaves records twice, and a reader takes each once.
-fn replace((draft, sources): (Draft, Vec<&Path>)) -> io::Result<()> {
+fn replace(folder: &Folder, (draft, sources): (Draft<'_>, Vec<Name>)) -> io::Result<()> {
     draft.finish()?;
-    sources.into_iter().try_for_each(fs::remove_file)
+    (sources.iter()).try_for_each(|it| folder.remove(&it.to_string()))
 }
 
 fn weight(record: &Record<'_>) -> f64 {

@@ -16,7 +16,7 @@ use serde::Serialize;
 
 use crate::{
     Record,
-    files::{self, Batch, Batches, Name},
+    files::{Batch, Batches, Name},
     kept::Remnant,
 };
 
@@ -81,7 +81,9 @@ pub struct Entry<'a> {
 impl Folder {
     /// Adds the trail files that are directly in `folder`.
     pub fn add(&mut self, folder: &Path) -> io::Result<()> {
-        self.files.extend(files::list(folder)?);
+        let names = kedge_folder::Folder::open(folder)?.names()?;
+        let named = |it: &String| Some((Name::parse(it.as_ref())?, folder.join(it)));
+        self.files.extend(names.iter().filter_map(named));
         Ok(())
     }
 
@@ -126,10 +128,10 @@ impl Folder {
         }
         // Whole files sort before kept ones, which then only fill the gaps.
         for (name, path) in self.files.iter().filter(|(name, _)| name.node == node) {
-            let batches = match Batches::open(path, *name, keys) {
-                // A running node has thinned it since. What that took shows as missing.
+            let batches = match kedge_folder::open_file(path) {
+                // It is a link or a pipe, or a running node has thinned it since. What that took shows as missing.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
-                batches => batches?,
+                file => Batches::new(file?, *name, keys),
             };
             if !name.is_kept {
                 readers.of(name.chain);

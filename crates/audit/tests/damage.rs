@@ -2,7 +2,9 @@
 
 use std::{fs, ops::Range, path::Path};
 
-use kedge_audit::{Chain, Event, Folder, Name, Problem, Record, Sealer, Seen, Unseen, spool};
+use kedge_audit::{
+    Chain, Event, Folder, Name, Problem, Record, Sealer, Seen, Subfolder, Unseen, spool,
+};
 use kedge_core::{
     audit::{AuditHead, AuditKey},
     crypto::SecretKey,
@@ -83,7 +85,7 @@ impl Trail {
             ..Seen::default()
         };
         let copy = tempfile::tempdir().unwrap();
-        for piece in Unseen::new(node, seen).unwrap() {
+        for piece in Unseen::new(&Subfolder::at(node).unwrap(), seen).unwrap() {
             spool(copy.path(), &piece.unwrap()).unwrap();
         }
         self.read(copy.path(), from)
@@ -144,7 +146,7 @@ fn an_export_takes_in_what_its_node_keeps_while_it_makes_room() {
         |first: usize, last: usize| &trail.bytes[trail.places[first].start..trail.places[last].end];
     write(file(0), batches(0, 0));
     write(file(2), batches(2, 2));
-    let mut pieces = Unseen::new(node.path(), Seen::default()).unwrap();
+    let mut pieces = Unseen::new(&Subfolder::at(node.path()).unwrap(), Seen::default()).unwrap();
     spool(copy.path(), &pieces.next().unwrap().unwrap()).unwrap();
 
     write(file(0), batches(0, 1));
@@ -182,7 +184,7 @@ fn a_request_is_short_after_any_number_of_boots_and_no_record_comes_twice() {
     let request = seen.for_request();
     assert!(wire::encode(&request).len() < 100 << 10);
     let (node, copy) = (trail.damaged(0..0, |it| it), tempfile::tempdir().unwrap());
-    for piece in Unseen::new(node.path(), request).unwrap() {
+    for piece in Unseen::new(&Subfolder::at(node.path()).unwrap(), request).unwrap() {
         spool(copy.path(), &piece.unwrap()).unwrap();
     }
     let (numbers, chain) = trail.read(copy.path(), Some(trail.heads[1]));

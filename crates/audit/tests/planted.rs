@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::symlink};
 
-use kedge_audit::{Name, Seen, Unseen};
+use kedge_audit::{Name, Seen, Subfolder, Unseen};
 use kedge_core::{
     ids::{NodeId, Nonce},
     wire,
@@ -33,7 +33,7 @@ fn an_export_follows_no_link() {
     symlink(path("elsewhere").join(&name), path("audit").join(&name)).unwrap();
     symlink(path("elsewhere"), path("linked")).unwrap();
     let exported = |folder| {
-        let mut pieces = Unseen::new(&path(folder), Seen::default())
+        let mut pieces = Unseen::new(&Subfolder::at(&path(folder)).unwrap(), Seen::default())
             .into_iter()
             .flatten();
         pieces.any(|piece| piece.unwrap().ends_with(private))

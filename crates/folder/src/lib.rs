@@ -12,7 +12,7 @@ use std::{
     path::Path,
 };
 
-pub use home::{Home, make_folder};
+pub use home::{Home, Subfolder, make_folder};
 use rustix::{
     fs::{self, AtFlags, FileType, Mode, OFlags},
     io::Errno,
@@ -43,12 +43,6 @@ impl Folder {
     /// The path itself is its owner's choice, and may be a link.
     pub fn open(path: &Path) -> io::Result<Self> {
         Ok(Self(fs::open(path, FOLDER, Mode::empty())?.into()))
-    }
-
-    /// For a path whose last part may have been planted too.
-    pub fn open_within(path: &Path) -> io::Result<Self> {
-        let flags = FOLDER | OFlags::NOFOLLOW;
-        Ok(Self(fs::open(path, flags, Mode::empty())?.into()))
     }
 
     pub fn folder(&self, name: &str) -> io::Result<Self> {
@@ -155,6 +149,11 @@ impl Folder {
         Identity::of(&self.0)
     }
 
+    /// Held until this handle is dropped.
+    pub fn try_lock(&self) -> io::Result<()> {
+        Ok(self.0.try_lock()?)
+    }
+
     pub fn sync(&self) -> io::Result<()> {
         self.0.sync_all()
     }
@@ -205,7 +204,7 @@ mod tests {
         for name in ["link", "up", "pipe", "vast"] {
             assert!(folder.read(name, 1 << 20).is_err(), "{name}");
             assert!(folder.make_folder(name).is_err() && folder.remove_folder(name).is_err());
-            assert!(Folder::open_within(&data.join(name)).is_err());
+            assert!(folder.folder(name).is_err());
             folder.create(name).unwrap().write_all(b"ours").unwrap();
             assert_eq!(folder.read(name, 4).unwrap(), b"ours");
         }

@@ -1,11 +1,15 @@
-//! Volumes that come while their servers run. Moving a folder into `data`'s place is the same to them as a mount.
+//! Volumes that come and go while their servers run. Moving a folder into `data`'s place is the same to them as a mount.
 
 mod common;
 
-use std::{env, fs, os::unix::fs::symlink, path::Path, process::Command, thread, time::Duration};
+use std::{fs, os::unix::fs::symlink, process::Command};
 
 use common::{Cluster, Run, Server, signal, wait_for, wait_until};
 use rustix::process::Signal;
+
+/// From the advice of `status`.
+const BEHIND: &str = "mount their volumes";
+const EMPTY: &str = "--accept-empty";
 
 fn servers(cluster: &Cluster) -> Vec<Server> {
     [&cluster.manifest.nodes[..], &cluster.manifest.registry].concat()
@@ -31,7 +35,7 @@ fn replace(server: &Server, [away, back]: [&str; 2]) {
 }
 
 fn mount(servers: &[Server]) {
-    while_paused(servers, |it| replace(it, ["hidden", "volume"]));
+    change(servers, |it| replace(it, ["hidden", "volume"]));
 }
 
 fn lose_power(cluster: &mut Cluster, meanwhile: impl Fn(&Server)) {
@@ -66,298 +70,261 @@ fn await_record(cluster: &Cluster, name: &str) {
     });
 }
 
-fn await_checkpoints(cluster: &Cluster) {
-    let is_saved = |node: &Server| {
-        let mut names = fs::read_dir(&node.data).unwrap().flatten();
-        names.any(|it| it.file_name().to_string_lossy().starts_with("index-"))
-            && node.data.join("secret").exists()
-    };
-    wait_until("checkpoints", || {
-        cluster.manifest.nodes.iter().all(is_saved)
+fn await_ready(server: &Server) {
+    wait_until("readiness", || common::page(server, "/readyz") == "ready\n");
+}
+
+fn new_starts(server: &Server) -> usize {
+    let log = fs::read_to_string(&server.log).unwrap();
+    log.matches("starts again").count()
+}
+
+/// Changes what these servers' paths lead to, and waits until each has left its folder.
+fn change(servers: &[Server], how: impl Fn(&Server)) {
+    let before = Vec::from_iter(servers.iter().map(new_starts));
+    while_paused(servers, how);
+    for (server, before) in servers.iter().zip(before) {
+        wait_until("a new start", || new_starts(server) > before);
+    }
+}
+
+/// Every node refuses, both until `status` gives this advice and then.
+#[track_caller]
+fn assert_refuses(cluster: &Cluster, advice: &str) {
+    wait_until(advice, || {
+        let is_given = cluster.admin(&["status"]).text().contains(advice);
+        for node in 0..3 {
+            let status = cluster.curl("demo", node).get("name").status;
+            assert!([0, 503].contains(&status), "node {node} says {status}");
+        }
+        is_given
     });
 }
 
-fn has_logged(server: &Server, words: &str) -> bool {
-    fs::read_to_string(&server.log).unwrap().contains(words)
-}
-
-#[test]
-fn servers_that_began_on_an_old_copy_stop_for_their_volumes_and_harm_none() {
-    let mut cluster = Cluster::start();
+/// Each server has the value "old" in the folder `copy`, and "true" in its `data`.
+fn with_old_copies(copy: &str) -> Cluster {
+    let cluster = Cluster::start();
     put(&cluster, "old");
-    copy_as(&cluster, "beneath");
-    put(&cluster, "true");
-    lose_power(&mut cluster, |it| replace(it, ["volume", "beneath"]));
-    // No server can tell.
-    assert_eq!(first_answer(&cluster), "old");
-    mount_a_rival(&cluster);
-    assert!([0, 503].contains(&cluster.curl("demo", 0).get("name").status));
-    lose_power(&mut cluster, |_| {});
-    assert_eq!(first_answer(&cluster), "true");
-}
-
-/// The key nodes start again, and the replicas leave the choice to the operator.
-fn mount_a_rival(cluster: &Cluster) {
-    let (nodes, replicas) = (&cluster.manifest.nodes, &cluster.manifest.registry);
-    for (some, words) in [(nodes, "starts again"), (replicas, "of another history")] {
-        mount(some);
-        wait_until(words, || some.iter().all(|it| has_logged(it, words)));
-    }
-    assert!(!replicas.iter().any(|it| has_logged(it, "starts again")));
-}
-
-fn with_a_fork_beneath() -> Cluster {
-    let mut cluster = Cluster::start();
-    put(&cluster, "old");
-    copy_as(&cluster, "beneath");
-    lose_power(&mut cluster, |it| replace(it, ["volume", "beneath"]));
-    assert_eq!(first_answer(&cluster), "old");
-    // A branch is saved with the view a moment after it serves.
-    cluster.admin(&["app", "create", "beneath"]).ok();
-    lose_power(&mut cluster, |it| replace(it, ["beneath", "volume"]));
+    copy_as(&cluster, copy);
     put(&cluster, "true");
     cluster
 }
 
 #[test]
-fn a_replica_that_has_served_nothing_starts_again_from_any_history() {
-    let mut cluster = with_a_fork_beneath();
-    let all = servers(&cluster);
-    let late = cluster.manifest.registry[0].clone();
-    all.iter().for_each(|it| cluster.kill(it));
-    replace(&late, ["volume", "beneath"]);
-    let log = || fs::read(late.data.join("registry.log")).unwrap();
-    let before = log();
-    cluster.restart(&late);
-    wait_until("its first write", || log() != before);
-    mount(&cluster.manifest.registry[..1]);
-    wait_until("a new start", || has_logged(&late, "starts again"));
-    (all.iter().filter(|it| it.data != late.data)).for_each(|it| cluster.restart(it));
+fn servers_that_begin_on_old_copies_refuse_until_their_volumes_come() {
+    let mut cluster = with_old_copies("beneath");
+    lose_power(&mut cluster, |it| replace(it, ["volume", "beneath"]));
+    assert_refuses(&cluster, BEHIND);
+    lose_power(&mut cluster, |_| {});
+    assert_refuses(&cluster, BEHIND);
+    mount(&servers(&cluster));
     assert_eq!(first_answer(&cluster), "true");
 }
 
-/// A known issue: see the README.
 #[test]
-#[should_panic(expected = "they stay on the folders beneath")]
-fn known_issue_nodes_that_refuse_the_registry_do_not_see_their_late_volumes() {
-    let mut cluster = with_a_fork_beneath();
-    let nodes = cluster.manifest.nodes.clone();
-    nodes.iter().for_each(|it| cluster.kill(it));
-    (nodes.iter()).for_each(|it| replace(it, ["volume", "beneath"]));
-    nodes.iter().for_each(|it| cluster.restart(it));
-    wait_until("objections", || {
-        nodes.iter().any(|it| has_logged(it, "rolled back"))
-    });
-    mount(&cluster.manifest.nodes);
-    thread::sleep(Duration::from_secs(10));
-    let have_seen = nodes.iter().all(|it| has_logged(it, "starts again"));
-    assert!(have_seen, "they stay on the folders beneath");
-}
-
-/// A known issue: see the README. Nothing tells a server in which of the two its next start will be.
-#[test]
-#[should_panic(expected = "it is under the mount point")]
-fn known_issue_servers_that_began_under_a_mount_point_go_back_there_when_the_volume_leaves() {
-    let mut cluster = Cluster::start();
-    let all = servers(&cluster);
-    mount(&all);
-    put(&cluster, "old");
-    await_checkpoints(&cluster);
-    while_paused(&all, |it| replace(it, ["volume", "hidden"]));
-    // The first write still reaches the volume, through the files that are open.
-    put(&cluster, "old");
-    put(&cluster, "true");
-    lose_power(&mut cluster, |it| replace(it, ["hidden", "volume"]));
-    let mut answer = None;
-    wait_until("an answer or a refusal", || {
-        answer = Some(cluster.curl("demo", 0).get("name")).filter(|it| it.status == 200);
-        answer.is_some() || cluster.admin(&["status"]).text().contains("kedge recover")
-    });
-    let is_kept = answer.is_some_and(|it| it.ok() == "true");
-    assert!(is_kept, "it is under the mount point");
-}
-
-#[test]
-fn a_cluster_that_began_on_empty_folders_serves_once_its_volumes_come() {
+fn servers_that_begin_on_empty_folders_refuse_until_their_volumes_come() {
     let mut cluster = Cluster::start();
     put(&cluster, "true");
     lose_power(&mut cluster, |it| replace(it, ["volume", "beneath"]));
-    wait_until("a blank registry", || {
-        cluster.admin(&["status"]).text().contains("--accept-empty")
-    });
+    assert_refuses(&cluster, EMPTY);
     mount(&servers(&cluster));
     assert_eq!(first_answer(&cluster), "true");
 }
 
 #[test]
-fn what_was_written_beneath_moves_to_volumes_that_have_nothing_later() {
-    let mut cluster = Cluster::start();
-    put(&cluster, "old");
-    copy_as(&cluster, "volume");
-    lose_power(&mut cluster, |_| {});
-    put(&cluster, "true");
-    await_record(&cluster, "read-beneath");
+fn servers_refuse_while_old_volumes_hide_what_they_wrote() {
+    let cluster = with_old_copies("volume");
     mount(&servers(&cluster));
-    cluster.await_safe();
-    await_checkpoints(&cluster);
+    assert_refuses(&cluster, BEHIND);
+    change(&servers(&cluster), |it| replace(it, ["volume", "hidden"]));
+    assert_eq!(first_answer(&cluster), "true");
+}
+
+#[test]
+fn old_volumes_that_come_one_at_a_time_need_no_admin_and_get_every_write() {
+    let mut cluster = with_old_copies("volume");
+    await_record(&cluster, "read-beneath");
+    for server in servers(&cluster) {
+        mount(std::slice::from_ref(&server));
+        await_ready(&server);
+        cluster.await_safe();
+        assert_eq!(first_answer(&cluster), "true");
+    }
     put(&cluster, "later");
     await_record(&cluster, "read-on-the-volume");
+    change(&servers(&cluster), |it| replace(it, ["volume", "hidden"]));
+    assert_refuses(&cluster, BEHIND);
+    lose_power(&mut cluster, |it| replace(it, ["hidden", "volume"]));
+    assert_eq!(first_answer(&cluster), "later");
+}
+
+#[test]
+fn a_power_cut_with_one_old_or_empty_disk_of_each_kind_needs_no_admin() {
+    let mut cluster = with_old_copies("old");
+    for (index, disk) in ["old", "empty"].into_iter().enumerate() {
+        let manifest = &cluster.manifest;
+        let struck = [&manifest.nodes, &manifest.registry].map(|it| it[index].data.clone());
+        lose_power(&mut cluster, |it| {
+            if struck.contains(&it.data) {
+                replace(it, ["lost", disk]);
+            }
+        });
+        assert_eq!(first_answer(&cluster), "true");
+        cluster.await_safe();
+    }
+}
+
+#[test]
+fn replicas_that_are_restored_for_good_go_on_after_a_plain_recovery() {
+    let mut cluster = with_old_copies("volume");
+    mount(&cluster.manifest.registry);
+    assert_refuses(&cluster, BEHIND);
+    cluster.admin(&["recover"]).ok();
+    assert_eq!(first_answer(&cluster), "true");
+    lose_power(&mut cluster, |_| {});
+    assert_eq!(first_answer(&cluster), "true");
+}
+
+#[test]
+fn nodes_that_refuse_the_registry_for_a_fork_beneath_still_see_their_volumes() {
+    let mut cluster = Cluster::start();
+    put(&cluster, "old");
+    copy_as(&cluster, "beneath");
+    let go_unnoticed = |cluster: &mut Cluster, folders| {
+        lose_power(cluster, |server| {
+            replace(server, folders);
+            let note = |slot| server.data.with_file_name(format!("reached-{slot}"));
+            (0..3).for_each(|slot| _ = fs::remove_file(note(slot)));
+        })
+    };
+    go_unnoticed(&mut cluster, ["volume", "beneath"]);
+    assert_eq!(first_answer(&cluster), "old");
+    // A branch is saved with the view a moment after it serves.
+    cluster.admin(&["app", "create", "beneath"]).ok();
+    go_unnoticed(&mut cluster, ["beneath", "volume"]);
+    put(&cluster, "true");
+
+    let nodes = &cluster.manifest.nodes;
+    change(nodes, |it| replace(it, ["volume", "beneath"]));
+    assert_refuses(&cluster, "the registry is behind");
+    mount(nodes);
+    // Two histories have been served, and the objection stays on record.
+    assert_refuses(&cluster, "kedge recover");
+}
+
+#[test]
+fn servers_follow_a_link_that_is_turned_to_another_folder() {
+    let mut cluster = with_old_copies("copy");
+    let turn = |server: &Server, to| {
+        let link = server.data.with_file_name("link");
+        symlink(to, &link).unwrap();
+        fs::rename(link, &server.data).unwrap();
+    };
+    lose_power(&mut cluster, |server| {
+        fs::rename(&server.data, server.data.with_file_name("volume")).unwrap();
+        turn(server, "volume");
+    });
+    cluster.await_safe();
+    change(&servers(&cluster), |it| turn(it, "copy"));
+    assert_refuses(&cluster, BEHIND);
+    change(&servers(&cluster), |it| turn(it, "volume"));
+    assert_eq!(first_answer(&cluster), "true");
+}
+
+#[test]
+fn servers_whose_folders_are_all_deleted_save_everything_again() {
+    let mut cluster = Cluster::start();
+    put(&cluster, "true");
+    let all = servers(&cluster);
+    while_paused(&all, |it| fs::remove_dir_all(&it.data).unwrap());
+    let has = |server: &Server, start: &str| {
+        let mut names = fs::read_dir(&server.data).into_iter().flatten().flatten();
+        names.any(|it| it.file_name().to_string_lossy().starts_with(start))
+    };
+    wait_until("checkpoints", || {
+        (cluster.manifest.nodes.iter()).all(|it| has(it, "index-") && has(it, "secret"))
+    });
+    put(&cluster, "later");
+    cluster.await_safe();
+    assert!(all.iter().all(|it| new_starts(it) == 0));
     lose_power(&mut cluster, |_| {});
     assert_eq!(first_answer(&cluster), "later");
-    let all = servers(&cluster);
-    assert!(!all.iter().any(|it| has_logged(it, "starts again")));
-}
-
-/// Runs the test again where it may mount. Returns whether this is that run.
-fn may_mount(test: &str) -> bool {
-    const INSIDE: &str = "KEDGE_TEST_MAY_MOUNT";
-    let unshared = |program: &Path| {
-        let mut command = Command::new("unshare");
-        command.arg("-rm").arg(program).env(INSIDE, "1");
-        command
-    };
-    if env::var_os(INSIDE).is_some() {
-        return true;
-    } else if unshared("true".as_ref())
-        .status()
-        .is_ok_and(|it| it.success())
-    {
-        let mut again = unshared(&env::current_exe().unwrap());
-        assert!(again.args(["--exact", test]).status().unwrap().success());
-    } else {
-        eprintln!("not tested, since this machine allows no mount namespace");
-    }
-    false
 }
 
 #[test]
-fn nothing_is_written_under_the_mount_point_of_a_volume_that_is_detached() {
-    if !may_mount("nothing_is_written_under_the_mount_point_of_a_volume_that_is_detached") {
-        return;
-    }
+fn replicas_without_a_place_for_their_notes_are_named_and_trust_no_disk() {
     let mut cluster = Cluster::start();
-    put(&cluster, "old");
-    lose_power(&mut cluster, |server| {
-        replace(server, ["volume", "beneath"]);
-        // As in a container, whose folder is a mount already.
-        bind_as(server, "data");
-        bind(server);
-    });
-    assert_eq!(first_answer(&cluster), "old");
-    let all = servers(&cluster);
-    all.iter().for_each(detach);
     put(&cluster, "true");
-    cluster.await_safe();
-    lose_power(&mut cluster, |server| {
-        assert_eq!(fs::read_dir(&server.data).unwrap().count(), 0);
-        bind(server);
-    });
-    assert_eq!(first_answer(&cluster), "true");
-    all.iter().chain(&all).for_each(detach);
-}
+    let notes = cluster.path("notes");
+    for replica in cluster.manifest.registry.clone() {
+        let file = replica.data.with_file_name("server.toml");
+        let settings = fs::read_to_string(&file).unwrap();
+        fs::write(file, format!("note_folder = {notes:?}\n{settings}")).unwrap();
+        cluster.stop(&replica, Signal::TERM);
+        cluster.restart(&replica);
+        await_ready(&replica);
+    }
+    let warns = |cluster: &Cluster, words| cluster.admin(&["status"]).text().contains(words);
+    wait_until("a warning", || warns(&cluster, "[0, 1, 2] cannot write"));
+    lose_power(&mut cluster, |_| {});
+    assert_refuses(&cluster, BEHIND);
+    cluster.admin(&["recover"]).ok();
 
-#[test]
-fn servers_move_back_to_the_folders_that_they_began_in() {
-    if !may_mount("servers_move_back_to_the_folders_that_they_began_in") {
-        return;
-    }
-    let mut cluster = Cluster::start();
-    let all = servers(&cluster);
-    for server in &all {
-        fs::create_dir(server.data.with_file_name("volume")).unwrap();
-        bind(server);
-    }
-    put(&cluster, "old");
-    all.iter().for_each(detach);
-    put(&cluster, "true");
-    cluster.await_safe();
+    fs::create_dir(notes).unwrap();
+    wait_until("no warning", || !warns(&cluster, "note_folder"));
     lose_power(&mut cluster, |_| {});
     assert_eq!(first_answer(&cluster), "true");
 }
 
-#[test]
-fn servers_move_to_copies_that_take_the_place_of_their_mount_points() {
-    if !may_mount("servers_move_to_copies_that_take_the_place_of_their_mount_points") {
-        return;
-    }
-    let mut cluster = Cluster::start();
-    put(&cluster, "old");
-    copy_as(&cluster, "copy");
-    lose_power(&mut cluster, |server| {
-        replace(server, ["volume", "beneath"]);
-        bind(server);
-    });
-    assert_eq!(first_answer(&cluster), "old");
-    for server in servers(&cluster) {
-        detach(&server);
-        fs::rename(server.data.with_file_name("copy"), &server.data).unwrap();
-    }
-    put(&cluster, "true");
-    cluster.await_safe();
-    lose_power(&mut cluster, |_| {});
-    assert_eq!(first_answer(&cluster), "true");
-}
+/// These fail on a machine that allows no mount namespace.
+mod in_a_mount_namespace {
+    use std::{env, thread};
 
-#[test]
-fn servers_follow_a_link_that_is_turned_away_from_a_detached_volume() {
-    if !may_mount("servers_follow_a_link_that_is_turned_away_from_a_detached_volume") {
-        return;
+    use super::*;
+
+    /// Runs the calling test again where it may mount, and `test` there.
+    fn unshared(test: impl FnOnce()) {
+        const INSIDE: &str = "KEDGE_TEST_MAY_MOUNT";
+        if env::var_os(INSIDE).is_some() {
+            return test();
+        }
+        let mut again = Command::new("unshare");
+        again.arg("-rm").arg(env::current_exe().unwrap());
+        again.args(["--exact", thread::current().name().unwrap()]);
+        let output = again.env(INSIDE, "1").output().unwrap();
+        let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        assert!(said.contains("ok. 1 passed"), "{said}");
     }
-    let mut cluster = Cluster::start();
-    put(&cluster, "old");
-    copy_as(&cluster, "copy");
-    lose_power(&mut cluster, |server| {
-        let [volume, point] = ["volume", "point"].map(|it| server.data.with_file_name(it));
-        fs::rename(&server.data, volume).unwrap();
-        fs::create_dir(point).unwrap();
-        symlink("point", &server.data).unwrap();
-        bind(server);
-    });
-    assert_eq!(first_answer(&cluster), "old");
-    while_paused(&servers(&cluster), |server| {
-        detach(server);
-        fs::remove_file(&server.data).unwrap();
-        symlink("copy", &server.data).unwrap();
-    });
-    put(&cluster, "true");
-    cluster.await_safe();
-    lose_power(&mut cluster, |_| {});
-    assert_eq!(first_answer(&cluster), "true");
-}
 
-/// A known issue: see the README. It runs in a process of its own, so it asserts the failure.
-#[test]
-fn known_issue_a_file_put_in_a_bare_mount_point_draws_servers_beneath() {
-    if !may_mount("known_issue_a_file_put_in_a_bare_mount_point_draws_servers_beneath") {
-        return;
+    fn bind(server: &Server) {
+        let paths = [&server.data.with_file_name("volume"), &server.data];
+        Command::new("mount").arg("--bind").args(paths).run().ok();
     }
-    let mut cluster = Cluster::start();
-    lose_power(&mut cluster, |server| {
-        replace(server, ["volume", "beneath"]);
-        bind(server);
-    });
-    put(&cluster, "old");
-    let all = servers(&cluster);
-    for server in &all {
-        detach(server);
-        fs::write(server.data.join("not-mounted"), "").unwrap();
+
+    fn detach(server: &Server) {
+        let mut command = Command::new("umount");
+        command.arg("-l").arg(&server.data).run().ok();
     }
-    wait_until("the bug to show: a log beneath", || {
-        cluster.curl("demo", 0).put("name", "true");
-        all.iter().any(|it| it.data.join("registry.log").exists())
-    });
-}
 
-fn bind(server: &Server) {
-    bind_as(server, "volume");
-}
-
-fn bind_as(server: &Server, name: &str) {
-    let paths = [&server.data.with_file_name(name), &server.data];
-    Command::new("mount").arg("--bind").args(paths).run().ok();
-}
-
-fn detach(server: &Server) {
-    let mut command = Command::new("umount");
-    command.arg("-l").arg(&server.data).run().ok();
+    #[test]
+    fn no_write_is_taken_under_the_mount_points_of_detached_volumes() {
+        unshared(|| {
+            let mut cluster = Cluster::start();
+            lose_power(&mut cluster, |server| {
+                replace(server, ["volume", "beneath"]);
+                bind(server);
+            });
+            put(&cluster, "true");
+            let all = servers(&cluster);
+            change(&all, |server| {
+                detach(server);
+                fs::write(server.data.join("not-mounted"), "").unwrap();
+            });
+            assert_refuses(&cluster, EMPTY);
+            assert_ne!(cluster.curl("demo", 0).put("name", "hidden").status, 200);
+            change(&all, bind);
+            assert_eq!(first_answer(&cluster), "true");
+            while_paused(&all, detach);
+        });
+    }
 }

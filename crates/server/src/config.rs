@@ -34,6 +34,8 @@ pub struct ReplicaConfig {
     /// A [`files::SealedRoot`] for this platform.
     pub sealed_root: PathBuf,
     pub data: PathBuf,
+    /// Where to note how far the log has got, if the trust root's folder is read-only. It must lie outside `data`.
+    pub note_folder: Option<PathBuf>,
     pub authorities: Vec<String>,
     /// Every replica's advertised address, by slot, this one's included.
     pub registry: Vec<String>,
@@ -119,13 +121,14 @@ impl ConfigFile for AuthorityConfig {
 
 impl ConfigFile for ReplicaConfig {
     fn paths(&mut self) -> Vec<&mut PathBuf> {
-        vec![
+        let always = [
             &mut self.trust_root,
             &mut self.credential,
             &mut self.releases,
             &mut self.sealed_root,
             &mut self.data,
-        ]
+        ];
+        always.into_iter().chain(&mut self.note_folder).collect()
     }
 
     fn check(&self) -> Result<()> {

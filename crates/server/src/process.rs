@@ -61,7 +61,9 @@ pub(crate) fn run(server: impl Future<Output = Result<()>> + Send + 'static) -> 
 
 /// A server that ends with this starts again, since only a start takes in all that a folder has.
 #[derive(Debug, thiserror::Error)]
-#[error("its data directory now holds another state, as when a volume is mounted late")]
+#[error(
+    "its `data` no longer leads to the folder that it opened, as when a volume is mounted or taken off"
+)]
 pub(crate) struct FolderReplaced;
 
 /// In this process, so that it needs no supervisor. Returns only if that fails.

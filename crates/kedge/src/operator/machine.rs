@@ -133,6 +133,7 @@ pub fn write_replica(
 ) -> Result<()> {
     let credential = write_identity(folder, operator, papers, "registry")?;
     let config = ReplicaConfig {
+        note_folder: None,
         trust_root: TRUST_ROOT.into(),
         credential,
         releases: RELEASES.into(),

@@ -2,7 +2,6 @@
 
 use std::{
     collections::HashMap,
-    path::PathBuf,
     sync::{Arc, OnceLock, mpsc},
     thread,
     time::{Duration, Instant},
@@ -15,6 +14,7 @@ use kedge_core::{
     trust::TrustRoot,
     wire,
 };
+use kedge_folder::Subfolder;
 use kedge_net::{Lane, Network};
 use kedge_node::Gate;
 use parking_lot::Mutex;
@@ -33,14 +33,14 @@ pub(crate) struct Desk {
     gate: Arc<Gate>,
     trust: Arc<TrustRoot>,
     /// The folder with the trail.
-    pub audit: PathBuf,
+    audit: Subfolder,
     pub network: OnceLock<Network>,
     /// Tells each running errand that its caller wants the next piece.
     running: Mutex<HashMap<IncarnationId, mpsc::SyncSender<()>>>,
 }
 
 impl Desk {
-    pub fn new(gate: Arc<Gate>, trust: Arc<TrustRoot>, audit: PathBuf) -> Arc<Self> {
+    pub fn new(gate: Arc<Gate>, trust: Arc<TrustRoot>, audit: Subfolder) -> Arc<Self> {
         Arc::new(Self {
             gate,
             trust,

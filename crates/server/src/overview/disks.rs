@@ -1,4 +1,4 @@
-//! Whether the key nodes' disks hold what is stored, and what the quotas promise.
+//! Whether the servers' disks hold what is stored, and what the quotas promise.
 
 use kedge_core::{
     policy::Quota,
@@ -13,8 +13,26 @@ use super::{
 };
 
 pub fn findings(status: &Status) -> Vec<Finding> {
-    let notes = [lost_values(status), asides(status)].into_iter().flatten();
+    let notes = [lost_values(status), asides(status), without_note(status)]
+        .into_iter()
+        .flatten();
     notes.chain(room(status)).collect()
+}
+
+fn without_note(status: &Status) -> Option<Finding> {
+    let slots = &status.replicas_without_note;
+    let (health, effect) = match slots.len() {
+        0 => return None,
+        few if 2 * few < status.replicas.len() => (Health::Safe, ""),
+        _ => (Health::Degraded, ", and a power cut needs `kedge recover`"),
+    };
+    Some(finding(
+        health,
+        format!(
+            "registry slots {slots:?} cannot write the note of their logs' ranks, so they count as empty at a cold start{effect}"
+        ),
+        "make each one's own folder writable, or set its `note_folder` to a writable folder outside `data`",
+    ))
 }
 
 fn asides(status: &Status) -> Option<Finding> {

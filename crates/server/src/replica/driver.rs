@@ -22,6 +22,7 @@ use super::{
     health::Health,
     input::{Input, QUEUE},
     log,
+    note::Note,
     shelf::Shelf,
 };
 use crate::{
@@ -43,11 +44,17 @@ const ROOTS_CHECK: Duration = Duration::from_millis(100);
 const LINK_CHECK: Duration = Duration::from_millis(100);
 const AUTHORITY_CHECK: Duration = Duration::from_secs(1);
 
+/// The threads that write a replica's files.
+pub(super) struct Disks {
+    pub log: log::Writer,
+    pub note: Note,
+    pub shelf: Shelf,
+}
+
 pub(super) struct Driver {
     registry: Registry,
     network: Network,
-    log: log::Writer,
-    shelf: Shelf,
+    disks: Disks,
     keyring: Arc<Keyring>,
     notary: Workers,
     health: Arc<Health>,
@@ -61,8 +68,7 @@ impl Driver {
     pub(super) fn new(
         registry: Registry,
         network: Network,
-        log: log::Writer,
-        shelf: Shelf,
+        disks: Disks,
         keyring: Arc<Keyring>,
         notary: Workers,
         health: Arc<Health>,
@@ -72,8 +78,7 @@ impl Driver {
             last_lease: None,
             registry,
             network,
-            log,
-            shelf,
+            disks,
             keyring,
             notary,
             health,
@@ -118,6 +123,7 @@ impl Driver {
             }
             if clock.since_boot >= status_due {
                 status_due = clock.since_boot + page::REFRESH;
+                self.registry.set_keeps_note(self.disks.note.is_kept());
                 self.health.status.set(self.registry.status());
             }
             tokio::select! {
@@ -157,6 +163,8 @@ impl Driver {
             }
             Input::Stored(ticket) => {
                 self.registry.stored(ticket?);
+                // † Only the note shows the next start that its folder is an old copy.
+                self.disks.note.write(self.registry.reached());
                 self.health.log_writes.inc();
             }
             Input::Authority {
@@ -219,8 +227,8 @@ impl Driver {
                 }
                 self.send(to, &reply);
             }
-            Output::Shelf(name, write) => self.shelf.run(name, write),
-            Output::Store(store) => self.log.write(store),
+            Output::Shelf(name, write) => self.disks.shelf.run(name, write),
+            Output::Store(store) => self.disks.log.write(store),
         }
     }
 

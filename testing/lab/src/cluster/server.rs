@@ -259,6 +259,13 @@ impl Server {
     /// Changes its data directory, for example with [`disk::wipe`].
     pub fn tamper_disk(&mut self, change: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
         change(&self.data())?;
+        // A hostile host also removes the note by which a replica would notice.
+        for entry in fs::read_dir(&self.folder)? {
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().starts_with("reached-") {
+                fs::remove_file(entry.path())?;
+            }
+        }
         self.shim.as_ref().map_or(Ok(()), Shim::forget_writes)
     }
 

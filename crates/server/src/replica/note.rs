@@ -1,0 +1,175 @@
+//! A replica's note of how far its log has got. It lies outside the data directory, so a start on an old copy shows.
+//!
+//! The note follows the log's syncs, and so is never ahead of a disk that keeps what it has synced. It guards against
+//! mistakes, since a hostile host can set both back.
+
+use std::{
+    fs::File,
+    io::{self, Read},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc::{Receiver, SyncSender, sync_channel},
+    },
+    thread,
+    time::Duration,
+};
+
+use kedge_core::ids::ClusterId;
+use kedge_folder::Folder;
+use kedge_registry::Rank;
+use parking_lot::Mutex;
+
+/// A busy log is synced thousands of times a second, and those syncs share a write of the note.
+const WRITE_PAUSE: Duration = Duration::from_millis(10);
+const SYNC_PERIOD: Duration = Duration::from_secs(1);
+/// Two numbers of 20 digits, a space and a newline. The size is fixed, so a write needs no new room and is one sector's.
+const RANK_BYTES: u64 = 42;
+
+/// Written by threads of its own, since a replica must go on while that folder hangs.
+pub(super) struct Note {
+    place: Arc<Place>,
+    wake: SyncSender<()>,
+}
+
+struct Place {
+    folder: PathBuf,
+    data: PathBuf,
+    name: String,
+    /// Starts the file. It names the cluster, since a folder may be used again for another.
+    heading: String,
+    newest: Mutex<Rank>,
+    is_kept: AtomicBool,
+}
+
+impl Note {
+    /// Also returns the noted rank, or `None` if no note can be kept there. A missing or damaged note has the lowest.
+    pub(super) fn start(
+        folder: &Path,
+        data: &Path,
+        cluster: &ClusterId,
+        slot: u8,
+    ) -> io::Result<(Self, Option<Rank>)> {
+        let place = Arc::new(Place {
+            folder: folder.into(),
+            data: data.into(),
+            name: format!("reached-{slot}"),
+            heading: format!("The term and index that the log of cluster {cluster} has reached:\n"),
+            newest: Mutex::default(),
+            is_kept: AtomicBool::new(true),
+        });
+        let noted = place.read().and_then(|it| place.write(it).map(|()| it));
+        let noted = place.report(noted);
+        let (wake, wakes) = sync_channel(1);
+        let (written, synced) = (place.clone(), Arc::downgrade(&place));
+        let thread = |name: &str| thread::Builder::new().name(name.into());
+        thread("note").spawn(move || written.keep_writing(&wakes))?;
+        thread("note-sync").spawn(move || keep_syncing(&synced))?;
+        Ok((Self { place, wake }, noted))
+    }
+
+    pub(super) fn write(&self, rank: Rank) {
+        *self.place.newest.lock() = rank;
+        let _ = self.wake.try_send(());
+    }
+
+    /// Whether the last write worked.
+    pub(super) fn is_kept(&self) -> bool {
+        self.place.is_kept.load(Relaxed)
+    }
+}
+
+impl Place {
+    /// By its name each time, since a deployment may replace the folder.
+    fn open(&self) -> io::Result<File> {
+        let folder = Folder::open(&self.folder)?;
+        match folder.marked_file(&self.name, self.heading.as_bytes())? {
+            Some(file) => Ok(file),
+            None if self
+                .folder
+                .canonicalize()?
+                .starts_with(self.data.canonicalize()?) =>
+            {
+                Err(io::Error::other("it lies within `data`"))
+            }
+            None => folder.create(&self.name),
+        }
+    }
+
+    fn read(&self) -> io::Result<Rank> {
+        let mut bytes = Vec::new();
+        self.open()?.take(RANK_BYTES).read_to_end(&mut bytes)?;
+        let parse = || {
+            let (term, index) = str::from_utf8(&bytes).ok()?.trim().split_once(' ')?;
+            let (term, index) = (term.parse().ok()?, index.parse().ok()?);
+            Some(Rank { term, index })
+        };
+        Ok(parse().unwrap_or_default())
+    }
+
+    fn write(&self, Rank { term, index }: Rank) -> io::Result<()> {
+        let text = format!("{}{term:020} {index:020}\n", self.heading);
+        self.open()?.write_all_at(text.as_bytes(), 0)
+    }
+
+    fn keep_writing(&self, wakes: &Receiver<()>) {
+        for () in wakes {
+            let rank = *self.newest.lock();
+            self.report(self.write(rank));
+            thread::sleep(WRITE_PAUSE);
+        }
+    }
+
+    fn report<T>(&self, outcome: io::Result<T>) -> Option<T> {
+        if self.is_kept.swap(outcome.is_ok(), Relaxed)
+            && let Err(error) = &outcome
+        {
+            tracing::warn!(
+                "cannot note its log's rank in {}, so its disk counts as empty at a cold start: {error}. \
+                 Set `note_folder` to a writable folder outside `data`",
+                self.folder.display()
+            );
+        }
+        outcome.ok()
+    }
+}
+
+fn keep_syncing(place: &Weak<Place>) {
+    while let Some(path) = place.upgrade().map(|it| it.folder.join(&it.name)) {
+        // A disk that fails shows in the writes.
+        let _ = kedge_folder::open_file(&path).and_then(|it| it.sync_data());
+        thread::sleep(SYNC_PERIOD);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RANK: Rank = Rank {
+        term: u64::MAX,
+        index: 7,
+    };
+
+    #[test]
+    fn a_note_is_read_back_only_by_its_slot_of_its_cluster_and_only_outside_the_data() {
+        let own = tempfile::tempdir().unwrap();
+        let data = own.path().join("data");
+        std::fs::create_dir(&data).unwrap();
+        std::os::unix::fs::symlink(&data, own.path().join("link")).unwrap();
+        let start = |folder: &str, cluster, slot| {
+            let cluster = ClusterId([cluster; _]);
+            Note::start(&own.path().join(folder), &data, &cluster, slot).unwrap()
+        };
+        start("", 1, 0).0.place.write(RANK).unwrap();
+        assert_eq!(start("", 1, 1).1, Some(Rank::default()));
+        assert_eq!([(); 2].map(|()| start("", 1, 0).1), [Some(RANK); 2]);
+        assert_eq!(start("", 2, 0).1, Some(Rank::default()));
+        for folder in ["data", "link", "missing"] {
+            let (note, noted) = start(folder, 1, 0);
+            assert_eq!((note.is_kept(), noted), (false, None), "{folder}");
+        }
+    }
+}
