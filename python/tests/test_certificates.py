@@ -8,7 +8,6 @@ import subprocess
 import threading
 import time
 from contextlib import suppress
-from email.message import Message
 
 import kedge
 import pytest
@@ -16,19 +15,7 @@ from conftest import KEDGE, PATIENCE, wait_until
 from kedge._login import Login
 
 
-@pytest.mark.parametrize("nodes_name_the_app", [True, False])
-def test_it_takes_up_a_replaced_file_but_no_broken_one(
-    cluster, folder, tmp_path, monkeypatch, nodes_name_the_app
-):
-    if not nodes_name_the_app:
-        # As before 0.3.0.
-        def header(headers, name, default=None):
-            return (
-                default if name == "Kedge-App" else Message.get(headers, name, default)
-            )
-
-        monkeypatch.setattr("http.client.HTTPMessage.get", header)
-        monkeypatch.setattr("kedge._transport.json.load", lambda _: {})
+def test_it_takes_up_a_replaced_file_but_no_broken_one(cluster, folder, tmp_path):
     app, pem = f"app-{folder}", tmp_path / "own.pem"
     for line in (f"app create {app}", f"app issue {app} --out {tmp_path}/new.toml"):
         subprocess.run(

@@ -225,36 +225,6 @@ def test_health_needs_no_token_and_follows_the_cluster(cluster, agent, tmp_path)
         wait_until(lambda: requests.get(f"{url}/v1/sys/health").status_code == 503)
 
 
-def test_what_an_old_agent_deleted_moves_into_the_history(
-    cluster, direct, folder, tmp_path
-):
-    """The copies are made as release 0.1.0 makes them."""
-    versions = {}
-    for name, values in {"gone": "ab", "anew": "c", "gone/below": "d"}.items():
-        name = f"{folder}/{name}"
-        for value in values:
-            versions[value] = direct.put(name, json.dumps({"k": value}))
-            copy = f".vault-deleted/{name}/{versions[value]}"
-            direct.put(copy, json.dumps({"k": value}), ttl=86400)
-        direct.delete(name)
-    direct.put(f"{folder}/anew", "live")
-
-    reader = [KEDGE, "--profile", issue(cluster, tmp_path), "get", copy]
-    assert subprocess.run(reader, capture_output=True, check=False).stdout == b""
-
-    with listening(cluster, tmp_path) as url:
-        vault = hvac.Client(url, (tmp_path / "token").read_text().strip())
-        gone = get(vault, f"{folder}/gone")
-        assert (gone["data"], gone["metadata"]["version"]) == (None, versions["b"])
-        wait_until(lambda: not direct.list(f".vault-deleted/{folder}").secrets)
-        for name, value in [("gone", "a"), ("gone", "b"), ("anew", "c")]:
-            name, number = f"{folder}/{name}", versions[value]
-            send(vault, "POST", f"undelete/{name}", {"versions": [number]})
-            assert get(vault, name, number)["data"] == {"k": value}
-    assert json.loads(direct.get(f"{folder}/gone").value) == {"k": "b"}
-    assert direct.get(f"{folder}/anew").value == b"live"
-
-
 def test_old_versions_count_towards_the_quota(cluster, folder, tmp_path):
     app = f"q{folder}"
     admin(cluster, "app", "create", app, "--max-bytes", "10000")

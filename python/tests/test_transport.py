@@ -198,64 +198,14 @@ def test_pages_go_one_by_one_once_python_starts_no_pool():
 
 
 def test_a_watch_goes_by_the_app_of_the_server_that_streams_it(tmp_path):
-    streams = iter(enumerate([{"Kedge-App": "test"}, {}, {"Kedge-App": "prod"}], 1))
+    streams = iter(enumerate(["test", "test", "prod"], 1))
 
-    def answer(request):
-        if request.path == "/v1/status":
-            return 200, {"app": "test"}, {}
-        version, headers = next(streams, (9, {}))
-        return *events({"name": "a", "version": version, "deleted": False})[:2], headers
+    def answer(_):
+        version, app = next(streams)
+        return *events(put("a", version))[:2], {"Kedge-App": app}
 
     with client_of(answer, tmp_path) as client:
         changes = client.watch(after=0)
         assert [next(changes).version for _ in range(2)] == [1, 2]
-        with pytest.raises(kedge.TooOld, match="another app's"):
-            next(changes)
-
-
-def test_a_watch_asks_for_its_app_if_its_server_names_none(tmp_path):
-    apps, versions = iter(["test", "test", "prod"]), iter(range(1, 9))
-
-    def answer(request):
-        if request.path == "/v1/status":
-            return 200, {"app": next(apps)}, {}
-        change = {"name": "a", "version": next(versions), "deleted": False}
-        return *events(change)[:2], {}
-
-    with client_of(answer, tmp_path) as client:
-        changes = client.watch(after=0)
-        assert [next(changes).version for _ in range(2)] == [1, 2]
-        with pytest.raises(kedge.TooOld, match="another app's"):
-            next(changes)
-
-
-def test_a_watch_works_at_a_server_that_names_no_app_at_all(tmp_path):
-    def answer(request):
-        if request.path == "/v1/status":
-            return 200, {"state": "serving"}, {}
-        return *events({"name": "a", "version": 1, "deleted": False})[:2], {}
-
-    with client_of(answer, tmp_path) as client:
-        assert next(client.watch(after=0)).version == 1
-
-
-def test_a_watch_asks_for_its_app_on_no_connection_of_the_former_apps(tmp_path):
-    former, versions = [], iter(range(1, 9))
-
-    def answer(request):
-        if request.path.startswith("/v1/secrets"):
-            former.append(request)
-            return 200, b"value", {}
-        if request in former:
-            return refusal(403, "forbidden")
-        if request.path == "/v1/status":
-            return 200, {"app": "prod" if former else "test"}, {}
-        change = {"name": "a", "version": next(versions), "deleted": False}
-        return *events(change)[:2], {}
-
-    with client_of(answer, tmp_path) as client:
-        changes = client.watch(after=0)
-        next(changes)
-        client.get("a")
         with pytest.raises(kedge.TooOld, match="another app's"):
             next(changes)

@@ -2,10 +2,7 @@
 
 use std::{
     collections::HashMap,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -20,7 +17,7 @@ use kedge_core::{
 };
 use tokio::{
     sync::{Mutex, OwnedMutexGuard},
-    time::{Instant, sleep, timeout},
+    time::{Instant, timeout},
 };
 
 use crate::{cache::Cache, token};
@@ -31,7 +28,6 @@ const CACHED_KEYS: usize = 65_536;
 const CACHED_SECRETS: usize = 4096;
 /// After this a patch goes ahead without one.
 const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_secs(30);
-const ASK_FOR_APP_EVERY: Duration = Duration::from_secs(5);
 
 /// How long answers may be reused. By default, none is.
 #[derive(Debug, Clone, Copy, Default)]
@@ -59,15 +55,10 @@ impl Turn {
 
 pub(crate) struct Backend {
     pub client: Client,
-    pub copies: Copies,
-    /// Those that only [`Self::follow_app`] may have seen.
-    app_changes: AtomicU64,
     /// Each key begins with a count of the changes of app.
     keys: Option<Cache<(u64, Hash), Key>>,
     secrets: Option<Cache<(u64, String), Secret>>,
     histories: Option<Cache<(u64, String), Option<History>>>,
-    /// A cluster's format never falls, so only a "no" is asked again.
-    keeps_histories: AtomicBool,
     turns: parking_lot::Mutex<HashMap<String, Weak<Mutex<Outage>>>>,
 }
 
@@ -75,36 +66,16 @@ impl Backend {
     pub fn new(client: Client, caching: Caching) -> Self {
         Self {
             client,
-            app_changes: AtomicU64::new(0),
             keys: (caching.keys).map(|lifetime| Cache::new(lifetime, CACHED_KEYS)),
             secrets: (caching.secrets).map(|lifetime| Cache::new(lifetime, CACHED_SECRETS)),
             histories: (caching.secrets).map(|lifetime| Cache::new(lifetime, CACHED_SECRETS)),
-            copies: Copies::default(),
-            keeps_histories: AtomicBool::new(false),
             turns: Default::default(),
         }
     }
 
     /// What was cached for a former app is found no more, nor is what was on its way at the change.
     fn for_app<K>(&self, key: K) -> (u64, K) {
-        let changes = self.client.app_changes() + self.app_changes.load(Relaxed);
-        (changes, key)
-    }
-
-    /// A node before 0.4.0 tells of a new mapping only when it is asked.
-    pub async fn follow_app(&self) {
-        let mut recent = None;
-        while self.keys.is_some() || self.secrets.is_some() {
-            if let Ok(Some(app)) = self.client.app_by_status().await {
-                // A change counts twice, since a connection of the former app may answer once more.
-                let last_two = recent.get_or_insert_with(|| [app.clone(), app.clone()]);
-                if last_two.iter().any(|it| *it != app) {
-                    self.app_changes.fetch_add(1, Relaxed);
-                }
-                last_two[0] = std::mem::replace(&mut last_two[1], app);
-            }
-            sleep(ASK_FOR_APP_EVERY).await;
-        }
+        (self.client.app_changes(), key)
     }
 
     pub async fn derive(&self, request: &DeriveRequest<'_>) -> Result<Key, Error> {
@@ -162,13 +133,6 @@ impl Backend {
         }
     }
 
-    pub async fn keeps_histories(&self) -> Result<bool, Error> {
-        if !self.keeps_histories.load(Relaxed) && self.client.settings().await?.is_some() {
-            self.keeps_histories.store(true, Relaxed);
-        }
-        Ok(self.keeps_histories.load(Relaxed))
-    }
-
     pub async fn revise(&self, name: &str, revise: Revise) -> Result<Written, Error> {
         let write = Write::new(name, Action::Revise(revise), Condition::Always);
         self.write(write).await
@@ -202,11 +166,4 @@ impl Backend {
         }
         written
     }
-}
-
-#[derive(Default)]
-pub(crate) struct Copies {
-    pub is_done: AtomicBool,
-    /// The cluster was at format 1 when last asked.
-    pub must_wait: AtomicBool,
 }

@@ -88,12 +88,9 @@ impl Rendering {
         let mut app_changes = client.app_changes();
         let (mut installed, mut version) = self.render(client, has_service).await?;
         tell(News::Installed(&installed));
-        let (mut watch, mut is_due, mut starts) = (watch?, false, 1);
-        let mut is_repair = false;
+        let (mut watch, mut is_due, mut is_repair) = (watch?, false, false);
         loop {
-            // Below format 4, a share that begins while no node holds the watch is in no node's changes.
-            is_due |= self.prefix.starts_with('@') && starts != watch.starts();
-            starts = watch.starts();
+            let starts = watch.starts();
             // The watch misses an app that comes and goes during a render.
             is_due |= std::mem::replace(&mut app_changes, client.app_changes()) != app_changes;
             if is_due {

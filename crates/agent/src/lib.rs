@@ -40,10 +40,7 @@ use rustix::process::{Resource, getrlimit};
 use tokio::{io::BufReader, sync::watch};
 
 use crate::{backend::Backend, listener::Stream, token::Token};
-pub use crate::{
-    backend::Caching, duties::Duties, folders::Rendering, listener::Listener,
-    vault::remember_before_hiding,
-};
+pub use crate::{backend::Caching, duties::Duties, folders::Rendering, listener::Listener};
 use listener::Caller;
 
 /// Each can hold a request's body in memory. Beyond it the oldest that has not shown the token goes,
@@ -73,9 +70,8 @@ pub async fn serve(listener: Listener, client: Client, caching: Caching, stop: i
             places.spawn(converse).await;
         }
     };
-    let adopt = agent.backend.copies.adopt_all(&agent.backend);
     tokio::select! {
-        _ = async { tokio::join!(accept, adopt, agent.backend.follow_app()) } => {}
+        _ = accept => {}
         _ = stop => {}
     }
     drop(listener);

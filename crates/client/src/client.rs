@@ -302,10 +302,10 @@ impl Client {
         }
     }
 
-    /// The app's own, or `None` while the cluster is at format 1.
-    pub async fn settings(&self) -> Result<Option<Settings>, Error> {
+    /// Those that apply to all of the app's secrets.
+    pub async fn settings(&self) -> Result<Settings, Error> {
         match self.query(Query::Settings).await? {
-            Found::Settings(settings) => Ok(settings),
+            Found::Settings(settings) => Ok(settings.unwrap_or_default()),
             _ => unreachable!("the driver matches answers to operations"),
         }
     }
@@ -317,8 +317,7 @@ impl Client {
             uses.seen.1 = self.changed_keys.load(Relaxed);
         }
         query.check()?;
-        let answer = self.call(Operation::Query(Box::new(query))).await;
-        match answer.map_err(or_too_old)? {
+        match self.call(Operation::Query(Box::new(query))).await? {
             Answer::Found(found) => Ok(*found),
             _ => unreachable!("the driver matches answers to operations"),
         }
@@ -363,14 +362,6 @@ where
         }
     }
     ask().await
-}
-
-/// A node hangs up on a request that it can't read, and its answers to others don't name its release.
-fn or_too_old(mut error: Error) -> Error {
-    if error.code == Code::Unavailable && error.message.contains("closed the connection") {
-        error.message += ". A key node of an older release than this client's does that to a request that it lacks, so upgrade the key nodes first";
-    }
-    error
 }
 
 fn stopped(code: Code) -> Error {

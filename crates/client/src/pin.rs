@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use kedge_core::{error::Code, format::Format, genesis::UNBOUND, ids::Hash};
+use kedge_core::{error::Code, genesis::UNBOUND, ids::Hash};
 use rustix::fs::{Access, access};
 use serde::Deserialize;
 use tokio::{
@@ -70,9 +70,7 @@ struct Said {
 impl Asker {
     fn of(profile: &Profile, config: &Config) -> Option<Self> {
         let (file, credential) = (profile.pin_file()?, &config.credential);
-        // A cluster that began at format 1 never makes another secret.
-        let is_wanted = profile.trust_root.charter.format >= Format::V2
-            && credential.1.is_none()
+        let is_wanted = credential.1.is_none()
             && credential.secret().is_none_or(|it| it == UNBOUND)
             && access(file.parent()?, Access::WRITE_OK).is_ok();
         is_wanted.then(|| Self {

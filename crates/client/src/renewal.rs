@@ -45,8 +45,6 @@ pub(crate) struct Session {
     lapses_ms: AtomicU64,
     /// Until then, connections with a certificate that had ended may still answer.
     moves_until_ms: AtomicU64,
-    /// Whether the client follows a profile, or has another CA's certificate, whose mapping can change.
-    may_change_app: AtomicBool,
     /// Says that a renewal could not be saved.
     pub unsaved: Mutex<Option<String>>,
 }
@@ -55,15 +53,12 @@ impl Session {
     pub fn of(credential: &Credential) -> Arc<Self> {
         let session = Arc::<Self>::default();
         session.note(credential);
-        let has = |text: &[u8]| (credential.certificate().windows(text.len())).any(|it| it == text);
-        (session.may_change_app).store(has(b"://") && !has(b"kedge://"), Relaxed);
         session
     }
 
     pub fn before_login() -> Arc<Self> {
         let session = Arc::<Self>::default();
         session.awaits_login.store(true, Relaxed);
-        session.may_change_app.store(true, Relaxed);
         session
     }
 
@@ -71,7 +66,6 @@ impl Session {
     pub fn first_renewal(&self, credential: &Credential) -> Option<u64> {
         let renew_at = renewal_of(credential);
         self.awaits_login.store(is_due(renew_at), Relaxed);
-        self.may_change_app.store(true, Relaxed);
         renew_at
     }
 
@@ -88,10 +82,6 @@ impl Session {
 
     pub fn logs_in(&self) -> bool {
         self.lapses_ms.load(Relaxed) > 0
-    }
-
-    pub fn may_change_app(&self) -> bool {
-        self.may_change_app.load(Relaxed)
     }
 
     /// Fails at once while the registry refuses the token.

@@ -37,9 +37,10 @@ impl Credential {
         self.in_uri(|uri| split_uri(uri)?.1)
     }
 
-    /// The app that its certificate names. Only a mapping can give it another.
-    pub(crate) fn app(&self) -> Option<Box<str>> {
-        self.in_uri(|uri| Some(Access::split_uri(split_uri(uri)?.0)?.0.as_str().into()))
+    /// What its certificate allows. `None` for another CA's, whose mapping decides.
+    #[doc(hidden)]
+    pub fn access(&self) -> Option<Access> {
+        self.in_uri(|uri| Some(Access::split_uri(split_uri(uri)?.0)?.2))
     }
 
     fn in_uri<T>(&self, find: impl Fn(&str) -> Option<T>) -> Option<T> {

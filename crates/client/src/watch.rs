@@ -1,6 +1,6 @@
 //! A watch, which goes on from its last version whenever it has to change node.
 
-use std::{pin::Pin, time::Duration};
+use std::{pin::Pin, sync::Arc, time::Duration};
 
 use kedge_core::{frames::WATCH_HEARTBEAT, limits};
 use parking_lot::Mutex;
@@ -27,7 +27,7 @@ pub struct Watch {
     feed: mpsc::Receiver<Result<Changes, Error>>,
     /// A node has ended it, in a way that the next node might not notice.
     ended: Option<Error>,
-    app: Option<Box<str>>,
+    app: Option<Arc<str>>,
     refused_at: Option<Instant>,
     /// It outlasts a call of [`Watch::next`], which may be dropped sooner. The lock only keeps the watch `Sync`.
     resuming: Mutex<Option<Resuming>>,
@@ -43,17 +43,6 @@ impl Client {
         let started = Watch::start(self.clone(), prefix, after).await;
         started.map_err(|it| self.session.explain(it))
     }
-
-    /// As the nodes take its certificate, if that can change.
-    #[doc(hidden)]
-    pub async fn app_by_status(&self) -> Result<Option<Box<str>>, Error> {
-        if !self.session.may_change_app() {
-            return Ok(None);
-        }
-        let status = self.status().await?.json;
-        let rest = status.split_once(r#""app":""#).map(|it| it.1);
-        Ok(rest.and_then(|it| it.split('"').next()).map(Box::from))
-    }
 }
 
 impl Watch {
@@ -62,18 +51,13 @@ impl Watch {
             prefix: prefix.into(),
             after,
         };
-        let Answer::Watch(first, feed, [named, certified]) = client.call(operation).await? else {
+        let Answer::Watch(first, feed, app) = client.call(operation).await? else {
             unreachable!("the driver matches answers to operations")
         };
         let start = after.unwrap_or_else(|| match first.changes.first() {
             Some(change) => change.version.saturating_sub(1),
             None => first.through,
         });
-        // A node before 0.4.0 names it only in its status, and one before 0.3.0 nowhere.
-        let app = match named {
-            None => client.app_by_status().await?.or(certified),
-            named => named,
-        };
         Ok(Self {
             app,
             refused_at: None,
@@ -167,12 +151,11 @@ impl Watch {
         .await;
         *self.resuming.get_mut() = None;
         match started {
-            Ok(new) if new.app().zip(self.app()).is_some_and(|it| it.0 != it.1) => {
+            Ok(new) if new.app != self.app => {
                 let why = "this client's certificate is now another app's; list the secrets, and watch again";
                 self.ended = Some(Error::new(Code::TooOld, why));
             }
             Ok(mut new) => {
-                new.app = new.app.or(self.app.take());
                 new.starts += self.starts;
                 *self = new;
             }

@@ -120,9 +120,7 @@ class Login:
         except subprocess.TimeoutExpired:
             raise Unavailable("cannot log in: `kedge login` did not end") from None
         except (OSError, ValueError) as error:
-            raise Invalid(
-                f"cannot run `kedge login`, of release 0.3.0 or later: {error}"
-            ) from None
+            raise Invalid(f"cannot run `kedge login`: {error}") from None
         if ran.returncode:
             raise _ERRORS.get(answer["code"], Invalid)(
                 f"cannot log in: {answer['message']}"
@@ -143,7 +141,7 @@ class Login:
             except OSError as error:
                 raise Unavailable(f"cannot load the certificate: {error}") from None
         self.urls = [f"https://{address}" for address in answer["nodes"]] or self.urls
-        self._files = answer.get("files", self._files)
+        self._files = answer["files"]
         self._ends_at = datetime.fromisoformat(answer["expires"]).timestamp()
         self._period: float = answer["renew_in_seconds"]
         self._renew_at = time.time() + self._period

@@ -1,6 +1,5 @@
 """The TLS settings of a direct client, from PEM files as people save and replace them."""
 
-import base64
 import codecs
 import os
 import re
@@ -13,7 +12,6 @@ from contextlib import contextmanager, suppress
 from http.client import HTTPSConnection
 from typing import Any
 from urllib.parse import urlsplit
-from weakref import WeakKeyDictionary
 
 from ._errors import Invalid
 
@@ -22,7 +20,6 @@ FilePath = str | os.PathLike[str]
 _MAX_BYTES = 1 << 20
 # How often a client looks whether its files have been replaced.
 LOOK = 1.0
-_APPS: WeakKeyDictionary[ssl.SSLContext, str | None] = WeakKeyDictionary()
 
 
 class Connection(HTTPSConnection):
@@ -34,10 +31,6 @@ class Connection(HTTPSConnection):
 
     def is_outdated(self) -> bool:
         return self._context is not self._current()
-
-    def certified_app(self) -> str | None:
-        """Only a mapping can give it another."""
-        return _APPS.get(self._context)
 
     def putrequest(self, *arguments: Any, **options: Any) -> None:
         if self.is_outdated():
@@ -93,19 +86,11 @@ def tls_context(ca: FilePath, cert: FilePath, key: FilePath | None) -> ssl.SSLCo
         with _for_openssl(cert) as certfile, _for_openssl(key or cert) as keyfile:
             # An empty password, so that OpenSSL never asks at a terminal.
             tls.load_cert_chain(certfile, keyfile, password=b"")
-            _APPS[tls] = _app_in(_tidy(_read(certfile), cert))
     except ssl.SSLError:
         raise Invalid(
             f"{cert} needs a CERTIFICATE block with no stray spaces, and {key or cert} its unencrypted PRIVATE KEY"
         ) from None
     return tls
-
-
-def _app_in(pem: str) -> str | None:
-    """That of a `kedge://` URI in the first certificate. Python parses only a peer's."""
-    block = re.search(r"BEGIN CERTIFICATE-----([^-]*)", pem)
-    uri = block and re.search(rb"kedge://([\w.-]+)/", base64.b64decode(block[1]))
-    return uri[1].decode() if uri else None
 
 
 @contextmanager

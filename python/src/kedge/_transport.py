@@ -1,6 +1,5 @@
 """Requests, with retries that move on to the next server."""
 
-import json
 import random
 import socket
 import ssl
@@ -184,8 +183,7 @@ class Transport:
                     with connection.getresponse() as response:
                         if response.status != 200:
                             raise parse_error(response.read())
-                        named = response.headers.get("Kedge-App")
-                        if not app.stays(named or self._app_at(server, patience)):
+                        if not app.stays(response.headers.get("Kedge-App")):
                             break
                         too_old = failures = 0
                         sock.settimeout(SOCKET_TIMEOUT)
@@ -222,20 +220,6 @@ class Transport:
 
     def close(self) -> None:
         self._servers.close()
-
-    def _app_at(self, server: Server, patience: float) -> str | None:
-        """For a server before 0.4.0. Like its stream, this connection is new: older ones may be a former app's."""
-        with closing(self._connect(server, patience)) as connection:
-            connection.sock.settimeout(patience)
-            connection.request("GET", "/v1/status", headers=self._headers)
-            with connection.getresponse() as response:
-                if response.status != 200:
-                    raise parse_error(response.read())
-                name: str | None = json.load(response).get("app")
-            # Before 0.3.0 it does not name it here either.
-            if not name and isinstance(connection, Connection):
-                return connection.certified_app()
-            return name
 
     def _begin(self) -> None:
         if self._directory:

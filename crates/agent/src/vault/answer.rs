@@ -49,7 +49,7 @@ pub(super) fn done() -> Response {
     )
 }
 
-/// What was written in format 1 has no time, and shows the start of 1970.
+/// A version that was stored without a time shows the start of 1970.
 pub(super) fn time(seconds: u32) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds.into())).to_string()
 }

@@ -163,13 +163,7 @@ async fn store(
     follows: Option<u64>,
     condition: Condition,
 ) -> Result<Stored, Error> {
-    let (action, condition) = match (backend.keeps_histories().await?, follows) {
-        (true, _) => (Action::Revise(Revise::Add { value, follows }), condition),
-        // In format 1 a revision's number is its version.
-        (false, None) => (Action::put(value), condition),
-        (false, Some(0)) => (Action::put(value), Condition::Absent),
-        (false, Some(version)) => (Action::put(value), Condition::Version(version)),
-    };
+    let action = Action::Revise(Revise::Add { value, follows });
     let written = backend.write(Write::new(name, action, condition)).await?;
     Ok(Stored {
         number: written.added.map_or(written.version, |it| it.number),

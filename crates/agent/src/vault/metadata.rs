@@ -114,9 +114,9 @@ pub(super) async fn patch(backend: &Backend, name: &str, mut fields: Fields) -> 
 pub(super) async fn read_config(backend: &Backend) -> Answer {
     let settings = backend.client.settings().await?;
     Ok(answer::data(&json!({
-        "cas_required": settings.is_some_and(|it| it.must_follow),
+        "cas_required": settings.must_follow,
         "delete_version_after": "0s",
-        "max_versions": settings.map_or(KEPT_BY_PUT, |it| it.keep),
+        "max_versions": settings.keep,
     })))
 }
 

@@ -2,7 +2,6 @@
 
 mod answer;
 mod auth;
-mod copies;
 mod data;
 mod fields;
 mod metadata;
@@ -17,7 +16,6 @@ use fields::Fields;
 use hyper::http::request::Parts;
 use kedge_api::{Response, check_coding, decode_path, decode_query};
 use kedge_core::{limits, revise::Revise};
-pub use plain::remember_before_hiding;
 pub(crate) use system::is_public;
 
 use crate::{backend::Backend, listener::Caller, native::read_body, token::Token};
@@ -99,17 +97,12 @@ async fn read(backend: &Backend, head: &Parts, section: &str, name: &str) -> Ans
     let (version, depth) = (number(version)?, number(depth)?);
     let lists = head.method == "LIST" || asks_to_list(list.as_deref());
     match (section, lists) {
-        ("metadata", true) => return metadata::list(backend, name).await,
-        ("config", false) if name.is_empty() => return metadata::read_config(backend).await,
-        ("data" | "subkeys" | "metadata", false) => {
-            backend.copies.settle_for_read(backend, name).await?
-        }
-        _ => return Err(unknown()),
-    }
-    match section {
-        "data" => data::read(backend, name, version).await,
-        "subkeys" => data::subkeys(backend, name, version, depth).await,
-        _ => metadata::read(backend, name).await,
+        ("metadata", true) => metadata::list(backend, name).await,
+        ("metadata", false) => metadata::read(backend, name).await,
+        ("config", false) if name.is_empty() => metadata::read_config(backend).await,
+        ("data", false) => data::read(backend, name, version).await,
+        ("subkeys", false) => data::subkeys(backend, name, version, depth).await,
+        _ => Err(unknown()),
     }
 }
 
@@ -124,10 +117,6 @@ async fn write(
         return metadata::write_config(backend, fields).await;
     }
     limits::check_name(name)?;
-    match section {
-        "undelete" | "destroy" => copies::adopt_name(backend, name).await?,
-        _ => backend.copies.settle(backend, name).await?,
-    }
     let revise = match (method, section) {
         ("POST", "data") => return data::write(backend, name, fields).await,
         ("PATCH", "data") => return data::patch(backend, name, fields).await,
@@ -142,10 +131,7 @@ async fn write(
             ));
         }
         ("DELETE", "data") => Revise::Delete(None),
-        ("DELETE", "metadata") => {
-            copies::purge(backend, name).await?;
-            return Ok(answer::done());
-        }
+        ("DELETE", "metadata") => Revise::Purge,
         _ => return Err(unknown()),
     };
     fields.refuse_rest(&[])?;

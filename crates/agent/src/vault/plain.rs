@@ -9,7 +9,7 @@
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use kedge_client::{Client, Code, Error};
+use kedge_client::{Code, Error};
 use kedge_core::{
     query::{History, Kept, Values},
     revise::{Revise, SettingsChange},
@@ -17,7 +17,7 @@ use kedge_core::{
 
 use super::answer::{Failure, PATCH_ATTEMPTS, contended, give_way, invalid};
 use crate::{
-    backend::{Backend, Caching},
+    backend::Backend,
     document::{self, BINARY_FIELD, Document, TEXT_FIELD},
 };
 
@@ -86,9 +86,7 @@ pub(super) async fn remember(
     name: &str,
     revise: &Revise,
 ) -> Result<(), Failure> {
-    if !matches!(revise, Revise::Delete(_) | Revise::Destroy(_))
-        || !backend.keeps_histories().await?
-    {
+    if !matches!(revise, Revise::Delete(_) | Revise::Destroy(_)) {
         return Ok(());
     }
     for attempt in 1..=PATCH_ATTEMPTS {
@@ -126,13 +124,6 @@ pub(super) async fn remember(
         }
     }
     Err(contended())
-}
-
-/// For a program that deletes the newest value as Vault's interface does.
-pub async fn remember_before_hiding(client: &Client, name: &str) -> Result<(), Error> {
-    let backend = Backend::new(client.clone(), Caching::default());
-    let remembered = remember(&backend, name, &Revise::Delete(None)).await;
-    remembered.map_err(|Failure(error)| error.into())
 }
 
 /// New labels, with the mark that the old ones had.

@@ -39,9 +39,7 @@ pub(super) async fn answer(backend: &Backend, head: &Parts, method: &str, path: 
         ("GET", "sys/leader") => render::json(&json!({"ha_enabled": false})),
         ("GET", "sys/health" | "sys/seal-status") => {
             // An agent that the cluster does not serve is of as much use as a sealed Vault.
-            // Nodes of release 0.1.0 give it a lease, but can't read the queries that a Vault read needs.
-            let asked =
-                async { tokio::try_join!(backend.client.ready(), backend.keeps_histories()) };
+            let asked = backend.client.ready();
             let is_sealed = !matches!(timeout(HEALTH_PATIENCE, asked).await, Ok(Ok(_)));
             let response = render::json(&json!({
                 "initialized": true,

@@ -181,7 +181,7 @@ async fn talk_at(
                 let query = queries.borrow_and_update().clone();
                 let _ = socket.send_to(&query, target).await;
             }
-            // Not connected, since a replica of release 0.2.0 may answer from another of its addresses.
+            // Not connected: nothing is trusted for the address that it came from.
             Ok((length, _)) = socket.recv_from(&mut datagram) => {
                 if let Ok(answer) = wire::decode(&datagram[..length]) {
                     let _ = heard.try_send(answer);

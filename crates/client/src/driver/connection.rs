@@ -229,7 +229,7 @@ pub(crate) fn explain(address: &str, error: &io::Error) -> Error {
             "it is too busy to take another connection".into()
         }
         Some(rustls::Error::AlertReceived(Alert::NoApplicationProtocol)) => {
-            "its release is too old for this".into()
+            "it is not a key node's client port".into()
         }
         Some(rustls::Error::InvalidCertificate(_)) => {
             "it is not a node of this profile's cluster".into()

@@ -246,7 +246,7 @@ impl Place {
         new.epoch < self.epoch || (new.era, new.height) < (self.era, self.height)
     }
 
-    /// Only a registry at format 4 leaps so far.
+    /// Only a cold start or a recovery of the registry leaps so far.
     fn has_leapt_to(&self, new: &LeaseTerms) -> bool {
         match new.era == self.era {
             true => new.epoch - self.epoch >= LEAPS.start,

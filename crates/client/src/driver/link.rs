@@ -116,10 +116,8 @@ pub(super) struct Link {
     pub tls: Arc<ClientConfig>,
     /// That has been replaced.
     pub outdated: bool,
-    /// Whom its node takes this client for. A release before 0.4.0 does not say.
+    /// Whom its node takes this client for.
     pub app: Option<Arc<str>>,
-    /// Whom its certificate names.
-    pub certified_app: Option<Box<str>>,
     pub opened: Instant,
     pub used: Instant,
     pub heard: Instant,
@@ -169,7 +167,6 @@ impl Link {
             tls,
             outdated: false,
             app: None,
-            certified_app: None,
             opened: now,
             used: now,
             quickest: Duration::MAX,

@@ -82,7 +82,6 @@ pub(crate) fn start(config: Config, commands: mpsc::Receiver<Command>) {
         calls: FxHashMap::default(),
         watches: FxHashMap::default(),
         app: None,
-        tls: None,
         app_changes: Arc::default(),
         last_id: 0,
         renewal: 0,
@@ -107,9 +106,8 @@ struct Driver {
     pool: Pool,
     calls: FxHashMap<u64, Call>,
     watches: FxHashMap<(LinkId, u64), mpsc::Sender<Result<Changes, Error>>>,
-    /// These two are of the last answer.
+    /// Of the last answer.
     app: Option<Arc<str>>,
-    tls: Option<Arc<rustls::ClientConfig>>,
     app_changes: Arc<AtomicU64>,
     last_id: u64,
     /// The id of the last call for a lease.

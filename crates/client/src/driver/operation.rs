@@ -1,5 +1,7 @@
 //! What callers ask for, kept so that it can be sent more than once, and what they get back.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use kedge_core::{
     derive::DeriveRequest,
@@ -56,11 +58,11 @@ pub(crate) enum Answer {
     Secret(Secret),
     Listing(Listing),
     Written(Written),
-    /// With the app of the connection that serves it: by its node, and by its certificate.
+    /// With the app of the connection that serves it.
     Watch(
         Changes,
         mpsc::Receiver<Result<Changes, Error>>,
-        [Option<Box<str>>; 2],
+        Option<Arc<str>>,
     ),
     Status(Status),
     Found(Box<Found>),

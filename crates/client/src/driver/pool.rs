@@ -68,7 +68,6 @@ pub(super) struct Pool {
     atlas: Atlas,
     trust: Arc<Trust>,
     tls: Arc<ClientConfig>,
-    certified_app: Option<Box<str>>,
     source: Option<IpAddr>,
     seeds: Seeds,
     /// While there is no lease, and the first node has not given one.
@@ -96,7 +95,6 @@ impl Pool {
             activity: rest::Activity::new(now),
             atlas: Atlas::new(config.region),
             tls: config.trust.tls(&config.credential),
-            certified_app: config.credential.app(),
             trust: config.trust,
             source: config.source,
             budget: Budget::new(now),
@@ -229,7 +227,7 @@ impl Pool {
     }
 
     pub fn set_credential(&mut self, credential: &Credential, now: Instant) {
-        (self.tls, self.certified_app) = (self.trust.tls(credential), credential.app());
+        self.tls = self.trust.tls(credential);
         self.dials.clear();
         self.links.iter_mut().for_each(|link| link.outdated = true);
         (self.dial_budget, self.warm_up_at) = (DialBudget::new(now), Some(now));

@@ -2,7 +2,7 @@
 
 use std::{
     collections::hash_map::Entry,
-    sync::{Arc, atomic::Ordering::SeqCst},
+    sync::atomic::Ordering::SeqCst,
     task::{Context, Poll},
     time::Duration,
 };
@@ -102,23 +102,9 @@ impl Driver {
             link.app = Some((*app).into());
             return;
         }
-        if !matches!(reply, Reply::Error(_) | Reply::Pong) {
-            let is_same_credential = self
-                .tls
-                .as_ref()
-                .is_some_and(|it| Arc::ptr_eq(it, &link.tls));
-            if !is_same_credential {
-                self.tls = Some(link.tls.clone());
-            }
-            // Where the node names no app, any other credential may be another app's.
-            let is_same_app = match link.app {
-                Some(_) => link.app == self.app,
-                None => is_same_credential,
-            };
-            if !is_same_app {
-                self.app.clone_from(&link.app);
-                self.app_changes.fetch_add(1, SeqCst);
-            }
+        if !matches!(reply, Reply::Error(_) | Reply::Pong) && link.app != self.app {
+            self.app.clone_from(&link.app);
+            self.app_changes.fetch_add(1, SeqCst);
         }
         let refused = matches!(&reply, Reply::Error(error) if is_refusal(error.code));
         link.replied(id, !refused, now);
@@ -197,12 +183,8 @@ impl Driver {
                     through,
                     node,
                 };
-                let link = &self.pool.links[index];
-                let apps = [
-                    link.app.as_deref().map(Box::from),
-                    link.certified_app.clone(),
-                ];
-                Ok(Answer::Watch(first, rest, apps))
+                let app = self.pool.links[index].app.clone();
+                Ok(Answer::Watch(first, rest, app))
             }
             (reply, operation) => match operation.answer(reply, node) {
                 Some(answer) => Ok(answer),

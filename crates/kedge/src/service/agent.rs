@@ -128,6 +128,7 @@ impl Agent {
             true => print_line(serde_json::json!({"url": listener.url()})),
             false => print_line(format!("Listening on {}", listener.url())),
         };
+        tokio::spawn(super::old_copies::migrate(client.clone(), profile.clone()));
         let probe = client.clone();
         tokio::spawn(async move {
             if let Err(error) = probe.ready().await {

@@ -6,6 +6,7 @@ mod exec;
 mod import;
 mod key;
 mod log;
+mod old_copies;
 pub mod patience;
 pub mod present;
 mod rollback;

@@ -209,8 +209,7 @@ impl Pool {
             return;
         }
         budget.set(budget.balance_at(now) - 1.0, now);
-        // To a node of release 0.2.0, only a nonce says that this is no spare.
-        let offered = (need != Need::Spare).then(Challenge::new);
+        let offered = (need != Need::Spare && self.atlas.is_blank()).then(Challenge::new);
         let hello = Hello {
             nonce: offered.map(|offered| offered.nonce),
             need: Some(need),
@@ -244,7 +243,6 @@ impl Pool {
         self.last_id = self.last_id.wrapping_add(1);
         let mut link = Link::new(self.last_id, dial.address, connection, dial.tls, now);
         link.outdated = !Arc::ptr_eq(&link.tls, &self.tls);
-        link.certified_app = self.certified_app.clone().filter(|_| !link.outdated);
         link.offered = dial.offered.filter(|_| self.atlas.is_blank());
         link.ping(epoch, now);
         self.links.push(link);

@@ -84,19 +84,7 @@ impl Rollback {
         let patience = Patience::new();
         let asker = Asker { client, patience };
         let write = async |(name, (step, history)): (_, &(Step, History))| {
-            let written = async {
-                // Its nodes may be of a release that can't tell whether a hidden value is JSON.
-                if *step == Step::Hide && plan.blind.is_some() {
-                    let remember = || kedge_agent::remember_before_hiding(client, name);
-                    match asker.patience.persist(remember).await {
-                        // They take no mark past the quota, and the value must go all the same.
-                        Err(error) if error.code == Code::QuotaExceeded => {}
-                        marked => marked?,
-                    }
-                }
-                asker.carry_out(name, *step, history).await
-            };
-            (name, written.await)
+            (name, asker.carry_out(name, *step, history).await)
         };
         let outcomes = stream::iter(plan.writes()).map(write);
         let outcomes = outcomes.buffer_unordered(AT_ONCE).collect().await;
