@@ -15,5 +15,10 @@ Beside another renderer, a service may be told of files that are as they were.
 **The second fix made a loop,** as the next model tester showed. Two agents whose commands remove a file each took the other's repair for a change, and reloaded their services without end.
 A render that only puts files back now goes by the values alone. The same test shows it.
 
-**Open,** as that tester showed too. An agent that has no note yet goes by the one mark, and two agents with the same command and pid file share a note. Nothing in a folder says
-which services have read it, and telling a service at each start [was turned down](service-never-told.md). `known_issue_of_two_agents_that_first_start_after_a_change_only_one_tells_its_service` shows the first.
+**An agent with no note yet went by the one mark,** as that tester showed too. So of two agents that first started after a change, only one told its service.
+Nothing in a folder says which services have read it, and telling a service at each start [was turned down](service-never-told.md). Now the note alone decides: a service
+is told unless it has a note of the present version. That deleted the mark, and the flag that said when to make one.
+The cost is one needless signal when an agent first starts on a folder that `--once` has filled, if the service is running by then. Restarts cost none.
+`two_agents_that_first_start_after_a_change_both_tell_their_service` shows it.
+
+**Limit.** Two agents with the same command and pid file share a note, since nothing else tells two services from one service's restarted agent.

@@ -79,7 +79,7 @@ impl Duties {
     /// Renders each folder, and tells nobody.
     pub async fn render_once(&self, client: &Client) -> Result<()> {
         for rendering in &self.renderings {
-            rendering.render(client, false).await?;
+            rendering.render(client).await?;
         }
         Ok(())
     }
@@ -127,7 +127,7 @@ impl Duties {
                     }
                 };
                 loop {
-                    let Err(error) = rendering.follow(&client, has_service, &mut hear).await;
+                    let Err(error) = rendering.follow(&client, &mut hear).await;
                     health.note(part, stale(format!("{error:#}")));
                     sleep(RETRY_PAUSE.mul_f64(rand::random_range(1.0..3.0))).await;
                 }

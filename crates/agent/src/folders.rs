@@ -49,12 +49,8 @@ impl FromStr for Rendering {
 }
 
 impl Rendering {
-    /// Also returns the version from which to watch. `has_service` says that a service is told even of the first files.
-    pub(crate) async fn render(
-        &self,
-        client: &Client,
-        has_service: bool,
-    ) -> Result<(Installed, u64)> {
+    /// Also returns the version from which to watch.
+    pub(crate) async fn render(&self, client: &Client) -> Result<(Installed, u64)> {
         let cannot = || format!("cannot render {:?}", self.folder);
         let Self { folder, prefix } = self.clone();
         // Before the read, so that no other renderer's newer files are replaced by these.
@@ -65,7 +61,7 @@ impl Rendering {
         let start = self.prefix.rfind('/').map_or(0, |at| at + 1);
         let files = read.secrets.into_iter();
         let files = Files::from_iter(files.map(|it| (it.name[start..].into(), it.value)));
-        let installed = spawn_blocking(move || volume.install(files, has_service)).await?;
+        let installed = spawn_blocking(move || volume.install(files)).await?;
         Ok((installed.with_context(cannot)?, read.version))
     }
 
@@ -73,7 +69,6 @@ impl Rendering {
     pub(crate) async fn follow(
         &self,
         client: &Client,
-        has_service: bool,
         mut tell: impl FnMut(News<'_>),
     ) -> Result<Infallible> {
         // Before the read, so that it ends if the certificate comes to be another app's after that.
@@ -86,7 +81,7 @@ impl Rendering {
         // No change that the folder lacks has waited for longer than since then.
         let mut since = Instant::now();
         let mut app_changes = client.app_changes();
-        let (mut installed, mut version) = self.render(client, has_service).await?;
+        let (mut installed, mut version) = self.render(client).await?;
         tell(News::Installed(&installed));
         let (mut watch, mut is_due, mut is_repair) = (watch?, false, false);
         loop {
@@ -94,7 +89,7 @@ impl Rendering {
             // The watch misses an app that comes and goes during a render.
             is_due |= std::mem::replace(&mut app_changes, client.app_changes()) != app_changes;
             if is_due {
-                let (began, render) = (Instant::now(), self.render(client, has_service));
+                let (began, render) = (Instant::now(), self.render(client));
                 (installed, version) = unless_late(since, render, &mut tell).await?;
                 // Two renderers that put files back must not take each other's versions for changes.
                 if std::mem::take(&mut is_repair) {

@@ -22,11 +22,9 @@ const CURRENT: &str = "..data";
 const NEXT: &str = "..data_tmp";
 /// Each version's folder starts so.
 const VERSION: &str = "..kedge-";
-/// In a version's name, before the hash of its prefix. Release 0.3.0 wrote none.
+/// In a version's name, before the hash of its prefix.
 const OF_PREFIX: &str = "-of-";
-/// After a version's name: an empty folder, which is there until the service has heard of that version.
-const UNTOLD: &str = "-untold";
-/// Before a service's name and the version that it last heard of: an empty folder. Another renderer can remove the mark above.
+/// Before a service's name and the version that it last heard of: an empty folder.
 const TOLD: &str = "..told-";
 /// The owner and the group, which is how a pod's containers share files.
 const FILE_MODE: u32 = 0o640;
@@ -66,7 +64,7 @@ pub(crate) struct Installed {
 /// Of the folder, its version and the folders in that, which change when a name in them does.
 type Stamps = Vec<Option<(u64, SystemTime)>>;
 
-/// A version that a service may have yet to hear of. Its marks outlive the agent.
+/// A version that a service may have yet to hear of. The note of what it has heard outlives the agent.
 pub(crate) struct Untold {
     pub folder: PathBuf,
     version: String,
@@ -88,7 +86,7 @@ impl Volume {
                 .is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)))
         };
         ensure!(
-            !version.contains(OF_PREFIX) || version.ends_with(&ending) || !is_kept(),
+            version.ends_with(&ending) || !is_kept(),
             "a running agent keeps it for another prefix; give each its own folder"
         );
         Ok(Self {
@@ -99,7 +97,7 @@ impl Volume {
     }
 
     /// If it fails, the folder shows all of the old or all of the new.
-    pub fn install(&self, files: Files, has_service: bool) -> Result<Installed> {
+    pub fn install(&self, files: Files) -> Result<Installed> {
         check(&files)?;
         let (folder, tops) = (&self.folder, tops(&files));
         for top in &tops {
@@ -117,7 +115,7 @@ impl Volume {
         if is_new {
             // What a killed renderer left may have the room.
             self.remove_other_versions()?;
-            self.replace(&files, has_service || !was_empty)?;
+            self.replace(&files)?;
         }
         link(folder, &files)?;
         self.remove_other_versions()?;
@@ -153,23 +151,16 @@ impl Volume {
 
     fn remove_other_versions(&self) -> io::Result<()> {
         let current = fs::read_link(self.folder.join(CURRENT)).ok();
-        let is_current = |name: &str| {
-            (current.as_ref()).is_some_and(|it| name.starts_with(&*it.to_string_lossy()))
-        };
         for entry in fs::read_dir(&self.folder)? {
             let name = entry?.file_name().to_string_lossy().into_owned();
-            if name.starts_with(VERSION) && !is_current(&name) {
-                match fs::remove_dir_all(self.folder.join(name)) {
-                    // A mark, of which the service has just been told.
-                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                    removed => removed?,
-                }
+            if name.starts_with(VERSION) && current.as_deref() != Some(Path::new(&name)) {
+                fs::remove_dir_all(self.folder.join(name))?;
             }
         }
         Ok(())
     }
 
-    fn replace(&self, files: &Files, is_news: bool) -> io::Result<()> {
+    fn replace(&self, files: &Files) -> io::Result<()> {
         let (folder, version) = (
             &self.folder,
             format!("{VERSION}{:016x}{}", rand::random::<u64>(), self.ending),
@@ -182,9 +173,6 @@ impl Volume {
         };
         (files.iter().try_for_each(write))
             .inspect_err(|_| _ = fs::remove_dir_all(folder.join(&version)))?;
-        if is_news {
-            make(&folder.join(format!("{version}{UNTOLD}")))?;
-        }
         // New names lead nowhere until the rename, which so shows them with the rest.
         link(folder, files)?;
         let _ = fs::remove_file(folder.join(NEXT));
@@ -215,20 +203,17 @@ impl Installed {
 }
 
 impl Untold {
+    /// Also if the service has no note at all, since it may have read an earlier version.
     pub fn is_news_to(&self, service: &str) -> bool {
-        self.mark().exists() || self.former_notes(service).next().is_some()
+        !self.note(service).exists()
     }
 
-    /// If a mark stays, the service is only told once more.
+    /// If the note can't be made, the service is only told once more.
     pub fn told(self, service: &str) {
         let _ = (DirBuilder::new().mode(FOLDER_MODE)).create(self.note(service));
-        for old in self.former_notes(service).chain([self.mark()]) {
+        for old in self.former_notes(service) {
             let _ = fs::remove_dir(old);
         }
-    }
-
-    fn mark(&self) -> PathBuf {
-        self.folder.join(format!("{}{UNTOLD}", self.version))
     }
 
     fn note(&self, service: &str) -> PathBuf {
@@ -325,7 +310,7 @@ mod tests {
     use super::*;
 
     fn install(folder: &Path, files: &Files) -> Result<bool> {
-        let installed = Volume::lock(folder.into(), "")?.install(files.clone(), false)?;
+        let installed = Volume::lock(folder.into(), "")?.install(files.clone())?;
         installed.untold().told("service");
         Ok(installed.is_new)
     }

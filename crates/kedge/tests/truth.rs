@@ -401,14 +401,17 @@ fn a_service_hears_of_changes_that_another_renderer_made() {
             &cluster.path(&format!("{name}.log")),
         )
     };
-    let marks = |part: &str| {
+    // How many services have a note of the present version.
+    let notes = || {
+        let version = fs::read_link(cluster.path("db/..data")).unwrap();
         let names = fs::read_dir(cluster.path("db")).unwrap().flatten();
         let names = names.map(|it| it.file_name().into_string().unwrap());
-        names.filter(|it| it.contains(part)).count()
+        let notes = names.filter(|it| it.starts_with("..told-"));
+        (notes.filter(|it| it.ends_with(version.to_str().unwrap()))).count()
     };
     let hears = |name: &str, values: &str| {
         await_file(&cluster, name, values);
-        wait_until("the mark to go", || marks("-untold") == 0);
+        wait_until("the note", || notes() > 0);
     };
     put(&cluster, "demo", "db/key", "1");
     let mut worker = start("worker");
@@ -420,6 +423,7 @@ fn a_service_hears_of_changes_that_another_renderer_made() {
     web.stop(Signal::TERM);
     let worker = start("worker");
     hears("worker", "12");
+    wait_until("both notes", || notes() == 2);
 
     // A service that starts now gets a value of which its agent never hears.
     signal(worker.pid(), Signal::STOP);
@@ -442,10 +446,8 @@ fn a_service_hears_of_changes_that_another_renderer_made() {
     assert_eq!(fs::read(cluster.path("worker")).unwrap(), b"122");
 }
 
-/// A known issue: see journal/bugs/a-service-was-not-told-beside-another-renderer.md.
 #[test]
-#[should_panic(expected = "the second service is not told")]
-fn known_issue_of_two_agents_that_first_start_after_a_change_only_one_tells_its_service() {
+fn two_agents_that_first_start_after_a_change_both_tell_their_service() {
     let cluster = Cluster::start();
     put(&cluster, "demo", "db/key", "old");
     shell(&cluster, "k agent --once --render db/=db").run().ok();
@@ -457,9 +459,8 @@ fn known_issue_of_two_agents_that_first_start_after_a_change_only_one_tells_its_
         );
         wait_until("its note", || {
             let names = fs::read_dir(cluster.path("db")).unwrap().flatten();
-            let names = Vec::from_iter(names.map(|it| it.file_name().into_string().unwrap()));
-            let count = |part| names.iter().filter(|it| it.contains(part)).count();
-            (count("..told-"), count("-untold")) == (notes, 0)
+            let names = names.map(|it| it.file_name().into_string().unwrap());
+            names.filter(|it| it.starts_with("..told-")).count() == notes
         });
         agent.stop(Signal::TERM);
         assert!(
