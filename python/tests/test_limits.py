@@ -2,6 +2,7 @@
 
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 
 import hvac
 import kedge
@@ -44,6 +45,22 @@ def test_a_child_token_ends_and_cannot_outlive_itself(agent):
     ).is_authenticated()
     brief, _ = child(agent, ttl="1h", explicit_max_ttl=1)
     wait_until(lambda: not brief.is_authenticated())
+
+
+@pytest.mark.parametrize("ttl", [None, "1h"])
+def test_a_token_is_described_with_all_of_vaults_fields(agent, real_vault, ttl):
+    def described(vault):
+        if ttl:
+            child = post(vault, "auth/token/create", ttl=ttl)["auth"]["client_token"]
+            vault = hvac.Client(vault.url, child)
+        return vault.lookup_token()["data"]
+
+    ours, theirs = described(agent), described(real_vault)
+    assert ours.keys() >= theirs.keys()
+    assert all(type(ours[field]) is type(value) for field, value in theirs.items())
+    if ttl:
+        ends = [datetime.fromisoformat(it["expire_time"]) for it in (ours, theirs)]
+        assert abs(ends[0] - ends[1]).total_seconds() < PATIENCE
 
 
 def test_a_childs_watch_ends_with_it(agent, folder, tmp_path):

@@ -79,8 +79,22 @@ pub(super) async fn renew(token: Option<&Token>, head: &Parts, body: &mut Caller
 
 pub(super) fn look_up(token: Option<&Token>, head: &Parts) -> Answer {
     let (shown, end_s) = own(token, head)?;
+    let time = |seconds: u64| answer::time(seconds.try_into().unwrap_or(u32::MAX));
     Ok(answer::data(&json!({
         "id": shown,
+        "accessor": "",
+        // The agent keeps nothing about a token, so it describes each as if it had just been made.
+        "creation_time": now_s(),
+        "issue_time": time(now_s()),
+        "creation_ttl": seconds_until(end_s),
+        "expire_time": end_s.map(time),
+        "explicit_max_ttl": 0,
+        "entity_id": "",
+        "meta": null,
+        "num_uses": 0,
+        // No token can be revoked, so none ends with the revocation of a parent.
+        "orphan": true,
+        "path": "auth/token/create",
         "display_name": "kedge-agent",
         "policies": ["default"],
         "renewable": false,
