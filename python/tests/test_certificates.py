@@ -76,3 +76,20 @@ def test_a_login_finds_its_executable_after_a_change_of_folder(
     monkeypatch.chdir("/")
     login._log_in()
     assert login.urls
+
+
+def test_a_login_that_hangs_does_not_outlast_a_requests_timeout(cluster, tmp_path):
+    profile, program = tmp_path / "web.toml", tmp_path / "kedge"
+    for line in ("ca renewals on", f"app issue demo --renewable --out {profile}"):
+        subprocess.run(
+            [KEDGE, "--profile", cluster["admin"], *line.split()], check=True
+        )
+    program.write_text(f'#!/bin/sh\nmkdir "$0.ran" || sleep 8\nexec {KEDGE} "$@"')
+    program.chmod(0o755)
+    client = kedge.Client.login(profile, executable=program, timeout=0.5)
+    login = client._transport._directory
+    login._ends_at = login._urgent_at = 0
+    began = time.monotonic()
+    with pytest.raises(kedge.Unavailable, match="logging in"):
+        client.derive("a")
+    assert time.monotonic() - began < 4

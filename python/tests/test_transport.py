@@ -6,7 +6,9 @@ import socket
 import subprocess
 import sys
 import threading
-from contextlib import contextmanager
+import time
+from contextlib import contextmanager, suppress
+from email.utils import parsedate_to_datetime
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -209,3 +211,30 @@ def test_a_watch_goes_by_the_app_of_the_server_that_streams_it(tmp_path):
         assert [next(changes).version for _ in range(2)] == [1, 2]
         with pytest.raises(kedge.TooOld, match="another app's"):
             next(changes)
+
+
+@pytest.mark.parametrize(
+    "start", [b"", b"HTTP/1.1 200 OK\r\nContent-Length: 999\r\n\r\n"]
+)
+def test_an_answer_that_trickles_in_does_not_outlast_the_timeout(tmp_path, start):
+    def trickle(server):
+        with server.accept()[0] as caller, suppress(OSError):
+            caller.sendall(start)
+            for _ in range(100):
+                caller.sendall(b"x")
+                time.sleep(0.1)
+
+    with socket.create_server(str(tmp_path / "s"), family=socket.AF_UNIX) as server:
+        threading.Thread(target=trickle, args=[server], daemon=True).start()
+        began = time.monotonic()
+        with pytest.raises(kedge.Unavailable):
+            kedge.Client.agent(f"unix://{tmp_path}/s", timeout=0.5).get("name")
+        assert time.monotonic() - began < 3
+
+
+def test_a_read_tells_the_time(tmp_path):
+    with client_of(
+        lambda it: (200, it.headers["Date"].encode(), {}), tmp_path
+    ) as client:
+        told = parsedate_to_datetime(client.get("name").text)
+    assert abs(told.timestamp() - time.time()) < 60

@@ -16,11 +16,12 @@ from typing import Any, Literal, Self
 from urllib.parse import quote, urlencode, urlsplit
 
 from ._errors import Invalid, TooOld
+from ._exchange import UnixConnection
 from ._keys import Keys
 from ._login import Login
 from ._pages import ahead
 from ._tls import Connection, FilePath, Files
-from ._transport import App, Transport, UnixConnection
+from ._transport import App, Transport
 
 _MAX_BATCH = 1000
 _LONG_PAGE = 20_000
@@ -81,7 +82,7 @@ class Change:
 class Client:
     """Make one with `agent` or `direct`, and share it between threads.
 
-    A request is retried until `timeout` seconds have passed, and a write applies at most once.
+    A request ends within `timeout` seconds, retries included; with 0 it gets one attempt. A write applies at most once.
     """
 
     def __init__(self, transport: Transport) -> None:

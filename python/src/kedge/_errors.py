@@ -1,10 +1,20 @@
 """One exception for each thing that a caller can do about a failure."""
 
 import json
+from typing import Self
 
 
 class KedgeError(Exception):
     """After any error but `OutcomeUnknown`, a write was not applied."""
+
+    # What the server added to its code, such as "clocks_disagree".
+    reason: str | None = None
+    # The seconds in its `Retry-After`.
+    retry_after: int | None = None
+
+    def because(self, reason: str | None) -> Self:
+        self.reason = reason
+        return self
 
 
 class Invalid(KedgeError):
@@ -57,6 +67,13 @@ def parse_error(body: bytes) -> KedgeError:
     """An answer that is not Kedge's, such as a proxy's, says nothing of the outcome."""
     try:
         error = json.loads(body)
-        return _BY_CODE.get(error["code"], OutcomeUnknown)(error["message"])
+        kind = _BY_CODE.get(error["code"], OutcomeUnknown)
+        return kind(error["message"]).because(error.get("reason"))
     except (ValueError, KeyError, TypeError):
         return OutcomeUnknown("the answer did not come from Kedge; check the address")
+
+
+def may_pass(error: KedgeError) -> bool:
+    """Whether another node, or the same one soon, may do better."""
+    is_refusal = isinstance(error, Unavailable | OutcomeUnknown)
+    return is_refusal and error.reason != "clocks_disagree"

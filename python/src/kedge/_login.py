@@ -83,13 +83,25 @@ class Login:
 
     def current(self) -> ssl.SSLContext:
         self._keep_here()
-        # As after an outage, or when the machine wakes up.
-        if time.time() >= self._ends_at:
-            self.doubt()
-            self._log_in_if_due()
-            if failure := self._failure:
-                raise type(failure)(str(failure))
         return self._tls
+
+    def await_certificate(self, deadline: float) -> None:
+        """If it has ended, as after an outage or when the machine wakes up."""
+        if time.time() < self._ends_at:
+            return
+        self.doubt()
+        # On a thread, so that a request can give up while the login goes on.
+        login = threading.Thread(target=self._log_in_if_due, daemon=True)
+        try:
+            login.start()
+            login.join(min(deadline - time.monotonic(), _LONGEST_RUN))
+        except RuntimeError:
+            # Python starts no thread while it exits.
+            login.run()
+        if login.is_alive():
+            raise Unavailable("its certificate has ended, and it is logging in again")
+        if failure := self._failure:
+            raise type(failure)(str(failure))
 
     def _keep_here(self) -> None:
         """A forked child has no thread of its parent's."""

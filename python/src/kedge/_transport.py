@@ -1,14 +1,16 @@
 """Requests, with retries that move on to the next server."""
 
+import math
 import random
-import socket
 import ssl
 import threading
 import time
-from collections.abc import Callable, Generator, Mapping, Sequence
-from contextlib import closing, suppress
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
+from contextlib import closing, contextmanager, suppress
+from email.utils import formatdate
+from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPResponse
-from typing import Protocol
+from typing import Protocol, TypeVar
 
 from ._budget import Budget
 from ._errors import (
@@ -20,16 +22,24 @@ from ._errors import (
     OutcomeUnknown,
     TooOld,
     Unavailable,
+    may_pass,
     parse_error,
 )
-from ._forks import PerProcess, this_process
+from ._exchange import Limit, exchange
+from ._forks import PerProcess, Process, this_process
 from ._servers import IDLE_SECONDS, Dialer, Server, Servers
 from ._tls import Connection
+
+T = TypeVar("T")
 
 # A server answers within 5 s, if only with an error.
 SOCKET_TIMEOUT = 6.0
 # When there is another server to ask. It doubles each time that all have failed.
 _ATTEMPT_TIMEOUT = 1.0
+# Even past the time-out. With less, a last attempt would only put a write in doubt.
+_SHORTEST_ATTEMPT = 0.1
+# A node that has just restarted remembers fewer changes than the others.
+_MOST_TOO_OLD = 4
 # A server that has failed is passed over for this many times as long as that took.
 _REST_FACTOR = 10
 # How often a later page waits out the app's rate, beyond its time-out.
@@ -64,6 +74,9 @@ class Directory(Protocol):
     def doubt(self) -> None:
         """Those nodes do not serve, or they refuse that certificate."""
 
+    def await_certificate(self, deadline: float) -> None:
+        """Raises unless it has one that is good by then."""
+
 
 class App:
     """Whose secrets a watch follows. Its version would be as good in any other app."""
@@ -73,17 +86,6 @@ class App:
     def stays(self, name: str | None) -> bool:
         self._name = self._name or name
         return name in (self._name, None)
-
-
-class UnixConnection(HTTPConnection):
-    def __init__(self, url: str) -> None:
-        super().__init__("localhost")
-        self._path = url.removeprefix("unix://")
-
-    def connect(self) -> None:
-        self.sock = socket.socket(socket.AF_UNIX)
-        self.sock.settimeout(SOCKET_TIMEOUT)
-        self.sock.connect(self._path)
 
 
 class Transport:
@@ -115,34 +117,79 @@ class Transport:
         """A write must carry an idempotency key, since it may be sent more than once."""
         if len(target) > _LONGEST_TARGET:
             raise Invalid("a name or a prefix is too long")
-        self._begin()
-        deadline, waits = time.monotonic() + self._timeout, _PAGE_WAITS * is_later_page
-        pause, patience, in_doubt = _PAUSE, _ATTEMPT_TIMEOUT, False
-        kind, budget = _kind(target, headers), self._budget.get()
-        tried: list[Server] = []
-        trouble = "this app is past its rate at every node; try again later"
+        attempt = partial(
+            self._attempt, method=method, target=target, body=body, headers=headers
+        )
+        kind, waits = _kind(target, headers), _PAGE_WAITS * is_later_page
+        return self._retry(attempt, kind, time.monotonic() + self._timeout, waits)
+
+    def lines(
+        self, target: Callable[[], str], app: App, waits_out_outages: bool = True
+    ) -> Generator[bytes, None, None]:
+        """The whole lines of a stream that is opened again, with a new `target`, whenever it ends."""
+        deadline = time.monotonic() + (math.inf if waits_out_outages else self._timeout)
         while True:
+            process, attempt = this_process(), partial(self._open, target=target())
+            server, connection, response = self._retry(attempt, "watch", deadline)
+            with closing(connection), response, suppress(OSError, HTTPException):
+                if not app.stays(response.headers.get("Kedge-App")):
+                    raise TooOld(
+                        "this client's certificate is now another app's; list the secrets, and watch again"
+                    )
+                while _is_usable(connection, process):
+                    if not (line := response.readline()).endswith(b"\n"):
+                        break
+                    yield line
+                    # A program that only watches needs a standby too.
+                    self._begin()
+            if _is_usable(connection, process):
+                # So the server ended it, and might end the next too.
+                server.rests_until = time.monotonic() + _ATTEMPT_TIMEOUT
+            pause = random.uniform(0.1, 0.3)
+            if time.monotonic() + pause > deadline:
+                raise Unavailable(f"the watch did not start at {server.url}")
+            time.sleep(pause)
+
+    def close(self) -> None:
+        self._servers.close()
+
+    def _retry(
+        self,
+        attempt: Callable[[Server, Limit], T],
+        kind: str,
+        deadline: float,
+        waits: int = 0,
+    ) -> T:
+        """`waits` is how often it may wait out the app's rate beyond its deadline."""
+        pause, patience, in_doubt, too_old = _PAUSE, _ATTEMPT_TIMEOUT, False, 0
+        budget = self._budget.get()
+        tried: list[Server] = []
+        trouble: KedgeError = Unavailable(
+            "this app is past its rate at every node; try again later"
+        ).because("past_rate")
+        while True:
+            self._begin()
             server = self._servers.next(tried, kind)
             # The first node's refusal says nothing of the second, so only later attempts are retries.
             is_retry = len(tried) > 1 or pause > _PAUSE
             if server and (not is_retry or budget.spend()):
                 tried.append(server)
                 try:
-                    answer = self._attempt(
-                        server, patience, method, target, body, headers
-                    )
+                    limit = self._limit(patience, deadline)
+                    if self._directory:
+                        self._directory.await_certificate(limit.deadline)
+                    answer = attempt(server, limit)
                     budget.earn(was_retried=is_retry)
                     return answer
-                except (Unavailable, OutcomeUnknown) as error:
-                    in_doubt |= kind == "write" and isinstance(error, OutcomeUnknown)
-                    trouble = str(error)
+                except TooOld as error:
+                    trouble, too_old = error, too_old + 1
+                    if too_old >= min(len(self._servers.all()), _MOST_TOO_OLD):
+                        raise
                 except KedgeError as error:
-                    # Only these are kept under the idempotency key, and so speak for every attempt.
-                    if in_doubt and not isinstance(error, Conflict | NotFound):
-                        raise OutcomeUnknown(
-                            f"the write may have been applied; a retry got: {error}"
-                        ) from None
-                    raise
+                    if not may_pass(error):
+                        raise _last_word(error, in_doubt) from None
+                    in_doubt |= kind == "write" and isinstance(error, OutcomeUnknown)
+                    trouble = error
                 if time.monotonic() < deadline:
                     continue
             asked = self._servers.asked_wait(kind)
@@ -153,73 +200,16 @@ class Transport:
             if asked and waits:
                 deadline, waits = deadline + asked, waits - 1
             if time.monotonic() + asked + pause > deadline:
-                raise (OutcomeUnknown if in_doubt else Unavailable)(trouble)
+                failure = OutcomeUnknown if in_doubt else Unavailable
+                raise trouble if type(trouble) is failure else failure(str(trouble))
             time.sleep(asked + pause * random.uniform(0.5, 1.0))
             pause = min(2 * pause, _LONGEST_PAUSE)
 
-    def lines(
-        self, target: Callable[[], str], app: App, waits_out_outages: bool = True
-    ) -> Generator[bytes, None, None]:
-        """The whole lines of a stream that is opened again, with a new `target`, whenever it ends."""
-        too_old, failures, deadline = 0, 0, time.monotonic() + self._timeout
-        turn, order, trouble = 0, self._servers.all(), "the watch did not start"
-        while True:
-            if turn and not waits_out_outages and time.monotonic() >= deadline:
-                raise Unavailable(trouble)
-            self._begin()
-            servers, process = self._servers.all(), this_process()
-            rounds, place = divmod(turn, len(servers))
-            # Home may change its place meanwhile, so each round goes by the order at its start.
-            order = order if place and len(order) == len(servers) else servers
-            server, turn = order[place], turn + 1
-            patience = min(_ATTEMPT_TIMEOUT * 2 ** min(rounds, 3), SOCKET_TIMEOUT)
-            if len(servers) == 1:
-                patience = SOCKET_TIMEOUT
-            try:
-                with closing(self._connect(server, patience)) as connection:
-                    connection.request("GET", target(), headers=self._headers)
-                    sock = connection.sock
-                    sock.settimeout(patience)
-                    with connection.getresponse() as response:
-                        if response.status != 200:
-                            raise parse_error(response.read())
-                        if not app.stays(response.headers.get("Kedge-App")):
-                            break
-                        too_old = failures = 0
-                        sock.settimeout(SOCKET_TIMEOUT)
-                        # After a fork, each line would go to only one of the two.
-                        while process == this_process():
-                            if not (line := response.readline()).endswith(b"\n"):
-                                break
-                            yield line
-                            # A program that only watches needs a standby too.
-                            self._begin()
-                            if (
-                                isinstance(connection, Connection)
-                                and connection.is_outdated()
-                            ):
-                                break
-            except TooOld:
-                # A node that has just restarted remembers less than the others.
-                too_old += 1
-                if too_old >= min(len(servers), 4):
-                    raise
-            except (OSError, HTTPException) as error:
-                failure = self._explain(error, Unavailable, server)
-                if isinstance(failure, Forbidden):
-                    raise failure from None
-                trouble = str(failure)
-            except (Unavailable, OutcomeUnknown) as error:
-                trouble = str(error)
-            if (failures := failures + 1) > len(servers):
-                self._doubt()
-            time.sleep(random.uniform(0.1, 0.3))
-        raise TooOld(
-            "this client's certificate is now another app's; list the secrets, and watch again"
-        )
-
-    def close(self) -> None:
-        self._servers.close()
+    def _limit(self, patience: float, deadline: float = math.inf) -> Limit:
+        """Patience counts only if there is another server. A time-out of 0 allows one whole attempt."""
+        silence = patience if len(self._servers.all()) > 1 else SOCKET_TIMEOUT
+        shortest = _SHORTEST_ATTEMPT if self._timeout else math.inf
+        return Limit(silence, max(deadline, time.monotonic() + shortest))
 
     def _begin(self) -> None:
         if self._directory:
@@ -242,7 +232,8 @@ class Transport:
         """
 
         def status(server: Server) -> HTTPResponse:
-            return self._attempt(server, _ATTEMPT_TIMEOUT, "GET", "/v1/status")[0]
+            limit = self._limit(_ATTEMPT_TIMEOUT)
+            return self._attempt(server, limit, "GET", "/v1/status")[0]
 
         for home in self._servers.all():
             with suppress(KedgeError):
@@ -266,51 +257,70 @@ class Transport:
     def _attempt(
         self,
         server: Server,
-        patience: float,
+        limit: Limit,
         method: str,
         target: str,
         body: bytes | None = None,
         headers: Mapping[str, str] | None = None,
     ) -> tuple[HTTPResponse, bytes]:
-        began, asked, process = time.monotonic(), "", this_process()
-        if len(self._servers.all()) == 1:
-            patience = SOCKET_TIMEOUT
-        try:
-            connection = self._servers.take(server) or self._connect(server, patience)
-            try:
-                connection.sock.settimeout(patience)
-                headers = {**self._headers, **(headers or {})}
-                # Each attempt's own time, or a revoked node could answer a late retry.
-                if target.startswith("/v1/derive"):
-                    headers["Kedge-Time"] = str(int(time.time()))
-                connection.request(method, target, body, headers)
-                response = connection.getresponse()
+        process = this_process()
+        headers = {**self._headers, **_clock(target), **(headers or {})}
+        with _resting_after_failure(server):
+            connection = self._servers.take(server) or self._connect(server, limit)
+            with self._talking(server, connection):
+                response = exchange(connection, limit, method, target, body, headers)
                 content = response.read()
-            except (OSError, HTTPException) as error:
-                connection.close()
-                self._servers.close(server)
-                raise self._explain(error, OutcomeUnknown, server) from None
             if response.will_close:
                 connection.close()
             else:
                 self._servers.keep(server, connection, process)
             if response.status != 200:
-                self._servers.learn(response.headers.get("Link", ""))
-                asked = response.headers.get("Retry-After", "")
-                raise parse_error(content)
+                raise self._refusal(server, _kind(target, headers), response, content)
             return response, content
-        except (Unavailable, OutcomeUnknown):
-            now = time.monotonic()
-            if asked.isdecimal():
-                server.past_rate_until[_kind(target, headers)] = now + int(asked)
-            else:
-                server.rests_until = now + (now - began) * _REST_FACTOR
-            raise
 
-    def _connect(self, server: Server, patience: float) -> HTTPConnection:
-        connection = self._dialer(server.url)
-        connection.timeout = patience
+    def _open(
+        self, server: Server, limit: Limit, target: str
+    ) -> tuple[Server, HTTPConnection, HTTPResponse]:
+        """A stream. Its connection is new, since older ones may be a former app's."""
+        with _resting_after_failure(server):
+            connection = self._connect(server, limit)
+            with self._talking(server, connection):
+                response = exchange(
+                    connection, limit, "GET", target, None, self._headers
+                )
+                if response.status != 200:
+                    with closing(connection):
+                        raise self._refusal(server, "watch", response, response.read())
+            limit.silence = SOCKET_TIMEOUT
+            return server, connection, response
+
+    @contextmanager
+    def _talking(self, server: Server, connection: HTTPConnection) -> Iterator[None]:
         try:
+            yield
+        except (OSError, HTTPException) as error:
+            connection.close()
+            self._servers.close(server)
+            raise self._explain(error, OutcomeUnknown, server) from None
+
+    def _refusal(
+        self, server: Server, kind: str, response: HTTPResponse, content: bytes
+    ) -> KedgeError:
+        self._servers.learn(response.headers.get("Link", ""))
+        error = parse_error(content)
+        if (asked := response.headers.get("Retry-After", "")).isdecimal() and may_pass(
+            error
+        ):
+            error.retry_after = int(asked)
+            server.past_rate_until[kind] = time.monotonic() + int(asked)
+        if error.reason == "reconnect":
+            self._servers.close()
+        return error
+
+    def _connect(self, server: Server, limit: Limit) -> HTTPConnection:
+        connection = self._dialer(server.url)
+        try:
+            connection.timeout = limit.next_wait()
             connection.connect()
         except OSError as error:
             connection.close()
@@ -332,6 +342,42 @@ class Transport:
         return otherwise(
             f"no answer from {server.url} ({error}); check that it is running"
         )
+
+
+@contextmanager
+def _resting_after_failure(server: Server) -> Iterator[None]:
+    """Unless the server itself has said how long to pass it over."""
+    began = time.monotonic()
+    try:
+        yield
+    except KedgeError as error:
+        if may_pass(error) and error.retry_after is None:
+            now = time.monotonic()
+            server.rests_until = now + (now - began) * _REST_FACTOR
+        raise
+
+
+def _is_usable(connection: HTTPConnection, process: Process) -> bool:
+    """Not with a replaced certificate, nor after a fork, when each line would go to only one of the two."""
+    is_outdated = isinstance(connection, Connection) and connection.is_outdated()
+    return process == this_process() and not is_outdated
+
+
+def _last_word(error: KedgeError, in_doubt: bool) -> KedgeError:
+    # Only these are kept under the idempotency key, and so speak for every attempt.
+    if in_doubt and not isinstance(error, Conflict | NotFound):
+        return OutcomeUnknown(f"the write may have been applied; a retry got: {error}")
+    return error
+
+
+def _clock(target: str) -> dict[str, str]:
+    """Each attempt's own time. It ends a revoked node's lease, and vetoes wrong answers about lifetimes.
+
+    A write brings the `Date` of its first attempt instead.
+    """
+    if target.startswith("/v1/derive"):
+        return {"Kedge-Time": str(int(time.time()))}
+    return {"Date": formatdate(usegmt=True)}
 
 
 def _kind(target: str, headers: Mapping[str, str] | None) -> str:
