@@ -10,6 +10,27 @@ pub struct Error {
     pub code: Code,
     /// The cause and the next step. Never a secret's name or value.
     pub message: String,
+    /// Release 0.4.0 can't read it, so it travels only where an interface adds it: in
+    /// [`Reply::Refused`](crate::frames::Reply::Refused), and in the JSON of an HTTP error.
+    #[serde(skip)]
+    pub reason: Option<Reason>,
+}
+
+/// What a client must know besides the code, to choose its next step without reading the message.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    /// The lease is from before the registry's last cold start. Renew it, and try again.
+    StaleLease,
+    /// The certificate now means another caller than at the handshake. Try a new connection.
+    Reconnect,
+    /// No running node has the value, so a retry helps only once a disk that has it returns.
+    LostValue,
+    /// The app is past one of its rates for this long.
+    PastRate { wait_s: u16 },
+    /// The client's clock and cluster time are too far apart to agree on a lifetime. Every node would say the same.
+    ClocksDisagree,
+    /// The read would have to wait for the disk. No client sees this, since the node repeats it on another thread.
+    NotCached,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -36,33 +57,88 @@ impl Error {
         Self {
             code,
             message: message.into(),
+            reason: None,
         }
+    }
+
+    pub fn because(mut self, reason: Reason) -> Self {
+        self.reason = Some(reason);
+        self
+    }
+
+    /// For an error from a node of release 0.4.0, which states reasons only in these words.
+    pub fn with_reason_from_text(mut self) -> Self {
+        let message = &self.message;
+        self.reason = match self.code {
+            _ if message == LEASE_IS_STALE => Some(Reason::StaleLease),
+            Code::Forbidden if message.contains("; connect again") => Some(Reason::Reconnect),
+            Code::Unavailable if message.contains(LOST_VALUE) => Some(Reason::LostValue),
+            Code::Overloaded => (message.rsplit_once(TRY_IN))
+                .and_then(|(_, wait)| wait.strip_suffix(" s")?.parse().ok())
+                .map(Reason::past_rate),
+            _ => None,
+        };
+        self
+    }
+
+    /// How long to wait after this error, if it is [`Code::Overloaded`].
+    pub fn retry_after(&self) -> Option<Duration> {
+        self.code.retry_after(self.reason)
     }
 
     /// For an app that is past a rate for this long.
     pub fn past_rate(why: &str, wait: Duration) -> Self {
-        let message = format!("{why}{TRY_IN}{} s", wait.as_secs() + 1);
-        Self::new(Code::Overloaded, message)
+        let wait_s = wait.as_secs() + 1;
+        Self::new(Code::Overloaded, format!("{why}{TRY_IN}{wait_s} s"))
+            .because(Reason::past_rate(wait_s))
+    }
+
+    pub fn stale_lease() -> Self {
+        Self::new(Code::Unavailable, LEASE_IS_STALE).because(Reason::StaleLease)
     }
 }
 
-/// Only the message tells this, since its code is [`Code::Unavailable`]: a disk that has it may return.
-pub const LOST_VALUE: &str = "no node that is running has the stored value";
+impl Reason {
+    fn past_rate(wait_s: u64) -> Self {
+        let wait_s = wait_s.try_into().unwrap_or(u16::MAX);
+        Self::PastRate { wait_s }
+    }
 
-// The wait travels in the message, where people read it and clients of any release can decode it.
+    /// As HTTP's JSON has it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::StaleLease => "stale_lease",
+            Self::Reconnect => "reconnect",
+            Self::LostValue => "lost_value",
+            Self::PastRate { .. } => "past_rate",
+            Self::ClocksDisagree => "clocks_disagree",
+            Self::NotCached => "not_cached",
+        }
+    }
+}
+
+// Clients of release 0.4.0 look for these words, so they must stay as they are.
+pub const LEASE_IS_STALE: &str = "the registry has restarted since this client's lease; renew it";
+pub const LOST_VALUE: &str = "no node that is running has the stored value";
 const TRY_IN: &str = ", or try again in ";
 
 /// How long to wait after this error, if it is [`Code::Overloaded`].
 pub fn retry_after(code: Code, message: &str) -> Option<Duration> {
-    if code != Code::Overloaded {
-        return None;
-    }
-    let stated = message.rsplit_once(TRY_IN);
-    let stated = stated.and_then(|(_, wait)| wait.strip_suffix(" s")?.parse::<u32>().ok());
-    Some(Duration::from_secs(stated.unwrap_or(1).into()))
+    Error::new(code, message)
+        .with_reason_from_text()
+        .retry_after()
 }
 
 impl Code {
+    /// How long to wait after an error with this code and reason, if it is [`Self::Overloaded`].
+    pub fn retry_after(self, reason: Option<Reason>) -> Option<Duration> {
+        let wait_s = match reason {
+            Some(Reason::PastRate { wait_s }) => wait_s,
+            _ => 1,
+        };
+        (self == Self::Overloaded).then(|| Duration::from_secs(wait_s.into()))
+    }
+
     pub fn http_status(self) -> u16 {
         match self {
             Self::Invalid => 400,

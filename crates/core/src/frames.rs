@@ -8,6 +8,7 @@
 //! buffer, so a derive allocates nothing.
 
 pub mod datagram;
+mod read;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -15,7 +16,8 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{
     derive::DeriveRequest,
-    error::Error,
+    error::{Error, Reason},
+    format::Format,
     ids::{Hash, NodeId, Nonce},
     lease::{Lease, Roster, RosterEntry},
     query::{Found, Query},
@@ -23,7 +25,11 @@ use crate::{
     write::{Outcome, Write, WriteId},
 };
 
-pub use crate::query::{Change, Listed, Page};
+pub use self::read::Read;
+pub use crate::{
+    error::LEASE_IS_STALE,
+    query::{Change, Listed, Page},
+};
 
 pub const ALPN: &[u8] = b"kedge/1";
 /// A new client also offers this as a protocol, followed by the nonce of its first lease. It is never
@@ -38,9 +44,6 @@ pub const MAX_FRAME_BYTES: usize = 2 << 20;
 pub const KEEPALIVE: Duration = Duration::from_secs(10);
 /// A watch gets a reply at least this often.
 pub const WATCH_HEARTBEAT: Duration = Duration::from_secs(1);
-
-/// The message of an error that a new lease mends.
-pub const LEASE_IS_STALE: &str = "the registry has restarted since this client's lease; renew it";
 
 const PREFIX_BYTES: usize = size_of::<u32>();
 
@@ -67,7 +70,7 @@ pub enum Request<'a> {
         /// The [later root](crate::roots::signer_uri) that must sign it.
         #[serde(with = "crate::format::since_4")]
         signer: Option<crate::ids::PublicKey>,
-        /// Only for a cluster that is known to be at format 4.
+        /// The most that the client has been given under its last lease.
         #[serde(with = "crate::format::since_4")]
         seen: Option<crate::branches::Seen>,
     },
@@ -90,8 +93,15 @@ pub enum Request<'a> {
     Status,
     /// Answered at once by [`Reply::Pong`], or by an error if the node would refuse a derive.
     Ping,
-    /// Answered by [`Reply::Found`]. A node of release 0.1.0 can't read it.
+    /// Answered by [`Reply::Found`].
     Query(Query),
+    /// A read with the client's clock, in Unix seconds, which may [veto](crate::clock) its answer. A node
+    /// of release 0.4.0 can't decode it, so it is sent only under a [`Reply::Leased`] that names format 5.
+    Dated {
+        clock_s: u32,
+        #[serde(borrow)]
+        read: Read<'a>,
+    },
 }
 
 /// Which of a secret's two values to read.
@@ -125,7 +135,6 @@ pub enum Reply<'a> {
         #[serde(serialize_with = "as_bytes")]
         value: &'a [u8],
     },
-    /// Also unasked, with id 0 and no names: the version that the next reply rests on.
     Page(Page),
     Written(Outcome),
     /// With earlier replies, every change up to version `through`, in order. Empty as a heartbeat.
@@ -144,14 +153,55 @@ pub enum Reply<'a> {
     /// the members that have run the longest.
     Directions(Vec<String>),
     Found(Found),
-    /// Unasked, with id 0, to a client whose [hello](crate::hello) states a need: how long its requests
+    /// Unasked, with id 0: how long the client's requests
     /// now wait for the node's CPU. It comes ahead of their replies, and not while that stays 0.
     Queue {
         ms: u16,
     },
+    /// In place of [`Self::Error`], to a client whose [hello](crate::hello) says that it reads format 5.
+    Refused(Error, Option<Reason>),
+    /// In place of [`Self::Lease`], likewise. `format` is the cluster's.
+    Leased {
+        lease: Lease,
+        roster: RosterUpdate,
+        format: Format,
+    },
+    /// Unasked, with id 0: the version that the next reply rests on. A client of release 0.4.0 gets [`Self::reached`] instead.
+    Reached(u64),
+}
+
+impl ReplyFrame<'_> {
+    /// What a client does first with a reply, whichever release sent it. Every error is then a [`Reply::Error`] that
+    /// has its reason, every lease a [`Reply::Leased`], and every unasked version a [`Reply::Reached`].
+    pub fn normalized(self) -> Self {
+        let reply = match self.reply {
+            Reply::Error(error) => Reply::Error(error.with_reason_from_text()),
+            Reply::Refused(error, reason) => Reply::Error(Error { reason, ..error }),
+            Reply::Lease { lease, roster } => Reply::Leased {
+                lease,
+                roster,
+                format: Format::V4,
+            },
+            Reply::Page(page) if self.id == 0 => Reply::Reached(page.version),
+            other => other,
+        };
+        Self { reply, ..self }
+    }
+
+    /// The reverse of [`Self::normalized`], for a client that reads formats up to this one.
+    pub fn for_client(self, format: Format) -> Self {
+        let reply = match (self.reply, format >= Format::V5) {
+            (Reply::Error(error @ Error { reason, .. }), true) => Reply::Refused(error, reason),
+            (Reply::Leased { lease, roster, .. }, false) => Reply::Lease { lease, roster },
+            (Reply::Reached(version), false) => Reply::reached(version),
+            (other, _) => other,
+        };
+        Self { reply, ..self }
+    }
 }
 
 impl Reply<'_> {
+    /// An empty page, in which release 0.4.0 carries a version.
     pub fn reached(version: u64) -> Self {
         Self::Page(Page {
             secrets: Vec::new(),
@@ -269,7 +319,11 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{ids::IncarnationId, limits};
+    use crate::{
+        error::{Code, LOST_VALUE},
+        ids::IncarnationId,
+        limits,
+    };
 
     fn roster(nodes: &BTreeMap<u8, u8>) -> Roster {
         let entry = |(&node, &boot): (&u8, &u8)| RosterEntry {
@@ -316,6 +370,46 @@ mod tests {
 
         let prefix = (MAX_FRAME_BYTES as u32 + 1).to_le_bytes();
         assert!(decode::<RequestFrame>(&prefix) == Err(FrameError::TooLong(MAX_FRAME_BYTES + 1)));
+    }
+
+    #[test]
+    fn a_client_of_either_release_learns_the_same_from_a_reply() {
+        let reconnect = Error::new(Code::Forbidden, "it is another app's; connect again");
+        let lost = Error::new(Code::Unavailable, format!("\"name\": {LOST_VALUE}"));
+        let errors = [
+            Error::stale_lease(),
+            Error::past_rate("too fast", Duration::from_secs(4)),
+            reconnect.because(Reason::Reconnect),
+            lost.because(Reason::LostValue),
+            Error::new(Code::Overloaded, "busy"),
+        ];
+        for reply in errors
+            .map(Reply::Error)
+            .into_iter()
+            .chain([Reply::Reached(9)])
+        {
+            for format in [Format::V4, Format::V5] {
+                let frame = ReplyFrame {
+                    id: 0,
+                    reply: reply.clone(),
+                };
+                let bytes = wire::encode(&frame.clone().for_client(format));
+                let sent: ReplyFrame = wire::decode(&bytes).unwrap();
+                let is_old = matches!(sent.reply, Reply::Error(_) | Reply::Page(_));
+                assert_eq!(is_old, format == Format::V4);
+                assert!(sent.normalized() == frame);
+            }
+        }
+    }
+
+    #[test]
+    fn a_new_nodes_words_give_no_reason() {
+        let reply = Reply::Error(Error::new(
+            Code::Forbidden,
+            "\"; connect again\" is not yours",
+        ));
+        let frame = ReplyFrame { id: 1, reply };
+        assert!(frame.clone().for_client(Format::V5).normalized() == frame);
     }
 
     proptest! {

@@ -75,6 +75,15 @@ impl Need {
 }
 
 impl Hello {
+    /// This release's.
+    pub fn new(nonce: Option<Nonce>, need: Need) -> Self {
+        Self {
+            nonce,
+            need: Some(need),
+            reads_hints: true,
+        }
+    }
+
     pub fn protocols(&self) -> Vec<Vec<u8>> {
         let nonce = (self.nonce).map(|nonce| [frames::NONCE_ALPN_PREFIX, &nonce.0].concat());
         let need = self.need.map(|need| [NEED_PREFIX, need.word()].concat());

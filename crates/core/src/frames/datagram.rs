@@ -288,15 +288,15 @@ pub fn pack(frames: &[u8]) -> impl Iterator<Item = Message<'_>> {
     pack_by(frames, frames::outline)
 }
 
-/// Likewise for a node's frames. [`Reply::reached`] stays with the answer that it dates, so that it is never lost alone.
+/// Likewise for a node's frames. [`Reply::Reached`] stays with the answer that it dates, so that it is never lost alone.
 pub fn pack_replies(frames: &[u8]) -> impl Iterator<Item = Message<'_>> {
     pack_by(frames, |frames| {
         let (id, length) = frames::outline(frames)?;
-        let is_page = || {
+        let is_version = || {
             let decoded = frames::decode::<ReplyFrame<'_>>(frames);
-            matches!(decoded, Ok(Some((it, _))) if matches!(it.reply, Reply::Page(_)))
+            matches!(decoded, Ok(Some((it, _))) if matches!(it.reply, Reply::Reached(_) | Reply::Page(_)))
         };
-        let dated = frames::outline(&frames[length..]).filter(|_| id == 0 && is_page());
+        let dated = frames::outline(&frames[length..]).filter(|_| id == 0 && is_version());
         Some(dated.map_or((id, length), |(id, more)| (id, length + more)))
     })
 }

@@ -514,7 +514,7 @@ fn op_of(request: &Request<'_>) -> Op {
         Request::Lease { .. } => Op::Lease,
         Request::Get { .. } => Op::Get,
         Request::List { .. } | Request::Query(Query::Names { .. }) => Op::List,
-        Request::Query(_) => Op::Get,
+        Request::Query(_) | Request::Dated { .. } => Op::Get,
         Request::Write { write, .. } if write.action.removes() => Op::Delete,
         Request::Write { .. } => Op::Put,
         Request::Watch { .. } | Request::Cancel => Op::Watch,

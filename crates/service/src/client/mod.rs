@@ -259,7 +259,7 @@ impl Client {
             Some(error) if error.code == Code::Overloaded => {
                 self.app.account.refused.fetch_add(1, Relaxed);
             }
-            Some(Error { code, message })
+            Some(Error { code, message, .. })
                 if *code == Code::Forbidden && !matches!(op, Op::Get | Op::Put | Op::Delete) =>
             {
                 let (request, why) = (op.name(), message);

@@ -172,6 +172,7 @@ impl Client {
                 Err(Error {
                     code: Code::Forbidden,
                     message,
+                    ..
                 }),
             ) => {
                 self.record(Event::Denied {
