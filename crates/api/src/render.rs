@@ -12,7 +12,7 @@ use hyper::{
     },
 };
 use kedge_core::{
-    error::{Code, Error, retry_after},
+    error::{Code, Error},
     frames::Change,
 };
 use serde::Serialize;
@@ -115,19 +115,37 @@ pub fn events(changes: &[Change], through: u64) -> Bytes {
 
 pub fn error_event(error: &Error) -> Bytes {
     let mut text = Vec::new();
-    push_event(&mut text, None, "error", error);
+    push_event(&mut text, None, "error", &ErrorJson::of(error));
     text.into()
 }
 
 pub fn error(error: &Error) -> Response {
-    as_failure(error, json(error))
+    as_failure(error, json(&ErrorJson::of(error)))
+}
+
+#[derive(Serialize)]
+struct ErrorJson<'a> {
+    code: Code,
+    message: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<&'static str>,
+}
+
+impl<'a> ErrorJson<'a> {
+    fn of(error: &'a Error) -> Self {
+        Self {
+            code: error.code,
+            message: &error.message,
+            reason: error.reason.map(|it| it.name()),
+        }
+    }
 }
 
 /// Gives a response the error's status and headers.
 pub fn as_failure(error: &Error, response: Response) -> Response {
     let status = StatusCode::from_u16(error.code.http_status());
     let mut response = with_status(status.expect("each code has a status"), response);
-    if let Some(wait) = retry_after(error.code, &error.message) {
+    if let Some(wait) = error.retry_after() {
         (response.headers_mut()).insert(RETRY_AFTER, wait.as_secs().into());
     }
     response

@@ -209,16 +209,6 @@ impl Reply<'_> {
             version,
         })
     }
-
-    /// Whether it depends on the stored data, and does not say at which version.
-    pub fn hides_its_version(&self) -> bool {
-        match self {
-            Self::Found(Found::History(Some(_)) | Found::Names(_) | Found::Secrets(_)) => false,
-            Self::Found(_) => true,
-            Self::Written(outcome) => outcome.into_result().is_err(),
-            _ => false,
-        }
-    }
 }
 
 /// How to get from the roster that a client holds to a newer one.

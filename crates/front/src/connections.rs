@@ -164,8 +164,8 @@ impl Connections {
         if self.lane.is_crowded() {
             self.evict_a_spare();
         }
-        let reads_hints = hello.is_some_and(|it| it.reads_hints);
-        let Some(client) = Client::new(self.lane.clone(), caller, reads_hints) else {
+        let format = kedge_core::format::Format::V4;
+        let Some(client) = Client::new(self.lane.clone(), caller, format) else {
             return;
         };
         stream.get_mut().0.serve(client.clone());
@@ -176,9 +176,7 @@ impl Connections {
             let _held = (listed, offer);
             // Each protocol's state is boxed, so that a connection pays only for its own.
             match stream.get_ref().1.alpn_protocol() {
-                Some(frames::ALPN) => {
-                    Box::pin(framed::serve(stream, served, hello, leasing, used)).await
-                }
+                Some(frames::ALPN) => Box::pin(framed::serve(stream, served, leasing, used)).await,
                 Some(http2::ALPN) => Box::pin(http2::serve(stream, served)).await,
                 _ => Box::pin(http1::serve(stream, served)).await,
             }

@@ -1,4 +1,4 @@
-//! One request of a plain client, in either version of HTTP. Every answer but a stamped derive's waits for a confirm.
+//! Translating a plain client's request, in either version of HTTP, into the service's, and its answer back.
 
 use std::{sync::Arc, time::Duration};
 
@@ -9,11 +9,12 @@ use kedge_api::{
     Route, render, stamp,
 };
 use kedge_core::{
-    audit::Verb,
+    derive::DeriveRequest,
     error::{Code, Error},
     query::{Found, Query, Values},
+    write::{Outcome, Write},
 };
-use kedge_service::{Call, Client, Held, Op, Watch, Writer};
+use kedge_service::{Answer, Call, Client, Held, Op, Request, Unread, Watch, Writing};
 use tokio::{sync::mpsc, time::timeout};
 
 use crate::socket::STALL_TIMEOUT;
@@ -27,21 +28,26 @@ const BATCH_ENTRY_BYTES: usize = 160;
 /// A caller who gives up sooner than a derive is due was not failed.
 const FAIR_WAIT: Duration = Duration::from_millis(250);
 
-pub trait RequestBody: hyper::body::Body<Data = Bytes> + Unpin {}
+pub trait RequestBody: hyper::body::Body<Data = Bytes> + Unpin + Send {}
 
-impl<B: hyper::body::Body<Data = Bytes> + Unpin> RequestBody for B {}
+impl<B: hyper::body::Body<Data = Bytes> + Unpin + Send> RequestBody for B {}
 
 pub struct Exchange<'a> {
     client: &'a Arc<Client>,
     call: Call,
     pub is_head: bool,
     /// `None` for a derive. Thousands wait for each round, and must still be in the cache when it comes.
-    other: Option<Box<Other>>,
+    route: Option<Box<Result<Route, Rejection>>>,
 }
 
-struct Other {
-    route: Result<Route, Rejection>,
-    clock_ms: Option<u64>,
+/// The part of an answer that a request of its kind always gets.
+macro_rules! expect {
+    ($answer:expr, $kind:pat => $part:expr) => {
+        match $answer {
+            $kind => $part,
+            _ => unreachable!("an answer is of its request's kind"),
+        }
+    };
 }
 
 impl<'a> Exchange<'a> {
@@ -53,9 +59,9 @@ impl<'a> Exchange<'a> {
         };
         let mut exchange = Self::of_derive(client, stamp);
         if !matches!(route, Ok(Route::Derive)) {
-            let clock_ms = stamp::date_ms(&head.headers);
+            exchange.call = exchange.call.dated(stamp::date_ms(&head.headers));
             exchange.is_head = head.method == Method::HEAD;
-            exchange.other = Some(Box::new(Other { route, clock_ms }));
+            exchange.route = Some(Box::new(route));
         }
         exchange
     }
@@ -66,7 +72,7 @@ impl<'a> Exchange<'a> {
             client,
             call: Call::stamped(stamp),
             is_head: false,
-            other: None,
+            route: None,
         }
     }
 
@@ -75,15 +81,15 @@ impl<'a> Exchange<'a> {
     }
 
     pub fn is_derive(&self) -> bool {
-        self.other.is_none()
+        self.route.is_none()
     }
 
     pub async fn respond(mut self, body: &mut impl RequestBody) -> Response {
-        let Some(other) = self.other.take() else {
+        let Some(route) = self.route.take() else {
             let waiting = self.wait_for(Op::Derive);
             return waiting.count(self.derive(body).await);
         };
-        let response = Box::pin(self.respond_to(*other, body)).await;
+        let response = Box::pin(self.respond_to(*route, body)).await;
         match self.is_head {
             true => render::without_body(response),
             false => response,
@@ -95,36 +101,74 @@ impl<'a> Exchange<'a> {
         let _held = self.client.hold(body.most_bytes())?;
         let body = body.finish(self.call.deadline()).await?;
         let request = kedge_api::parse_derive(&body)?;
-        let key = self.client.derive(&[request.request()], self.call).await?;
-        Ok(render::key(&request, &key))
+        Ok(render::key(
+            &request,
+            &self.keys(&[request.request()]).await?,
+        ))
+    }
+
+    async fn keys(&self, asked: &[DeriveRequest<'_>]) -> Result<Vec<u8>, Error> {
+        Ok(expect!(self.ask(Request::Derive(asked)).await?, Answer::Keys(keys) => keys))
+    }
+
+    async fn ask(&self, request: Request<'_>) -> Result<Answer, Error> {
+        self.client.answer(request, self.call).await.result
+    }
+
+    async fn find(&self, request: Request<'_>) -> Result<(Found, Held), Error> {
+        Ok(expect!(self.ask(request).await?, Answer::Found(found) => *found))
+    }
+
+    async fn write(
+        &self,
+        write: Write,
+        body: Option<Unread<'_, Bytes>>,
+        held: Held,
+    ) -> Result<Outcome, Error> {
+        let request = Request::write(Writing {
+            write,
+            body,
+            id: None,
+            held,
+        });
+        Ok(expect!(self.ask(request).await?, Answer::Written(outcome) => outcome))
+    }
+
+    /// Parses or renders so many bytes: on another thread, if that would keep this one from other apps for too long.
+    async fn convert<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        work: impl FnOnce() -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        match bytes <= PARSED_AT_ONCE_BYTES {
+            true => work(),
+            false => self.client.parse_aside(self.call, work).await,
+        }
     }
 
     async fn respond_to(
         &self,
-        Other { route, clock_ms }: Other,
+        route: Result<Route, Rejection>,
         body: &mut impl RequestBody,
     ) -> Response {
         let route = match route {
             Ok(route) => route,
             Err(rejection) => {
-                let error = match &rejection {
-                    Rejection::Error(error) => error.clone(),
-                    Rejection::Method(_) => Error::new(Code::Invalid, ""),
+                let code = match &rejection {
+                    Rejection::Error(error) => error.code,
+                    Rejection::Method(_) => Code::Invalid,
                 };
-                self.client.answered(Op::Other, self.call, Some(&error));
+                self.client.count(Op::Other, self.call, Some(code));
                 return render::rejection(&rejection);
             }
         };
         let waiting = self.wait_for(op_of(&route));
-        let answer = self
-            .answer(route, clock_ms, body)
-            .await
-            .and_then(|mut response| {
-                if let Body::Whole(bytes) = response.body_mut() {
-                    *bytes = until_sent(self.client, std::mem::take(bytes))?;
-                }
-                Ok(response)
-            });
+        let answer = self.answer(route, body).await.and_then(|mut response| {
+            if let Body::Whole(bytes) = response.body_mut() {
+                *bytes = until_sent(self.client, std::mem::take(bytes))?;
+            }
+            Ok(response)
+        });
         waiting.count(answer)
     }
 
@@ -136,12 +180,7 @@ impl<'a> Exchange<'a> {
         }
     }
 
-    async fn answer(
-        &self,
-        route: Route,
-        clock_ms: Option<u64>,
-        raw: &mut impl RequestBody,
-    ) -> Result<Response, Error> {
+    async fn answer(&self, route: Route, raw: &mut impl RequestBody) -> Result<Response, Error> {
         let (client, call, limit) = (self.client, self.call, route.body_limit());
         let body = BodyReader::new(&mut *raw, limit.unwrap_or(usize::MAX))?;
         let held = client.hold(limit.map_or(0, |_| body.most_bytes()))?;
@@ -154,7 +193,9 @@ impl<'a> Exchange<'a> {
                 which,
                 preconditions,
             } => {
-                let (version, value) = client.get(&name, which, call).await?;
+                let answer = self.ask(Request::Get { name: &name, which }).await?;
+                let (version, value) =
+                    expect!(answer, Answer::Secret { version, value } => (version, value));
                 render::secret(version, value, &preconditions)
             }
             Route::List {
@@ -162,112 +203,96 @@ impl<'a> Exchange<'a> {
                 after,
                 limit,
             } => {
-                let (page, _held) = client.list(&prefix, after.as_deref(), limit, call).await?;
-                Ok(render::json(&page))
+                let (prefix, after) = (&prefix, after.as_deref());
+                let answer = self
+                    .ask(Request::List {
+                        prefix,
+                        after,
+                        limit,
+                    })
+                    .await?;
+                Ok(expect!(answer, Answer::Page(page) => render::json(&page.0)))
             }
             Route::Keys(route) => {
-                // Confirmed before the body is read, so that no plaintext enters a revoked node.
-                let confirmed = match route {
-                    KeyRoute::Use | KeyRoute::UseBatch => client.confirm_for_uses(call).await?,
-                    _ => (call, 0),
-                };
-                let body = match limit {
-                    Some(_) => body.finish(call.deadline()).await?,
-                    None => Bytes::new(),
-                };
-                let writer = Writer::Plain { clock_ms };
-                Box::pin(self.keys(route, body, confirmed, writer, held)).await
+                let body = limit.map(|_| Box::pin(body.finish(call.deadline())) as Unread<_>);
+                Box::pin(self.named_keys(route, body, held)).await
             }
             Route::History(name) => self.history(name).await,
             Route::Put(pending) => {
-                // † Confirmed before the value is read, so that it never enters a revoked node.
-                let writing = client.begin_write(Verb::Put, &pending.name, call).await?;
-                let write = pending.with_value(body.finish(call.deadline()).await?);
-                let outcome = writing
-                    .finish(write, Writer::Plain { clock_ms }, held)
-                    .await?;
+                let (write, body) = (
+                    pending.with_value(Bytes::new()),
+                    body.finish(call.deadline()),
+                );
+                let outcome = self.write(write, Some(Box::pin(body)), held).await?;
                 outcome.into_result().map(render::stored)
             }
             Route::Delete(write) => {
-                let writing = client.begin_write(Verb::Delete, &write.name, call).await?;
-                body.finish(call.deadline()).await?;
-                let outcome = writing
-                    .finish(write, Writer::Plain { clock_ms }, held)
-                    .await?;
+                let body = body.finish(call.deadline());
+                let outcome = self.write(write, Some(Box::pin(body)), held).await?;
                 outcome.into_result().map(render::deleted)
             }
-            Route::Watch { prefix, after } => {
-                let watch = Watch::start(client.clone(), prefix, after, call).await?;
+            Route::Watch { ref prefix, after } => {
+                let answer = self.ask(Request::Watch { prefix, after }).await?;
+                let watch = expect!(answer, Answer::Watching(watch) => watch);
                 let (chunks, stream) = mpsc::channel(1);
-                let events = send_events(client.clone(), watch, chunks);
+                let events = send_events(client.clone(), watch, call, chunks);
                 client.spawn(events).detach();
                 Ok(render::of_app(
                     render::event_stream(stream),
                     client.caller.app.as_str(),
                 ))
             }
-            Route::Status => Ok(render::linked(
-                render::json(&client.status()?),
-                &client.refuges(),
-            )),
+            Route::Status => {
+                let status = expect!(self.ask(Request::Status).await?, Answer::Status(it) => it);
+                Ok(render::linked(render::json(&status), &client.refuges()))
+            }
         }
     }
 
     async fn read(&self, body: Bytes) -> Result<Response, Error> {
-        let (client, call) = (self.client, self.call);
-        let is_short = body.len() <= PARSED_AT_ONCE_BYTES;
-        let parse = move || kedge_api::parse_read(&body);
-        let selection = match is_short {
-            true => parse()?,
-            false => client.parse_aside(call, parse).await?,
-        };
-        let (found, _held) = client.ask(&Query::Secrets(selection), call).await?;
-        let is_short = found.weight() <= PARSED_AT_ONCE_BYTES;
-        let Found::Secrets(page) = found else {
-            unreachable!("a query's answer is of its kind")
-        };
-        let render = move || Ok(kedge_api::render_read(&page));
-        match is_short {
-            true => render(),
-            false => client.parse_aside(call, render).await,
-        }
+        let selection = self.convert(body.len(), move || kedge_api::parse_read(&body));
+        let query = Query::Secrets(selection.await?);
+        let (found, _held) = self.find(Request::Query(&query)).await?;
+        let bytes = found.weight();
+        let page = expect!(found, Found::Secrets(page) => page);
+        self.convert(bytes, move || Ok(kedge_api::render_read(&page)))
+            .await
     }
 
-    async fn keys(
+    async fn named_keys(
         &self,
         route: KeyRoute,
-        body: Bytes,
-        (call, height): (Call, u64),
-        writer: Writer,
+        body: Option<Unread<'_, Bytes>>,
         held: Held,
     ) -> Result<Response, Error> {
-        let (client, parsed) = (self.client, route.clone());
-        let is_short = body.len() <= PARSED_AT_ONCE_BYTES;
-        let parse = move || parsed.call(&body);
-        let mut query = match if is_short {
-            parse()?
-        } else {
-            client.parse_aside(call, parse).await?
-        } {
-            KeyCall::Query(query) => query,
-            KeyCall::Write(write) => {
-                let writing = client.begin_write(Verb::of(&write.action), &write.name, call);
-                let outcome = writing.await?.finish(write, writer, held).await?;
-                return outcome
-                    .into_result()
-                    .map(|_| render::json(&KeyRoute::changed(outcome.added())));
-            }
+        let parsed = async {
+            let (route, body) = match body {
+                Some(body) => (route.clone(), body.await?),
+                None => (route.clone(), Bytes::new()),
+            };
+            self.convert(body.len(), move || route.call(&body)).await
         };
-        if let Query::Use(uses) = &mut query {
-            uses.seen.0 = height;
-        }
-        let (found, _held) = client.ask(&query, call).await?;
-        let is_short = found.weight() <= PARSED_AT_ONCE_BYTES;
-        let render = move || Ok(render::json(&route.answer(&query, found)?));
-        match is_short {
-            true => render(),
-            false => client.parse_aside(call, render).await,
-        }
+        let mut query = None;
+        let place = &mut query;
+        let request = match route {
+            KeyRoute::Use | KeyRoute::UseBatch => Request::UnreadUses(Box::pin(async move {
+                Ok(&*place.insert(expect!(parsed.await?, KeyCall::Query(query) => query)))
+            })),
+            _ => match parsed.await? {
+                KeyCall::Query(query) => Request::Query(place.insert(query)),
+                KeyCall::Write(write) => {
+                    let outcome = self.write(write, None, held).await?;
+                    let changed = KeyRoute::changed(outcome.added());
+                    return outcome.into_result().map(|_| render::json(&changed));
+                }
+            },
+        };
+        let (found, _held) = self.find(request).await?;
+        let (query, bytes) = (query.expect("it was answered"), found.weight());
+        self.convert(bytes, move || {
+            Ok(render::json(&route.answer(&query, found)?))
+        })
+        .await
     }
 
     async fn history(&self, name: String) -> Result<Response, Error> {
@@ -275,9 +300,8 @@ impl<'a> Exchange<'a> {
             name: name.clone(),
             values: Values::Writers,
         };
-        let (Found::History(history), _held) = self.client.ask(&query, self.call).await? else {
-            unreachable!("a query's answer is of its kind")
-        };
+        let (found, _held) = self.find(Request::Query(&query)).await?;
+        let history = expect!(found, Found::History(history) => history);
         let described = kedge_api::describe_history(&name, history.as_ref())?;
         Ok(render::json(&described))
     }
@@ -298,19 +322,27 @@ impl<'a> Exchange<'a> {
         // The keys, and then a third more as text.
         let bytes = Client::key_bytes(&requests) * 7 / 3 + requests.len() * BATCH_ENTRY_BYTES;
         let _held = client.hold(bytes)?;
-        Ok(render::keys(&asked, &client.derive(&requests, call).await?))
+        Ok(render::keys(&asked, &self.keys(&requests).await?))
     }
 }
 
-async fn send_events(client: Arc<Client>, mut watch: Watch, chunks: mpsc::Sender<Bytes>) {
+async fn send_events(
+    client: Arc<Client>,
+    mut watch: Box<Watch>,
+    call: Call,
+    chunks: mpsc::Sender<Bytes>,
+) {
     while let Ok(Ok(place)) = timeout(STALL_TIMEOUT, chunks.reserve()).await {
         let next = tokio::select! {
-            next = watch.next() => next,
+            next = client.answer(Request::Changes(&mut watch), call) => next.result,
             () = chunks.closed() => return,
         };
-        match next
-            .and_then(|(changes, through)| until_sent(&client, render::events(&changes, through)))
-        {
+        let chunk = next.and_then(|answer| {
+            let (changes, through) =
+                expect!(answer, Answer::Changes { changes, through } => (changes, through));
+            until_sent(&client, render::events(&changes, through))
+        });
+        match chunk {
             Ok(chunk) => place.send(chunk),
             Err(error) => return place.send(render::error_event(&error)),
         }
@@ -327,7 +359,8 @@ struct Waiting<'a> {
 impl Waiting<'_> {
     fn count(mut self, answer: Result<Response, Error>) -> Response {
         if let Some(op) = self.op.take() {
-            self.client.answered(op, self.call, answer.as_ref().err());
+            self.client
+                .count(op, self.call, answer.as_ref().err().map(|it| it.code));
         }
         answer.unwrap_or_else(|error| failure(self.client, &error))
     }
@@ -343,8 +376,7 @@ pub fn failure(client: &Client, error: &Error) -> Response {
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
         if let Some(op) = self.op.filter(|_| self.call.arrived.elapsed() > FAIR_WAIT) {
-            let gone = Error::new(Code::Unavailable, "its caller gave up");
-            self.client.answered(op, self.call, Some(&gone));
+            self.client.count(op, self.call, Some(Code::Unavailable));
         }
     }
 }

@@ -27,7 +27,7 @@ use hyper::{
 };
 use kedge_api::{Body, DeriveJson, MAX_DERIVE_BODY_BYTES, Response, http1, listen, render, stamp};
 use kedge_core::error::Error;
-use kedge_service::{Call, Client, Op, Order};
+use kedge_service::{Answer, Call, Client, Op, Order, Request, turns};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep, timeout},
@@ -41,6 +41,7 @@ use crate::{
 
 pub const ALPN: &[u8] = b"h2";
 const MAX_STREAMS: u32 = 256;
+const ANSWERS_BETWEEN_PAUSES: usize = 32;
 /// Input that a connection may have sent and nobody has yet read: four of the largest values.
 const WINDOW_BYTES: u32 = 256 << 10;
 /// What a stream takes while it waits, besides its body.
@@ -151,7 +152,7 @@ async fn derive_all(
     call: Call,
 ) {
     let answer = |sender: &mut _, answer: Result<Response, Error>| {
-        client.answered(Op::Derive, call, answer.as_ref().err());
+        client.count(Op::Derive, call, answer.as_ref().err().map(|it| it.code));
         let _ = send(
             client,
             unread,
@@ -177,13 +178,22 @@ async fn derive_all(
         return;
     }
     let requests: Vec<_> = asked.iter().map(DeriveJson::request).collect();
-    let mut waiting = waiting.into_iter().zip(&asked);
-    let each = |key: Result<&[u8], Error>| {
-        if let Some((mut sender, request)) = waiting.next() {
-            answer(&mut sender, key.map(|key| render::key(request, key)));
-        }
+    let (keys, places) = match client
+        .answer(Request::DeriveEach(&requests), call)
+        .await
+        .result
+    {
+        Ok(Answer::EachKey(keys, places)) => (keys, places),
+        Ok(_) => unreachable!("an answer is of its request's kind"),
+        Err(error) => (Vec::new(), vec![Err(error); asked.len()]),
     };
-    client.derive_each(&requests, call, each).await;
+    let each = waiting.into_iter().zip(&asked).zip(places);
+    for (sent, ((mut sender, request), place)) in (1..).zip(each) {
+        answer(&mut sender, place.map(|it| render::key(request, &keys[it])));
+        if sent % ANSWERS_BETWEEN_PAUSES == 0 {
+            turns::pause().await;
+        }
+    }
 }
 
 async fn respond(

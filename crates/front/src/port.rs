@@ -8,7 +8,7 @@ use kedge_core::{
     trust::TrustRoot,
 };
 use kedge_node::{Gate, Reply, Request};
-use kedge_service::{Lane, MAX_LANES, Order, Service, turns};
+use kedge_service::{Lane, MAX_LANES, Order, Service, ThisMachine, turns};
 use prometheus_client::registry::Registry;
 use rustix::process::{Resource, getrlimit};
 use rustls::sign::SigningKey;
@@ -71,7 +71,8 @@ impl Front {
             gate: setup.gate,
             lanes,
             connections: files - handshakes,
-            audit: setup.audit,
+            audit: Some(setup.audit),
+            host: Arc::new(ThisMachine),
             to_node: setup.to_node,
         };
         let service = Service::start(service, metrics)?;

@@ -174,7 +174,7 @@ mod tests {
 
     #[test]
     fn a_refusal_states_a_wait_that_is_just_long_enough() {
-        let wait = |error: Error| kedge_core::error::retry_after(error.code, &error.message);
+        let wait = |error: Error| error.retry_after();
         for (rate, batch) in [(1, 1), (7, 1000), (100, 300), (999, 1000)] {
             let account = account();
             account.set_rates(Rates {

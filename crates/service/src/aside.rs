@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use kedge_core::error::Error;
 use tokio::{
-    sync::Semaphore,
-    task,
+    sync::{Semaphore, oneshot},
     time::{Instant, timeout_at},
 };
 
-use crate::shares::overloaded;
+use crate::{host::Host, shares::overloaded};
 
 /// All that can stand before another app's read, in the line for a thread or in the disk's own queue.
 pub const READS_AN_APP: usize = 8;
@@ -20,6 +19,7 @@ pub const PARSE_THREADS: usize = 1;
 /// Waits for one of the app's places, and then for one of all, in the order of asking. So apps take
 /// turns, and work whose caller has gone is never started.
 pub async fn run<T: Send + 'static>(
+    host: &dyn Host,
     places: [&Arc<Semaphore>; 2],
     deadline: Instant,
     work: impl FnOnce() -> Result<T, Error> + Send + 'static,
@@ -27,11 +27,13 @@ pub async fn run<T: Send + 'static>(
     let done = async {
         let own = places[0].clone().acquire_owned().await.ok()?;
         let common = places[1].clone().acquire_owned().await.ok()?;
-        let work = move || {
-            let _places = (own, common);
-            work()
-        };
-        task::spawn_blocking(work).await.ok()
+        let (tell, told) = oneshot::channel();
+        host.run_aside(Box::new(move || {
+            let done = work();
+            drop((own, common));
+            let _ = tell.send(done);
+        }));
+        told.await.ok()
     };
     let done = timeout_at(deadline, done).await;
     done.ok().flatten().ok_or_else(overloaded)?
@@ -44,6 +46,7 @@ mod tests {
     use futures_util::{FutureExt as _, future::join_all};
 
     use super::*;
+    use crate::host::ThisMachine;
 
     #[tokio::test]
     async fn an_app_whose_reads_are_stuck_keeps_no_other_waiting() {
@@ -52,11 +55,16 @@ mod tests {
         let deadline = Instant::now() + Duration::from_secs(60);
         let (disk, reads): (Vec<_>, Vec<_>) = (0..100).map(|_| mpsc::channel::<()>()).unzip();
         let stuck = |read: mpsc::Receiver<()>| {
-            run([&greedy, &all], deadline, move || Ok(read.recv().is_err()))
+            run(&ThisMachine, [&greedy, &all], deadline, move || {
+                Ok(read.recv().is_err())
+            })
         };
         let mut flood = Box::pin(join_all(reads.into_iter().map(stuck)));
         assert!((&mut flood).now_or_never().is_none());
-        assert_eq!(run([&modest, &all], deadline, || Ok(7)).await, Ok(7));
+        assert_eq!(
+            run(&ThisMachine, [&modest, &all], deadline, || Ok(7)).await,
+            Ok(7)
+        );
         drop(disk);
         assert!(flood.await.into_iter().all(|read| read == Ok(true)));
     }

@@ -5,7 +5,6 @@ use std::{collections::HashMap, net::IpAddr, sync::Arc};
 use kedge_audit::{Event, Owner, Record};
 use kedge_core::{
     audit::{AuditHead, AuditKey},
-    format::Format,
     ids::{AppId, AppName, NodeId},
     log::Block,
     login::Minute,
@@ -46,23 +45,6 @@ impl Log {
     }
 
     fn record_of(&self, app: &str, instance: &str, event: Event<'_>) {
-        let is_refusal = matches!(
-            event,
-            Event::KeyChanged {
-                version: Err(_),
-                ..
-            } | Event::KeyUsed {
-                version: Err(_),
-                ..
-            } | Event::PetitionRefused { .. }
-        );
-        let is_old =
-            || (self.gate.standing().view.as_ref()).is_some_and(|it| it.format < Format::V3);
-        let event = if is_refusal && is_old() {
-            event.before_format_3()
-        } else {
-            event
-        };
         self.log.record(&Record {
             time_ms: self.gate.time_ms(),
             app,
@@ -90,8 +72,7 @@ impl Owner for Audited {
     }
 
     fn has_format_2(&self) -> bool {
-        let standing = self.0.standing();
-        (standing.view.as_ref()).is_some_and(|view| view.format >= Format::V2)
+        true
     }
 
     fn app_names(&self) -> HashMap<AppId, AppName> {
@@ -104,7 +85,7 @@ impl Owner for Audited {
     }
 
     fn past_blocks(&self) -> Option<Box<dyn Iterator<Item = Block>>> {
-        // Their records need the format, and at format 1 the apps' names.
+        // The records of blocks that 0.1.0 stored need the apps' names.
         self.0.standing().view.as_ref()?;
         Some(Box::new(self.0.take_past_blocks()?))
     }

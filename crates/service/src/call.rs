@@ -1,4 +1,4 @@
-//! When a request arrived, and under which lease.
+//! When a request arrived, under which lease, and what its client's clock showed.
 
 use kedge_core::{
     error::{Code, Error},
@@ -16,6 +16,8 @@ pub struct Call {
     pub lease: u64,
     /// When a plain client made it, in seconds by that client's clock.
     pub stamp: Option<u32>,
+    /// The client's wall clock, in Unix seconds, or 0 if it tells none.
+    clock_s: u32,
 }
 
 impl Call {
@@ -26,6 +28,7 @@ impl Call {
             arrived,
             lease,
             stamp: None,
+            clock_s: 0,
         }
     }
 
@@ -34,6 +37,16 @@ impl Call {
             stamp,
             ..Self::new(0)
         }
+    }
+
+    /// With the client's clock, which may [veto](kedge_core::clock) an answer about a lifetime.
+    pub fn dated(self, clock_ms: Option<u64>) -> Self {
+        let clock_s = clock_ms.map_or(0, |ms| (ms / 1000).try_into().map_or(0, |s: u32| s.max(1)));
+        Self { clock_s, ..self }
+    }
+
+    pub(crate) fn clock_ms(&self) -> Option<u64> {
+        (self.clock_s > 0).then_some(1000 * u64::from(self.clock_s))
     }
 
     pub fn deadline(&self) -> Instant {

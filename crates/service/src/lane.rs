@@ -66,7 +66,7 @@ impl Lane {
         let meters = service.meters[index].clone();
         let audit = Arc::new(Log {
             gate: service.gate.clone(),
-            log: service.trail.log(index),
+            log: (service.trail.as_ref()).map_or_else(Arc::default, |trail| trail.log(index)),
         });
         if index == 0 {
             tokio::spawn(stalls::watch(service.stalls.clone()));

@@ -1,7 +1,7 @@
 //! What a client's request means on a key node, whichever way it came. There are no sockets here.
 //!
 //! An interface makes a [`Client`] of each caller, runs its connection in that app's line of [`turns`],
-//! and calls one method for each request. That method admits it (`account`, `shares`), waits for a
+//! and calls [`Client::answer`] for each request. That admits it (`account`, `shares`), waits for a
 //! confirm if it needs one (`rounds`), has the node's gate authorize and answer it, and audits it.
 //! `docs/sharing.md` lists all that apps share, and each app's part of it.
 
@@ -14,6 +14,7 @@ mod call;
 mod client;
 mod gather;
 pub mod history;
+mod host;
 mod lane;
 mod mailbox;
 mod metrics;
@@ -27,7 +28,10 @@ mod ticket;
 pub mod turns;
 
 pub use call::Call;
-pub use client::{Client, Grant, Order, Watch, Writer, Writing, refuges};
+pub use client::{
+    Answer, Answered, Client, Grant, LeaseRequest, Order, Request, Unread, Watch, Writing, refuges,
+};
+pub use host::{Host, ThisMachine};
 pub use lane::Lane;
 pub use metrics::Op;
 pub use rounds::Leasing;

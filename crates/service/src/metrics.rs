@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use kedge_audit::Trail;
 use kedge_core::{
     error::Code,
     status::Served,
@@ -272,12 +273,16 @@ impl Node {
             "Connections past their app's share.",
             self.sum(|counts| &counts.connections_refused),
         )?;
-        let (trail, node) = (&self.service.trail, &self.service.gate.counters);
-        counter("audit_records", "Audit records made.", trail.records())?;
+        let (trail, node) = (self.service.trail.as_ref(), &self.service.gate.counters);
+        counter(
+            "audit_records",
+            "Audit records made.",
+            trail.map_or(0, Trail::records),
+        )?;
         counter(
             "audit_records_lost",
             "Audit records dropped because the disk was behind.",
-            trail.records_lost(),
+            trail.map_or(0, Trail::records_lost),
         )?;
         counter(
             "terms_sequenced",
@@ -386,7 +391,7 @@ impl Node {
         gauge(
             "audit_unwritten_bytes",
             "Audit records that wait for the disk.",
-            service.trail.unwritten_bytes() as u64,
+            service.trail.as_ref().map_or(0, Trail::unwritten_bytes) as u64,
         )?;
         gauge(
             "requests_in_line",

@@ -12,8 +12,7 @@ use std::{
 };
 
 use kedge_core::{
-    error::{Code, Error},
-    format::Format,
+    error::Error,
     login::{MAX_MESSAGE_BYTES, Petition, Ruling},
     status::Refusal,
     wire,
@@ -94,13 +93,8 @@ impl Service {
     }
 
     async fn carry(&self, from: IpAddr, petition: Petition) -> Result<Ruling, Error> {
-        let format = self.gate.standing().view.as_ref().map(|view| view.format);
-        if format.ok_or(Refusal::NoRegistry)? < Format::V3 {
-            let why = "logins and renewals need format 3; an admin can run `kedge format raise`";
-            return Err(Error::new(Code::Invalid, why));
-        }
-        if matches!(petition, Petition::KeyOf(_)) && format < Some(Format::V4) {
-            return Err(Refusal::CatchingUp.into());
+        if self.gate.standing().view.is_none() {
+            return Err(Refusal::NoRegistry.into());
         }
         let is_for_key = matches!(petition, Petition::Key);
         if let Some(key) = self.petitions.key.get().filter(|_| is_for_key) {

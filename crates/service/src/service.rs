@@ -13,7 +13,6 @@ use std::{
 
 use kedge_audit::{Room, Trail};
 use kedge_core::{
-    format::Format,
     ids::AppName,
     log::{Block, Header},
     status::Refusal,
@@ -32,6 +31,7 @@ use crate::{
     audit::Audited,
     gather::Gather,
     history::History,
+    host::Host,
     mailbox::{Mailbox, lane_of},
     metrics::{self, Meters, Timings},
     petitions::Petitions,
@@ -49,8 +49,9 @@ pub struct Setup {
     /// How many threads will each start a [`Lane`](crate::Lane).
     pub lanes: usize,
     pub connections: usize,
-    /// The audit trail's folder.
-    pub audit: PathBuf,
+    /// The audit trail's folder. A simulator has none, since the trail runs on threads of its own.
+    pub audit: Option<PathBuf>,
+    pub host: Arc<dyn Host>,
     /// Must neither block nor drop. The service bounds what is outstanding.
     pub to_node: Box<dyn Fn(Request) + Send + Sync>,
 }
@@ -61,7 +62,8 @@ pub struct Service {
     pub(crate) to_node: Box<dyn Fn(Request) + Send + Sync>,
     pub(crate) gather: Gather,
     pub(crate) history: History,
-    pub(crate) trail: Trail,
+    pub(crate) trail: Option<Trail>,
+    pub(crate) host: Arc<dyn Host>,
     pub(crate) connections: Pool,
     pub(crate) disk: Arc<Semaphore>,
     pub(crate) parser: Arc<Semaphore>,
@@ -79,10 +81,12 @@ pub struct Service {
 impl Service {
     pub fn start(setup: Setup, metrics: &mut Registry) -> io::Result<Arc<Self>> {
         let (owner, lanes) = (Audited(setup.gate.clone()), setup.lanes);
+        let start_trail = |folder| Trail::start(folder, Room::default(), owner, lanes);
         let service = Arc::new(Self {
             gather: Gather::new(lanes),
             history: History::default(),
-            trail: Trail::start(setup.audit, Room::default(), owner, lanes)?,
+            trail: setup.audit.map(start_trail).transpose()?,
+            host: setup.host,
             connections: Pool::new(setup.connections),
             disk: Arc::new(Semaphore::new(aside::READ_THREADS)),
             parser: Arc::new(Semaphore::new(aside::PARSE_THREADS)),
@@ -113,7 +117,7 @@ impl Service {
     pub fn applied(&self, block: &Block) {
         let now_s = || (self.gate.is_informed()).then(|| (self.gate.time_ms() / 1000) as u32);
         self.history.apply(block, now_s);
-        self.trail.applied(block);
+        self.trail.iter().for_each(|trail| trail.applied(block));
     }
 
     /// Why clients should go elsewhere, if they should.
@@ -139,11 +143,12 @@ impl Service {
     /// Gives the chain's end a moment to reach the disk, and its head the registry.
     pub async fn close_trail(&self) {
         let deadline = Instant::now() + TRAIL_PATIENCE;
-        self.trail.close();
-        if self.trail.records() == 0 {
+        let Some(trail) = &self.trail else { return };
+        trail.close();
+        if trail.records() == 0 {
             return;
         }
-        while !self.trail.is_closed() && Instant::now() < deadline {
+        while !trail.is_closed() && Instant::now() < deadline {
             sleep(TRAIL_PATIENCE / 100).await;
         }
         sleep(REPORT_WAIT).await;
@@ -179,12 +184,9 @@ impl Service {
         let (at, totals) = (now, metrics::totals(&self.meters));
         let review = Review { at, totals, apps };
         let mut served = self.recent.lock().add(review, self.meters.len());
-        let format = self.gate.standing().view.as_ref().map(|view| view.format);
-        if format >= Some(Format::V3) {
-            served.stalled_percent = self.stalls.lock().percent();
-        }
+        served.stalled_percent = self.stalls.lock().percent();
         // The share is only brought up to date while requests come.
-        if format >= Some(Format::V4) && served.asked != [0; 3] {
+        if served.asked != [0; 3] {
             let ignored = (self.meters.iter()).map(|it| it.ignored_percent.load(Relaxed));
             served.ignored_percent = ignored.max().unwrap_or(0) as u8;
         }

@@ -22,7 +22,7 @@ use std::{
 use futures_util::StreamExt as _;
 use kedge_core::{
     crypto::SecretKey,
-    error::{Code, Error},
+    error::Code,
     frames::datagram::{
         self, Message, SessionId, Unopened,
         sieve::{
@@ -258,8 +258,7 @@ impl Datagrams {
 /// refusal would cost as much as the answer.
 fn drops(client: &Client, frames: &[u8], waited: Duration) -> bool {
     let count = datagram::stale_derives(frames, waited).inspect(|&count| {
-        let dropped = Error::new(Code::Unavailable, "");
-        (0..count).for_each(|_| client.answered(Op::Derive, Call::new(0), Some(&dropped)));
+        (0..count).for_each(|_| client.count(Op::Derive, Call::new(0), Some(Code::Unavailable)));
     });
     count.is_some()
 }

@@ -1,22 +1,22 @@
-//! What each frame is answered with, at once or when its round has come.
+//! Translating frames into the service's requests, and its answers into frames.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use futures_util::{
     FutureExt as _, StreamExt as _,
     future::{AbortHandle, Abortable, BoxFuture},
     stream::FuturesUnordered,
 };
 use kedge_core::{
-    audit::Verb,
     derive::DeriveRequest,
     error::{Code, Error},
-    frames::{self, Change, FrameError, Reply, ReplyFrame, Request, RequestFrame},
+    frames::{self, FrameError, Read, Reply, ReplyFrame, Request, RequestFrame},
     query::Query,
-    view::SlotState,
 };
-use kedge_service::{Call, Client, Grant, Held, Leasing, Op, Watch, Writer, turns};
+use kedge_service::{
+    self as service, Answer, Answered, Call, Client, Grant, Held, LeaseRequest, Leasing, Op, Watch,
+    Writing, turns,
+};
 
 /// About 30 µs of leased derives.
 const FRAMES_BETWEEN_PAUSES: usize = 128;
@@ -64,16 +64,10 @@ enum Run<'f> {
 
 pub struct Done {
     asked: Asked,
-    result: Result<Later, Error>,
-}
-
-/// A [`Reply`] that owns its bytes.
-enum Later {
-    Reply(Box<Reply<'static>>),
-    Keys(Vec<u8>),
-    Secret(u64, Bytes),
-    Changes(Vec<Change>, u64, Box<Watch>),
-    Cancelled,
+    /// `None` if it was cancelled.
+    answered: Option<Answered>,
+    /// The watch whose reply it is.
+    watch: Option<Box<Watch>>,
 }
 
 impl Asked {
@@ -187,15 +181,13 @@ impl<'a> Answers<'a> {
 
     /// `bytes` is the frame as it came.
     fn answer(&mut self, frame: RequestFrame<'_>, bytes: &[u8]) {
-        let (client, asked, id) = (self.client, Asked::of(&frame), frame.id);
-        let answered = match &frame.request {
+        let (mut asked, id) = (Asked::of(&frame), frame.id);
+        let (request, clock_ms) = frame.request.undated();
+        asked.call = asked.call.dated(clock_ms);
+        let answered = match &request {
             Request::Cancel => return self.cancel(id),
-            Request::Ping => (client.ping())
-                .map(|()| self.reply(id, Reply::Pong))
-                .map(Some),
-            Request::Status => (client.status())
-                .map(|status| self.reply(id, Reply::Status(&status.to_string())))
-                .map(Some),
+            Request::Ping => return self.answer_at_once(asked, service::Request::Ping),
+            Request::Status => return self.answer_at_once(asked, service::Request::Status),
             Request::Watch { .. } if !self.takes_watches => {
                 Err(Error::new(Code::Invalid, "a watch needs a connection"))
             }
@@ -204,7 +196,12 @@ impl<'a> Answers<'a> {
             }
             _ => Ok(None),
         };
-        self.conclude(answered, asked, frame.request, bytes);
+        self.conclude(answered, asked, request, bytes);
+    }
+
+    fn answer_at_once(&mut self, asked: Asked, request: service::Request<'_>) {
+        let answered = self.client.answer(request, asked.call).now_or_never();
+        self.send(asked, answered.expect("it waits for nothing"), None);
     }
 
     /// A batch may pause for other apps. The connection reads nothing meanwhile.
@@ -217,27 +214,43 @@ impl<'a> Answers<'a> {
         self.conclude(answered, asked, frame.request, bytes);
     }
 
-    pub fn finish(&mut self, Done { asked, result }: Done) {
-        let result = self.date(asked, result);
-        let (id, start) = (asked.id, self.out.len());
+    pub fn finish(&mut self, done: Done) {
         self.was_used = true;
-        let refusal = match &result {
-            Ok(Later::Reply(reply)) => match **reply {
-                Reply::Written(outcome) => outcome.into_result().err(),
-                _ => None,
-            },
+        if let Some(answered) = done.answered {
+            self.send(done.asked, answered, done.watch);
+        }
+    }
+
+    pub fn reply(&mut self, id: u64, reply: Reply<'_>) {
+        let frame = ReplyFrame { id, reply }.for_client(self.client.format);
+        frames::encode(&frame, &mut self.out);
+    }
+
+    pub fn fail(&mut self, Asked { id, op, call }: Asked, error: Error) {
+        self.client.count(op, call, Some(error.code));
+        if error.code == Code::TooOld {
+            self.reply(id, Reply::Directions(self.client.elders()));
+        }
+        self.reply(id, Reply::Error(error));
+    }
+
+    fn send(&mut self, asked: Asked, answered: Answered, watch: Option<Box<Watch>>) {
+        if let Some(version) = answered.reached {
+            self.reply(0, Reply::Reached(version));
+        }
+        let refusal = match answered.result {
+            Ok(Answer::Written(outcome)) => outcome.into_result().err().map(|it| it.code),
             _ => None,
         };
-        let watch = result.and_then(|later| {
-            self.check_branch(asked, &later)?;
-            let watch = self.reply_later(id, later);
-            self.hold_reply(start).map(|()| watch)
+        let (id, start) = (asked.id, self.out.len());
+        let sent = answered.result.and_then(|answer| {
+            self.encode(id, answer);
+            self.hold_reply(start)
         });
-        match watch {
-            Ok(Some(watch)) => self.follow(asked, async { Ok(watch) }),
-            Ok(None) if asked.op == Op::Watch => {}
-            Ok(None) => self.client.answered(asked.op, asked.call, refusal.as_ref()),
-            Err(error) => {
+        match (sent, watch) {
+            (Ok(()), Some(watch)) => self.follow(asked, async { Ok(watch) }),
+            (Ok(()), None) => self.client.count(asked.op, asked.call, refusal),
+            (Err(error), _) => {
                 if asked.op == Op::Watch {
                     self.watches.remove(&id);
                 }
@@ -246,77 +259,33 @@ impl<'a> Answers<'a> {
         }
     }
 
-    pub fn reply(&mut self, id: u64, reply: Reply<'_>) {
-        frames::encode(&ReplyFrame { id, reply }, &mut self.out);
-    }
-
-    pub fn fail(&mut self, Asked { id, op, call }: Asked, error: Error) {
-        self.client.answered(op, call, Some(&error));
-        if error.code == Code::TooOld && self.client.reads_hints {
-            self.reply(id, Reply::Directions(self.elders()));
-        }
-        self.reply(id, Reply::Error(error));
-    }
-
-    /// The members that have run the longest, and longer than this node, and so may remember more changes.
-    fn elders(&self) -> Vec<String> {
-        let gate = &self.client.lane.service.gate;
-        let standing = gate.standing();
-        let all = standing.view.iter().flat_map(|it| it.incarnations());
-        let mut members =
-            Vec::from_iter(all.filter(|(_, slot, _)| slot.state == SlotState::Member));
-        members.sort_by_key(|(.., process)| process.since_epoch);
-        let older = members
-            .iter()
-            .take_while(|(_, slot, _)| slot.node != gate.node);
-        let addresses = older.map(|(.., process)| process.client_address.clone());
-        addresses.take(frames::MAX_DIRECTIONS).collect()
-    }
-
-    /// † An answer without a version, such as "not found", may rest on a write too. So the version goes
-    /// ahead of it, in an empty page that nobody asked for, and the client can later tell a rollback.
-    fn date(&mut self, asked: Asked, result: Result<Later, Error>) -> Result<Later, Error> {
-        let has_no_version = match &result {
-            Ok(Later::Reply(reply)) => reply.hides_its_version(),
-            Ok(_) => false,
-            Err(error) => error.code == Code::NotFound,
-        };
-        let version = has_no_version.then(|| self.client.version_reached());
-        let Some(version) = version.flatten() else {
-            return result;
-        };
-        match self.client.check_branch(asked.call) {
-            Ok(()) if self.client.reads_hints => self.reply(0, Reply::reached(version)),
-            // † The secret may be missing only from a history that the lease knows nothing of.
-            Err(stale) if result.is_err() => return Err(stale),
-            _ => {}
-        }
-        result
-    }
-
-    /// The registry may have started cold while the request waited.
-    fn check_branch(&self, Asked { op, call, .. }: Asked, later: &Later) -> Result<(), Error> {
-        match (op, later) {
-            (Op::Lease, _) | (_, Later::Keys(_) | Later::Cancelled) => Ok(()),
-            (Op::Put | Op::Delete, _) => (self.client.check_branch(call))
-                .map_err(|error| Error::new(Code::OutcomeUnknown, error.message)),
-            _ => self.client.check_branch(call),
-        }
-    }
-
-    /// Returns the watch, if the reply is from one that goes on.
-    fn reply_later(&mut self, id: u64, later: Later) -> Option<Box<Watch>> {
-        match later {
-            Later::Reply(reply) => self.reply(id, *reply),
-            Later::Keys(keys) => self.reply(id, Reply::Keys(&keys)),
-            Later::Secret(version, ref value) => self.reply(id, Reply::Secret { version, value }),
-            Later::Changes(changes, through, watch) => {
-                self.reply(id, Reply::Changes { changes, through });
-                return Some(watch);
+    fn encode(&mut self, id: u64, answer: Answer) {
+        match answer {
+            Answer::Pong => self.reply(id, Reply::Pong),
+            Answer::Status(status) => self.reply(id, Reply::Status(&status.to_string())),
+            Answer::Lease(leased) => {
+                let (lease, roster, format) = *leased;
+                self.reply(
+                    id,
+                    Reply::Leased {
+                        lease,
+                        roster,
+                        format,
+                    },
+                );
             }
-            Later::Cancelled => {}
+            Answer::Keys(keys) => self.reply(id, Reply::Keys(&keys)),
+            Answer::Secret { version, ref value } => {
+                self.reply(id, Reply::Secret { version, value })
+            }
+            Answer::Page(page) => self.reply(id, Reply::Page(page.0)),
+            Answer::Found(found) => self.reply(id, Reply::Found(found.0)),
+            Answer::Written(outcome) => self.reply(id, Reply::Written(outcome)),
+            Answer::Changes { changes, through } => {
+                self.reply(id, Reply::Changes { changes, through })
+            }
+            Answer::EachKey(..) | Answer::Watching(_) => unreachable!("no frame carries it"),
         }
-        None
     }
 
     /// Takes the reply at `start` back, if it is long and the app has no memory for it.
@@ -343,7 +312,7 @@ impl<'a> Answers<'a> {
             _ => 0,
         };
         match answered {
-            Ok(Some(())) => self.client.answered(asked.op, asked.call, None),
+            Ok(Some(())) => self.client.count(asked.op, asked.call, None),
             Ok(None) => match self.client.hold(2 * bytes.len() + keys) {
                 Ok(held) => self.defer(asked, request, bytes, held),
                 Err(error) => self.fail(asked, error),
@@ -368,7 +337,7 @@ impl<'a> Answers<'a> {
             Ok(()) => {
                 let reply = Reply::Keys(&self.key);
                 frames::encode(&ReplyFrame { id, reply }, &mut self.out);
-                self.client.answered(op, call, None);
+                self.client.count(op, call, None);
             }
             Err(error) => self.fail(asked, error),
         }
@@ -382,9 +351,9 @@ impl<'a> Answers<'a> {
     ) -> Result<Option<()>, Error> {
         let bytes = Client::key_bytes(requests);
         let held = (bytes > TURN_BYTES).then(|| self.client.hold(bytes));
-        let (held, mut keys) = (held.transpose()?, Vec::with_capacity(bytes));
-        let derived = (self.client).derive_batch_leased(requests, call.lease, &mut keys);
-        Ok(derived.await?.map(|()| {
+        let held = held.transpose()?;
+        let derived = self.client.derive_batch_leased(requests, call.lease);
+        Ok(derived.await?.map(|keys| {
             self.held.extend(held);
             self.reply(id, Reply::Keys(&keys));
         }))
@@ -394,14 +363,14 @@ impl<'a> Answers<'a> {
         let (client, call) = (self.client, asked.call);
         self.has_write |= matches!(request, Request::Write { .. });
         self.has_read |= !matches!(request, Request::Write { .. } | Request::Lease { .. });
-        let boxed = |reply| Later::Reply(Box::new(reply));
         match request {
             Request::Get { name, which } => {
                 let name = name.to_owned();
                 self.push(asked, async move {
-                    let _held = held;
-                    let (version, value) = client.get(&name, which, call).await?;
-                    Ok(Later::Secret(version, value))
+                    let (_held, name) = (held, &name);
+                    client
+                        .answer(service::Request::Get { name, which }, call)
+                        .await
                 });
             }
             Request::List {
@@ -411,67 +380,86 @@ impl<'a> Answers<'a> {
             } => {
                 let (prefix, after) = (prefix.to_owned(), after.map(String::from));
                 self.push(asked, async move {
-                    let _held = held;
-                    let (page, _) = client.list(&prefix, after.as_deref(), limit, call).await?;
-                    Ok(boxed(Reply::Page(page)))
+                    let (_held, prefix, after) = (held, &prefix, after.as_deref());
+                    client
+                        .answer(
+                            service::Request::List {
+                                prefix,
+                                after,
+                                limit,
+                            },
+                            call,
+                        )
+                        .await
                 });
             }
             Request::Query(query) => self.push(asked, async move {
                 let _held = held;
-                Ok(boxed(Reply::Found(client.ask(&query, call).await?.0)))
+                client.answer(service::Request::Query(&query), call).await
             }),
-            Request::Write { id, write } => self.push(asked, async move {
-                write.check()?;
-                client.check_branch(call)?;
-                let writing = client.begin_write(Verb::of(&write.action), &write.name, call);
-                let outcome = writing
-                    .await?
-                    .finish(write, Writer::Library(id), held)
-                    .await?;
-                Ok(boxed(Reply::Written(outcome)))
-            }),
+            Request::Write { id, write } => {
+                let (id, body) = (Some(id), None);
+                let writing = Writing {
+                    write,
+                    body,
+                    id,
+                    held,
+                };
+                self.push(asked, client.answer(service::Request::write(writing), call));
+            }
             Request::Lease {
                 nonce,
                 roster,
                 signer,
                 seen,
             } => {
-                let begun = self.leasing.take();
+                let (seen, begun) = (seen.unwrap_or_default(), self.leasing.take());
+                let lease = Box::new(LeaseRequest {
+                    nonce,
+                    roster,
+                    signer,
+                    seen,
+                    begun,
+                });
                 self.push(asked, async move {
                     let _held = held;
-                    let (lease, roster) = client.lease(nonce, roster, begun).await?;
-                    let why = "this node's replica does not have the root that the client's profile names";
-                    let lease = (lease.signed_by(signer)).ok_or_else(|| Error::new(Code::Unavailable, why))?;
-                    client.check_memory(call, seen.unwrap_or_default())?;
-                    Ok(boxed(Reply::Lease { lease, roster }))
+                    client.answer(service::Request::Lease(lease), call).await
                 });
             }
             Request::Watch { prefix, after } => {
-                client.answered(asked.op, call, None);
-                let start = Watch::start(client.clone(), prefix.to_owned(), after, call);
+                client.count(asked.op, call, None);
+                let prefix = prefix.to_owned();
                 self.follow(asked, async move {
-                    let _held = held;
-                    start.await.map(Box::new)
+                    let (_held, prefix) = (held, &prefix);
+                    let answered = client.answer(service::Request::Watch { prefix, after }, call);
+                    match answered.await.result? {
+                        Answer::Watching(watch) => Ok(watch),
+                        _ => unreachable!("an answer is of its request's kind"),
+                    }
                 });
             }
-            _ => {
+            Request::Derive(_) | Request::Batch(_) => {
                 let bytes = bytes.to_vec();
                 self.push(asked, async move {
-                    let _held = held;
-                    let keys = client.derive(&derives_of(&bytes)?, call).await?;
-                    Ok(Later::Keys(keys))
+                    let (_held, derives) = (held, derives_of(&bytes));
+                    client
+                        .answer(service::Request::Derive(&derives), call)
+                        .await
                 });
+            }
+            Request::Cancel | Request::Status | Request::Ping | Request::Dated { .. } => {
+                unreachable!("`answer` has dealt with it")
             }
         }
     }
 
-    fn push(
-        &mut self,
-        asked: Asked,
-        answer: impl Future<Output = Result<Later, Error>> + Send + 'a,
-    ) {
-        self.pending
-            .push(Box::pin(answer.map(move |result| Done { asked, result })));
+    fn push(&mut self, asked: Asked, answer: impl Future<Output = Answered> + Send + 'a) {
+        let done = move |answered| Done {
+            asked,
+            answered: Some(answered),
+            watch: None,
+        };
+        self.pending.push(Box::pin(answer.map(done)));
     }
 
     /// Waits for a watch's next reply.
@@ -480,15 +468,31 @@ impl<'a> Answers<'a> {
         asked: Asked,
         watch: impl Future<Output = Result<Box<Watch>, Error>> + Send + 'a,
     ) {
-        let (cancel, cancelled) = AbortHandle::new_pair();
+        let (client, (cancel, cancelled)) = (self.client, AbortHandle::new_pair());
         self.watches.insert(asked.id, cancel);
-        let next = async {
-            let mut watch = watch.await?;
-            let (changes, through) = watch.next().await?;
-            Ok(Later::Changes(changes, through, watch))
+        let next = async move {
+            match watch.await {
+                Ok(mut watch) => {
+                    let next = client.answer(service::Request::Changes(&mut watch), asked.call);
+                    (Some(next.await), Some(watch))
+                }
+                Err(error) => (
+                    Some(Answered {
+                        result: Err(error),
+                        reached: None,
+                    }),
+                    None,
+                ),
+            }
         };
-        let next = Abortable::new(next, cancelled);
-        self.push(asked, next.map(|next| next.unwrap_or(Ok(Later::Cancelled))));
+        self.pending.push(Box::pin(async move {
+            let (answered, watch) = Abortable::new(next, cancelled).await.unwrap_or_default();
+            Done {
+                asked,
+                answered,
+                watch,
+            }
+        }));
     }
 
     fn cancel(&mut self, id: u64) {
@@ -498,12 +502,12 @@ impl<'a> Answers<'a> {
     }
 }
 
-fn derives_of(frame: &[u8]) -> Result<Vec<DeriveRequest<'_>>, Error> {
+fn derives_of(frame: &[u8]) -> Vec<DeriveRequest<'_>> {
     let frame = frames::decode::<RequestFrame>(frame).ok().flatten();
     match frame.map(|(frame, _)| frame.request) {
-        Some(Request::Derive(request)) => Ok(vec![request]),
-        Some(Request::Batch(requests)) => Ok(requests),
-        _ => Err(Error::new(Code::Invalid, "this frame is not a derive")),
+        Some(Request::Derive(request)) => vec![request],
+        Some(Request::Batch(requests)) => requests,
+        _ => unreachable!("it was a derive when it was first decoded"),
     }
 }
 
@@ -514,6 +518,10 @@ fn op_of(request: &Request<'_>) -> Op {
         Request::Lease { .. } => Op::Lease,
         Request::Get { .. } => Op::Get,
         Request::List { .. } | Request::Query(Query::Names { .. }) => Op::List,
+        Request::Dated {
+            read: Read::List { .. } | Read::Query(Query::Names { .. }),
+            ..
+        } => Op::List,
         Request::Query(_) | Request::Dated { .. } => Op::Get,
         Request::Write { write, .. } if write.action.removes() => Op::Delete,
         Request::Write { .. } => Op::Put,

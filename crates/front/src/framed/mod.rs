@@ -8,7 +8,7 @@ use std::{io, pin::pin, sync::Arc};
 
 use futures_util::{FutureExt as _, StreamExt as _};
 use kedge_api::listen;
-use kedge_core::{frames::Reply, hello::Hello, wire};
+use kedge_core::{frames::Reply, wire};
 use kedge_service::{Call, Client, Held, Leasing, Op, Order, turns};
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _},
@@ -27,7 +27,6 @@ const PREFIX_BYTES: usize = size_of::<u32>();
 pub async fn serve(
     stream: Box<Stream>,
     client: Arc<Client>,
-    hello: Option<Hello>,
     leasing: Option<Leasing>,
     usage: Arc<Usage>,
 ) {
@@ -38,12 +37,9 @@ pub async fn serve(
         answers: Answers::new(&client, leasing),
         client: &client,
         usage,
-        hears_queue: hello.is_some_and(|hello| hello.need.is_some()),
     };
-    if client.reads_hints {
-        let app = Reply::Status(client.caller.app.as_str());
-        connection.answers.reply(0, app);
-    }
+    let app = Reply::Status(client.caller.app.as_str());
+    connection.answers.reply(0, app);
     if connection.run().await.is_ok() {
         listen::linger(connection.stream).await;
     }
@@ -55,7 +51,6 @@ struct Connection<'a> {
     answers: Answers<'a>,
     client: &'a Arc<Client>,
     usage: Arc<Usage>,
-    hears_queue: bool,
 }
 
 impl Connection<'_> {
@@ -73,10 +68,8 @@ impl Connection<'_> {
                     if read == 0 {
                         return Ok(());
                     }
-                    if self.hears_queue {
-                        let step = turns::Step::current();
-                        self.answers.state_queue(step.began.saturating_duration_since(step.woken));
-                    }
+                    let step = turns::Step::current();
+                    self.answers.state_queue(step.began.saturating_duration_since(step.woken));
                     self.answer_input().await?;
                     self.resize_buffers(read, room);
                 }

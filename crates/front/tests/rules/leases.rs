@@ -103,12 +103,8 @@ fn known_issue_a_node_that_hears_no_news_derives_for_a_client_that_claims_a_leas
 }
 
 /// The frames that come for a read of a missing secret under this lease, without the notices of a queue.
-fn replies_to_a_miss(port: &mut Port, epoch: u64, reads_hints: bool) -> Vec<Result<u64, String>> {
-    let hello = Hello {
-        nonce: None,
-        need: None,
-        reads_hints,
-    };
+fn replies_to_a_miss(port: &mut Port, epoch: u64) -> Vec<Result<u64, String>> {
+    let hello = Hello::new(None, Need::Only);
     let (mut stream, mut bytes) = (port.connect(hello.protocols()), Vec::new());
     let (id, name, which) = (1, "missing", frames::Which::Current);
     let request = frames::Request::Get { name, which };
@@ -121,8 +117,12 @@ fn replies_to_a_miss(port: &mut Port, epoch: u64, reads_hints: bool) -> Vec<Resu
             stream.read_exact(&mut length).unwrap();
             let mut body = vec![0; u32::from_le_bytes(length) as usize];
             stream.read_exact(&mut body).unwrap();
-            match wire::decode::<frames::ReplyFrame>(&body).unwrap().reply {
-                frames::Reply::Page(page) => replies.push(Ok(page.version)),
+            match wire::decode::<frames::ReplyFrame>(&body)
+                .unwrap()
+                .normalized()
+                .reply
+            {
+                frames::Reply::Reached(version) => replies.push(Ok(version)),
                 frames::Reply::Error(error) => replies.push(Err(error.message)),
                 _ => {}
             }
@@ -136,14 +136,13 @@ fn not_found_comes_with_its_version_and_only_under_a_lease_of_this_branch() {
     let mut port = Port::start();
     port.store("a", "value");
     let (epoch, version) = (port.script.view.epoch, port.script.header.version);
-    let replies = replies_to_a_miss(&mut port, epoch, true);
+    let replies = replies_to_a_miss(&mut port, epoch);
     assert!(version > 0 && replies[0] == Ok(version), "{replies:?}");
-    assert_eq!(replies_to_a_miss(&mut port, epoch, false), replies[1..]);
 
     port.script.start_cold(1 << 24);
     port.script.confirm();
     port.script.commit_in_term();
     port.script.confirm();
     let stale = Err(frames::LEASE_IS_STALE.to_owned());
-    assert_eq!(replies_to_a_miss(&mut port, epoch, true), [stale]);
+    assert_eq!(replies_to_a_miss(&mut port, epoch), [stale]);
 }

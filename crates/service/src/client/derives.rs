@@ -1,9 +1,9 @@
 //! Derives: at once under a lease, or else after a confirm.
+//!
+//! Most requests are leased derives. So the first step of [`Client::answer`] for them is also offered by itself,
+//! for an interface that has the request in its buffer and would have to copy it to wait.
 
-use std::{
-    sync::atomic::Ordering::Relaxed,
-    time::{Duration, SystemTime},
-};
+use std::{slice, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use kedge_core::{
     derive::DeriveRequest,
@@ -13,7 +13,7 @@ use kedge_core::{
 use kedge_node::Keys;
 use tokio::time::sleep;
 
-use super::Client;
+use super::{Answer, Client, Request};
 use crate::{
     call::Call,
     ticket::Need,
@@ -41,9 +41,37 @@ pub struct Grant<'a> {
 }
 
 impl Client {
-    /// Appends the key to `out`. `None` if it needs [`Self::derive`]: the client has no lease, or one
+    /// Appends the key to `out`. `None` if it needs [`Self::answer`]: the client has no lease, or one
     /// newer than this node's view, or its app must wait for keys. `grant` must not be kept while waiting for anything.
     pub fn derive_leased<'a>(
+        &'a self,
+        request: &DeriveRequest<'_>,
+        lease: u64,
+        grant: &mut Option<Grant<'a>>,
+        out: &mut Vec<u8>,
+    ) -> Result<Option<()>, Error> {
+        self.derive_granted(request, lease, grant, out)
+            .inspect_err(|error| {
+                self.record_denial(&Request::Derive(slice::from_ref(request)), error)
+            })
+    }
+
+    /// Like [`Self::derive_leased`], but it waits for its turns.
+    pub async fn derive_batch_leased(
+        &self,
+        requests: &[DeriveRequest<'_>],
+        lease: u64,
+    ) -> Result<Option<Vec<u8>>, Error> {
+        let derived = match check_batch(requests).and_then(|()| self.leased_for(requests, lease)) {
+            Ok(Some(keys)) => self.derive_all(keys, requests).await.map(Some),
+            Ok(None) => Ok(None),
+            Err(error) => Err(error),
+        };
+        derived.inspect_err(|error| self.record_denial(&Request::Derive(requests), error))
+    }
+
+    #[inline]
+    fn derive_granted<'a>(
         &'a self,
         request: &DeriveRequest<'_>,
         lease: u64,
@@ -55,7 +83,7 @@ impl Client {
             _ => {
                 let (size, unix_ms) = match grant.take() {
                     Some(spent) => (MAX_GRANT.min(2 * spent.size), spent.unix_ms),
-                    None => (1, unix_ms()),
+                    None => (1, self.unix_ms()),
                 };
                 let Some(keys) = self.leased(lease, size, unix_ms)? else {
                     return Ok(None);
@@ -79,56 +107,37 @@ impl Client {
         Ok(Some(()))
     }
 
-    /// Like [`Self::derive_leased`], but it waits for its turns. After an error, `out` must be discarded.
-    pub async fn derive_batch_leased(
-        &self,
-        requests: &[DeriveRequest<'_>],
-        lease: u64,
-        out: &mut Vec<u8>,
-    ) -> Result<Option<()>, Error> {
-        check_batch(requests)?;
-        match self.leased(lease, requests.len(), unix_ms())? {
-            Some(keys) if requests.iter().all(|it| keys.knows(it)) => {
-                self.derive_all(keys, requests, out).await.map(Some)
-            }
-            _ => Ok(None),
-        }
-    }
-
-    /// The keys, end to end, after a confirm unless the call's stamp spares it.
-    pub async fn derive(
+    pub(super) async fn derive(
         &self,
         requests: &[DeriveRequest<'_>],
         call: Call,
     ) -> Result<Vec<u8>, Error> {
         check_batch(requests)?;
         let keys = self.vouched(requests, 1, call).await?;
-        let mut out = Vec::with_capacity(Self::key_bytes(requests));
-        self.derive_all(keys, requests, &mut out).await?;
-        Ok(out)
+        self.derive_all(keys, requests).await
     }
 
-    /// For separate requests that arrived together. They share a confirm, but each has its own answer.
-    pub async fn derive_each(
+    pub(super) async fn derive_each(
         &self,
         requests: &[DeriveRequest<'_>],
         call: Call,
-        mut answer: impl FnMut(Result<&[u8], Error>),
-    ) {
-        let (keys, mut key) = (
-            self.vouched(requests, requests.len(), call).await,
-            Vec::new(),
-        );
-        for (place, request) in requests.iter().enumerate() {
-            if place % ANSWERS_BETWEEN_PAUSES == ANSWERS_BETWEEN_PAUSES - 1 {
+    ) -> Result<Answer, Error> {
+        let keys = self.vouched(requests, requests.len(), call).await?;
+        let mut out = Vec::with_capacity(Self::key_bytes(requests));
+        let mut places = Vec::with_capacity(requests.len());
+        for request in requests {
+            if places.len() % ANSWERS_BETWEEN_PAUSES == ANSWERS_BETWEEN_PAUSES - 1 {
                 turns::pause().await;
             }
-            key.clear();
-            let keys = keys.as_ref().map_err(Error::clone);
-            let derived = keys.and_then(|keys| keys.derive(request, &mut key));
-            self.derived.fetch_add(derived.is_ok().into(), Relaxed);
-            answer(derived.map(|()| &key[..]));
+            let start = out.len();
+            let derived = keys.derive(request, &mut out);
+            match &derived {
+                Ok(()) => _ = self.derived.fetch_add(1, Relaxed),
+                Err(error) => self.record_denial(&Request::Derive(slice::from_ref(request)), error),
+            }
+            places.push(derived.map(|()| start..out.len()));
         }
+        Ok(Answer::EachKey(out, places))
     }
 
     /// The most that the answer to these can hold.
@@ -146,12 +155,14 @@ impl Client {
         requests: usize,
         call: Call,
     ) -> Result<Keys<'_>, Error> {
+        if let Some(keys) = self.leased_for(asked, call.lease)? {
+            return Ok(keys);
+        }
         let keys = asked.len();
         let confirm = |requests| self.lane.rounds.confirm_for(Need::View, requests, call);
         let lease = |stamp| self.stamps.lock().as_mut()?.lease(stamp, || confirm(1));
         if let Some(lease) = call.stamp.and_then(lease)
-            && let Ok(Some(keys)) = self.leased(lease, keys, unix_ms())
-            && asked.iter().all(|it| keys.knows(it))
+            && let Ok(Some(keys)) = self.leased_for(asked, lease)
         {
             return Ok(keys);
         }
@@ -171,19 +182,37 @@ impl Client {
         &self,
         keys: Keys<'_>,
         requests: &[DeriveRequest<'_>],
-        out: &mut Vec<u8>,
-    ) -> Result<(), Error> {
-        let mut stretch = 0;
+    ) -> Result<Vec<u8>, Error> {
+        let (mut out, mut stretch) = (Vec::with_capacity(Self::key_bytes(requests)), 0);
         for request in requests {
             if stretch >= STRETCH_BYTES {
                 turns::pause().await;
                 stretch = 0;
             }
-            keys.derive(request, out)?;
+            keys.derive(request, &mut out)?;
             stretch += request.length + (request.path.len() + request.context.len()) / 4;
         }
         self.derived.fetch_add(requests.len() as u64, Relaxed);
-        Ok(())
+        Ok(out)
+    }
+
+    fn leased_for(
+        &self,
+        asked: &[DeriveRequest<'_>],
+        lease: u64,
+    ) -> Result<Option<Keys<'_>>, Error> {
+        if lease == 0 {
+            return Ok(None);
+        }
+        let keys = self.leased(lease, asked.len(), self.unix_ms())?;
+        if keys
+            .as_ref()
+            .is_some_and(|keys| !asked.iter().all(|it| keys.knows(it)))
+        {
+            self.app.account.refund_keys(asked.len());
+            return Ok(None);
+        }
+        Ok(keys)
     }
 
     pub(super) fn leased(
@@ -238,9 +267,4 @@ fn check_batch(requests: &[DeriveRequest<'_>]) -> Result<(), Error> {
         return Err(Error::new(Code::Invalid, why));
     }
     Ok(())
-}
-
-pub(super) fn unix_ms() -> u64 {
-    let since_epoch = SystemTime::UNIX_EPOCH.elapsed();
-    since_epoch.unwrap_or_default().as_millis() as u64
 }

@@ -1,14 +1,19 @@
 //! One connected client, and its requests in the form that every interface shares.
 
+mod answer;
+mod branch;
+mod denials;
 mod derives;
+mod directions;
+mod leases;
 mod named;
 mod reads;
+mod request;
 mod stamps;
 mod watch;
 mod writes;
 
 use std::{
-    collections::HashSet,
     future::poll_fn,
     pin::pin,
     sync::{
@@ -21,27 +26,25 @@ use std::{
 use kedge_audit::Event;
 use kedge_core::{
     error::{Code, Error},
-    frames::{self, RosterUpdate},
-    ids::{Hash, Nonce},
-    lease::Lease,
+    format::Format,
     policy::Caller,
     status::Refusal,
-    view::{SlotState, View},
+    view::View,
 };
 use kedge_node::Gate;
 use parking_lot::Mutex;
-use rand::seq::SliceRandom as _;
 use serde_json::json;
 use tokio::sync::Notify;
 
 use self::stamps::Stamps;
 pub use self::{
     derives::Grant,
+    directions::refuges,
+    request::{Answer, Answered, LeaseRequest, Request},
     watch::Watch,
-    writes::{Writer, Writing},
+    writes::{Unread, Writing},
 };
 use crate::{
-    Leasing,
     allowance::Allowance,
     aside,
     call::Call,
@@ -64,8 +67,8 @@ pub struct Client {
     /// At its handshake.
     was_barred: bool,
     is_a_sessions: bool,
-    /// As its [hello](kedge_core::hello::Hello) says.
-    pub reads_hints: bool,
+    /// The newest that it reads, as its [hello](kedge_core::hello::Hello) says.
+    pub format: Format,
     /// Keys given since the last audit record.
     derived: AtomicU64,
     last_active: AtomicU64,
@@ -89,7 +92,7 @@ pub enum Order {
 
 impl Client {
     /// `None` if the app has its share of the node's connections.
-    pub fn new(lane: Arc<Lane>, caller: Caller, reads_hints: bool) -> Option<Arc<Self>> {
+    pub fn new(lane: Arc<Lane>, caller: Caller, format: Format) -> Option<Arc<Self>> {
         let was_barred = view_for(&lane.service.gate, &caller).is_err();
         let app = lane.app((!was_barred).then_some(&caller.app));
         let Some(place) = app.account.connections.hold(1) else {
@@ -98,7 +101,7 @@ impl Client {
             return None;
         };
         let mut client = Self::seated(lane, caller.into(), app, was_barred, place);
-        client.reads_hints = reads_hints;
+        client.format = format;
         Some(Arc::new(client))
     }
 
@@ -107,7 +110,7 @@ impl Client {
         let app = lane.app((!self.was_barred).then_some(&self.caller.app));
         let place = app.sessions.hold(1)?;
         let mut client = Self::seated(lane, self.caller.clone(), app, self.was_barred, place);
-        (client.is_a_sessions, client.reads_hints) = (true, self.reads_hints);
+        (client.is_a_sessions, client.format) = (true, self.format);
         Some(Arc::new(client))
     }
 
@@ -127,7 +130,7 @@ impl Client {
             app,
             was_barred,
             is_a_sessions: false,
-            reads_hints: false,
+            format: Format::V4,
             derived: AtomicU64::new(0),
             last_active: AtomicU64::new(lane.seconds()),
             heard_ms: AtomicU64::new(lane.service.gate.time_ms()),
@@ -168,33 +171,10 @@ impl Client {
         parse: impl FnOnce() -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let places = [&self.app.parser, &self.lane.service.parser];
-        aside::run(places, call.deadline(), parse).await
+        aside::run(&*self.lane.service.host, places, call.deadline(), parse).await
     }
 
-    /// `held` is the roster that the client has, and `begun` a lease that its handshake asked for.
-    pub async fn lease(
-        &self,
-        nonce: Nonce,
-        held: Option<Hash>,
-        begun: Option<Leasing>,
-    ) -> Result<(Lease, RosterUpdate), Error> {
-        let (gate, rounds) = (self.gate(), &self.lane.rounds);
-        // A new client can do nothing until it has a lease, so it had better try elsewhere.
-        if held.is_none() {
-            let refusal = gate.standing().derive_refusal().cloned();
-            if let Some(refusal) = refusal.or(gate.is_out_of_touch().then_some(Refusal::NoRegistry))
-            {
-                return Err(refusal.into());
-            }
-        }
-        let begun = begun.filter(|begun| begun.nonce == nonce);
-        let leasing = begun.unwrap_or_else(|| rounds.begin_lease(nonce));
-        let lease = rounds.lease(leasing, held).await?;
-        gate.authorize_derives(&self.caller).map(|()| lease)
-    }
-
-    /// Whether the node would answer all that this client may ask.
-    pub fn ping(&self) -> Result<(), Error> {
+    fn ping(&self) -> Result<(), Error> {
         let gate = self.gate();
         gate.authorize(&self.caller)?;
         // A role that is missing allows nothing.
@@ -206,7 +186,7 @@ impl Client {
     }
 
     /// Needs no confirm, so that a node that refuses can say why.
-    pub fn status(&self) -> Result<serde_json::Value, Error> {
+    fn status(&self) -> Result<serde_json::Value, Error> {
         let (gate, refusal) = (self.gate(), self.lane.service.refusal());
         let view = view_for(gate, &self.caller)
             .map_err(|barred| self.why_unsure().map_or(barred, Error::from))?;
@@ -222,24 +202,6 @@ impl Client {
         }))
     }
 
-    /// Another member of each region, at random. A node that refuses all else still gives these.
-    pub fn directions(&self) -> Vec<String> {
-        self.others()
-            .into_iter()
-            .map(|(_, address)| address)
-            .collect()
-    }
-
-    pub fn refuges(&self) -> Vec<String> {
-        refuges_among(self.others())
-    }
-
-    fn others(&self) -> Vec<(bool, String)> {
-        let may_know = view_for(self.gate(), &self.caller).is_ok() || self.why_unsure().is_some();
-        let view = self.gate().standing().view.clone().filter(|_| may_know);
-        others_in(view.as_deref(), self.gate().node)
-    }
-
     /// A node that is cut off may not have heard of this client's app, or of its restoration.
     fn why_unsure(&self) -> Option<Refusal> {
         let is_out_of_touch = self.gate().is_out_of_touch();
@@ -251,21 +213,12 @@ impl Client {
         !self.was_barred && view_for(self.gate(), &self.caller).is_ok()
     }
 
-    /// Counts an answer, and audits a denial that has no record of its own.
-    pub fn answered(&self, op: Op, call: Call, failure: Option<&Error>) {
+    /// For the metrics. The interface calls it, since it alone sees malformed requests and callers who give up.
+    pub fn count(&self, op: Op, call: Call, failure: Option<Code>) {
         let waited = Step::current().began - call.arrived;
-        (self.lane.meters).count(op, waited, failure.map(|error| error.code));
-        match failure {
-            Some(error) if error.code == Code::Overloaded => {
-                self.app.account.refused.fetch_add(1, Relaxed);
-            }
-            Some(Error { code, message, .. })
-                if *code == Code::Forbidden && !matches!(op, Op::Get | Op::Put | Op::Delete) =>
-            {
-                let (request, why) = (op.name(), message);
-                self.record(Event::Denied { request, why });
-            }
-            _ => {}
+        self.lane.meters.count(op, waited, failure);
+        if failure == Some(Code::Overloaded) {
+            self.app.account.refused.fetch_add(1, Relaxed);
         }
     }
 
@@ -329,6 +282,10 @@ impl Client {
         &self.lane.service.gate
     }
 
+    fn unix_ms(&self) -> u64 {
+        self.lane.service.host.unix_ms()
+    }
+
     fn record(&self, event: Event<'_>) {
         self.lane.audit.record(Some(&self.caller), event);
     }
@@ -347,37 +304,4 @@ impl Drop for Client {
     fn drop(&mut self) {
         self.record_derives();
     }
-}
-
-/// For a caller whom this node can't judge. The beacon tells anyone as much.
-pub fn refuges(gate: &Gate) -> Vec<String> {
-    refuges_among(others_in(gate.standing().view.as_deref(), gate.node))
-}
-
-/// Those in other regions, since a cut usually takes a whole region, or else the one in this.
-fn refuges_among(others: Vec<(bool, String)>) -> Vec<String> {
-    let is_alone = others.len() == 1;
-    let far = others
-        .into_iter()
-        .filter(|(is_near, _)| !is_near || is_alone);
-    far.map(|(_, address)| address).collect()
-}
-
-/// With whether each is in `node`'s region.
-fn others_in(view: Option<&View>, node: kedge_core::ids::NodeId) -> Vec<(bool, String)> {
-    let mut others: Vec<_> = (view.into_iter().flat_map(View::incarnations))
-        .filter(|(_, slot, _)| slot.state == SlotState::Member && slot.node != node)
-        .collect();
-    others.shuffle(&mut rand::rng());
-    let mut regions = HashSet::new();
-    others.retain(|(_, slot, _)| regions.insert(&slot.region));
-    let others = others.iter().take(frames::MAX_DIRECTIONS);
-    let own = view
-        .iter()
-        .flat_map(|it| it.slots.values())
-        .find(|it| it.node == node);
-    let is_near = |region: &String| own.is_some_and(|own| own.region == *region);
-    others
-        .map(|(_, slot, node)| (is_near(&slot.region), node.client_address.clone()))
-        .collect()
 }

@@ -2,13 +2,13 @@
 
 use kedge_audit::Event;
 use kedge_core::{
-    error::Error,
+    error::{Code, Error},
     named::{KeyUse, KeyUses, Unlocked, Used},
     policy::Caller,
 };
 use kedge_node::Permit;
 
-use super::{Client, derives::unix_ms};
+use super::Client;
 use crate::{account::Rate, batches, call::Call, ticket::Need, turns};
 
 /// A longer batch finds its seeds on another thread.
@@ -17,7 +17,7 @@ const FOUND_AT_ONCE: usize = 64;
 impl Client {
     /// For a plain client, before its request's body is read. Returns the call and the height that
     /// then stand in for a lease, for this one request.
-    pub async fn confirm_for_uses(&self, mut call: Call) -> Result<(Call, u64), Error> {
+    pub(super) async fn confirm_for_uses(&self, mut call: Call) -> Result<(Call, u64), Error> {
         let ticket = self.lane.rounds.confirm_for(Need::Head, 1, call);
         let permit = ticket.permit_by(call.deadline()).await?;
         call.lease = permit.epoch;
@@ -28,9 +28,11 @@ impl Client {
     pub(super) async fn use_keys(
         &self,
         asked: &KeyUses,
+        confirmed_height: u64,
         call: Call,
     ) -> Result<Vec<Result<Used, Error>>, Error> {
         let uses = &asked.uses[..];
+        let seen = (asked.seen.0.max(confirmed_height), asked.seen.1);
         let mut unlocked = Vec::with_capacity(uses.len());
         // † The client names its own lease, and a revoked one can have a node that hears no news.
         let needs_confirm = uses.iter().any(|it| it.op.needs_confirm());
@@ -38,8 +40,8 @@ impl Client {
             if !unlocked.is_empty() {
                 turns::pause().await;
             }
-            let keys = self.leased(call.lease, part.len(), unix_ms())?;
-            match keys.and_then(|keys| keys.unlock(&self.caller, part, asked.seen)) {
+            let keys = self.leased(call.lease, part.len(), self.unix_ms())?;
+            match keys.and_then(|keys| keys.unlock(&self.caller, part, seen)) {
                 Some(found) => unlocked.extend(found),
                 None => break,
             }
@@ -64,18 +66,20 @@ impl Client {
             let work = work.map(move |(asked, it)| run(&asked, it));
             Box::pin(self.app.batches.run(work, call)).await?
         };
-        self.record_uses(uses, &results);
+        let outcome =
+            |it: &Result<Used, Error>| it.as_ref().map(|it| it.version).map_err(|it| it.code);
+        self.record_uses(uses, results.iter().map(outcome));
         Ok(results)
     }
 
     /// Neighbours that are alike share a record.
-    fn record_uses(&self, uses: &[KeyUse], results: &[Result<Used, Error>]) {
-        let outcome =
-            |it: &Result<Used, Error>| it.as_ref().map(|it| it.version).map_err(|it| it.code);
-        let all = uses
-            .iter()
-            .zip(results)
-            .map(|(it, result)| (it.op, it.key.as_str(), outcome(result)));
+    pub(super) fn record_uses(
+        &self,
+        uses: &[KeyUse],
+        versions: impl Iterator<Item = Result<u32, Code>>,
+    ) {
+        let all =
+            (uses.iter().zip(versions)).map(|(it, version)| (it.op, it.key.as_str(), version));
         let mut all = all.peekable();
         while let Some(first @ (op, name, version)) = all.next() {
             let count = 1 + std::iter::from_fn(|| all.next_if_eq(&first)).count() as u32;

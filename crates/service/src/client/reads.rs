@@ -5,17 +5,15 @@ use std::{borrow::Borrow as _, sync::atomic::Ordering::Relaxed};
 use bytes::Bytes;
 use kedge_audit::Event;
 use kedge_core::{
-    branches::{Branches, Seen},
     error::{Code, Error},
-    format::Format,
-    frames::{LEASE_IS_STALE, Listed, Page, Which},
+    frames::{Listed, Page, Which},
     limits,
     policy::{Caller, Right},
     query::{Found, Query},
 };
 use kedge_node::Permit;
 
-use super::Client;
+use super::{Answer, Client};
 use crate::{
     account::Rate,
     aside,
@@ -37,7 +35,12 @@ const LARGEST_FOUND_BYTES: usize =
     limits::MAX_ANSWER_BYTES + limits::MAX_PAGE * (1024 + limits::MAX_NAME_BYTES);
 
 impl Client {
-    pub async fn get(&self, name: &str, which: Which, call: Call) -> Result<(u64, Bytes), Error> {
+    pub(super) async fn get(
+        &self,
+        name: &str,
+        which: Which,
+        call: Call,
+    ) -> Result<(u64, Bytes), Error> {
         limits::check_name(name)?;
         let ticket = self.confirm_read(1, call).await?;
         let get =
@@ -49,8 +52,7 @@ impl Client {
         found
     }
 
-    /// Keep what it holds until the page has been dropped.
-    pub async fn list(
+    pub(super) async fn list(
         &self,
         prefix: &str,
         after: Option<&str>,
@@ -126,19 +128,27 @@ impl Client {
         since.is_ok_and(|it| it.changes.is_empty() && it.through >= to)
     }
 
-    /// Keep what it holds until the answer has been dropped. That has room for its JSON too.
-    pub async fn ask(&self, query: &Query, call: Call) -> Result<(Found, Held), Error> {
+    /// `height` is a head that was confirmed for this request already, or 0.
+    pub(super) async fn ask(
+        &self,
+        query: &Query,
+        height: u64,
+        call: Call,
+    ) -> Result<Answer, Error> {
         query.check()?;
         let found = match query {
-            Query::Use(uses) => Found::Used(self.use_keys(uses, call).await?),
+            Query::Use(uses) => Found::Used(self.use_keys(uses, height, call).await?),
             Query::Timeline(period) => Found::Timeline(self.timeline(period, call).await?),
             _ => self.query(query, call).await?,
         };
         let held = self.hold_unsent(found.weight() * 7 / 3);
-        Ok((found, held.ok_or_else(overloaded)?))
+        Ok(Answer::Found(Box::new((
+            found,
+            held.ok_or_else(overloaded)?,
+        ))))
     }
 
-    pub(super) async fn query(&self, query: &Query, call: Call) -> Result<Found, Error> {
+    async fn query(&self, query: &Query, call: Call) -> Result<Found, Error> {
         let ticket = self.confirm_read(1, call).await?;
         turns::pause().await;
         // Its size is not known yet, and no time is spent on an answer that may have no room.
@@ -167,55 +177,10 @@ impl Client {
                 (page.secrets.iter()).for_each(|it| self.record_get(&it.name, Ok(it.version)));
                 (page.missing.iter()).for_each(|name| self.record_get(name, Err(Code::NotFound)));
             }
-            (
-                Query::Secrets(_) | Query::Key(_) | Query::Keys { .. },
-                Err(Error {
-                    code: Code::Forbidden,
-                    message,
-                    ..
-                }),
-            ) => {
-                self.record(Event::Denied {
-                    request: "read",
-                    why: message,
-                });
-            }
             (Query::Names { prefix, .. }, Ok(_)) => self.record(Event::List { prefix }),
             _ => {}
         }
         found
-    }
-
-    /// † What a client is given belongs to its lease's branch, so that it can later ask whether that still holds.
-    pub fn check_branch(&self, call: Call) -> Result<(), Error> {
-        let standing = self.gate().standing();
-        let least = standing.view.as_ref().map(|it| it.branches.least_lease());
-        match (1..least.unwrap_or(0)).contains(&call.lease) {
-            true => Err(Error::new(Code::Unavailable, LEASE_IS_STALE)),
-            false => Ok(()),
-        }
-    }
-
-    /// From format 4: the highest that an answer so far can have rested on.
-    pub fn version_reached(&self) -> Option<u64> {
-        let standing = self.gate().standing();
-        let has_branches = standing.view.as_ref()?.format >= Format::V4;
-        standing.version().filter(|_| has_branches)
-    }
-
-    /// Before a new lease, for a client that has seen this much under the call's.
-    pub fn check_memory(&self, call: Call, seen: Seen) -> Result<(), Error> {
-        let standing = self.gate().standing();
-        let view = standing.view.as_ref().filter(|_| call.lease > 0);
-        let why = "the cluster is behind what this client has seen: its disks have been rolled back. \
-                   Bring back newer ones, or restart this client to accept that";
-        let is_behind = |it: &Branches| {
-            it.has_forgotten(call.lease, seen.version) || it.has_lost_block(call.lease, seen.height)
-        };
-        match view.is_some_and(|it| is_behind(&it.branches)) {
-            true => Err(Error::new(Code::Unavailable, why)),
-            false => Ok(()),
-        }
     }
 
     /// The ticket that it returns has its permit.
@@ -250,12 +215,19 @@ impl Client {
             Ok((found, held))
         };
         let places = [&self.app.account.disk, &self.lane.service.disk];
-        let (found, _) = Box::pin(aside::run(places, call.deadline(), from_disk)).await?;
+        let (found, _) = Box::pin(aside::run(
+            &*self.lane.service.host,
+            places,
+            call.deadline(),
+            from_disk,
+        ))
+        .await?;
         Ok(found)
     }
 
+    /// An overloaded read is only counted, and `denials` records a forbidden one.
     fn record_get(&self, name: &str, version: Result<u64, Code>) {
-        if version != Err(Code::Overloaded) {
+        if !matches!(version, Err(Code::Overloaded | Code::Forbidden)) {
             self.record(Event::Get { name, version });
         }
     }

@@ -1,6 +1,6 @@
 //! One client's watch: its place in the history, and the checks before each reply. And a timeline, which tells the same.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, time::Duration};
 
 use kedge_audit::Event;
 use kedge_core::{
@@ -27,7 +27,6 @@ const WATCH_BYTES: usize = 16 << 10;
 const CHANGES_A_READ: usize = 100;
 
 pub struct Watch {
-    client: Arc<Client>,
     app: AppId,
     prefix: String,
     /// Of the prefix's [`Place::mount`].
@@ -96,20 +95,19 @@ fn remounted() -> Error {
 }
 
 impl Watch {
-    /// Without `after`, it starts now.
-    pub async fn start(
-        client: Arc<Client>,
-        prefix: String,
+    pub(super) async fn start(
+        client: &Client,
+        prefix: &str,
         after: Option<u64>,
         call: Call,
     ) -> Result<Self, Error> {
-        limits::check_name_part(&prefix)?;
+        limits::check_name_part(prefix)?;
         let held = client.hold(WATCH_BYTES)?;
         let service = &client.lane.service;
         let round = client.confirm_read(1, call).await?;
         let permit = round.permit().await?;
-        let now = permit.version_for_watch(&client.caller, &prefix)?;
-        let Place { app, mount, .. } = service.gate.allow(&client.caller, Right::Watch, &prefix)?;
+        let now = permit.version_for_watch(&client.caller, prefix)?;
+        let Place { app, mount, .. } = service.gate.allow(&client.caller, Right::Watch, prefix)?;
         let (mount_bytes, after) = (mount.len(), after.unwrap_or(now));
         if after > now {
             let why = format!("a watch cannot start in the future; the newest version is {now}");
@@ -119,41 +117,43 @@ impl Watch {
         let watch = Self {
             changed: client.app.changes(service, app),
             mount_bytes,
-            client,
             app,
-            prefix,
+            prefix: prefix.into(),
             after,
             confirm_at: Instant::now() + HEARTBEAT,
             owes_heartbeat: true,
             _held: held,
         };
-        watch.changes()?;
-        let prefix = &watch.prefix;
-        watch.client.record(Event::Watch { prefix });
+        watch.changes(client)?;
+        client.record(Event::Watch { prefix });
         Ok(watch)
     }
 
+    pub(super) fn prefix(&self) -> &str {
+        &self.prefix
+    }
+
     /// The next that the client may learn of.
-    fn changes(&self) -> Result<Changes, Error> {
-        let (service, caller) = (&self.client.lane.service, &self.client.caller);
+    fn changes(&self, client: &Client) -> Result<Changes, Error> {
+        let (service, caller) = (&client.lane.service, &client.caller);
         let stored = &self.prefix[self.mount_bytes..];
         let mut found = service.history.since(self.app, stored, self.after);
         let mut none = Vec::new();
         let changes = found.as_mut().map_or(&mut none, |it| &mut it.changes);
         // † After the history was read, so by a view no older than the floor of these changes.
         let (app, hides) = (service.gate).show_changes(caller, &self.prefix, changes)?;
-        if app != self.app || hides || self.is_remounted(stored)? {
+        if app != self.app || hides || self.is_remounted(client, stored)? {
             return Err(remounted());
         }
         found
     }
 
     /// Whether a share has brought or hidden names since, which no change tells of.
-    fn is_remounted(&self, stored: &str) -> Result<bool, Error> {
-        let service = &self.client.lane.service;
+    fn is_remounted(&self, client: &Client, stored: &str) -> Result<bool, Error> {
+        let service = &client.lane.service;
         let mounts = |app| service.history.mounts_since(app, self.after);
         let mount = &self.prefix[..self.mount_bytes];
-        if !mount.is_empty() && mounts(self.client.caller.app.id()).contains(&mount.into()) {
+        if !mount.is_empty() && mounts(client.caller.app.id()).contains(&mount.into()) {
             return Ok(true);
         }
         if stored.is_empty() || stored.starts_with('@') {
@@ -167,8 +167,7 @@ impl Watch {
     }
 
     /// The next changes, or none as a heartbeat, and the version through which all have been told.
-    pub async fn next(&mut self) -> Result<(Vec<Change>, u64), Error> {
-        let client = self.client.clone();
+    pub(super) async fn next(&mut self, client: &Client) -> Result<(Vec<Change>, u64), Error> {
         let service = &client.lane.service;
         loop {
             if client.has_order(Order::Leave) {
@@ -184,7 +183,7 @@ impl Watch {
             }
             turns::pause().await;
             self.changed.mark_unchanged();
-            let found = self.changes()?;
+            let found = self.changes(client)?;
             self.after = found.through;
             if !found.changes.is_empty() || (self.owes_heartbeat && !found.more) {
                 self.owes_heartbeat &= found.more;

@@ -1,0 +1,60 @@
+//! The one way from a request to its answer.
+
+use kedge_core::error::Error;
+
+use super::{Answer, Answered, Client, Request, Watch};
+use crate::call::Call;
+
+impl Client {
+    /// Checks a request, charges its app, waits for a confirm if it needs one, has the gate authorize and answer it,
+    /// and audits it. A ping and a status wait for nothing.
+    pub async fn answer(&self, mut request: Request<'_>, call: Call) -> Answered {
+        let result = self.serve(&mut request, call).await;
+        if let Err(error) = &result {
+            self.record_denial(&request, error);
+        }
+        self.tie_to_branch(result, call)
+    }
+
+    /// The larger futures are boxed, since thousands of derives and reads wait for each confirm.
+    async fn serve(&self, request: &mut Request<'_>, call: Call) -> Result<Answer, Error> {
+        Ok(match request {
+            Request::Ping => self.ping().map(|()| Answer::Pong)?,
+            Request::Status => Answer::Status(self.status()?),
+            Request::Lease(asked) => Answer::Lease(Box::pin(self.lease(asked, call)).await?.into()),
+            Request::Derive(asked) => Answer::Keys(self.derive(asked, call).await?),
+            Request::DeriveEach(asked) => Box::pin(self.derive_each(asked, call)).await?,
+            Request::Get { name, which } => {
+                let (version, value) = self.get(name, *which, call).await?;
+                Answer::Secret { version, value }
+            }
+            Request::List {
+                prefix,
+                after,
+                limit,
+            } => Answer::Page(
+                Box::pin(self.list(prefix, *after, *limit, call))
+                    .await?
+                    .into(),
+            ),
+            Request::Query(query) => Box::pin(self.ask(query, 0, call)).await?,
+            Request::UnreadUses(unread) => {
+                // Confirmed before the body is read, so that no plaintext enters a revoked node.
+                let (call, height) = self.confirm_for_uses(call).await?;
+                let query = unread.await?;
+                *request = Request::Query(query);
+                Box::pin(self.ask(query, height, call)).await?
+            }
+            Request::Write(writing) => Answer::Written(Box::pin(self.write(writing, call)).await?),
+            Request::Watch { prefix, after } => Answer::Watching(
+                Box::pin(Watch::start(self, prefix, *after, call))
+                    .await?
+                    .into(),
+            ),
+            Request::Changes(watch) => {
+                let (changes, through) = Box::pin(watch.next(self)).await?;
+                Answer::Changes { changes, through }
+            }
+        })
+    }
+}
