@@ -1,6 +1,7 @@
 //! The client, behind whichever caches were asked for.
 
 use std::{
+    borrow::Cow,
     collections::HashMap,
     sync::{Arc, Weak},
     time::Duration,
@@ -28,6 +29,8 @@ const CACHED_KEYS: usize = 65_536;
 const CACHED_SECRETS: usize = 4096;
 /// After this a patch goes ahead without one.
 const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_secs(30);
+/// A `Date` this close to the agent's time is taken to come from the same clock.
+const SAME_CLOCK_S: u64 = 2;
 
 /// How long answers may be reused. By default, none is.
 #[derive(Debug, Clone, Copy, Default)]
@@ -53,24 +56,47 @@ impl Turn {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Backend {
     pub client: Client,
-    /// Each key begins with a count of the changes of app.
-    keys: Option<Cache<(u64, Hash), Key>>,
-    secrets: Option<Cache<(u64, String), Secret>>,
-    histories: Option<Cache<(u64, String), Option<History>>>,
-    turns: parking_lot::Mutex<HashMap<String, Weak<Mutex<Outage>>>>,
+    /// The caller's own `Date`.
+    date_ms: Option<u64>,
+    keys: Cached<Hash, Key>,
+    secrets: Cached<String, Secret>,
+    histories: Cached<String, Option<History>>,
+    turns: Arc<parking_lot::Mutex<HashMap<String, Weak<Mutex<Outage>>>>>,
 }
+
+/// Each key begins with a count of the changes of app.
+type Cached<K, V> = Option<Arc<Cache<(u64, K), V>>>;
 
 impl Backend {
     pub fn new(client: Client, caching: Caching) -> Self {
         Self {
             client,
-            keys: (caching.keys).map(|lifetime| Cache::new(lifetime, CACHED_KEYS)),
-            secrets: (caching.secrets).map(|lifetime| Cache::new(lifetime, CACHED_SECRETS)),
-            histories: (caching.secrets).map(|lifetime| Cache::new(lifetime, CACHED_SECRETS)),
+            date_ms: None,
+            keys: (caching.keys).map(|lifetime| Cache::new(lifetime, CACHED_KEYS).into()),
+            secrets: (caching.secrets).map(|lifetime| Cache::new(lifetime, CACHED_SECRETS).into()),
+            histories: (caching.secrets).map(|it| Cache::new(it, CACHED_SECRETS).into()),
             turns: Default::default(),
         }
+    }
+
+    /// For a request that may tell its caller's time, which then goes to the cluster in place of the agent's.
+    pub fn dated(&self, date_ms: Option<u64>) -> Cow<'_, Self> {
+        match date_ms {
+            None => Cow::Borrowed(self),
+            Some(_) => Cow::Owned(Self {
+                client: self.client.dated(date_ms),
+                date_ms,
+                ..self.clone()
+            }),
+        }
+    }
+
+    /// Only the agent's clock has had its veto over what is cached, so a caller with another time asks anew.
+    fn may_share_reads(&self) -> bool {
+        (self.date_ms).is_none_or(|it| token::now_s().abs_diff(it / 1000) <= SAME_CLOCK_S)
     }
 
     /// What was cached for a former app is found no more, nor is what was on its way at the change.
@@ -92,7 +118,7 @@ impl Backend {
     pub async fn get(&self, name: &str, which: Which) -> Result<Secret, Error> {
         let fetch = self.client.get_version(name, which);
         match &self.secrets {
-            Some(secrets) if which == Which::Current => {
+            Some(secrets) if which == Which::Current && self.may_share_reads() => {
                 secrets.get_or(self.for_app(name.into()), fetch).await
             }
             _ => fetch.await,
@@ -101,7 +127,8 @@ impl Backend {
 
     pub async fn history(&self, name: &str, values: Values) -> Result<Option<History>, Error> {
         let fetch = self.client.history(name, values);
-        let Some(histories) = self.histories.as_ref().filter(|_| values == Values::Newest) else {
+        let may_cache = |_: &_| values == Values::Newest && self.may_share_reads();
+        let Some(histories) = self.histories.as_ref().filter(may_cache) else {
             return fetch.await;
         };
         let history = histories.get_or(self.for_app(name.into()), fetch).await?;
@@ -138,18 +165,14 @@ impl Backend {
         self.write(write).await
     }
 
-    pub async fn write(&self, write: Write) -> Result<Written, Error> {
-        self.write_dated(write, None).await
-    }
-
     /// Even a refused write clears the caches, so that its author next reads the current version.
-    pub async fn write_dated(&self, write: Write, date_ms: Option<u64>) -> Result<Written, Error> {
+    pub async fn write(&self, write: Write) -> Result<Written, Error> {
         // The caller's own date tells whether its key may have been forgotten.
-        let date_ms = date_ms.filter(|_| write.idempotency_key.is_some());
+        let date_ms = self.date_ms.filter(|_| write.idempotency_key.is_some());
         let age_s = date_ms.map_or(0, |it| token::now_s().saturating_sub(it / 1000));
         let caches = self.secrets.as_ref().zip(self.histories.as_ref());
         let cached = caches.map(|caches| (caches, write.name.clone()));
-        let written = match self.client.write_dated(write, date_ms).await {
+        let written = match self.client.write(write).await {
             Err(error)
                 if error.code == Code::Unavailable && age_s >= IDEMPOTENCY_WINDOW.as_secs() =>
             {

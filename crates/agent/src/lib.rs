@@ -33,7 +33,7 @@ use kedge_api::{
     http1::Headers,
     listen,
     places::{Place, Places},
-    render,
+    render, stamp,
 };
 use kedge_client::Client;
 use rustix::process::{Resource, getrlimit};
@@ -132,24 +132,17 @@ impl Agent {
         if admitted.is_ok() {
             place.keep();
         }
+        let backend = self.backend.dated(stamp::date_ms(&head.headers));
         let response = match (admitted, vault::is_meant(head)) {
             _ if vault::is_login(head) => {
                 Box::pin(vault::log_in(self.token.as_ref(), head, body)).await
             }
             (Ok(end_s), false) => {
-                native::answer(&self.backend, head, body, (&self.stopped, end_s)).await
+                native::answer(&backend, head, body, (&self.stopped, end_s)).await
             }
             (Err(error), false) => render::error(&error),
             (Err(error), true) if !vault::is_public(head) => vault::Failure::from(error).into(),
-            (_, true) => {
-                Box::pin(vault::answer(
-                    &self.backend,
-                    self.token.as_ref(),
-                    head,
-                    body,
-                ))
-                .await
-            }
+            (_, true) => Box::pin(vault::answer(&backend, self.token.as_ref(), head, body)).await,
         };
         match head.method {
             Method::HEAD => render::without_body(response),

@@ -23,7 +23,7 @@ pub(crate) async fn answer(
 ) -> Response {
     match Route::parse(head) {
         Ok(Route::Derive) => (derive(backend, body).await).unwrap_or_else(|it| render::error(&it)),
-        Ok(route) => (Box::pin(follow(route, backend, (head, body), until)).await)
+        Ok(route) => (Box::pin(follow(route, backend, body, until)).await)
             .unwrap_or_else(|error| render::error(&error)),
         Err(rejection) => render::rejection(&rejection),
     }
@@ -46,7 +46,7 @@ pub(crate) async fn derive(backend: &Backend, body: &mut Caller) -> Result<Respo
 async fn follow(
     route: Route,
     backend: &Backend,
-    (head, body): (&Parts, &mut Caller),
+    body: &mut Caller,
     (stopped, end_s): Until<'_>,
 ) -> Result<Response, Error> {
     let body = match route.body_limit() {
@@ -54,7 +54,7 @@ async fn follow(
         None => Bytes::new(),
     };
     let client = &backend.client;
-    let write = |write| backend.write_dated(write, api::stamp::date_ms(&head.headers));
+    let write = |write| backend.write(write);
     Ok(match route {
         Route::Derive => unreachable!("a derive has a path of its own"),
         Route::Batch => {

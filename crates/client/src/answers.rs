@@ -4,7 +4,12 @@ use std::{fmt, ops::Deref};
 
 use bytes::Bytes;
 use kedge_core::{derive::DeriveRequest, frames::Change};
-use kedge_core::{error::Code, frames::Listed, ids::NodeId, revise::Added};
+use kedge_core::{
+    error::{Code, Reason},
+    frames::Listed,
+    ids::NodeId,
+    revise::Added,
+};
 use zeroize::Zeroizing;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -13,6 +18,8 @@ pub struct Error {
     /// Of a write, every code but [`Code::OutcomeUnknown`] means that it was not applied.
     pub code: Code,
     pub message: String,
+    /// What a program may need to know besides the code. The message is only for people.
+    pub reason: Option<Reason>,
     /// The node whose answer this is, if any.
     pub node: Option<NodeId>,
 }
@@ -24,12 +31,12 @@ impl Error {
 
     /// How long to wait before asking again, after [`Code::Overloaded`].
     pub fn retry_after(&self) -> Option<std::time::Duration> {
-        kedge_core::error::retry_after(self.code, &self.message)
+        self.code.retry_after(self.reason)
     }
 
     /// Whether a read failed because no running node has the value. A write can replace it.
     pub fn is_lost_value(&self) -> bool {
-        self.code == Code::Unavailable && self.message.contains(kedge_core::error::LOST_VALUE)
+        self.reason == Some(Reason::LostValue)
     }
 
     /// For a failure that follows a step which was, or may have been, applied.
@@ -49,6 +56,7 @@ impl From<kedge_core::error::Error> for Error {
         Self {
             code: error.code,
             message: error.message,
+            reason: error.reason,
             node: None,
         }
     }
@@ -56,7 +64,11 @@ impl From<kedge_core::error::Error> for Error {
 
 impl From<Error> for kedge_core::error::Error {
     fn from(error: Error) -> Self {
-        Self::new(error.code, error.message)
+        Self {
+            code: error.code,
+            message: error.message,
+            reason: error.reason,
+        }
     }
 }
 

@@ -12,19 +12,23 @@ use bytes::Bytes;
 use kedge_core::{
     derive::DeriveRequest,
     error::Code,
+    format::Format,
     frames::{Page, Which},
     limits,
     log::Settings,
     query::{Found, History, Query, Secrets, Selection, Values},
     write::{Action, Condition, Write},
 };
-use tokio::sync::{mpsc, oneshot};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::Instant,
+};
 
 use crate::{
     Credential, Error, Key, Keys, Listing, Login, Notary, Profile, ProfileError, Secret, Status,
     Written,
     config::Config,
-    driver::{self, Answer, Command, Derive, Operation},
+    driver::{self, Answer, Command, Derive, Learnt, Operation},
     pin,
     renewal::{self, Session},
 };
@@ -40,7 +44,9 @@ pub struct Client {
     changed_keys: Arc<AtomicU64>,
     /// How many of its writes are not known to have been refused.
     writes: Arc<AtomicU64>,
-    app_changes: Arc<AtomicU64>,
+    learnt: Arc<Learnt>,
+    /// The time that its requests tell, in place of this machine's.
+    date_ms: Option<u64>,
 }
 
 impl Client {
@@ -73,11 +79,12 @@ impl Client {
     }
 
     fn over(commands: mpsc::Sender<Command>, session: Arc<Session>) -> Self {
-        let app_changes = Arc::<AtomicU64>::default();
+        let learnt = Arc::<Learnt>::default();
         // The channel is new, and so has room.
-        let _ = commands.try_send(Command::CountAppChanges(app_changes.clone()));
+        let _ = commands.try_send(Command::Share(learnt.clone()));
         Self {
-            app_changes,
+            learnt,
+            date_ms: None,
             commands,
             session,
             changed_keys: Arc::default(),
@@ -102,7 +109,22 @@ impl Client {
     /// Rises before any answer that is for another app than the one before, so that a cache can tell.
     #[doc(hidden)]
     pub fn app_changes(&self) -> u64 {
-        self.app_changes.load(SeqCst)
+        self.learnt.app_changes.load(SeqCst)
+    }
+
+    /// The cluster's. It is known once a read has been answered.
+    #[doc(hidden)]
+    pub fn format(&self) -> Option<Format> {
+        *self.learnt.format.lock()
+    }
+
+    /// A clone for the requests of another program, which has told this Unix time.
+    #[doc(hidden)]
+    pub fn dated(&self, date_ms: Option<u64>) -> Self {
+        Self {
+            date_ms,
+            ..self.clone()
+        }
     }
 
     /// A warning, for a program that shows no log.
@@ -217,20 +239,10 @@ impl Client {
 
     /// Any write. It is applied at most once, however often the client has to retry it.
     pub async fn write(&self, write: Write) -> Result<Written, Error> {
-        self.write_dated(write, None).await
-    }
-
-    /// For a write that another program first tried at this Unix time.
-    #[doc(hidden)]
-    pub async fn write_dated(&self, write: Write, dated_ms: Option<u64>) -> Result<Written, Error> {
         write.check()?;
         let is_of_key = matches!(write.action, Action::Key(_));
         self.writes.fetch_add(1, Relaxed);
-        let mut operation = Operation::write(write);
-        if let Operation::Write(write) = &mut operation {
-            write.dated_ms = dated_ms;
-        }
-        let answer = self.call(operation).await;
+        let answer = self.call(Operation::write(write)).await;
         if (answer.as_ref()).is_err_and(|it| it.code != Code::OutcomeUnknown) {
             self.writes.fetch_sub(1, Relaxed);
         }
@@ -340,7 +352,8 @@ impl Client {
             Box::pin(self.session.logged_in()).await?;
         }
         let (caller, answer) = oneshot::channel();
-        let sent = self.commands.send(Command::call(operation, caller)).await;
+        let call = Command::Call(operation, caller, self.date_ms, Instant::now());
+        let sent = self.commands.send(call).await;
         sent.map_err(|_| stopped(Code::Unavailable))?;
         let answer = answer.await.map_err(|_| stopped(if_lost))?;
         (answer.inspect_err(|error| self.session.doubt(error)))

@@ -38,7 +38,7 @@ pub use client::{Client, patiently};
 pub use config::Config;
 pub use kedge_core::{
     derive::DeriveRequest,
-    error::Code,
+    error::{Code, Reason},
     frames::{Change, Listed, Page, Which},
     generations::NEWEST,
     log::Settings,

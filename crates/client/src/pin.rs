@@ -101,7 +101,7 @@ impl Asker {
             waiting.extend(std::iter::from_fn(|| commands.try_recv().ok()));
             let is_over = |it: &mut Command| matches!(it, Command::Call(.., since) if error.code == Code::Forbidden || since.elapsed() >= patience);
             for command in waiting.extract_if(.., is_over) {
-                if let Command::Call(_, caller, _) = command {
+                if let Command::Call(_, caller, ..) = command {
                     _ = caller.send(Err(error.clone()));
                 }
             }

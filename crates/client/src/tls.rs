@@ -8,6 +8,7 @@ use std::{
 
 use kedge_core::{
     check_handshake_signatures,
+    format::Format,
     hello::pin_offer,
     ids::{ClusterId, Hash, PublicKey},
     lease::Roster,
@@ -42,6 +43,8 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 #[derive(Debug)]
 pub struct Trust {
     pub(crate) cluster: ClusterId,
+    /// That at which the cluster began.
+    pub(crate) first_format: Format,
     /// Signs leases, the beacon's word and the petition key.
     pub(crate) registry: PublicKey,
     /// The same, if it is a later root's.
@@ -66,6 +69,7 @@ impl Trust {
         let signer = later.and_then(kedge_core::roots::signer_in);
         Ok(Arc::new(Self {
             cluster: root.cluster(),
+            first_format: root.charter.format,
             // † With the first root and a revoked node's keys, anyone could vouch for that node.
             registry: signer.unwrap_or(root.registry),
             signer,

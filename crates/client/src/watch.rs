@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::{sync::mpsc, time::Instant};
 
 use crate::{
-    Client, Code, Error,
+    Client, Code, Error, Reason,
     answers::Changes,
     driver::{Answer, Operation},
 };
@@ -96,7 +96,7 @@ impl Watch {
             match self.next().await {
                 Err(error) if matches!(error.code, Code::Unavailable | Code::Overloaded) => {
                     tracing::warn!("a watch waits for the cluster: {error}");
-                    tokio::time::sleep(WATCH_HEARTBEAT).await;
+                    tokio::time::sleep(error.retry_after().unwrap_or(WATCH_HEARTBEAT)).await;
                 }
                 next => return next,
             }
@@ -132,7 +132,7 @@ impl Watch {
 
     /// After a new mapping a node refuses the older connections, and says to make another.
     fn may_pass(&self, refusal: &Error) -> bool {
-        self.client.session.logs_in() || refusal.message.contains("; connect again")
+        self.client.session.logs_in() || refusal.reason == Some(Reason::Reconnect)
     }
 
     async fn resume(&mut self) -> Result<(), Error> {

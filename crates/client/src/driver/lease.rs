@@ -6,6 +6,7 @@ use kedge_core::{
     beacon::Vouched,
     branches::{LEAPS, Seen, are_near},
     error::Code,
+    format::Format,
     frames::{Reply, Request, RosterUpdate},
     lease::{LEASE_LIFETIME, LEASE_RENEWAL, Lease, LeaseTerms, Roster},
     log::ERA_SHIFT,
@@ -29,6 +30,8 @@ const RETRY: Duration = Duration::from_millis(500);
 pub(super) struct Leaseholder {
     trust: Arc<Trust>,
     held: Option<Held>,
+    /// The cluster's, as a member last said with a lease. Before that, it is known only if the cluster began at the newest.
+    pub format: Option<Format>,
     /// Stands in for the first lease.
     vouched: Option<(Vouched, Duration)>,
     good: bool,
@@ -54,6 +57,7 @@ struct Held {
 impl Leaseholder {
     pub fn new(trust: Arc<Trust>, now: Instant) -> Self {
         Self {
+            format: Some(trust.first_format).filter(|it| *it >= Format::NEWEST),
             trust,
             held: None,
             vouched: None,
@@ -257,7 +261,7 @@ impl Place {
 
 fn version_in(reply: &Reply<'_>) -> Option<u64> {
     match reply {
-        Reply::Secret { version, .. } => Some(*version),
+        Reply::Secret { version, .. } | Reply::Reached(version) => Some(*version),
         Reply::Page(page) | Reply::Found(Found::Names(page)) => Some(page.version),
         Reply::Found(Found::Secrets(secrets)) => Some(secrets.version),
         Reply::Found(Found::History(history)) => history.as_ref().map(|it| it.version),

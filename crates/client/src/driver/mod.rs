@@ -26,8 +26,9 @@ use std::{
 };
 
 pub(crate) use connection::{connect, explain};
-use kedge_core::lease::LEASE_LIFETIME;
+use kedge_core::{format::Format, lease::LEASE_LIFETIME};
 pub(crate) use operation::{Answer, Derive, Operation};
+use parking_lot::Mutex;
 pub(crate) use pool::replicas_among;
 use rustc_hash::FxHashMap;
 use tokio::{
@@ -50,15 +51,23 @@ const MAX_CALLS: usize = 16_384;
 const BURST: usize = 512;
 
 pub(crate) enum Command {
-    Call(Operation, Caller, Instant),
+    /// With [`Call::date_ms`], and when it was made.
+    Call(Operation, Caller, Option<u64>, Instant),
     Credential(Credential),
-    /// Where to count the answers that are for another app than the one before.
-    CountAppChanges(Arc<AtomicU64>),
+    Share(Arc<Learnt>),
+}
+
+/// What the driver shares with a client's handles. It changes before the answer that shows the change.
+#[derive(Default)]
+pub(crate) struct Learnt {
+    /// How many answers were for another app than the one before.
+    pub app_changes: AtomicU64,
+    pub format: Mutex<Option<Format>>,
 }
 
 impl Command {
     pub fn call(operation: Operation, caller: oneshot::Sender<Result<Answer, Error>>) -> Self {
-        Self::Call(operation, caller, Instant::now())
+        Self::Call(operation, caller, None, Instant::now())
     }
 }
 
@@ -82,7 +91,7 @@ pub(crate) fn start(config: Config, commands: mpsc::Receiver<Command>) {
         calls: FxHashMap::default(),
         watches: FxHashMap::default(),
         app: None,
-        app_changes: Arc::default(),
+        learnt: Arc::default(),
         last_id: 0,
         renewal: 0,
         next_call: None,
@@ -108,7 +117,7 @@ struct Driver {
     watches: FxHashMap<(LinkId, u64), mpsc::Sender<Result<Changes, Error>>>,
     /// Of the last answer.
     app: Option<Arc<str>>,
-    app_changes: Arc<AtomicU64>,
+    learnt: Arc<Learnt>,
     last_id: u64,
     /// The id of the last call for a lease.
     renewal: u64,
@@ -140,9 +149,10 @@ impl Driver {
         self.lease.check();
         for command in burst.drain(..) {
             match command {
-                Command::Call(operation, caller, at) => {
+                Command::Call(operation, caller, date_ms, at) => {
                     let deadline = at + self.timeout;
-                    let call = Call::new(operation, Some(caller), now, deadline);
+                    let mut call = Call::new(operation, Some(caller), now, deadline);
+                    call.date_ms = date_ms;
                     self.start(call, now);
                     if !self.lease.is_good() {
                         self.pool.held_back_at = now;
@@ -152,7 +162,10 @@ impl Driver {
                     self.pool.set_credential(&credential, now);
                     self.lease.retry_now(now);
                 }
-                Command::CountAppChanges(count) => self.app_changes = count,
+                Command::Share(learnt) => {
+                    *learnt.format.lock() = self.lease.format;
+                    self.learnt = learnt;
+                }
             }
         }
         if self.pool.held_back_at == now

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kedge_core::{
     derive::DeriveRequest,
+    format::Format,
     frames::{Reply, Request, Which},
     ids::NodeId,
     query::{Found, Query},
@@ -48,8 +49,6 @@ pub(crate) enum Operation {
 pub(crate) struct Identified {
     /// Made at the first attempt, and the same for all.
     pub id: Option<WriteId>,
-    /// When its author first tried it, if that was another program.
-    pub dated_ms: Option<u64>,
     write: Write,
 }
 
@@ -101,11 +100,7 @@ impl Derive {
 
 impl Operation {
     pub fn write(write: Write) -> Self {
-        Self::Write(Box::new(Identified {
-            id: None,
-            dated_ms: None,
-            write,
-        }))
+        Self::Write(Box::new(Identified { id: None, write }))
     }
 
     pub(super) fn pace(&self) -> Pace {
@@ -120,8 +115,29 @@ impl Operation {
         }
     }
 
-    pub(super) fn request(&mut self, link: &mut Link, lease: &mut Leaseholder) -> Request<'_> {
+    pub(super) fn may_go_under(&self, lease: &Leaseholder) -> bool {
         match self {
+            Self::Lease => true,
+            // † The beacon does not name the format, which decides whether nodes take a date.
+            _ if lease.format.is_none() && self.is_dated() => false,
+            _ => lease.is_good(),
+        }
+    }
+
+    /// Whether it is a read whose answer may turn on a lifetime.
+    fn is_dated(&self) -> bool {
+        self.pace() == Pace::Read && !matches!(self, Self::Watch { .. })
+    }
+
+    /// It tells `date_ms`, or else this machine's time.
+    pub(super) fn request(
+        &mut self,
+        link: &mut Link,
+        lease: &mut Leaseholder,
+        date_ms: Option<u64>,
+    ) -> Request<'_> {
+        let tells_time = self.is_dated() && lease.format >= Some(Format::V5);
+        let request = match self {
             Self::Derive(derive) => Request::Derive(derive.request()),
             Self::Batch(batch) => Request::Batch(batch.iter().map(Derive::request).collect()),
             Self::Get { name, which } => Request::Get {
@@ -139,8 +155,7 @@ impl Operation {
             },
             Self::Write(write) => Request::Write {
                 id: *write.id.get_or_insert_with(|| {
-                    let clock_ms =
-                        unix_ms().map(|now| write.dated_ms.map_or(now, |it| it.min(now)));
+                    let clock_ms = unix_ms().map(|now| date_ms.map_or(now, |it| it.min(now)));
                     random(|mut rng| WriteId::new(lease.height(), clock_ms, &mut rng))
                 }),
                 write: write.write.clone(),
@@ -158,6 +173,11 @@ impl Operation {
             Self::Status => Request::Status,
             Self::Ping => Request::Ping,
             Self::Lease => lease.request(link),
+        };
+        // † Without the client's time, the servers' clocks alone would decide a lifetime.
+        match tells_time.then(|| date_ms.or_else(unix_ms)).flatten() {
+            Some(clock_ms) => request.dated(|| clock_ms),
+            None => request,
         }
     }
 

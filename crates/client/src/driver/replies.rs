@@ -8,8 +8,8 @@ use std::{
 };
 
 use kedge_core::{
-    error::Code,
-    frames::{self, Change, LEASE_IS_STALE, Reply, ReplyFrame, Request},
+    error::{Code, Reason},
+    frames::{self, Change, Reply, ReplyFrame, Request},
     write::Outcome,
 };
 use tokio::{sync::mpsc, time::Instant};
@@ -83,7 +83,7 @@ impl Driver {
             match frames::decode(&inbox[done..]) {
                 Ok(Some((frame, length))) => {
                     done += length;
-                    self.handle(index, frame, now);
+                    self.handle(index, ReplyFrame::normalized(frame), now);
                 }
                 Ok(None) => break,
                 Err(error) => self.reject(index, &error.to_string()),
@@ -104,9 +104,9 @@ impl Driver {
         }
         if !matches!(reply, Reply::Error(_) | Reply::Pong) && link.app != self.app {
             self.app.clone_from(&link.app);
-            self.app_changes.fetch_add(1, SeqCst);
+            self.learnt.app_changes.fetch_add(1, SeqCst);
         }
-        let refused = matches!(&reply, Reply::Error(error) if is_refusal(error.code));
+        let refused = matches!(&reply, Reply::Error(error) if is_refusal(error));
         link.replied(id, !refused, now);
         if matches!(reply, Reply::Written(_)) {
             link.wrote = Some(now);
@@ -117,7 +117,8 @@ impl Driver {
         if member.is_some() {
             self.lease.note(&reply);
         }
-        let is_stale = matches!(&reply, Reply::Error(error) if error.message == LEASE_IS_STALE);
+        let is_stale =
+            matches!(&reply, Reply::Error(error) if error.reason == Some(Reason::StaleLease));
         if is_stale && member.is_some() {
             self.lease.on_new_branch(now);
         }
@@ -198,20 +199,33 @@ impl Driver {
     fn handle_lease(&mut self, index: usize, id: u64, reply: Reply<'_>, now: Instant) {
         let link = self.pool.links[index].id;
         let accepted = match reply {
-            Reply::Lease { lease, roster } => self.lease.accept(link, &lease, &roster, now),
+            Reply::Leased {
+                lease,
+                roster,
+                format,
+            } => {
+                let roster = self.lease.accept(link, &lease, &roster, now);
+                roster.map(|roster| roster.map(|it| (it, format)))
+            }
             Reply::Error(error) => Err(error.into()),
             _ => return self.reject(index, "its reply does not fit the request"),
         };
         match accepted {
             Ok(None) => {
-                self.finish(id, Err(Error::new(Code::Unavailable, LEASE_IS_STALE)), now);
+                self.finish(id, Err(kedge_core::error::Error::stale_lease().into()), now);
                 self.lease.on_new_branch(now);
             }
-            Ok(Some(roster)) => {
+            Ok(Some((roster, format))) => {
                 if let Some(call) = self.calls.get_mut(&id) {
                     call.won(link, &mut self.pool, now);
                 }
                 self.pool.set_roster(roster, now);
+                // † The registry signs the lease but not the format, so only a member's word counts.
+                match self.pool.links[index].member {
+                    Some(_) => self.lease.format = Some(format),
+                    None => self.lease.retry_now(now),
+                }
+                *self.learnt.format.lock() = self.lease.format;
                 self.finish(id, Ok(Answer::Nothing), now);
             }
             Err(error) => {
@@ -330,9 +344,10 @@ impl Driver {
 }
 
 /// Whether the node declined to answer, as opposed to answering "no".
-fn is_refusal(code: Code) -> bool {
-    matches!(
-        code,
+fn is_refusal(error: &kedge_core::error::Error) -> bool {
+    let declines = matches!(
+        error.code,
         Code::Unavailable | Code::OutcomeUnknown | Code::Overloaded
-    )
+    );
+    declines && error.reason != Some(Reason::ClocksDisagree)
 }

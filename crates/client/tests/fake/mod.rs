@@ -2,6 +2,7 @@
 
 mod beacon;
 mod node;
+mod script;
 
 use std::{
     collections::HashMap,
@@ -24,6 +25,8 @@ use rcgen::{
     BasicConstraints, Certificate, CertificateParams, CertifiedIssuer, IsCa, KeyPair,
     PKCS_ECDSA_P256_SHA256, PublicKeyData,
 };
+#[allow(unused_imports)]
+pub use script::{Script, Step};
 use tokio::net::TcpListener;
 
 pub struct Cluster {
@@ -35,6 +38,9 @@ pub struct Cluster {
 
 /// What the registry and the data log would hold.
 pub struct State {
+    pub format: Format,
+    /// It comes before any node's mood.
+    pub script: Script,
     pub epoch: u64,
     pub height: u64,
     /// The highest version that a client may have seen, if the registry has gone back.
@@ -52,6 +58,10 @@ pub struct State {
 impl Cluster {
     /// One node in each of these regions.
     pub async fn start(regions: &[&str]) -> Self {
+        Self::begun_at(Format::NEWEST, regions).await
+    }
+
+    pub async fn begun_at(format: Format, regions: &[&str]) -> Self {
         let mut params = CertificateParams::default();
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         // For a client that takes this for a later root's CA. No node has that root's signature.
@@ -63,9 +73,11 @@ impl Cluster {
             registry: registry.public(),
             node_ca: ca.der().to_vec(),
             client_ca: ca.der().to_vec(),
-            ..TrustRoot::empty(Format::NEWEST)
+            ..TrustRoot::empty(format)
         };
         let state = State {
+            format: Format::NEWEST,
+            script: Script::default(),
             epoch: 1,
             height: 10,
             forgot_after: None,

@@ -2,10 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use kedge_client::{Change, Code};
+use kedge_client::{Change, Code, Reason};
 use kedge_core::{
     crypto::{SecretKey, SigningKey},
     error::Error,
+    format::Format,
     frames::{self, Reply, ReplyFrame, Request, RequestFrame, RosterUpdate},
     hello::{Hello, Need},
     ids::{ClusterId, Nonce},
@@ -27,7 +28,7 @@ use tokio::{
 };
 use tokio_rustls::LazyConfigAcceptor;
 
-use super::{Cluster, State};
+use super::{Cluster, State, Step};
 
 const TICK: Duration = Duration::from_millis(20);
 
@@ -55,6 +56,8 @@ pub enum Mood {
     SignsItsOwnLeases,
     /// Pairs a real lease with a roster of itself alone.
     ForgesRoster,
+    /// With its leases, whatever the cluster's is.
+    NamesFormat(Format),
     ShortKeys,
     /// Remembers no changes, and names the first node as the oldest.
     Young,
@@ -75,6 +78,8 @@ pub struct Node {
 pub struct Seen {
     /// All but leases and pings.
     pub requests: usize,
+    /// The time that the last of those told, if it was a read.
+    pub clock_ms: Option<u64>,
     pub leases: usize,
     pub dials: usize,
     pub turned_away: usize,
@@ -198,6 +203,12 @@ impl Node {
             if !*self.holds_derives.lock() {
                 output.append(&mut held);
             }
+            if self.state.lock().script.is_new() {
+                for (id, _) in watches.drain(..) {
+                    let reply = Reply::Error(Error::new(Code::Unavailable, "as told"));
+                    frames::encode(&ReplyFrame { id, reply }, &mut output);
+                }
+            }
             for (id, told) in &mut watches {
                 let mut left = self.watch_replies.lock();
                 let Some(fewer) = left.checked_sub(1) else {
@@ -230,16 +241,51 @@ impl Node {
 
     fn answer(
         &self,
-        frame: RequestFrame<'_>,
+        mut frame: RequestFrame<'_>,
         mood: Mood,
         watches: &mut Watches,
         output: &mut Vec<u8>,
     ) -> Option<()> {
         let (mut state, id) = (self.state.lock(), frame.id);
+        let (request, clock_ms) = frame.request.undated();
+        frame.request = request;
+        // As release 0.4.0 does with what it can't decode.
+        if clock_ms.is_some() && state.format < Format::V5 {
+            return None;
+        }
+        let mut step = None;
         match frame.request {
             Request::Ping => {}
             Request::Lease { .. } => self.seen.lock().leases += 1,
-            _ => self.seen.lock().requests += 1,
+            Request::Cancel => self.seen.lock().requests += 1,
+            _ => {
+                let mut seen = self.seen.lock();
+                (seen.requests, seen.clock_ms) = (seen.requests + 1, clock_ms);
+                step = state.script.next();
+            }
+        }
+        let mut send = |reply: Reply<'_>, format| {
+            frames::encode(&ReplyFrame { id, reply }.for_client(format), output);
+            Some(())
+        };
+        match (step, &frame.request) {
+            (Some(Step::HangUp), _) => return None,
+            (Some(Step::Silence), _) => return Some(()),
+            (Some(Step::Fail(error)), _) if error.code == Code::VersionMismatch => {
+                let outcome = Outcome::VersionMismatch { current: None };
+                return send(Reply::Written(outcome), state.format);
+            }
+            (Some(Step::Fail(error)), _) => return send(Reply::Error(error), state.format),
+            (Some(Step::Serve), Request::Get { .. }) => {
+                return send(
+                    Reply::Secret {
+                        version: 1,
+                        value: b"value",
+                    },
+                    state.format,
+                );
+            }
+            _ => {}
         }
         if let Request::Query(Query::Use(uses)) = &frame.request {
             self.seen.lock().use_height = Some(uses.seen.0);
@@ -286,7 +332,7 @@ impl Node {
                     .then_some(Reply::Written(Outcome::Done { version }))?
             }
             (Request::Watch { .. }, Mood::Remapped) => {
-                Reply::Error(Error::new(Code::Forbidden, "as told; connect again"))
+                Reply::Error(Error::new(Code::Forbidden, "as told").because(Reason::Reconnect))
             }
             (Request::Watch { .. }, Mood::Young) => {
                 let reply = Reply::Directions(vec![state.roster.0[0].address.clone()]);
@@ -306,7 +352,7 @@ impl Node {
             }
             _ => Reply::Error(Error::new(Code::NotFound, "no secret has this name")),
         };
-        frames::encode(&ReplyFrame { id, reply }, output);
+        frames::encode(&ReplyFrame { id, reply }.for_client(state.format), output);
         Some(())
     }
 
@@ -333,6 +379,13 @@ impl Node {
             Mood::ForgesRoster => Roster(vec![self.entry.clone()]),
             _ => state.roster.clone(),
         });
-        Reply::Lease { lease, roster }
+        Reply::Leased {
+            lease,
+            roster,
+            format: match mood {
+                Mood::NamesFormat(format) => format,
+                _ => state.format,
+            },
+        }
     }
 }

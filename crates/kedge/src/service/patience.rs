@@ -3,7 +3,7 @@
 use std::{cell::Cell, pin::pin, time::Duration};
 
 use futures_util::{Stream, StreamExt as _};
-use kedge_client::{Code, Error};
+use kedge_client::{Code, Error, Reason};
 use tokio::time::Instant;
 
 /// How often another writer may get in between a read and the write that rests on it.
@@ -87,7 +87,11 @@ impl Patience {
             }
             let may_pass =
                 asked.is_some() || matches!(error.code, Code::Unavailable | Code::OutcomeUnknown);
-            if !may_pass || error.is_lost_value() || self.hopeful_at.get().elapsed() > PERSISTENCE {
+            let needs_admin = matches!(
+                error.reason,
+                Some(Reason::LostValue | Reason::ClocksDisagree)
+            );
+            if !may_pass || needs_admin || self.hopeful_at.get().elapsed() > PERSISTENCE {
                 break error;
             }
             tokio::time::sleep(pause).await;

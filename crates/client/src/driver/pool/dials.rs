@@ -210,11 +210,7 @@ impl Pool {
         }
         budget.set(budget.balance_at(now) - 1.0, now);
         let offered = (need != Need::Spare && self.atlas.is_blank()).then(Challenge::new);
-        let hello = Hello {
-            nonce: offered.map(|offered| offered.nonce),
-            need: Some(need),
-            reads_hints: true,
-        };
+        let hello = Hello::new(offered.map(|offered| offered.nonce), need);
         let future = Connection::dial(address.clone(), self.source, tls.clone(), hello);
         self.dials.push(Dial {
             address,
