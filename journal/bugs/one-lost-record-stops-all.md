@@ -20,7 +20,7 @@ could otherwise turn a whole older state into a broken one. Writing all of a che
 
 **The first fix had two gaps,** which another model tester found. The last frame lay on one sector with its own sum, so a sector of padding now parts them. And a node that mended its checkpoint at a start
 wrote the new one before it knew the format, without sums. It now goes by the old one, and the raise asks for a new checkpoint. `a_small_checkpoint_outlasts_a_damaged_sector_wherever_it_ends` and
-`a_checkpoint_gets_its_sums_at_the_raise_and_keeps_them_when_it_is_mended` show them.
+`a_checkpoint_keeps_its_sums_when_it_is_mended` show them.
 
 **What is left.** Damage that takes every copy, on every disk, still stops reads and writes until a backup is restored: `known_issue_damage_to_every_copy_of_a_record_on_every_disk_stops_all_writes`. Records of
 the last half second are in the log once. So are those of a flood of over about 25,000 keys a second or 8,192 at once, until a checkpoint. A short flood used to bring none on, and now asks for one when it ends, at most

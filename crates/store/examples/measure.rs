@@ -47,7 +47,7 @@ const BLOCK_WRITES: usize = 256;
 const TICK: Duration = Duration::from_millis(100);
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let usage = "usage: measure fill|some|open|read|copy|compare|replay FOLDER SECRETS VALUE_BYTES";
+    let usage = "usage: measure fill|some|open|read|copy|replay FOLDER SECRETS VALUE_BYTES";
     let [stage, folder, secrets, value_bytes] =
         <[String; 4]>::try_from(std::env::args().skip(1).collect::<Vec<_>>()).map_err(|_| usage)?;
     let (folder, secrets) = (Path::new(&folder), secrets.parse()?);
@@ -58,7 +58,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         "some" => write(&mut node, secrets, secrets / 50),
         "open" => {}
         "read" => read(&node, secrets),
-        way @ ("copy" | "compare" | "replay") => {
+        way @ ("copy" | "replay") => {
             copy(&mut node, Node::open(&folder.join("copy"))?, secrets, way)
         }
         _ => return Err(usage.into()),
@@ -129,9 +129,6 @@ fn read(node: &Node, secrets: u32) {
 
 /// Copies everything, then catches up after missing more and more writes.
 fn copy(source: &mut Node, mut node: Node, secrets: u32, way: &str) {
-    if way != "compare" {
-        node.store.allow_spans();
-    }
     for missed in [0, 1, 100, 10_000, 130_000] {
         let keys = Vec::from_iter((0..missed).map(|_| rand::rng().random_range(0..secrets)));
         for keys in keys.chunks(6) {

@@ -64,8 +64,6 @@ impl Pieces {
             return;
         };
         let store = &mut ledger.store;
-        store.allow_spans();
-        store.allow_twin_frames();
         while self.unpacking < MAX_UNPACKING
             && let Some(at) = (self.early.iter()).position(|(_, it)| it.head().height <= height)
         {

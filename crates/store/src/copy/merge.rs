@@ -202,7 +202,7 @@ impl Store {
         comparison.total = comparison.total.max(total);
         differing.reverse();
         // Joiners begin at different keys, so that each soon has something for the others.
-        if self.copy.may_span && question.start.is_empty() && question.end == END {
+        if question.start.is_empty() && question.end == END {
             let turn = self.copy.next_id.checked_rem(differing.len() as u64);
             differing.rotate_left(turn.unwrap_or(0) as usize);
         }
@@ -255,7 +255,7 @@ impl Store {
         let batch = self.shared.tuning.batch_items as u64;
         let list = theirs <= batch && ours * 2 < theirs;
         // A few records are not worth leaves of their own.
-        if !self.copy.may_span || theirs < batch / 16 {
+        if theirs < batch / 16 {
             (list, None)
         } else if ours * WHOLE_FACTOR < theirs {
             (list, (theirs <= batch).then_some(0))

@@ -40,8 +40,8 @@ const FAN_OUT: usize = 16;
 /// Comparing the parts of one range takes as long as taking in this many records.
 const SPLIT_COST: usize = 128;
 const FEW_VALUES: u64 = 64;
-/// The comparison's share of the progress, in thousandths, without spans and with them.
-const RECORDS_SHARE: [u64; 2] = [100, 950];
+/// The comparison's share of the progress, in thousandths. Its spans bring nearly all values too.
+const RECORDS_SHARE: u64 = 990;
 
 #[derive(Default)]
 pub(crate) struct Copy {
@@ -63,8 +63,6 @@ pub(crate) struct Copy {
     /// Whether a peer has given some of what is now lacking.
     pub is_fed: bool,
     pub copied_bytes: u64,
-    /// Whether peers know spans.
-    may_span: bool,
     /// The highest version in the last state whose records were all here.
     verified_version: u64,
     /// Segments for loose values: those that wait for the next job, and those that jobs have.
@@ -112,7 +110,6 @@ impl Copy {
     fn reset(&mut self) {
         *self = Self {
             copied_bytes: self.copied_bytes,
-            may_span: self.may_span,
             verified_version: self.verified_version,
             lent: std::mem::take(&mut self.lent),
             ..Self::new(self.next_id)
@@ -134,11 +131,6 @@ impl Copy {
 }
 
 impl Store {
-    /// For a cluster at format 2. Release 0.1.0 can read neither the questions nor what they leave on disk.
-    pub fn allow_spans(&mut self) {
-        self.copy.may_span = true;
-    }
-
     /// The next thing to ask of any peer. Each request must come back, through [`Self::merge`] or
     /// [`Self::copy_failed`]. Cheap when there is nothing to ask.
     pub fn next_copy_request(&mut self) -> Option<CopyRequest> {
@@ -189,7 +181,7 @@ impl Store {
         let share_done = |left: u64, all: u64, share: u64| {
             all.saturating_sub(left).saturating_mul(share) / all.max(1)
         };
-        let first = RECORDS_SHARE[usize::from(self.copy.may_span)];
+        let first = RECORDS_SHARE;
         if let Some(comparison) = &self.copy.comparison {
             let counts = comparison.open.iter().map(|question| &question.count);
             let left = counts

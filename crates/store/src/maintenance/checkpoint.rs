@@ -27,8 +27,6 @@ pub(crate) struct Checkpoints {
     sound_from: u64,
     /// A new checkpoint would leave behind the damage that the open found, a doubt that has ended, or a segment whose turn has come.
     is_wanted: bool,
-    /// Whether the newest has twins and sums, or soon will.
-    has_twins: bool,
 }
 
 struct Pending {
@@ -39,11 +37,10 @@ struct Pending {
 }
 
 impl Checkpoints {
-    pub fn new(committed: Option<Arc<DataFile>>, is_wanted: bool, has_twins: bool) -> Self {
+    pub fn new(committed: Option<Arc<DataFile>>, is_wanted: bool) -> Self {
         Self {
             committed,
             is_wanted,
-            has_twins,
             ..Self::default()
         }
     }
@@ -76,13 +73,6 @@ impl Checkpoints {
 }
 
 impl Store {
-    /// For a cluster at format 4. Earlier releases would load a checkpoint's repeated frames twice.
-    pub fn allow_twin_frames(&mut self) {
-        let it = &mut self.maintenance.checkpoints;
-        let has_one = it.committed.is_some() || it.pending.is_some();
-        it.is_wanted |= !std::mem::replace(&mut it.has_twins, true) && has_one;
-    }
-
     /// What is on disk would no longer bring this state back, so it is saved anew.
     pub(crate) fn rewrite(&mut self) {
         self.maintenance.checkpoints.sound_from = self.start_checkpoint();
@@ -96,11 +86,7 @@ impl Store {
         match &pending.draft {
             None => {
                 let file = self.log.new_file(Kind::Checkpoint, pending.order);
-                Some(Task::WriteCheckpoint(
-                    Arc::new(file),
-                    pending.start.clone(),
-                    self.maintenance.checkpoints.has_twins,
-                ))
+                Some(Task::WriteCheckpoint(Arc::new(file), pending.start.clone()))
             }
             // The draft has some of the writes made while it was written, so it needs all of them.
             Some((file, position)) => self

@@ -32,7 +32,7 @@ pub(super) struct Recovered {
     pub is_clean: bool,
     /// Whether something that follows the applied header could not be read.
     pub ends_unread: bool,
-    /// Whether the checkpoint has, and so the cluster is at format 4.
+    /// Checkpoints from before format 4 have none.
     pub has_sums: bool,
 }
 

@@ -185,7 +185,6 @@ fn a_burst_that_is_too_large_for_an_echo_is_soon_in_a_checkpoint() {
 
 fn outlasts_damage_to_its_checkpoint(truth: Truth, bytes: usize, step: usize) {
     let mut node = Node::new(1);
-    node.store.allow_twin_frames();
     node.follow(&truth);
     node.settle();
     let (name, whole) = (node.files("index").remove(0), (*node.disk).clone());
@@ -336,17 +335,15 @@ fn a_small_checkpoint_outlasts_a_damaged_sector_wherever_it_ends() {
 }
 
 #[test]
-fn a_checkpoint_gets_its_sums_at_the_raise_and_keeps_them_when_it_is_mended() {
+fn a_checkpoint_keeps_its_sums_when_it_is_mended() {
     let (truth, mut node) = (history(60, 8), Node::new(1));
     node.follow(&truth);
     node.settle();
-    node.store.allow_twin_frames();
     for _ in 0..3 {
         node.settle();
         let name = node.files("index").remove(0);
         let size = node.disk.contents()[&name].len() as u64;
         node.disk.corrupt(&name, size / 3);
-        // It mends the checkpoint before it hears of the cluster's format.
         node.reopen();
         node.assert_holds(&truth);
     }

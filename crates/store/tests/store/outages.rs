@@ -44,7 +44,6 @@ fn values_that_could_not_be_read_are_found_again_without_a_peer() {
 fn values_that_came_in_spans_are_found_again_too() {
     let truth = history(600, 1);
     let mut node = Node::new(2);
-    node.store.allow_spans();
     node.store.begin_copy(&truth.header);
     node.copy_from(&Node::with(1, &truth));
     node.disk.set_bad_reads(Some(BadReads::Fail));
@@ -117,7 +116,6 @@ fn a_span_that_lacks_a_value_does_not_cost_the_one_that_is_here() {
     truth.block(&puts(10..200));
     source.follow(&truth);
     assert_eq!(source.store.missing_values(), 1);
-    node.store.allow_spans();
     node.store.begin_copy(&truth.header);
     while let Some(request) = node.store.next_copy_request() {
         let (reply, _) = source.answer(&request).unwrap();
@@ -257,7 +255,6 @@ fn a_start_knows_of_a_loss_although_the_first_of_many_lost_values_are_deleted() 
         truth.block(&[Write::Put(*n, 5000)]);
     }
     node.follow(&truth);
-    node.store.allow_twin_frames();
     node.settle();
     for name in node.files("log") {
         let is_hit = |log: &mut Vec<u8>| {
@@ -296,7 +293,6 @@ fn a_disk_of_the_documented_size_is_mended_when_all_its_values_are_damaged() {
         let (source, mut node) = (Node::with(1, &truth), Node::with(2, &truth));
         let size = node.disk.used_bytes() * 8 / 5;
         node.disk.set_size(size);
-        node.store.allow_twin_frames();
         node.settle();
         for name in node.files("log") {
             (node.disk).edit(&name, |log| {

@@ -29,7 +29,6 @@ enum Step {
     Unpack,
     /// An empty disk, and a jump to the head.
     Wipe,
-    AllowSpans,
     Kill,
     LosePower(u64),
     Full(bool),
@@ -73,7 +72,6 @@ fn honest_step() -> impl Strategy<Value = Step> {
         30 => prop::bool::weighted(0.1).prop_map(|fails| Step::Merge { fails }),
         30 => Just(Step::Unpack),
         1 => Just(Step::Wipe),
-        6 => Just(Step::AllowSpans),
         1 => Just(Step::Kill),
         2 => any::<u64>().prop_map(Step::LosePower),
         2 => prop::bool::weighted(0.2).prop_map(Step::Full),
@@ -245,7 +243,6 @@ impl World {
                 }
                 (self.jobs.unpacked).extend(self.jobs.unpacking.pop_front().map(UnpackJob::run));
             }
-            Step::AllowSpans => store.allow_spans(),
             Step::Wipe => {
                 (self.node.disk, self.snapshot) = (MemDisk::new(), MemDisk::default());
                 self.promised = Promise::default();

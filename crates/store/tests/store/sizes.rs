@@ -11,7 +11,6 @@ fn copy(truth: &Truth) -> usize {
     let [mut source, mut node] = [1, 2].map(|id| Node::tuned(id, Tuning::default()));
     source.follow(truth);
     source.sync();
-    node.store.allow_spans();
     node.store.begin_copy(&truth.header);
     let mut largest = 0;
     for _ in 0..1000 {

@@ -120,7 +120,6 @@ fn a_copy_of_quite_other_data_fits_a_disk_of_the_documented_size() {
         truth.block(&[Write::Delete(n), write]);
     }
     let source = Node::with(1, &truth);
-    node.store.allow_spans();
     node.store.begin_copy(&truth.header);
     for _ in 0..5000 {
         if let Some(request) = node.store.next_copy_request() {
@@ -168,7 +167,6 @@ fn jumped_on_a_small_disk(count: u32, len: usize) -> (Node, Node, Truth, u64) {
     node.disk.set_size(size);
     node.settle();
     overwrite(&mut truth, 0..count);
-    node.store.allow_spans();
     node.store.begin_copy(&truth.header);
     (node, Node::with(1, &truth), truth, size)
 }
@@ -266,7 +264,6 @@ fn values_that_are_found_again_on_a_full_disk_keep_their_files() {
 fn what_a_copy_could_not_write_is_collected() {
     let truth = history(100, 1);
     let (source, mut node) = (Node::with(1, &truth), Node::new(2));
-    node.store.allow_spans();
     node.store.begin_copy(&truth.header);
     while node.store.stats().copied_bytes == 0
         || node.disk.used_bytes() == node.store.stats().disk_bytes

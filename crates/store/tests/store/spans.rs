@@ -1,4 +1,4 @@
-//! Copies at format 2, whose records travel with their values.
+//! Copies whose records travel with their values.
 
 use kedge_core::wire;
 use kedge_store::Tuning;
@@ -7,7 +7,6 @@ use kedge_testkit::store::*;
 
 fn joiner(truth: &Truth) -> Node {
     let mut node = Node::new(2);
-    node.store.allow_spans();
     node.store.begin_copy(&truth.header);
     node
 }
@@ -16,11 +15,18 @@ fn joiner(truth: &Truth) -> Node {
 fn a_full_copy_sends_each_key_once_and_survives_a_crash() {
     let truth = history(4000, 2);
     let source = Node::with(1, &truth);
-    let mut old = Node::new(3);
-    old.store.begin_copy(&truth.header);
     let mut node = joiner(&truth);
-    let (sent, sent_before) = (node.copy_from(&source), old.copy_from(&source));
-    assert!(sent < sent_before * 4 / 5, "{sent} against {sent_before}");
+    while let Some(request) = node.store.next_copy_request() {
+        let (reply, _) = source.answer(&request).unwrap();
+        node.store.merge(request, reply);
+        let unsent = node.store.stats().damaged_records;
+        assert_eq!(unsent, 0, "their keys must travel again");
+    }
+    let sent = joiner(&truth).copy_from(&source) as u64;
+    let needed = source.store.stats().value_bytes
+        + 4000 * wire::encode(&source.store.record(&key(0))).len() as u64;
+    assert!(sent < needed, "{sent} against {needed}");
+    assert!(node.sync());
     node.crash();
     node.assert_holds(&truth);
     node.settle();
@@ -57,7 +63,6 @@ fn a_node_far_behind_takes_only_what_is_newer_in_few_rounds() {
     truth.block(&[Write::Delete(1)]);
     source.follow(&truth);
     node.sync();
-    node.store.allow_spans();
     node.store.begin_copy(&truth.header);
     let (mut sent, mut rounds) = (0, 0);
     while !node.store.is_whole() {
