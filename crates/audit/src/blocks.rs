@@ -70,14 +70,6 @@ impl Recorder {
             Some(Written::Records(section)) => WriteRecord::all(section).collect(),
             Some(Written::Unnamed(block)) => self.without_instances(block, owner),
         };
-        // The view may be older than the block.
-        if !matches!(block.writes, Some(Written::Records(_))) && !owner.has_format_2() {
-            for write in writes {
-                let event = Event::of_write(write.verb, write.name, Ok(write.version));
-                each(&record_of(&write, event));
-            }
-            return;
-        }
         let mut after = match last {
             Some((hash, version)) if hash == header.parent => {
                 version.max(header.version >> ERA_SHIFT << ERA_SHIFT)

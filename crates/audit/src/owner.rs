@@ -16,7 +16,6 @@ pub trait Owner: Send + Sync + 'static {
     /// For the registry.
     fn report(&self, head: AuditHead);
     fn time_ms(&self) -> u64;
-    fn has_format_2(&self) -> bool;
     fn app_names(&self) -> HashMap<AppId, AppName>;
     /// Given once, when the store has been opened: the applied blocks that it has, newest first.
     fn past_blocks(&self) -> Option<Box<dyn Iterator<Item = Block>>>;

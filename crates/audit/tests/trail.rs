@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kedge_audit::{Chain, Event, Folder, Owner, Problem, Record, Room, Trail, Writes};
+use kedge_audit::{Chain, Event, Folder, Owner, Problem, Record, Room, Subfolder, Trail, Writes};
 use kedge_core::{
     audit::{AuditHead, AuditKey, Verb, WriteRecord},
     crypto::SecretKey,
@@ -26,7 +26,6 @@ const ROOM: Room = Room {
 
 #[derive(Default)]
 struct Node {
-    is_at_format_1: bool,
     past: Mutex<Option<Vec<Block>>>,
     head: Arc<Mutex<Option<AuditHead>>>,
 }
@@ -46,10 +45,6 @@ impl Owner for Node {
 
     fn time_ms(&self) -> u64 {
         1
-    }
-
-    fn has_format_2(&self) -> bool {
-        !self.is_at_format_1
     }
 
     fn app_names(&self) -> HashMap<AppId, AppName> {
@@ -73,6 +68,10 @@ fn until(is_so: impl Fn() -> bool) {
         assert!(Instant::now() < deadline);
         std::thread::sleep(Duration::from_millis(10));
     }
+}
+
+fn start(folder: &TempDir, node: Node) -> Trail {
+    Trail::start(Subfolder::at(folder.path()).unwrap(), ROOM, node, 1).unwrap()
 }
 
 fn close(trail: &Trail, records: u64) {
@@ -152,7 +151,7 @@ fn a_flood_displaces_only_its_own_oldest_reads() {
         .join(format!("{NODE}-{}-0.audit", "07".repeat(16)));
     fs::write(&foreign, [9; 100]).unwrap();
     let head = node.head.clone();
-    let trail = Trail::start(folder.path().into(), ROOM, node, 1).unwrap();
+    let trail = start(&folder, node);
     let (log, name, rounds) = (trail.log(0), "n".repeat(500), 8);
     for time_ms in 0..rounds {
         let record = |app, event| Record {
@@ -209,7 +208,7 @@ fn a_boot_records_the_blocks_that_the_last_one_did_not() {
             past: Some(past.to_vec()).into(),
             ..Node::default()
         };
-        let trail = Trail::start(folder.path().into(), ROOM, node, 1).unwrap();
+        let trail = start(&folder, node);
         live.iter().for_each(|block| trail.applied(block));
         close(&trail, records);
     };
@@ -228,34 +227,15 @@ fn a_boot_records_the_blocks_that_the_last_one_did_not() {
 }
 
 #[test]
-fn at_format_1_a_block_gives_a_record_that_the_first_release_can_read() {
+fn a_stored_block_that_names_no_writer_gives_a_record_by_its_receipts() {
     let (folder, mut found) = (TempDir::new().unwrap(), Vec::new());
-    let node = Node {
-        is_at_format_1: true,
-        ..Node::default()
-    };
-    let trail = Trail::start(folder.path().into(), ROOM, node, 1).unwrap();
+    let trail = start(&folder, Node::default());
     trail.applied(&blocks(1, false)[0]);
     close(&trail, 1);
     read(&[folder.path()], &[], |record| {
-        let (name, version) = ("old", Ok(2));
-        found.push(record.app == "pay" && record.event == Event::Delete { name, version });
+        found.push(record.app == "pay" && record.write() == Some((Verb::Delete, "old", 2)));
     });
     assert_eq!(found, [true]);
-}
-
-#[test]
-fn a_blocks_own_records_are_copies_even_under_an_older_view() {
-    let (folder, mut copies) = (TempDir::new().unwrap(), Vec::new());
-    let node = Node {
-        is_at_format_1: true,
-        ..Node::default()
-    };
-    let trail = Trail::start(folder.path().into(), ROOM, node, 1).unwrap();
-    trail.applied(&blocks(1, true)[0]);
-    close(&trail, 1);
-    read(&[folder.path()], &[], |it| copies.push(it.is_copy()));
-    assert_eq!(copies, [true]);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The client port as a whole: starting its threads, feeding it the node's outputs, and draining it.
 
-use std::{io, num::NonZeroUsize, path::PathBuf, sync::Arc, thread, time::Duration};
+use std::{io, num::NonZeroUsize, sync::Arc, thread, time::Duration};
 
 use kedge_core::{
     limits::DEADLINE,
@@ -41,7 +41,7 @@ pub struct Setup {
     pub tls_key: Arc<dyn SigningKey>,
     pub threads: NonZeroUsize,
     /// The audit trail's folder.
-    pub audit: PathBuf,
+    pub audit: kedge_service::Subfolder,
     /// Must neither block nor drop. The port bounds what is outstanding.
     pub to_node: Box<dyn Fn(Request) + Send + Sync>,
 }

@@ -71,10 +71,6 @@ impl Owner for Audited {
         self.0.time_ms()
     }
 
-    fn has_format_2(&self) -> bool {
-        true
-    }
-
     fn app_names(&self) -> HashMap<AppId, AppName> {
         let standing = self.0.standing();
         let apps = standing

@@ -32,6 +32,7 @@ pub use client::{
     Answer, Answered, Client, Grant, LeaseRequest, Order, Request, Unread, Watch, Writing, refuges,
 };
 pub use host::{Host, ThisMachine};
+pub use kedge_audit::Subfolder;
 pub use lane::Lane;
 pub use metrics::Op;
 pub use rounds::Leasing;

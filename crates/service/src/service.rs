@@ -3,7 +3,6 @@
 use std::{
     collections::HashMap,
     io,
-    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -11,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_audit::{Room, Trail};
+use kedge_audit::{Room, Subfolder, Trail};
 use kedge_core::{
     ids::AppName,
     log::{Block, Header},
@@ -50,7 +49,7 @@ pub struct Setup {
     pub lanes: usize,
     pub connections: usize,
     /// The audit trail's folder. A simulator has none, since the trail runs on threads of its own.
-    pub audit: Option<PathBuf>,
+    pub audit: Option<Subfolder>,
     pub host: Arc<dyn Host>,
     /// Must neither block nor drop. The service bounds what is outstanding.
     pub to_node: Box<dyn Fn(Request) + Send + Sync>,

@@ -396,7 +396,7 @@ impl Port {
             listener,
             tls_key: own.key,
             threads: NonZeroUsize::MIN,
-            audit: audit.path().into(),
+            audit: kedge_service::Subfolder::at(audit.path()).unwrap(),
             to_node: Box::new(move |request| drop(to_node.send(request))),
         };
         let front = Front::start(setup, &mut Default::default()).unwrap();
