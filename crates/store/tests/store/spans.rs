@@ -14,7 +14,9 @@ fn joiner(truth: &Truth) -> Node {
 #[test]
 fn a_full_copy_sends_each_key_once_and_survives_a_crash() {
     let truth = history(4000, 2);
-    let source = Node::with(1, &truth);
+    let mut source = Node::with(1, &truth);
+    source.disk.set_size(1 << 30);
+    source.settle();
     let mut node = joiner(&truth);
     while let Some(request) = node.store.next_copy_request() {
         let (reply, _) = source.answer(&request).unwrap();
@@ -23,8 +25,8 @@ fn a_full_copy_sends_each_key_once_and_survives_a_crash() {
         assert_eq!(unsent, 0, "their keys must travel again");
     }
     let sent = joiner(&truth).copy_from(&source) as u64;
-    let needed = source.store.stats().value_bytes
-        + 4000 * wire::encode(&source.store.record(&key(0))).len() as u64;
+    // The source has each key once in its index, and each value once in its log.
+    let needed = source.store.space().unwrap().used;
     assert!(sent < needed, "{sent} against {needed}");
     assert!(node.sync());
     node.crash();
