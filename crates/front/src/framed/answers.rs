@@ -476,13 +476,7 @@ impl<'a> Answers<'a> {
                     let next = client.answer(service::Request::Changes(&mut watch), asked.call);
                     (Some(next.await), Some(watch))
                 }
-                Err(error) => (
-                    Some(Answered {
-                        result: Err(error),
-                        reached: None,
-                    }),
-                    None,
-                ),
+                Err(error) => (Some(error.into()), None),
             }
         };
         self.pending.push(Box::pin(async move {

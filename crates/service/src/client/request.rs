@@ -91,6 +91,15 @@ pub struct Answered {
     pub reached: Option<u64>,
 }
 
+impl From<Error> for Answered {
+    fn from(error: Error) -> Self {
+        Self {
+            result: Err(error),
+            reached: None,
+        }
+    }
+}
+
 impl<'a> Request<'a> {
     pub fn write(writing: Writing<'a>) -> Self {
         Self::Write(Some(Box::new(writing)))

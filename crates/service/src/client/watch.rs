@@ -129,6 +129,11 @@ impl Watch {
         Ok(watch)
     }
 
+    /// Whether its replies so far hold every change up to its last confirm.
+    pub fn has_caught_up(&self) -> bool {
+        !self.owes_heartbeat
+    }
+
     pub(super) fn prefix(&self) -> &str {
         &self.prefix
     }

@@ -71,7 +71,7 @@ impl Datagrams {
     }
 
     pub fn write(&mut self, frames: &[u8]) {
-        datagram::pack(frames).for_each(|message| self.send(&message));
+        datagram::pack_replies(frames).for_each(|message| self.send(&message));
     }
 
     fn send(&mut self, message: &Message<'_>) {

@@ -6,7 +6,7 @@ mod datagrams;
 mod library;
 mod operation;
 pub(crate) mod pipes;
-mod port;
+mod serving;
 mod workload;
 
 use std::{sync::Arc, time::Duration};
@@ -20,7 +20,9 @@ use kedge_core::{
     write::{Outcome, WriteId},
 };
 use library::Library;
-pub(crate) use operation::{ClientEvent, Kind, LIBRARY_CLIENT, Operation, PROBE_CLIENT, Served};
+pub(crate) use operation::{
+    ClientEvent, Kind, LIBRARY_CLIENT, Operation, PROBE_CLIENT, Report, Served,
+};
 use rand::seq::IndexedRandom;
 pub(crate) use workload::Load;
 
@@ -179,7 +181,9 @@ impl World {
                     self.attempt(number, None);
                 }
             }
-            ClientEvent::Answer(attempt, answer) => return self.on_answer(attempt, *answer),
+            ClientEvent::Answer(attempt, answer, reached) => {
+                return self.on_answer(attempt, *answer, reached);
+            }
         }
         Ok(())
     }
@@ -270,7 +274,12 @@ impl World {
         }
     }
 
-    fn on_answer(&mut self, attempt: usize, answer: Result<Served, Error>) -> Checked {
+    fn on_answer(
+        &mut self,
+        attempt: usize,
+        answer: Result<Served, Error>,
+        reached: Option<u64>,
+    ) -> Checked {
         let Attempt {
             operation: number,
             node,
@@ -280,7 +289,7 @@ impl World {
         let operation = &mut self.clients.operations[number];
         if let Some(frame) = operation.frame {
             let kind = operation.kind.clone();
-            self.answer_frame(frame, &kind, answer);
+            self.answer_frame(frame, &kind, answer, reached);
             return Ok(());
         }
         let served = match answer {

@@ -68,11 +68,18 @@ pub(crate) enum ClientEvent {
     Watch(Frame, &'static str, u64),
     /// Try again, unless there has been another attempt since this many.
     Retry(usize, usize),
-    Answer(usize, Box<Result<Served, Error>>),
+    /// With the version that it rests on, if it does not say.
+    Answer(usize, Box<Result<Served, Error>>, Option<u64>),
+}
+
+/// What a node's service has done with an attempt.
+pub(crate) enum Report {
+    ReadsBody(usize),
+    Answer(usize, Result<Served, Error>, Option<u64>),
 }
 
 impl Operation {
-    /// Every other plain write does.
+    /// Every other plain request does.
     pub fn tells_time(&self, number: usize) -> bool {
         self.id.is_some() || number.is_multiple_of(2)
     }
@@ -123,4 +130,7 @@ pub(crate) struct Frame {
     pub(super) is_datagram: bool,
     /// With a request for a lease: the most that the library has been given.
     pub(super) seen: Seen,
+    pub(super) has_roster: bool,
+    /// Of a dated read.
+    pub(super) clock_ms: Option<u64>,
 }

@@ -9,6 +9,7 @@ use std::{
 
 use kedge_core::{
     error::{Code, Error},
+    format::Format,
     frames::{self, Listed, Reply, ReplyFrame, Request, RequestFrame, RosterUpdate},
     lease::LEASE_LIFETIME,
 };
@@ -90,12 +91,21 @@ impl World {
         sent_at: Duration,
         RequestFrame { id, epoch, request }: RequestFrame,
     ) {
+        let (request, clock_ms) = request.undated();
         let (frame, mut write_id) = (
             Frame {
                 pipe,
                 id,
                 epoch,
                 is_datagram,
+                clock_ms,
+                has_roster: matches!(
+                    request,
+                    Request::Lease {
+                        roster: Some(_),
+                        ..
+                    }
+                ),
                 seen: match request {
                     Request::Lease { seen, .. } => seen.unwrap_or_default(),
                     _ => Default::default(),
@@ -120,10 +130,15 @@ impl World {
                 return;
             }
             Request::Ping => {
-                let (process, client) = (&self.processes[node], &self.clients.all[LIBRARY_CLIENT]);
-                if let Some(gate) = process.gate().filter(|_| process.backlog.is_none()) {
-                    let serves = gate.authorize(&client.caller);
-                    self.reply(frame, serves.map_or_else(Reply::Error, |_| Reply::Pong));
+                let (process, client) =
+                    (&mut self.processes[node], &self.clients.all[LIBRARY_CLIENT]);
+                if process.gate().is_some() && process.backlog.is_none() {
+                    let serves = process.port().serving.ping((*client.caller).clone());
+                    self.reply(
+                        frame,
+                        serves.map_or_else(Reply::Error, |()| Reply::Pong),
+                        None,
+                    );
                 }
                 return;
             }
@@ -160,6 +175,7 @@ impl World {
         frame: Frame,
         kind: &Kind,
         answer: Result<Served, Error>,
+        reached: Option<u64>,
     ) {
         let reply = match &answer {
             Err(error) => Reply::Error(error.clone()),
@@ -192,7 +208,7 @@ impl World {
                 }
             }
         };
-        self.reply(frame, reply);
+        self.reply(frame, reply, reached);
     }
 
     fn reply(
@@ -204,10 +220,14 @@ impl World {
             ..
         }: Frame,
         reply: Reply<'_>,
+        reached: Option<u64>,
     ) {
         if let Some(pipe) = self.pipes().get_mut(&pipe) {
             let mut bytes = Vec::new();
-            frames::encode(&ReplyFrame { id, reply }, &mut bytes);
+            let ahead = reached.map(|version| (0, Reply::Reached(version)));
+            for (id, reply) in ahead.into_iter().chain([(id, reply)]) {
+                frames::encode(&ReplyFrame { id, reply }.for_client(Format::V4), &mut bytes);
+            }
             match is_datagram {
                 true => pipe.datagrams.write(&bytes),
                 false => drop(at_once(pipe.stream.write_all(&bytes))),

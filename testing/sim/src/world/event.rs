@@ -30,7 +30,8 @@ pub(crate) enum Input {
     Done(Box<Done>),
     /// A client's request.
     Attempt(usize),
-    /// The write that follows its confirm.
+    ServiceTimer,
+    /// From the service to its node.
     Request(Box<kedge_node::Request>),
 
     FromAdmin(Vec<u8>),

@@ -8,18 +8,19 @@ use kedge_core::{
     derive::MasterSecret,
     ids::Nonce,
     log::Header,
+    session::ToRegistry,
     status::Refusal,
 };
 use kedge_node::{Answer, Ask, Envelope, Event as NodeEvent, Gate, Message, Node, Output, Setup};
-use kedge_service::history::History;
 
 use super::{
     Ending, Input, Process, World,
     event::Event,
     ids::Pid,
     network::REGIONS,
-    program::{KeyNode, Program},
+    program::{KeyNode, Port, Program},
     replica::decode,
+    service::Serving,
 };
 use crate::violation::Checked;
 
@@ -45,12 +46,9 @@ impl Process {
         self.gate()?.standing().refusal().cloned()
     }
 
-    /// What a running key node answers watches from.
-    pub fn history(&self) -> &History {
-        match &self.program {
-            Program::Node(node) => &node.history,
-            _ => panic!("{} is no running key node", self.name),
-        }
+    /// Of a running key node.
+    pub fn port(&mut self) -> &mut Port {
+        &mut self.node().port
     }
 
     fn node(&mut self) -> &mut KeyNode {
@@ -88,7 +86,13 @@ impl World {
         let node = Node::with_tuning(setup, self.layout.tuning.clone()).knowing(host.genesis);
         Box::new(KeyNode {
             gate: node.gate(),
-            history: History::default(),
+            port: Port {
+                serving: Serving::start(node.gate()),
+                tasks: Vec::new(),
+                busy_at: self.now,
+                polled_at: self.now,
+                lookout: Default::default(),
+            },
             node,
             enclave,
             boot,
@@ -107,7 +111,11 @@ impl World {
     }
 
     pub(super) fn step_node(&mut self, pid: Pid, input: Input) -> Checked {
-        let mut event = self.node_event(pid, input)?;
+        let mut event = match input {
+            Input::Attempt(attempt) => return self.admit(pid, attempt),
+            Input::ServiceTimer => return self.poll_service(pid),
+            input => self.node_event(pid, input)?,
+        };
         let clock = self.read_clocks(pid);
         let KeyNode {
             node,
@@ -160,9 +168,6 @@ impl World {
                     NodeEvent::Peer { from: id, envelope }
                 }
             }
-            Input::Attempt(attempt) => {
-                return Ok(self.admit(pid, attempt)?.map(NodeEvent::Request));
-            }
             Input::Unlinked(replica) => NodeEvent::ReplicaUnlinked {
                 slot: self.processes[replica].machine as u8,
             },
@@ -183,7 +188,14 @@ impl World {
             Output::Registry { slot, message } => {
                 self.see_request(&message);
                 if let Some(to) = self.replica_at(slot.into(), pid) {
+                    let (sent, now) = (self.processes[pid].sent, self.read_clocks(pid).since_boot);
                     self.send(pid, to, &message);
+                    let process = &mut self.processes[pid];
+                    if matches!(message, ToRegistry::Ping { .. })
+                        && process.port().lookout.explains_ping(slot, now)
+                    {
+                        process.sent = sent;
+                    }
                 }
             }
             Output::Attest(nonce) => {
@@ -200,13 +212,16 @@ impl World {
                 self.processes[pid].node().jobs.insert(id, job);
                 self.after(delay, Event::RunJob(pid, id));
             }
-            Output::Reply(reply) => self.on_reply(pid, reply)?,
+            Output::Reply(reply) => {
+                self.processes[pid].port().serving.service.reply(reply);
+                self.run_service(pid)?;
+            }
             Output::Applied(block) => {
-                self.processes[pid].history().apply(&block, || None);
+                self.processes[pid].port().serving.service.applied(&block);
                 self.see_applied(pid, &block)?;
             }
             Output::Skipped(header) => {
-                self.processes[pid].history().skip_to(&header);
+                self.processes[pid].port().serving.service.skipped(&header);
                 self.see_position(pid, &header)?;
             }
             Output::Flush => {}

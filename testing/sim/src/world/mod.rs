@@ -11,6 +11,7 @@ mod process;
 mod program;
 mod queue;
 mod replica;
+mod service;
 mod tcp;
 
 use std::{

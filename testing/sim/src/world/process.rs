@@ -175,7 +175,7 @@ impl World {
     }
 
     /// As its host shows them.
-    pub(super) fn read_clocks(&self, pid: Pid) -> Clock {
+    pub(crate) fn read_clocks(&self, pid: Pid) -> Clock {
         let process = &self.processes[pid];
         let clock = &self.machines[process.machine].clock;
         let since_boot = clock
