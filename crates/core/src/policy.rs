@@ -32,7 +32,7 @@ pub use standing::{Standing, Subject};
 use crate::{
     audit::Verb,
     custody::{Custody, CustodyChange},
-    error::{Code, Error},
+    error::{Code, Error, Reason},
     format::{Format, since_2, since_3},
     generations::{GenerationChange, Generations},
     ids::{AppId, AppName, Hash, NodeId, PublicKey},
@@ -356,9 +356,8 @@ impl Policy {
             );
         }
         if self.has_nearer_ca(caller) {
-            return forbid(
-                "a listed intermediate CA now decides who this is; connect again, or have its present certificate added",
-            );
+            let why = "a listed intermediate CA now decides who this is; connect again, or have its present certificate added";
+            return Err(Error::new(Code::Forbidden, why).because(Reason::Reconnect));
         }
         self.remapped(caller)?;
         if time_ms > caller.expires_ms || tables().any(|it| it.has_outlived(caller.expires_ms)) {

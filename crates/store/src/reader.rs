@@ -4,7 +4,7 @@ use std::{
     fmt,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -34,8 +34,15 @@ pub struct Reader(pub(crate) Arc<Shared>, pub(crate) Ends, pub(crate) Source);
 pub(crate) struct Ends {
     /// Secrets that end before this time count as expired.
     hidden_before_ms: u64,
-    /// A later time, and whether a read has met another secret that ends before it.
-    watched: Option<(u64, Arc<AtomicBool>)>,
+    met: Option<Arc<MetEnds>>,
+}
+
+/// The two ends that are nearest to changing a read's answer.
+struct MetEnds {
+    /// `u64::MAX` if there is none.
+    first_live_ms: AtomicU64,
+    /// 0 if there is none.
+    last_expired_ms: AtomicU64,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -53,19 +60,28 @@ impl Reader {
     pub fn hiding_before(&self, time_ms: u64) -> Self {
         let ends = Ends {
             hidden_before_ms: time_ms,
-            watched: None,
+            met: None,
         };
         Self(self.0.clone(), ends, self.2)
     }
 
-    /// One that notes, for [`Self::has_met_an_end`], each live secret that ends before this time.
-    pub fn watching_ends_before(mut self, time_ms: u64) -> Self {
-        self.1.watched = Some((time_ms, Arc::default()));
+    /// One that notes the ends of the secrets that its reads meet, hidden ones too.
+    pub fn noting_ends(mut self) -> Self {
+        self.1.met = Some(Arc::new(MetEnds {
+            first_live_ms: u64::MAX.into(),
+            last_expired_ms: 0.into(),
+        }));
         self
     }
 
-    pub fn has_met_an_end(&self) -> bool {
-        (self.1.watched.as_ref()).is_some_and(|(_, is_met)| is_met.load(Relaxed))
+    /// The earliest that has been noted of a live secret.
+    pub fn first_live_end(&self) -> Option<u64> {
+        Some(self.1.met.as_ref()?.first_live_ms.load(Relaxed)).filter(|it| *it < u64::MAX)
+    }
+
+    /// The latest that has been noted of an expired secret.
+    pub fn last_expired_end(&self) -> Option<u64> {
+        Some(self.1.met.as_ref()?.last_expired_ms.load(Relaxed)).filter(|it| *it > 0)
     }
 
     /// One that fails with [`ReadError::NotCached`] where it would wait for the disk.
@@ -92,11 +108,11 @@ impl Reader {
             .held
             .expires_ms
             .is_some_and(|at| at < self.1.hidden_before_ms);
-        if let Some((time_ms, is_met)) = &self.1.watched
-            && !entry.held.expired
-            && entry.held.expires_ms.is_some_and(|at| at < *time_ms)
-        {
-            is_met.store(true, Relaxed);
+        if let (Some(met), Some(end_ms)) = (&self.1.met, entry.held.expires_ms) {
+            match entry.held.expired {
+                true => met.last_expired_ms.fetch_max(end_ms, Relaxed),
+                false => met.first_live_ms.fetch_min(end_ms, Relaxed),
+            };
         }
         entry
     }

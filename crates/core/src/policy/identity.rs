@@ -14,7 +14,7 @@ use super::{
     pattern::{matches, segments, split_uri},
 };
 use crate::{
-    error::{Code, Error},
+    error::{Code, Error, Reason},
     format::{Format, since_3},
     ids::{AppName, Hash, PublicKey},
 };
@@ -189,7 +189,7 @@ impl Policy {
         let named = ca.uris.grant(&caller.uri());
         let access = named.filter(|(app, _)| *app == caller.app);
         let unmapped = "its CA's mappings no longer give this certificate this app; connect again";
-        let unmapped = || Error::new(Code::Forbidden, unmapped);
+        let unmapped = || Error::new(Code::Forbidden, unmapped).because(Reason::Reconnect);
         Ok(Some(access.ok_or_else(unmapped)?.1))
     }
 

@@ -62,6 +62,8 @@ pub struct Gate {
     pub(crate) is_verdict_wanted: AtomicBool,
     pub(crate) audit_keys: ArcSwap<Vec<AuditKey>>,
     past_blocks: Mutex<Option<PastBlocks>>,
+    /// The last head of this node that the registry had at its latest admission.
+    pub audit_predecessor: ArcSwapOption<AuditHead>,
     pub(crate) audit_head: ArcSwapOption<AuditHead>,
     pub(crate) served: ArcSwapOption<Served>,
     pub(crate) unmarked: Arc<Unmarked>,
@@ -176,6 +178,7 @@ impl Gate {
             past_blocks: Mutex::default(),
             served: ArcSwapOption::empty(),
             unmarked: Arc::new(Unmarked::new()),
+            audit_predecessor: ArcSwapOption::empty(),
             audit_head: ArcSwapOption::empty(),
         }
     }
@@ -440,6 +443,8 @@ pub struct Permit {
     pub(crate) time_ms: u64,
     /// Unless that is current, the latest second that it may be. Otherwise 0.
     pub(crate) latest_s: u32,
+    /// The reader's own clock, if it tells it.
+    pub(crate) clock_ms: Option<u64>,
     /// The confirmed epoch: the floor for a write.
     pub epoch: u64,
     /// For the root that was sent, with the roster that it names.
@@ -465,11 +470,19 @@ impl Permit {
             .await
     }
 
-    /// One whose reads fail as [`Code::Overloaded`] where they would wait for the disk.
-    pub fn cached_only(&self) -> Self {
+    /// A copy for one client's read, whose clock may [veto](kedge_core::clock) the answer.
+    pub fn dated(&self, clock_ms: Option<u64>) -> Self {
+        Self {
+            clock_ms,
+            ..self.clone()
+        }
+    }
+
+    /// One whose reads fail with [`NotCached`](kedge_core::error::Reason::NotCached) where they would wait for the disk.
+    pub fn cached_only(self) -> Self {
         Self {
             is_cached_only: true,
-            ..self.clone()
+            ..self
         }
     }
 

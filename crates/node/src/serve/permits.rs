@@ -144,6 +144,7 @@ impl Permits {
             };
             let permit = Permit {
                 is_cached_only: false,
+                clock_ms: None,
                 awaited: Default::default(),
                 gate: cx.gate.clone(),
                 read: waiter.read,

@@ -6,6 +6,7 @@ use std::{
 };
 
 use kedge_core::{
+    clock::{ClientClock, in_doubt},
     error::{Code, Error},
     ids::IncarnationId,
     limits::IDEMPOTENCY_WINDOW,
@@ -224,8 +225,8 @@ impl Forwards {
                 continue;
             };
             let mut result = match receipt.outcome {
+                Outcome::TimeInDoubt => Err(why_untimely(waiting.client.as_ref(), cx)),
                 refused @ (Outcome::DisksFull
-                | Outcome::TimeInDoubt
                 | Outcome::OutOfVersions
                 | Outcome::KeyRefused(KeyRefusal::OutOfNumbers)) => {
                     refused.into_result().map(|_| refused)
@@ -487,6 +488,15 @@ impl Forwards {
             return;
         };
         cx.reply(Reply::Written { token, result });
+    }
+}
+
+/// The sequencer gives one outcome whether the servers' clocks disagree with each other, or with the writer's.
+fn why_untimely(client: Option<&Client>, cx: &Context) -> Error {
+    let clock_ms = client.and_then(|it| it.job.id.clock_ms());
+    match clock_ms.filter(|_| cx.gate.time_in_doubt().is_none()) {
+        Some(clock_ms) => ClientClock::at(clock_ms).veto(cx.gate.time_ms()),
+        None => in_doubt("whether this secret's lifetime has ended"),
     }
 }
 

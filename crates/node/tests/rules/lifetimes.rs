@@ -1,5 +1,7 @@
 //! Lifetimes and idempotency keys, under a cluster time that hosts control.
 
+mod vetoes;
+
 use std::sync::Arc;
 
 use kedge_core::{
@@ -290,6 +292,7 @@ fn conditions_find_an_expired_secret_absent() {
     };
     let version = scene.write(put("lock", Some(60))).into_result().unwrap();
     scene.set_time(START + DAY);
+    scene.clock_ms = Some(START + DAY);
     assert_eq!(
         scene.write(when(Condition::Version(version))),
         Outcome::VersionMismatch { current: None }
@@ -847,8 +850,9 @@ fn a_correction_keeps_an_end_that_a_writer_has_worked_out_by_the_wrong_time() {
 /// A known issue: see docs/time.md. To shorten it would break the two tests above.
 #[test]
 #[should_panic(expected = "it outlives its ttl")]
-fn known_issue_a_lifetime_that_began_while_time_was_ahead_ends_late() {
+fn known_issue_an_undated_lifetime_that_began_while_time_was_ahead_ends_late() {
     let mut scene = Scene::new();
+    scene.clock_ms = None;
     scene.set_time(START + DAY);
     scene.write(put("token", Some(60)));
     scene.correct(START + DAY, START);

@@ -5,7 +5,7 @@ use std::{borrow::Borrow as _, sync::atomic::Ordering::Relaxed};
 use bytes::Bytes;
 use kedge_audit::Event;
 use kedge_core::{
-    error::{Code, Error},
+    error::{Code, Error, Reason},
     frames::{Listed, Page, Which},
     limits,
     policy::{Caller, Right},
@@ -73,9 +73,11 @@ impl Client {
         let names = names.min(LONG_PAGE_BYTES + limits::MAX_PAGE * limits::MAX_NAME_BYTES);
         let held = self.hold(names + limit * LISTED_BYTES)?;
         loop {
-            let (permit, room) = (ticket.permit().await?, limit - secrets.len());
+            let permit = ticket.permit().await?.dated(call.clock_ms());
+            let room = limit - secrets.len();
             let part = room.min(limits::MAX_PAGE);
-            let part = permit.list(&self.caller, prefix, next.as_deref(), part)?;
+            let part = permit.list(&self.caller, prefix, next.as_deref(), part);
+            let part = once_marked(&permit, part).await?;
             let version = *version.get_or_insert(part.version);
             // A page is of one moment, so it ends before a part that may show a later change.
             if part.version != version && !self.is_unchanged(prefix, version, part.version) {
@@ -201,28 +203,28 @@ impl Client {
         call: Call,
     ) -> Result<T, Error> {
         let permit = ticket.permit().await?;
-        match read(asked, &permit.cached_only(), &self.caller) {
-            Err(error) if error.code == Code::Overloaded => {}
-            found => return found,
+        let quick = permit.dated(call.clock_ms()).cached_only();
+        match read(asked, &quick, &self.caller) {
+            Err(error) if error.reason == Some(Reason::NotCached) => drop(quick),
+            found => return once_marked(&quick, found).await,
         }
         self.lane.meters.cold_reads.fetch_add(1, Relaxed);
-        let (asked, permit, caller) = (asked.to_owned(), permit.clone(), self.caller.clone());
-        let memory = self.app.memory.clone();
+        let (asked, caller) = (asked.to_owned(), self.caller.clone());
+        let (permit, memory) = (permit.dated(call.clock_ms()), self.app.memory.clone());
         let from_disk = move || {
-            let found = read(asked.borrow(), &permit, &caller)?;
+            let found = read(asked.borrow(), &permit, &caller);
             // Until the client's connection takes it, which may be stuck.
-            let held = memory.hold(bytes(&found)).ok_or_else(overloaded)?;
-            Ok((found, held))
+            let held = memory.hold(found.as_ref().map_or(0, bytes));
+            Ok((found, permit, held.ok_or_else(overloaded)?))
         };
-        let places = [&self.app.account.disk, &self.lane.service.disk];
-        let (found, _) = Box::pin(aside::run(
-            &*self.lane.service.host,
-            places,
-            call.deadline(),
-            from_disk,
-        ))
-        .await?;
-        Ok(found)
+        let service = &self.lane.service;
+        let places = [&self.app.account.disk, &service.disk];
+        Box::pin(async move {
+            let done = aside::run(&*service.host, places, call.deadline(), from_disk);
+            let (found, permit, _held) = done.await?;
+            once_marked(&permit, found).await
+        })
+        .await
     }
 
     /// An overloaded read is only counted, and `denials` records a forbidden one.
@@ -231,4 +233,9 @@ impl Client {
             self.record(Event::Get { name, version });
         }
     }
+}
+
+/// Nothing is shown before this node's disk marks it as anchored, or a rollback could undo it unnoticed.
+async fn once_marked<T>(permit: &Permit, found: Result<T, Error>) -> Result<T, Error> {
+    permit.marked().await.and(found)
 }

@@ -65,6 +65,7 @@ impl Client {
             ..period.clone()
         };
         let Timeline { changes, next } = service.history.timeline(app, &stored)?;
+        service.gate.marked().await?;
         let turns = HashMap::<_, _>::from_iter(changes.iter().map(|it| (it.0.version, it.1)));
         let mut shown = Vec::from_iter(changes.into_iter().map(|it| it.0));
         if service
@@ -109,6 +110,7 @@ impl Watch {
         let now = permit.version_for_watch(&client.caller, prefix)?;
         let Place { app, mount, .. } = service.gate.allow(&client.caller, Right::Watch, prefix)?;
         let (mount_bytes, after) = (mount.len(), after.unwrap_or(now));
+        service.gate.marked().await?;
         if after > now {
             let why = format!("a watch cannot start in the future; the newest version is {now}");
             return Err(Error::new(Code::Invalid, why));
@@ -191,6 +193,7 @@ impl Watch {
             let found = self.changes(client)?;
             self.after = found.through;
             if !found.changes.is_empty() || (self.owes_heartbeat && !found.more) {
+                service.gate.marked().await?;
                 self.owes_heartbeat &= found.more;
                 client.touch();
                 return Ok((found.changes, found.through));

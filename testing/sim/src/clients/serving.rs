@@ -19,7 +19,7 @@ use kedge_store::Page;
 
 use super::{
     Attempt,
-    operation::{ClientEvent, Frame, Kind, Report, Served},
+    operation::{ClientEvent, Frame, Kind, PROBE_CLIENT, Report, Served},
     pipes::at_once,
 };
 use crate::{
@@ -58,6 +58,12 @@ impl World {
             epoch: epoch.unwrap_or(0),
             clock_ms: match operation.frame {
                 Some(frame) => frame.clock_ms,
+                // Its reads must be answered also while cluster time is wrong.
+                None if operation.client == PROBE_CLIENT
+                    && !matches!(operation.kind, Kind::Write(_)) =>
+                {
+                    None
+                }
                 None => (operation.tells_time(number)).then(|| true_wall_ms(operation.started_at)),
             },
             id: operation.id,
@@ -92,7 +98,8 @@ impl World {
                 .expect("the service does not panic");
         }
         let wait = (now - port.busy_at).clamp(LOOK_AGAIN[0], LOOK_AGAIN[1]);
-        if !port.tasks.is_empty() && !(now < port.polled_at && port.polled_at <= now + wait) {
+        let is_planned = now < port.polled_at && port.polled_at <= now + wait;
+        if !port.tasks.is_empty() && !is_planned {
             port.polled_at = now + wait;
             self.after(wait, Event::Input(pid, Input::ServiceTimer));
         }

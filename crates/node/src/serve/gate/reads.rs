@@ -10,8 +10,8 @@ use std::{
 
 use bytes::Bytes;
 use kedge_core::{
-    clock::in_doubt,
-    error::{Code, Error},
+    clock::{ClientClock, in_doubt},
+    error::{Code, Error, Reason},
     frames::Change,
     ids::AppId,
     limits,
@@ -126,8 +126,8 @@ impl Permit {
             // No block that is anchored after this head treats those secrets as there.
             let ended_before_ms = self.time_ms.saturating_sub(MAX_LIFETIME_LAG_MS);
             let mut reader = right.reader.hiding_before(ended_before_ms);
-            if self.latest_s > 0 {
-                reader = reader.watching_ends_before(1000 * u64::from(self.latest_s));
+            if self.latest_s > 0 || self.clock_ms.is_some() {
+                reader = reader.noting_ends();
             }
             if self.is_cached_only {
                 reader = reader.cached_only();
@@ -144,9 +144,8 @@ impl Permit {
             if let change @ 1.. = right.unmarked.awaited_by(judge.touched.get()) {
                 self.awaited.0.fetch_max(change, SeqCst);
             }
-            // † Cluster time may be behind, so that secret may have ended.
-            if reader.has_met_an_end() {
-                result = Err(in_doubt("whether a secret's lifetime has ended").into());
+            if let Err(error) = self.check_ends(&reader) {
+                result = Err(error.into());
             }
             // The data may be newer than the view, and a newer policy may give a name another meaning.
             let after = self.gate.standing();
@@ -159,6 +158,26 @@ impl Permit {
                 return Ok(result?);
             }
             before = after;
+        }
+    }
+
+    /// Refuses an answer that the true time might change.
+    fn check_ends(&self, reader: &Reader) -> Result<(), Error> {
+        let (live, expired) = (reader.first_live_end(), reader.last_expired_end());
+        // † Cluster time may be behind, so that secret may have ended.
+        if live.is_some_and(|end_ms| end_ms < 1000 * u64::from(self.latest_s)) {
+            return Err(in_doubt("whether a secret's lifetime has ended"));
+        }
+        let Some(clock) = self.clock_ms.map(ClientClock::at) else {
+            return Ok(());
+        };
+        let disputes = |end: Option<u64>, has_ended| {
+            end.is_some_and(|it| clock.disputes(it, has_ended, self.time_ms))
+        };
+        // † Most servers' clocks can be wrong together, and only the client's then shows it.
+        match disputes(live, false) || disputes(expired, true) {
+            true => Err(clock.veto(self.time_ms)),
+            false => Ok(()),
         }
     }
 }
@@ -275,14 +294,14 @@ impl From<Failure> for Error {
         match failure {
             Failure::Refused(error) => error,
             Failure::Store(error @ ReadError::NotCached) => {
-                Self::new(Code::Overloaded, error.to_string())
+                Self::new(Code::Unavailable, error.to_string()).because(Reason::NotCached)
             }
             Failure::Store(error @ ReadError::Lost) => Self::new(
                 Code::Unavailable,
                 format!(
                     "{error}; ask an admin to bring back a disk that has it, or write the secret again, or delete it"
                 ),
-            ),
+            ).because(Reason::LostValue),
             Failure::Store(error) => Self::new(
                 Code::Unavailable,
                 format!("this node is repairing its data ({error}); try another node"),

@@ -258,6 +258,11 @@ impl Draft {
             if record.expires_ms > Some(facts.time_ms) {
                 return Some(Outcome::IdReused);
             }
+            if let Some((clock, end_ms)) = lifetimes::writers_clock(job).zip(record.expires_ms)
+                && clock.disputes(end_ms, true, facts.time_ms)
+            {
+                return Some(Outcome::TimeInDoubt);
+            }
         }
         if clock_ms.is_some_and(|it| self.may_be_forgotten(app.id, it, facts)) {
             return Some(Outcome::IdTooOld);

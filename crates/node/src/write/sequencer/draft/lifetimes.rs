@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use hashbrown::HashMap;
 use kedge_core::{
-    clock::Span,
+    clock::{ClientClock, Span},
     ids::AppId,
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
     log::{Effect, Key, Record, Space},
@@ -154,6 +154,12 @@ impl Lifetimes {
         (self.date_ms / 1000).try_into().unwrap_or(u32::MAX)
     }
 
+    /// Whether a lifetime or a wait that began now would, by its writer's clock, begin in the future.
+    pub fn would_begin_late(&self, job: &ClientWrite) -> bool {
+        // † It would end that much too late, and no correction of the time moves an end.
+        writers_clock(job).is_some_and(|clock| clock.is_behind(self.date_ms))
+    }
+
     /// Something is to last from the write's date.
     pub fn begin_wait(&mut self) {
         self.rest_on(self.date_ms);
@@ -184,14 +190,30 @@ fn spare_keys(app: AppId, facts: &Facts<'_>) -> usize {
     facts.store.usage(app).idempotency_keys.saturating_sub(kept) as usize
 }
 
-/// Whether only the servers' clocks have ended this secret: by its writer's, it has yet to end.
-pub(super) fn outlives(expired: &Record, job: &ClientWrite) -> bool {
-    let retried_ms = match job.hashed.write.idempotency_key {
+pub(super) fn writers_clock(job: &ClientWrite) -> Option<ClientClock> {
+    let good_for_ms = match job.hashed.write.idempotency_key {
         Some(_) => WINDOW_MS,
         None => LONGEST_RETRY_MS,
     };
-    let clock_ms = job.id.clock_ms().map(|it| it + retried_ms);
-    clock_ms.is_some() && clock_ms < expired.expires_ms
+    let told_ms = job.id.clock_ms()?;
+    Some(ClientClock {
+        told_ms,
+        good_for_ms,
+    })
+}
+
+/// Whether only the servers' clocks have ended this secret: by its writer's, it has yet to end.
+pub(super) fn outlives(expired: &Record, job: &ClientWrite) -> bool {
+    (writers_clock(job).zip(expired.expires_ms))
+        .is_some_and(|(clock, end_ms)| clock.is_behind(end_ms))
+}
+
+/// Whether the write's outcome turns on whether this secret has expired.
+fn depends_on_lifetime(write: &Write, record: &Record) -> bool {
+    let current = record.revisions.last().filter(|it| it.is_live());
+    let holds = [current.map(|it| it.version), None].map(|it| write.condition.holds(it));
+    // Even a condition that fails either way is told whether the secret exists.
+    holds != [true; 2] || !matches!(write.action, Action::Put { .. })
 }
 
 impl Draft {
@@ -200,17 +222,24 @@ impl Draft {
         self.lifetimes.rests_on_ms.take()
     }
 
-    /// A secret's record, with its lifetime brought up to date for a write. `None` if that is in doubt.
+    /// A secret's record, with its lifetime brought up to date for a write. `None` if that is in doubt, or its writer's clock vetoes it.
     pub(super) fn settle(
         &mut self,
         key: &Key,
-        write: &Write,
+        job: &ClientWrite,
         facts: &Facts<'_>,
     ) -> Option<Option<Record>> {
-        let record = self.record(key, facts);
+        let (record, write) = (self.record(key, facts), &job.hashed.write);
         let Some(end_ms) = record.as_ref().and_then(|it| it.expires_ms) else {
             return Some(record);
         };
+        let has_ended = end_ms <= facts.time_ms;
+        let is_disputed =
+            writers_clock(job).is_some_and(|it| it.disputes(end_ms, has_ended, facts.time_ms));
+        // † Or the servers' clocks alone could free a lock, or erase what a correction of the time is to bring back.
+        if is_disputed && record.is_some_and(|it| depends_on_lifetime(write, &it)) {
+            return None;
+        }
         self.review(key, facts);
         let removes = matches!(write.action, Action::Delete | Action::Revise(Revise::Purge));
         match self.record(key, facts) {

@@ -47,7 +47,7 @@ impl Draft {
             Action::Revise(Revise::ConfigureApp(_)) => Key::settings(app),
             _ => Key::secret(app, &write.name),
         };
-        let Some(old) = self.settle(&key, write, facts) else {
+        let Some(old) = self.settle(&key, job, facts) else {
             return Some(Outcome::TimeInDoubt);
         };
         let seen = old.as_ref().filter(|old| !old.expired);
@@ -56,10 +56,6 @@ impl Draft {
             return Some(Outcome::VersionMismatch { current });
         }
         let disputed = old.as_ref().filter(|it| it.expired && outlives(it, job));
-        // † It would erase what a correction of the time is to bring back, or say that it had hidden it.
-        if disputed.is_some() && matches!(write.action, Action::Revise(_)) {
-            return Some(Outcome::TimeInDoubt);
-        }
         let kept = seen.or(disputed.filter(|_| matches!(write.action, Action::Put { .. })));
         let version = self.header.version + 1;
         let bytes = write.action.value().cloned().unwrap_or_default();
@@ -93,6 +89,10 @@ impl Draft {
             Action::Delete if seen.is_none() => Verdict::Leave(Outcome::NotFound),
             Action::Delete => Verdict::Erase,
             Action::Key(_) => unreachable!("it was decided above"),
+            Action::Put {
+                ttl_seconds: Some(_),
+                ..
+            } if self.lifetimes.would_begin_late(job) => Verdict::Leave(Outcome::TimeInDoubt),
             Action::Put {
                 ttl_seconds: Some(_),
                 ..
