@@ -27,8 +27,6 @@ pub(crate) struct Context<M: StateMachine> {
     pub peers: Peers,
     pub retiring: bool,
     pub retired_at: Duration,
-    pub is_format_2: bool,
-    pub is_format_4: bool,
     /// The last process of each slot that has said that it is about to stop.
     pub leavers: [Option<Incarnation>; MAX_SLOTS],
     pub has_bad_links: bool,
@@ -76,7 +74,6 @@ impl<M: StateMachine> Context<M> {
 
     /// As much of a log as one needs whose own ends at `theirs`.
     pub fn shortened(&self, log: &Log, theirs: Option<Position>) -> Log {
-        let theirs = theirs.filter(|_| self.is_format_2);
         theirs.map_or_else(|| log.clone(), |theirs| log.for_holder_of(theirs))
     }
 

@@ -49,7 +49,7 @@ pub(crate) enum Body {
         witness: Witness,
         offered: Position,
     },
-    /// From format 4, among three slots: the sender is about to stop, and needs no vote.
+    /// Among three slots: the sender is about to stop, and needs no vote.
     Leaving,
 }
 
@@ -121,16 +121,12 @@ pub(crate) struct Attempt {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Request {
     /// Step 2. `forced` says that an admin wants a new group even if the present one is healthy.
-    Promise {
-        forced: bool,
-    },
+    Promise { forced: bool },
     /// Step 3.
     StillThere,
-    Form {
-        voters: Vec<NodeId>,
-        log: Log,
-    },
-    /// From format 4, in place of `Form`. Two groups that began from the same old disks have one number,
+    /// Only received. Release 0.4.0 sends it from an empty disk, in a cluster that began before format 4.
+    Form { voters: Vec<NodeId>, log: Log },
+    /// Step 4. Two groups that began from the same old disks have one number,
     /// so each has its first term by chance, and their logs never pass for each other.
     FormAt {
         term: u64,

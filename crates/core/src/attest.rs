@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     crypto::{SecretKey, Signed, SigningKey, Statement, UnsealKey},
-    format::{Format, since_3, since_4},
+    format::{since_3, since_4},
     ids::{ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey, SealKey},
     trust::{AdminSet, Endorsed, NotEndorsed, Succession, TrustRoot},
 };
@@ -245,7 +245,7 @@ impl Evidence {
         let claims = self.verify(root)?.claims;
         Ok(Attestation {
             verdict: authority.sign(&root.cluster(), Verdict(claims)),
-            claims: (root.charter.format >= Format::V3).then_some(self.claims),
+            claims: root.charter.format.has_custody().then_some(self.claims),
             certificate: self.certificate,
             release: self.release,
         })
@@ -263,7 +263,7 @@ impl Attestation {
         }
         let own = (self.claims.as_ref()).map(|it| it.verify(&claims.platform, &root.cluster()));
         // † Certificates are public, so the authority's key alone must not be able to pose as their platforms.
-        if root.charter.format >= Format::V3 && own != Some(Ok(claims)) {
+        if root.charter.format.has_custody() && own != Some(Ok(claims)) {
             return Err(AttestError::Evidence);
         }
         Attested::check(claims, &self.certificate, &self.release, root)

@@ -22,6 +22,8 @@ impl Format {
     pub const V3: Self = Self(3);
     pub const V4: Self = Self(4);
     pub const V5: Self = Self(5);
+    /// The oldest that this release serves. Data of earlier formats is only decoded and migrated.
+    pub const OLDEST: Self = Self::V4;
     /// This release reads every format up to this one.
     pub const NEWEST: Self = Self::V5;
 
@@ -34,6 +36,17 @@ impl Format {
         (Self::V1..=Self::NEWEST).contains(&self)
     }
 
+    /// Whether each server proves its platform itself, and no admin has the registry's root.
+    /// A trust root never changes, so a cluster that began before this keeps its first CA and attestations.
+    pub fn has_custody(self) -> bool {
+        self >= Self::V3
+    }
+
+    /// Whether client certificates name the master secret.
+    pub fn pins_secret(self) -> bool {
+        self >= Self::V2
+    }
+
     /// The oldest format with room for all of the value's fields. Enum variants don't count.
     pub fn needed_by<T: Serialize + ?Sized>(value: &T) -> Self {
         let mut bytes = Vec::new();
@@ -41,7 +54,7 @@ impl Format {
         Self(bytes[0])
     }
 
-    /// A node names its newest format in the top byte of each ping's id, which 0.1.0 only echoes.
+    /// A node names its newest format in the top byte of each ping's id.
     pub fn in_ping(self, micros: u64) -> u64 {
         u64::from(self.0) << 56 | micros
     }
@@ -51,7 +64,7 @@ impl Format {
         (Self((id >> 56) as u8).max(Self::V1), id & (u64::MAX >> 8))
     }
 
-    /// A replica names its newest format in its attestation's nonce, which 0.1.0 leaves zero.
+    /// A replica names its newest format in its attestation's nonce.
     pub fn in_nonce(self) -> Nonce {
         Nonce(u128::from(self.0).to_le_bytes())
     }

@@ -33,7 +33,7 @@ use crate::{
     audit::Verb,
     custody::{Custody, CustodyChange},
     error::{Code, Error, Reason},
-    format::{Format, since_2, since_3},
+    format::{since_2, since_3},
     generations::{GenerationChange, Generations},
     ids::{AppId, AppName, Hash, NodeId, PublicKey},
     revise::KEPT_BY_REVISE,
@@ -216,10 +216,9 @@ impl fmt::Display for Quota {
 }
 
 impl Quota {
-    pub fn of_new_app(format: Format) -> Self {
-        let has_room = format >= Format::V3;
+    pub fn of_new_app() -> Self {
         Self {
-            versions: if has_room { KEPT_BY_REVISE } else { 0 },
+            versions: KEPT_BY_REVISE,
             ..Self::default()
         }
     }

@@ -27,7 +27,7 @@ use x509_parser::{extensions::GeneralName, oid_registry::Oid, parse_x509_certifi
 use crate::{names::Names, tcp, tls};
 
 const BADGE_URI: &str = "kedge-badge:";
-/// Under the arc that anyone may use without registering. Older releases pass over it.
+/// Under the arc that anyone may use without registering.
 const EVIDENCE_OID: &[u64] = &[2, 25, 0x6b_6564_6765, 1];
 
 pub(crate) type Stream = tokio_rustls::TlsStream<BufReader<TcpStream>>;

@@ -8,6 +8,8 @@ mod loss;
 mod outlook;
 mod revocations;
 mod status;
+#[deny(clippy::wildcard_enum_match_arm)]
+mod terms;
 
 use std::{collections::BTreeSet, fmt};
 
@@ -21,7 +23,6 @@ use kedge_core::{
     format::{Format, since_2, since_3},
     ids::{AppName, ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey},
     policy::{Caller, ClientCa, Quota, Rates, Role, RoleName},
-    roots::RootChange,
     trust::{Endorsed, Succession},
 };
 pub use loss::Loss;
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 pub use status::{
     AuthorityStatus, Margin, NodeStatus, Outsider, Removal, ReplicaProcess, ReplicaStatus, Status,
 };
+pub(crate) use terms::{Delegates, When};
 
 /// What an order is pending for when [`Call::Insist`] can help.
 pub const NOT_TAKEN_UP: &str = "the sequencer has not yet taken it up";
@@ -107,15 +109,15 @@ pub enum Call {
     Insist(Box<Endorsed<Order>>),
     /// Answered by [`Answer::Barred`].
     Admits(Box<Caller>),
-    /// Answered by [`Answer::Foreseen`], from format 3 on.
+    /// Answered by [`Answer::Foreseen`].
     Foresee(Box<Action>),
     /// For a delegate too.
     Members,
     /// The registry's root, sealed to a replica's platform that the admins have certified.
     RootFor(Box<Endorsed<Platform>>),
-    /// Whether a majority of members have saved a view of this epoch or later. From format 4 on.
+    /// Whether a majority of members have saved a view of this epoch or later.
     Saved(u64),
-    /// The registry's signature on [`Listed`](kedge_core::attest::Listed), for an allowed release. From format 4 on.
+    /// The registry's signature on [`Listed`](kedge_core::attest::Listed), for an allowed release.
     Receipt(Hash),
     /// Every change of admins. For anyone, since each proves itself, and it takes them to check a replica.
     Successions,
@@ -175,7 +177,7 @@ pub struct Order {
     pub era: u32,
     pub after: u64,
     pub action: Action,
-    /// From [`Call::Foresee`]. With it, the order lapses once what it would replace has changed.
+    /// From [`Call::Foresee`]. The order lapses once what it would replace has changed.
     #[serde(with = "since_3")]
     pub basis: Option<Hash>,
 }
@@ -249,83 +251,9 @@ pub enum Action {
 }
 
 impl Action {
-    /// † Only what the threshold can undo, and so nothing that destroys.
-    pub fn needs_one_admin(&self) -> bool {
-        matches!(
-            self,
-            Self::Revoke(_) | Self::Destroy(_, Destruction::CallOff)
-                // An escrow carries the threshold's signatures itself.
-                | Self::Custody(CustodyChange::Escrow(_) | CustodyChange::Dismiss(_) | CustodyChange::BackedUp(_) | CustodyChange::Roots(RootChange::Moved(_))) | Self::Withdraw(_)
-        )
-    }
-
-    /// Whoever can move clients may note that, so any delegate too.
-    pub(crate) fn notes_a_move(&self) -> bool {
-        matches!(
-            self,
-            Self::Custody(CustodyChange::Roots(RootChange::Moved(_)))
-        )
-    }
-
-    pub fn revokes_clients(&self) -> bool {
-        matches!(
-            self,
-            Self::Revoke(Revocation::Instance(..) | Revocation::Instances(..))
-        )
-    }
-
-    /// Whether it can take away a client's right to write.
-    pub(crate) fn cuts_clients(&self) -> bool {
-        match self {
-            Self::Revoke(revocation) => revocation.cuts_clients(),
-            _ => matches!(
-                self,
-                Self::AddClientCa(_)
-                    | Self::SetRole(..)
-                    | Self::Custody(CustodyChange::Roots(RootChange::Retire(..)))
-            ),
-        }
-    }
-
-    /// The format that the cluster must be at.
+    /// The format that the cluster must be at. A variant that a later format adds must be named here.
     pub fn format(&self) -> Format {
-        match self {
-            Self::SetRole(.., Some(role)) if role.0.iter().any(|it| it.right.is_over_keys()) => {
-                Format::V3
-            }
-            Self::Revoke(Revocation::Between(..)) | Self::Restore(Revocation::Between(..)) => {
-                Format::V4
-            }
-            Self::Revoke(Revocation::Instances(..))
-            | Self::Restore(_)
-            | Self::Destroy(..)
-            | Self::SetRole(..)
-            | Self::Share(..)
-            | Self::SetRates(..) => Format::V2,
-            Self::CreateApps(_)
-            | Self::SetQuota(..)
-            | Self::AllowRelease(_)
-            | Self::DeprecateRelease(_)
-            | Self::AddClientCa(_)
-            | Self::ReplaceAdmins(_)
-            | Self::ReplaceReplica { .. }
-            | Self::SetMinNodes(_)
-            | Self::Remove(_)
-            | Self::CancelRemoval
-            | Self::Revoke(_)
-            | Self::Recover(_)
-            | Self::RaiseFormat(_) => Format::needed_by(self),
-            Self::SetTime(_) => Format::V2,
-            Self::RemoveWithLoss(_) => Format::V4,
-            Self::Custody(
-                CustodyChange::Guard(_)
-                | CustodyChange::Grace(..)
-                | CustodyChange::Roots(RootChange::Moved(_)),
-            ) => Format::V4,
-            Self::Custody(CustodyChange::Escrow(_)) => Format::needed_by(self).max(Format::V3),
-            Self::Custody(_) | Self::Certify(_) | Self::Rotate | Self::Retire(..) => Format::V3,
-            Self::Withdraw(_) | Self::Prune { .. } => Format::V3,
-        }
+        Format::needed_by(self).max(Format::OLDEST)
     }
 }
 
@@ -388,7 +316,7 @@ impl fmt::Display for Action {
         match self {
             Self::CreateApps(apps) => {
                 write!(f, "create app{}", plural(apps.len()))?;
-                let usual = [Quota::default(), Quota::of_new_app(Format::NEWEST)];
+                let usual = [Quota::default(), Quota::of_new_app()];
                 apps.iter()
                     .try_for_each(|(app, quota)| match usual.contains(quota) {
                         true => write!(f, " {app}"),

@@ -24,7 +24,7 @@ pub(crate) struct Candidate {
     pub node: NodeId,
     pub region: String,
     pub issuer: Option<Issuer>,
-    /// Until it is seated, its `since_epoch` is the one after its nonce's, or 0 from a replica of 0.3.0 or before.
+    /// Until it is seated, its `since_epoch` is the one after its nonce's.
     pub incarnation: Incarnation,
     platform_lineage: Lineage,
     release_lineage: Lineage,
@@ -106,7 +106,7 @@ impl Candidate {
             },
             platform_lineage: Lineage::of(successions),
             release_lineage: Lineage::of(&attestation.release.successions),
-            reads: Format::V1,
+            reads: Format::default(),
             is_on_trial: false,
         };
         Ok((candidate, attested.claims.nonce))

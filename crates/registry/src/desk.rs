@@ -21,8 +21,8 @@ pub(crate) use shelf::Shelf;
 use crate::{
     Clock, Output, Registry,
     admin::{
-        Action, Answer, Call, FOR_NOW, Loss, NO_ADMIN, NOT_TAKEN_UP, Order, Recover, Reply,
-        Request, Session, Trail,
+        Action, Answer, Call, Delegates, FOR_NOW, Loss, NO_ADMIN, NOT_TAKEN_UP, Order, Recover,
+        Reply, Request, Session, Trail,
     },
     candidate::{Lineage, MAX_SLOTS},
     message::Errand,
@@ -200,7 +200,7 @@ impl Registry {
         };
         let record = self.state().record_of(&order.statement.hash());
         record.is_some_and(|it| it.signers.contains(&session.admin))
-            && order.statement.action.duty().is_none()
+            && !matches!(order.statement.action.terms().delegates, Delegates::With(_))
             && Session::is_for(session, from, &self.trust.cluster())
     }
 
@@ -226,8 +226,7 @@ impl Registry {
         let leave = match known.filter(|known| known.order.hash == order.hash) {
             Some(known) => known.leave.clone(),
             None if recover.challenge == self.desk.challenge => {
-                self.state().check_order(&order.signed)?;
-                self.state().scrutinize(&order.signed)?;
+                self.state().judge(&order.signed)?;
                 // An absent slot's disk may know of a higher group than all those present.
                 let by_clock = (recover.clock_ms / 1000)
                     .checked_sub(FIRST_GROUP_SECOND)
@@ -329,7 +328,7 @@ impl Registry {
                 Some(Answer::Barred(barred.map(|error| error.message)))
             }
             Wish::Foresee(action) if is_confirmed => {
-                Some(Answer::Foreseen(action.outlook(&self.state().view)))
+                Some(Answer::Foreseen(self.state().preview((**action).clone())))
             }
             Wish::Audit(nodes) if is_confirmed => Some(Answer::Audit(self.trails(nodes))),
             Wish::Order(order) if is_confirmed => self
@@ -406,7 +405,7 @@ impl Registry {
                     epoch: state.view.epoch,
                 }),
                 // † Until then the sequencer may not know of it, and take the client's writes.
-                None if order.signed.order.action.cuts_clients()
+                None if order.signed.order.action.terms().cuts_clients
                     && !state.is_judged(record.epoch) =>
                 {
                     if std::mem::take(&mut order.insists) {
@@ -419,8 +418,12 @@ impl Registry {
                 }),
             };
         }
+        // It was judged when it was last sent, and planning a large order is not free.
+        if self.now() < order.send_at {
+            return None;
+        }
         let checked =
-            (state.check_order(&order.signed)).and_then(|()| state.scrutinize(&order.signed));
+            (state.judge(&order.signed)).and_then(|_| order.signed.order.check_has_basis());
         if let Err(why) = checked {
             return Some(Answer::Refused(why));
         }

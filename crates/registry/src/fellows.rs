@@ -157,7 +157,7 @@ impl Fellows {
             let own = self.hello.attestation.verdict.unverified().0.measurement;
             // Nor could it roll to another release, if the first to run that stayed alone.
             let is_needed = fellow.is_revoked(policy) && !self.shut_out.contains(&fellow.release);
-            if self.format == Format::V1 || !(fellow.release == own || is_needed) {
+            if !(fellow.release == own || is_needed) {
                 Lineage::of(&hello.attestation.release.successions)
                     .check_release(&fellow.release, policy)
                     .map_err(|why| format!("its release is not allowed ({why}): upgrade it"))?;
@@ -174,14 +174,19 @@ impl Fellows {
         Ok(is_new)
     }
 
+    /// From now on, only processes that read this format are heard.
+    pub fn require(&mut self, format: Format) {
+        self.format = self.format.max(format);
+        self.attested.retain(|_, it| it.reads >= format);
+    }
+
     pub fn follow(&mut self, view: &View) {
-        self.format = view.format;
+        self.require(view.format);
         // † The folder is the host's, so it brings back no platform that the log knows to have left.
         let former = &view.policy.custody.roots.former_replicas;
         if self.remembered.0.iter().any(|it| former.contains(it)) {
             self.remembered = Default::default();
         }
-        self.attested.retain(|_, it| it.reads >= view.format);
         if view.epoch > self.hello.pins.epoch {
             self.hello.pins = Pins::of(view);
         }

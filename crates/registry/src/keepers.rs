@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use kedge_core::{
-    format::Format,
     ids::{ClusterId, IncarnationId, PublicKey},
     roots::RootChange,
     view::View,
@@ -20,8 +19,6 @@ pub struct Keepers {
     pub coming: Vec<PublicKey>,
     /// Whether this replica is the one to make a new root.
     pub may_make: bool,
-    /// Whether every server can pass on what a new root [signs](kedge_core::roots::signer_uri).
-    pub names_signer: bool,
 }
 
 impl Registry {
@@ -53,7 +50,6 @@ impl Registry {
             present: present.map(|it| it.key).collect(),
             coming,
             may_make: self.is_leading(),
-            names_signer: self.view().format >= Format::V4,
         }
     }
 

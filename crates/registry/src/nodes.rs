@@ -333,7 +333,6 @@ impl Registry {
         }
         let now = freshness.span();
         questions.retain(|question| !self.answer_unless_confirm(question, stamp.time_ms, now));
-        let now = now.filter(|_| self.state().view.format >= Format::V4);
         let roots = questions.iter().filter_map(|question| match question.ask {
             Ask::Confirm { nonces, .. } => nonces,
             _ => None,
@@ -356,7 +355,7 @@ impl Registry {
     /// A registry that is not open answers nothing by its time, which stands still.
     pub(crate) fn freshness(&self, time_ms: u64) -> Freshness {
         match self.state().is_open() {
-            true => self.time.freshness(time_ms, self.state(), self.now()),
+            true => self.time.freshness(time_ms, self.now()),
             false => Freshness::Current,
         }
     }
@@ -444,7 +443,6 @@ impl Registry {
             node,
             node_keys: self.root.node_keys(&node, self.state().view.key_generation),
             guards: self.state().view.policy.custody.guards.clone(),
-            is_format_4: self.state().view.format >= Format::V4,
             tls_key: registration.tls_key.clone(),
             client_address: registration.client_address.clone(),
             names: registration.names.clone(),

@@ -57,7 +57,7 @@ impl Registry {
             .readers
             .old_authorities
             .first()
-            .filter(|_| format >= Format::V4)
+            .filter(|_| format >= Format::NEWEST)
         {
             return Err(format!(
                 "the authority at {address} can't read format {format}: upgrade it first"

@@ -1,7 +1,7 @@
 //! Whether the registry can spare a replica.
 
 use kedge_consensus::Role;
-use kedge_core::{format::Format, ids::IncarnationId};
+use kedge_core::ids::IncarnationId;
 
 use crate::{Registry, admin::Action, state::SignedOrder};
 
@@ -15,7 +15,7 @@ impl Registry {
             &self.state().view.policy.replicas,
             self.group.status().processes,
         );
-        signed.spared_among = (self.state().view.format >= Format::V4).then(|| pinned.clone());
+        signed.spared_among = Some(pinned.clone());
         let votes = |slot: &u8| {
             let mut of_slot = processes.iter().filter(|it| it.peer.slot == *slot);
             of_slot.any(|it| {

@@ -35,9 +35,7 @@ impl Registry {
     pub(crate) fn status_as(&self, confirmed: bool) -> Status {
         let state = self.state();
         let outsiders = self.census.outsiders.values();
-        let is_told = state.view.format >= kedge_core::format::Format::V4;
-        let mut group = self.group.status();
-        group.processes.retain(|_| is_told);
+        let group = self.group.status();
         Status {
             cut_replicas: cut_pairs(&group.processes),
             stalled_replicas: self.stalled(&group.processes),
@@ -65,13 +63,8 @@ impl Registry {
             margin: self.margin(),
             removal: self.removal(),
             forgotten_successions: Vec::new(),
-            time_in_doubt: (self.freshness(state.time_ms).span())
-                .filter(|it| it.is_wide() && is_told),
-            wrong_clocks: if is_told {
-                self.time.wrong_clocks()
-            } else {
-                Vec::new()
-            },
+            time_in_doubt: (self.freshness(state.time_ms).span()).filter(|it| it.is_wide()),
+            wrong_clocks: self.time.wrong_clocks(),
             recovery: self.recovery_progress(),
             objectors: state.descent.objections.keys().copied().collect(),
             authorities: (self.authorities.iter())
@@ -84,16 +77,13 @@ impl Registry {
         }
     }
 
-    /// False at a format that has no word for it.
     pub(crate) fn has_hung_disk(&self) -> bool {
-        self.state().view.format >= kedge_core::format::Format::V4
-            && self.group.status().writing_for >= HUNG_AFTER
+        self.group.status().writing_for >= HUNG_AFTER
     }
 
-    /// The slots whose disks hang. At a format that has no word for that, all whose disks may.
+    /// The slots whose disks hang.
     pub(crate) fn stalled(&self, processes: &[ProcessStatus]) -> Vec<u8> {
         let is_hung = |it: &&ProcessStatus| match IncarnationId(it.peer.incarnation) {
-            _ if self.state().view.format < kedge_core::format::Format::V4 => !it.is_fit,
             id if id == self.id => self.has_hung_disk(),
             id => self.census.hung.contains_key(&id),
         };

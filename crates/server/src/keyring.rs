@@ -101,10 +101,7 @@ impl Keyring {
             let copies = keepers.present.iter().map(|key| held.seal_to(key));
             changes.push(RootChange::Add(Root {
                 number: roots.ordered,
-                node_ca: match keepers.names_signer {
-                    true => held.nodes.certificate_naming(&held.signer.public())?,
-                    false => held.nodes.certificate()?,
-                },
+                node_ca: held.nodes.certificate_naming(&held.signer.public())?,
                 client_ca: held.clients.certificate()?,
                 copies: copies.collect::<Result<_>>()?,
             }));

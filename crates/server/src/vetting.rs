@@ -7,7 +7,6 @@ use std::{collections::HashMap, sync::Arc};
 
 use kedge_core::{
     attest::{self, Attestation, Evidence},
-    format::Format,
     guard::{Guard, ReplicaPapers},
     ids::{IncarnationId, NodeId},
     trust::{Succession, TrustRoot},
@@ -35,8 +34,6 @@ pub struct Vetting {
 
 #[derive(Default)]
 struct Known {
-    /// It never falls, whatever the registry says later.
-    format: Format,
     /// The longest seen, for evidence that had no room for all of its own.
     successions: Vec<Succession>,
     /// For the same purpose, on anyone's word. They may lead to admins who never ruled.
@@ -61,7 +58,6 @@ impl Vetting {
     /// `successions` are those that this process has from its own papers.
     pub fn new(trust: Arc<TrustRoot>, successions: Vec<Succession>, memory: &Memory) -> Self {
         let known = Mutex::new(Known {
-            format: trust.charter.format,
             successions,
             ..Known::default()
         });
@@ -89,7 +85,6 @@ impl Vetting {
 
     pub(crate) fn note(&self, memory: &Memory) {
         let mut known = self.known.lock();
-        known.format = known.format.max(memory.format());
         known.registry = memory.registry().cloned();
         if let Some(memo) = memory.registry()
             && memo.successions.len() >= known.successions.len()
@@ -106,7 +101,7 @@ impl Vetting {
         self.known.lock().fetched = successions;
     }
 
-    /// † Asked at each message, since a link may be older than the raise, or than its replica's departure.
+    /// † Asked at each message, since a link may be older than its replica's departure.
     pub(crate) fn still_admits(&self, peer: &Peer) -> bool {
         self.known.lock().judge(peer).is_ok()
     }
@@ -125,7 +120,6 @@ impl Vetting {
         let mut known = self.known.lock();
         let is_new = !known.guards.contains(guard);
         if is_new {
-            known.format = known.format.max(Format::V4);
             known.guards.push(guard.clone());
         }
         is_new
@@ -135,12 +129,11 @@ impl Vetting {
         self.known.lock().guards.retain(is_needed);
     }
 
-    /// † Before format 3 the authority's key alone could attest a process as any platform's.
+    /// † In a cluster whose attestations carry no claims, the authority's key alone could attest a process as any platform's.
     pub(crate) fn may_register(&self, process: &IncarnationId, attestation: &Attestation) -> bool {
         let platform = NodeId::of_platform(&attestation.certificate.unverified().key);
         let known = self.known.lock();
-        self.trust.charter.format >= Format::V3
-            || known.format < Format::V3
+        self.trust.charter.format.has_custody()
             || (known.processes.get(process)).is_some_and(|it| it.platform == platform)
     }
 
@@ -149,15 +142,14 @@ impl Vetting {
         let role = match peer.role {
             Role::Replica { slot } => attest::Role::Replica { slot },
             // Its attestation has the same evidence.
-            _ if self.registers_nodes && self.trust.charter.format >= Format::V3 => return Ok(()),
+            _ if self.registers_nodes && self.trust.charter.format.has_custody() => return Ok(()),
             _ => attest::Role::Node,
         };
         let known = self.known.lock();
         let Some(shown) = shown else {
-            // † Whoever has the registry's root can put any key in the view. Older releases show nothing.
-            // A replica tells such a node why it can't register.
-            let is_excused =
-                known.format < Format::V3 || (self.registers_nodes && role == attest::Role::Node);
+            // † Whoever has the registry's root can put any key in the view.
+            // A node without evidence gets a link, so that a replica can tell it why it can't register.
+            let is_excused = self.registers_nodes && role == attest::Role::Node;
             return is_excused
                 .then_some(())
                 .ok_or("it shows no evidence".into());
@@ -197,7 +189,7 @@ impl Vetting {
 impl Known {
     /// A replica that took its slot while this process was away is known only by its certificate.
     fn judge(&self, peer: &Peer) -> Result<(), &'static str> {
-        let (Role::Replica { slot }, true) = (peer.role, self.format >= Format::V3) else {
+        let Role::Replica { slot } = peer.role else {
             return Ok(());
         };
         let papers @ ReplicaPapers { platform, admins } =

@@ -155,7 +155,7 @@ impl World {
                 }
                 let mut order = Order::new(action.clone(), &status, Nonce::random(&mut self.rng));
                 let view = whole_view.as_ref().unwrap_or(&status.view);
-                order.basis = (action.needs_basis(view)).then(|| action.outlook(view).basis);
+                order.basis = (action.needs_basis()).then(|| action.outlook(view).basis);
                 let order = match errand.is_alone {
                     true => self.keys.endorse_alone(order),
                     false => self.keys.endorse(order),

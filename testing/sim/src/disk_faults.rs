@@ -4,10 +4,7 @@ mod storms;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kedge_core::{
-    format::Format,
-    write::{Action, Condition, Write},
-};
+use kedge_core::write::{Action, Condition, Write};
 use kedge_registry::admin::{self, Revocation};
 use kedge_store::{Disk, Tuning};
 use kedge_testkit::{BadReads, MemDisk};
@@ -19,7 +16,7 @@ use crate::{
     disasters::{copy_disks, restart_from},
     progress::PATIENCE,
     regressions::cluster,
-    violation::{Checked, Promise},
+    violation::Checked,
     world::{Ending, Layout, MachineId, World},
 };
 
@@ -198,39 +195,6 @@ fn copies_past_bad_sectors(offset: usize) -> Checked {
     let write = world.put("other".into(), 10);
     assert!(takes_write(&mut world, write));
     Ok(())
-}
-
-/// A known issue: see docs/formats.md.
-#[test]
-#[should_panic(expected = "the others serve on without it")]
-fn known_issue_until_the_raise_only_the_node_that_answered_the_last_write_stops_for_it() {
-    let layout = Layout {
-        replicas: 3,
-        regions: 1,
-        min_nodes: 3,
-        tuning: Tuning::tiny(),
-    };
-    let mut world = World::at_format(layout, Format::V3, ChaCha8Rng::seed_from_u64(0));
-    world.start(3);
-    world.await_service(PATIENCE).unwrap();
-    world.run_for(3 * SECOND).unwrap();
-    let logs = copy_disks(&world, world.replicas());
-    let write = Kind::Write(world.put("junk".into(), 10));
-    let number = world.begin(PROBE_CLIENT, write, None);
-    while world.clients.operations[number].answer.is_none() {
-        world.run_for(SECOND / 1000).unwrap();
-    }
-    (world.nodes()).for_each(|machine| world.end_all(machine, Ending::PowerLoss));
-    (logs.iter()).for_each(|(machine, log)| restart_from(&mut world, *machine, log));
-    world.nodes().for_each(|machine| _ = world.boot(machine));
-    for _ in 0..10 {
-        let broken = reads_junk(&mut world).err().map(|it| it.promise);
-        assert_ne!(
-            broken,
-            Some(Promise::P2Saved),
-            "the others serve on without it"
-        );
-    }
 }
 
 fn takes_write(world: &mut World, write: Write) -> bool {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kedge_core::{format::Format, genesis::Genesis, ids::Hash, policy::Fate};
+use kedge_core::{genesis::Genesis, ids::Hash, policy::Fate};
 use kedge_registry::admin::{Action, Destruction, Revocation, SetTime};
 use kedge_testkit::MemDisk;
 use rand::{
@@ -48,15 +48,6 @@ pub(crate) enum Mistake {
 }
 
 impl Mistake {
-    /// At format 1 a revocation is for good, a loss is not named, and time can't be set.
-    pub fn is_survivable_at(self, format: Format) -> bool {
-        format >= Format::V2
-            || matches!(
-                self,
-                Self::RegistryFromInit | Self::DeadSlot | Self::ForeignFolder
-            )
-    }
-
     pub fn make(self, world: &mut World, nemesis: &mut Nemesis) -> Checked {
         tracing::info!("mistake: {self:?}");
         match self {
@@ -218,12 +209,7 @@ fn restore_from_init(world: &mut World) -> Checked {
     }
     // The only holder that is left may have been a forger, from which no new node could join.
     world.machines.iter_mut().for_each(|it| it.forges = false);
-    let is_born_at_2 = world.keys.trust.charter.format >= Format::V2;
-    let forgotten = if is_born_at_2 {
-        Genesis::Unknown
-    } else {
-        Genesis::Past
-    };
+    let forgotten = Genesis::Unknown;
     // Some folder must remember the genesis: the replicas', or the admin's, from which new nodes get it.
     let do_replicas_forget = world.one_in(2);
     if do_replicas_forget {
@@ -241,13 +227,13 @@ fn restore_from_init(world: &mut World) -> Checked {
     }
     let unnoticed = SECOND + world.up_to(6 * SECOND);
     world.run_for(unnoticed)?;
-    let remembers = is_born_at_2 && !world.one_in(3);
+    let remembers = !world.one_in(3);
     let secret = world.oracle.secret.filter(|_| remembers);
     world.order(Action::Recover(recovery(|it| it.secret = secret)));
     let away = world.up_to(5 * SECOND);
     world.run_for(away)?;
     // If neither the admin nor a replica knows of a secret, it does not wait for the old nodes.
-    if is_born_at_2 && !remembers && do_replicas_forget && is_replaced {
+    if !remembers && do_replicas_forget && is_replaced {
         world.await_orders()?;
         world.start_the_stopped();
         world.run_for(SECOND)?;

@@ -166,9 +166,7 @@ fn play(world: &mut World, nemesis: &mut Nemesis, counts: &mut BTreeMap<String, 
         disaster.strike(world, nemesis)?;
         world.demand_progress(PATIENCE)?;
     }
-    let format = world.oracle.view().map_or(Format::V1, |view| view.format);
-    let mistake = Mistake::VARIANTS.get(world.rng.random_range(0..16));
-    if let Some(mistake) = mistake.filter(|it| it.is_survivable_at(format)) {
+    if let Some(mistake) = Mistake::VARIANTS.get(world.rng.random_range(0..16)) {
         counts.insert(format!("mistake {mistake:?}"), 1);
         mistake.make(world, nemesis)?;
     }

@@ -46,8 +46,6 @@ pub(crate) struct Coordinator {
 struct Running {
     attempt: Attempt,
     leave: Authorisation,
-    /// As of its start, since all voters must begin in the same term.
-    is_format_4: bool,
     step: Step,
     participants: Vec<Participant>,
     /// One for each slot. That of a dead slot belongs to nobody, but keeps every quorum a majority of all slots.
@@ -151,7 +149,6 @@ impl Coordinator {
                     nonce: cx.rng.random(),
                 },
                 leave,
-                is_format_4: cx.is_format_4,
                 step: Step::Promise,
                 participants: participants
                     .into_iter()
@@ -322,12 +319,8 @@ impl Running {
                     forced: self.leave.group_above.is_some(),
                 },
                 // Half of the group's terms stay free for elections.
-                (Step::Form, Some(log)) if self.is_format_4 => Request::FormAt {
+                (Step::Form, Some(log)) => Request::FormAt {
                     term: first_term_of(self.attempt.group) + (self.attempt.nonce >> 97) as u64,
-                    voters: self.voters.clone(),
-                    log: cx.shortened(log, each.rank),
-                },
-                (Step::Form, Some(log)) => Request::Form {
                     voters: self.voters.clone(),
                     log: cx.shortened(log, each.rank),
                 },

@@ -66,7 +66,7 @@ impl Placement {
         // Of three slots, only a leader that stays can carry the registry through this one's restart.
         let last_resort = || {
             let mut staying = others().map(|report| report.id);
-            let is_needed = cx.retiring && cx.is_format_4 && cx.slots == 3;
+            let is_needed = cx.retiring && cx.slots == 3;
             staying.find(|&id| is_needed && is_caught_up(id) && !cx.is_leaving(id))
         };
         let successor = (best.map(|(_, id)| id).or_else(last_resort))

@@ -36,10 +36,9 @@ impl Group {
             let others = BTreeSet::from_iter(both().filter(is_left).filter(|&&id| id != me));
             let are_enough = others.iter().filter(|&&&id| is_fit(cx, id)).count() > 1;
             let has_heir = others.iter().any(|&&id| !cx.is_leaving(id));
-            return cx.is_format_4 && membership.votes(me) && has_heir && !are_enough;
+            return membership.votes(me) && has_heir && !are_enough;
         }
-        cx.is_format_2
-            && membership.votes(me)
+        membership.votes(me)
             && voters > BARE_MAJORITY
             && membership.voters.iter().filter(is_left).count() == BARE_MAJORITY
     }
@@ -106,7 +105,7 @@ pub(super) fn next_change<M: StateMachine>(
             true => DEAD_AFTER,
             false => LOST_AFTER,
         };
-        let is_due = cx.is_format_2 && lost.iter().all(|&id| silence(id) >= patience);
+        let is_due = lost.iter().all(|&id| silence(id) >= patience);
         let change = Change::BeginDemotion(*lost.first()?, lost.get(1).copied());
         (is_due && left.len() == BARE_MAJORITY).then_some(change)
     };

@@ -179,9 +179,7 @@ impl World {
             slot,
             incarnation,
         };
-        let mut replica = Replica::new(config, Chain::default(), &records).unwrap();
-        replica.use_format_2();
-        replica.use_format_4();
+        let replica = Replica::new(config, Chain::default(), &records).unwrap();
         let peer = Peer { slot, incarnation };
         self.hosts[host].process = Some(Process {
             peer,

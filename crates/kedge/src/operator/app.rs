@@ -117,8 +117,7 @@ impl Command {
 }
 
 pub fn create(operator: &mut Operator, apps: Vec<AppName>, limits: Limits) -> Result<Report> {
-    let status = Registry::connect(operator)?.status(operator)?;
-    let quota = limits.over(Quota::of_new_app(status.view.format));
+    let quota = limits.over(Quota::of_new_app());
     let apps = apps.into_iter().map(|app| (app, quota)).collect();
     proposal::order(operator, Action::CreateApps(apps))
 }

@@ -10,9 +10,8 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use kedge_client::files::read_text;
 use kedge_core::{
-    format::Format,
     ids::Hash,
-    policy::{CaName, ClientCa, ClientId, Policy, UriMapping, UriScheme},
+    policy::{CaName, ClientCa, ClientId, UriMapping, UriScheme},
     view::View,
 };
 use kedge_registry::admin::{Action, Revocation, Status};
@@ -107,7 +106,6 @@ impl Command {
                 };
                 let listed = policy.client_cas.get(&Hash::of_bytes(&ca.der));
                 ca.renewers = listed.map(|it| it.renewers.clone()).unwrap_or_default();
-                check_revives_none(&ca, ca.der == operator.trust().client_ca, policy)?;
                 operator.check_genesis(&status.view)?;
                 remember_genesis(operator, &certificate, &status.view)?;
                 issuers::order(operator, ca, &status)
@@ -162,8 +160,6 @@ fn other_way_in(view: &View, id: &Hash) -> Option<String> {
             Some("has the same key")
         } else if has_issued(own, other) {
             Some("is an intermediate under it")
-        } else if view.format < Format::V3 && has_issued(other, own) {
-            Some("is its root")
         } else {
             None
         }
@@ -215,25 +211,6 @@ fn remember_genesis(operator: &Operator, certificate: &Path, view: &View) -> Res
             "kedge: cannot note the master secret's hash beside the certificate, so nothing guards \
              these clients' keys against a restore; add it again from a folder that you keep"
         );
-    }
-    Ok(())
-}
-
-/// In format 1 a revocation holds only for the app and the name that the client had at the time.
-fn check_revives_none(ca: &ClientCa, is_own: bool, policy: &Policy) -> Result<()> {
-    for (app, rules) in policy.apps.iter() {
-        for instance in &rules.revoked_instances {
-            let own = ["read", "write"].map(|it| format!("kedge://{app}/{instance}/{it}"));
-            for uri in own.iter().filter(|_| is_own).chain([instance]) {
-                let named = ca.uris.grant(uri);
-                let now = named.and_then(|(app, ..)| policy.apps.get(&app));
-                ensure!(
-                    now.is_none_or(|it| it.revoked || it.revoked_instances.contains(uri)),
-                    "these mappings would let in the revoked instance {instance:?} of app {app}; \
-                     run `kedge format raise` first"
-                );
-            }
-        }
     }
     Ok(())
 }

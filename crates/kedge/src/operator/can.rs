@@ -6,7 +6,6 @@ use anyhow::{Context, Result, anyhow, bail};
 use clap::Args;
 use kedge_core::{
     error::{Code, Error},
-    format::Format,
     ids::{AppName, Hash},
     policy::{Access, App, Caller, Chain, ClientCa, Right, RoleName, UriScheme},
     view::View,
@@ -187,10 +186,10 @@ impl Can {
 
 fn admits(registry: &Registry, view: &View, caller: &Caller) -> Result<Result<(), Error>> {
     let here = view.authorize(caller, 0).map(drop);
-    if here.is_err() || view.format == Format::V1 {
+    if here.is_err() {
         return Ok(here);
     }
     // Only the registry has the whole list of revoked instances.
-    let barred = registry.bar_to(&caller.clone().for_format(view.format))?;
+    let barred = registry.bar_to(caller)?;
     Ok(barred.map_or(Ok(()), |why| Err(Error::new(Code::Forbidden, why))))
 }

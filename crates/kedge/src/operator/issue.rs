@@ -10,7 +10,6 @@ use clap::Args;
 use kedge_client::{Profile, files::read_text};
 use kedge_core::beacon::SEED_PREFIX;
 use kedge_core::{
-    format::Format,
     genesis::UNBOUND,
     ids::{AppName, Nonce},
     policy::{Access, RoleName},
@@ -136,7 +135,7 @@ impl Issue {
         grant.secret = grant.secret.or(pinned);
         let memo = recall_genesis(operator)?;
         let secret = memo
-            .filter(|it| it.format >= Format::V2)
+            .filter(|it| it.format.pins_secret())
             .map(|it| it.secret);
         ensure!(
             (grant.secret.zip(secret)).is_none_or(|(old, new)| old == new),
@@ -145,7 +144,7 @@ impl Issue {
             pem.display()
         );
         // † The first secret that its client gets keys from may be followed by another.
-        let is_unbound = memo.is_none() && operator.trust().charter.format >= Format::V2;
+        let is_unbound = memo.is_none() && operator.trust().charter.format.pins_secret();
         grant.secret = (grant.secret.or(secret)).or(is_unbound.then_some(UNBOUND));
         let instance = &grant.instance;
         let has_key = old_text.is_some_and(|text| text.contains("PRIVATE KEY"));
@@ -245,7 +244,7 @@ impl Issue {
 /// Asks the registry only if the profile's folder can't tell, and does without if that is out of reach.
 fn recall_genesis(operator: &Operator) -> Result<Option<Memo>> {
     let mut memory = operator.memory()?;
-    if memory.memo().is_none_or(|it| it.format < Format::V2)
+    if memory.memo().is_none_or(|it| !it.format.pins_secret())
         && let Ok(status) = Registry::connect(operator).and_then(|it| it.any_status())
     {
         memory.note(&status.view);

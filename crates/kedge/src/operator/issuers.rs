@@ -214,11 +214,7 @@ pub fn named(
 }
 
 pub fn order(operator: &mut Operator, ca: ClientCa, status: &Status) -> Result<Report> {
-    let action = Action::AddClientCa(ca);
-    action
-        .check_format(status.view.format)
-        .map_err(anyhow::Error::msg)?;
-    proposal::order_at(operator, action, status)
+    proposal::order_at(operator, Action::AddClientCa(ca), status)
 }
 
 /// A stray space or line end would make every login fail.

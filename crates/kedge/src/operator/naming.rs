@@ -13,7 +13,6 @@ use anyhow::{Context, Result, bail, ensure};
 use kedge_client::files::{read_text, read_text_within};
 use kedge_core::{
     error::{Code, Error},
-    format::Format,
     ids::AppName,
     policy::{Access, App, Caller, ClientUri, Policy, UriMapping},
     view::View,
@@ -71,19 +70,13 @@ pub fn callers(policy: &Policy, uri: &str) -> Result<Vec<Caller>> {
     Ok(callers)
 }
 
-/// The names under which this client of `app` must be revoked.
-pub fn to_revoke(view: &View, app: &AppName, given: &str) -> Result<Vec<String>> {
+/// The name under which this client of `app` must be revoked.
+pub fn to_revoke(view: &View, app: &AppName, given: &str) -> Result<String> {
     if !given.contains("://") {
-        return check_instance(given).map(|()| vec![given.into()]);
+        return check_instance(given).map(|()| given.into());
     }
-    let callers = callers(&view.policy, given)?;
-    if view.format > Format::V1 {
-        return Ok(vec![to_restore(app, given)]);
-    }
-    if let Some(other) = callers.iter().find(|it| it.app != *app) {
-        bail!("it is a client of app {}; name that app", other.app);
-    }
-    Ok(callers.into_iter().map(|it| it.instance).collect())
+    callers(&view.policy, given)?;
+    Ok(to_restore(app, given))
 }
 
 /// Whatever was revoked can be restored, even if no client can have that name any more.

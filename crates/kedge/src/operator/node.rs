@@ -4,7 +4,6 @@ use anyhow::{Result, bail};
 use clap::{Subcommand, value_parser};
 use kedge_core::{
     error::{Code, Error},
-    format::Format,
     ids::NodeId,
     view::SlotState,
 };
@@ -82,7 +81,7 @@ impl Command {
                 if !accept_loss {
                     spare_last_holders(&ids, &status)?;
                 }
-                match accept_loss && status.view.format >= Format::V4 {
+                match accept_loss {
                     true => Action::RemoveWithLoss(ids),
                     false => Action::Remove(ids),
                 }
@@ -97,7 +96,7 @@ impl Command {
     }
 }
 
-/// From format 4 the removal itself would wait. Before, a node that has written values off counts as whole.
+/// The removal would wait for those values. This says so before it is ordered.
 fn spare_last_holders(ids: &[NodeId], status: &Status) -> Result<()> {
     let lacking = status.nodes.iter().filter(|it| has_lost_values(it));
     let lacking = Vec::from_iter(lacking.map(|it| it.node));

@@ -1,6 +1,6 @@
 //! Who made a proposal, when, and against which state.
 //!
-//! From format 3 on the registry holds an order to that state. Before, only its last signer does.
+//! The registry refuses an order whose *basis*, a digest of what it would replace, is missing or out of date.
 
 use std::{path::Path, time::SystemTime};
 
@@ -8,10 +8,9 @@ use anyhow::{Context, Result, ensure};
 use kedge_client::files::read_text_within;
 use kedge_core::{
     crypto::{Signed, Statement},
-    format::Format,
     ids::{ClusterId, Hash, PublicKey},
 };
-use kedge_registry::admin::{Action, CHANGED_SINCE, Order, Status};
+use kedge_registry::admin::{CHANGED_SINCE, Order};
 use kedge_server::files::Stored;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -31,7 +30,7 @@ struct Made {
     /// By the proposer's clock.
     at_ms: u64,
     change: Hash,
-    /// For an order that could not hold it.
+    /// Unused. It keeps the layout that is signed.
     basis: Option<Hash>,
 }
 
@@ -44,13 +43,13 @@ impl Stored for Origin {
 }
 
 impl Origin {
-    pub fn new(operator: &Operator, change: Hash, basis: Option<Hash>) -> Result<Self> {
+    pub fn new(operator: &Operator, change: Hash) -> Result<Self> {
         let key = operator.key()?.signer();
         let made = Made {
             by: key.public(),
             at_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64,
             change,
-            basis,
+            basis: None,
         };
         Ok(Self(key.sign(&operator.trust().cluster(), made)))
     }
@@ -68,43 +67,31 @@ impl Origin {
     }
 }
 
-/// Binds an unsigned order to the present state. Returns its basis if the order can't hold that.
-pub fn bind(operator: &mut Operator, order: &mut Order) -> Result<Option<Hash>> {
-    if !can_go_stale(&order.action) {
-        return Ok(None);
-    }
-    let registry = Registry::connect(operator)?;
-    let status = registry.status(operator)?;
-    let basis = Some(registry.foresee(&order.action, &status)?.basis);
-    if status.view.format < Format::V3 {
-        return Ok(basis);
-    }
-    order.basis = basis;
-    Ok(None)
-}
-
-/// Refuses a stale order that the registry would take.
-pub fn check(operator: &mut Operator, order: &Order, origin: Option<&Origin>) -> Result<()> {
-    if can_go_stale(&order.action) && order.basis.is_none() {
-        let status = Registry::connect(operator)?.status(operator)?;
-        ensure!(!is_stale(order, origin, &status), CHANGED_SINCE);
+/// Binds an unsigned order to the present state.
+pub fn bind(operator: &mut Operator, order: &mut Order) -> Result<()> {
+    if order.action.needs_basis() {
+        let registry = Registry::connect(operator)?;
+        // A replica that can't read the order could not say why it does not answer.
+        let format = registry.status(operator)?.view.format;
+        order
+            .action
+            .check_format(format)
+            .map_err(anyhow::Error::msg)?;
+        order.basis = Some(registry.foresee(&order.action)?.basis);
     }
     Ok(())
 }
 
 /// For a signer who is not the last. Without the registry it passes, and the registry judges it later.
 pub fn check_early(operator: &Operator, order: &Order) -> Result<()> {
-    if !can_go_stale(&order.action) {
+    if !order.action.needs_basis() {
         return Ok(());
     }
     let registry = Registry::connect(operator)?;
     let Some(status) = registry.any_status().ok().filter(|it| it.confirmed) else {
         return Ok(());
     };
-    let is_its_basis = match order.basis {
-        Some(basis) => basis == registry.foresee(&order.action, &status)?.basis,
-        None => status.view.format < Format::V3,
-    };
+    let is_its_basis = order.basis == Some(registry.foresee(&order.action)?.basis);
     ensure!(
         is_its_basis && order.era == status.view.era && order.after <= status.actions,
         CHANGED_SINCE
@@ -118,8 +105,8 @@ pub fn describe(
     origin: Option<&Origin>,
     mut report: Report,
 ) -> Report {
-    if let Some(order) = order.filter(|it| can_go_stale(&it.action)) {
-        match prospects(operator, order, origin) {
+    if let Some(order) = order.filter(|it| it.action.needs_basis()) {
+        match prospects(operator, order) {
             Ok((lines, takes_away)) => {
                 report.text += &lines;
                 report.json["takes_away"] = json!(takes_away);
@@ -137,38 +124,21 @@ pub fn describe(
 }
 
 /// Asks the registry, so that a proposer can't make a loss seem smaller.
-fn prospects(
-    operator: &Operator,
-    order: &Order,
-    origin: Option<&Origin>,
-) -> Result<(String, Vec<String>)> {
+fn prospects(operator: &Operator, order: &Order) -> Result<(String, Vec<String>)> {
     let registry = Registry::connect(operator)?;
     let status = registry.any_status()?;
     ensure!(status.confirmed, "the registry has no quorum");
-    let outlook = registry.foresee(&order.action, &status)?;
-    let is_stale = (order.basis).map_or_else(
-        || is_stale(order, origin, &status),
-        |basis| basis != outlook.basis,
-    );
+    let outlook = registry.foresee(&order.action)?;
+    let is_stale = order.basis != Some(outlook.basis);
     let lost = outlook.takes_away.iter().map(|it| one_line(it));
     let lines = match Vec::from_iter(lost).join("\n  ") {
         _ if is_stale => format!("It can't be carried out: {CHANGED_SINCE}.\n"),
         _ if !outlook.changes => "That is so already.\n".into(),
+        _ if let Some(why) = &outlook.refusal => {
+            format!("The registry would refuse it now: {}.\n", one_line(why))
+        }
         lost if lost.is_empty() => lost,
         lost => format!("It would take away:\n  {lost}\n"),
     };
     Ok((lines, outlook.takes_away))
-}
-
-/// A proposal of release 0.2.0 does not say what it was made against, so any later order may matter.
-fn is_stale(order: &Order, origin: Option<&Origin>, status: &Status) -> bool {
-    match origin.and_then(|it| it.0.unverified().basis) {
-        Some(basis) => basis != order.action.outlook(&status.view).basis,
-        None => status.actions > order.after,
-    }
-}
-
-/// One admin's orders are carried out at once, and a recovery has its challenge.
-fn can_go_stale(action: &Action) -> bool {
-    !action.needs_one_admin() && !matches!(action, Action::Recover(_))
 }

@@ -19,7 +19,6 @@ use kedge_core::{
     attest::{Issuer, Platform, Release, Role},
     crypto::{SecretKey, SigningKey, Statement},
     custody::{CustodyChange, Escrow},
-    format::Format,
     ids::{AppName, ClusterId, Hash, NodeId, Nonce, PublicKey},
     policy::App,
     trust::{AdminSet, Endorsed, Succession, TrustRoot},
@@ -81,7 +80,7 @@ pub enum Change {
 struct Proposal {
     cluster: ClusterId,
     change: Change,
-    /// A PEM block of its own in the file, which release 0.2.0 leaves out.
+    /// A PEM block of its own in the file.
     #[serde(skip)]
     origin: Option<Origin>,
 }
@@ -94,8 +93,8 @@ impl Stored for Proposal {
 pub fn propose(operator: &mut Operator, mut change: Change, out: Option<&Path>) -> Result<Report> {
     let cluster = operator.trust().cluster();
     let order = change.order_mut().map(|it| &mut it.statement);
-    let basis = order.map(|it| origin::bind(operator, it)).transpose()?;
-    let origin = Some(Origin::new(operator, change.hash(), basis.flatten())?);
+    order.map(|it| origin::bind(operator, it)).transpose()?;
+    let origin = Some(Origin::new(operator, change.hash())?);
     let name = format!("kedge-{:.8}.proposal", Nonce::random(&mut rand::rng()));
     Proposal {
         cluster,
@@ -122,10 +121,6 @@ pub fn order(operator: &mut Operator, action: Action) -> Result<Report> {
     if !matches!(action, Action::Revoke(_)) {
         operator.check_genesis(&status.view)?;
     }
-    // A replica of an older release could not even say why it does not answer.
-    action
-        .check_format(status.view.format)
-        .map_err(anyhow::Error::msg)?;
     order_at(operator, action, &status)
 }
 
@@ -200,7 +195,7 @@ impl Proposal {
         }
         if let Change::Release(release, Some(_)) = &self.change {
             ensure!(
-                release.statement.awaits_order || operator.memory()?.format() < Format::V4,
+                release.statement.awaits_order,
                 "this proposal would allow its release even if its order lapsed; make it again"
             );
         }
@@ -237,9 +232,6 @@ impl Proposal {
             part.sign(&key, operator.trust());
         }
         if self.missing(operator) == 0 {
-            if let Some(order) = self.change.order() {
-                origin::check(operator, &order.statement, self.origin.as_ref())?;
-            }
             return self.change.carry_out(operator, out);
         }
         let origin = self.origin.as_ref().map(Origin::to_text);

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use kedge_core::{
     attest::Platform,
     crypto::{Sealed, Signature},
@@ -114,12 +114,14 @@ impl Registry {
             let replicas = operator.settings.registry.clone();
             let key = operator.key()?.signer();
             let (trust, successions) = (operator.trust(), operator.successions()?);
-            let vetting = Vetting::new(
-                trust.clone().into(),
-                successions.clone(),
-                &operator.memory()?,
-            );
-            Admin::new(trust, replicas, &key, successions).vetting(vetting)
+            let memory = operator.memory()?;
+            let vetting = Vetting::new(trust.clone().into(), successions.clone(), &memory);
+            let admin = Admin::new(trust, replicas, &key, successions);
+            // `release allow` must reach a cluster that is yet to be migrated, whose replicas may show no evidence.
+            match memory.format().has_custody() {
+                true => admin.vetting(vetting),
+                false => admin,
+            }
         };
         let trust = operator.trust().clone();
         Ok(Self {
@@ -134,7 +136,7 @@ impl Registry {
     pub fn any_status(&self) -> Result<Status> {
         match self.call(None, Call::Status)? {
             Answer::Status(mut status) => {
-                // Release 0.3.0 kept whatever a proposal had been padded with.
+                // A succession from before format 4 may be padded with strangers' signatures.
                 let policy = Arc::make_mut(&mut Arc::make_mut(&mut status.view).policy);
                 self.trust.trim(&mut policy.successions);
                 self.trust.admins_after(&status.forgotten_successions)?;
@@ -146,6 +148,17 @@ impl Registry {
 
     /// A status that a quorum has confirmed. Keeps the profile's list of admins current.
     pub fn status(&self, operator: &mut Operator) -> Result<Status> {
+        let status = self.status_at_any_format(operator)?;
+        let format = status.view.format;
+        ensure!(
+            format >= Format::OLDEST,
+            "the cluster is at format {format}, which this release does not serve: use the release that it runs, or migrate it as docs/formats.md says"
+        );
+        Ok(status)
+    }
+
+    /// As [`Self::status`], also of a cluster that is yet to be migrated.
+    pub fn status_at_any_format(&self, operator: &mut Operator) -> Result<Status> {
         let deadline = Instant::now() + PATIENCE;
         loop {
             let failure = match self.any_status() {
@@ -196,7 +209,7 @@ impl Registry {
                     operator.memory()?.note(&status.view);
                     Some(status.view.policy.custody.roots.clone())
                 }
-                // A delegate may not ask for that. Only formats with delegates have this call.
+                // A delegate may not ask for that.
                 Answer::Refused(_) => Some(registry.members()?.roots),
                 _ => None,
             };
@@ -290,11 +303,8 @@ impl Registry {
         }
     }
 
-    /// What `action` would do now. Before format 3 only `status` can tell, which lists no clients.
-    pub fn foresee(&self, action: &Action, status: &Status) -> Result<Outlook> {
-        if status.view.format < Format::V3 {
-            return Ok(action.outlook(&status.view));
-        }
+    /// What `action` would do now.
+    pub fn foresee(&self, action: &Action) -> Result<Outlook> {
         match self.settled(Call::Foresee(Box::new(action.clone())))? {
             Answer::Foreseen(outlook) => Ok(outlook),
             other => Err(unexpected(other)),
@@ -335,9 +345,6 @@ impl Registry {
                 }
                 Ok(Answer::WouldLose(loss)) => return Err(loss.into()),
                 Ok(other) => return Err(unexpected(other)),
-                Err(_) if matches!(order.statement.action, Action::RaiseFormat(_)) => {
-                    "no replica answers it, as when all still run release 0.1.0".into()
-                }
                 Err(unreachable) => unreachable.message,
             };
             if start.elapsed() > NOTICEABLE && obstacle != told && io::stderr().is_terminal() {

@@ -99,10 +99,13 @@ impl Named {
 pub fn allow(operator: &mut Operator, measurement: Hash, offline: bool) -> Result<Report> {
     let (mut order, mut release) = (None, Release::of(measurement));
     if !offline {
-        let status = Registry::connect(operator)?.status(operator);
+        let status = Registry::connect(operator)?.status_at_any_format(operator);
         let status = status.map_err(|it| it.context("if the cluster is stopped, add --offline"))?;
-        order = Some(proposal::draft(Action::AllowRelease(measurement), &status));
-        release.awaits_order = status.view.format >= Format::V4;
+        // A cluster that must be migrated takes no order from this release. The signed file is enough for that.
+        if status.view.format >= Format::OLDEST {
+            order = Some(proposal::draft(Action::AllowRelease(measurement), &status));
+            release.awaits_order = true;
+        }
     }
     let release = Endorsed::unsigned(release, operator.present_successions()?);
     proposal::propose(operator, Change::Release(release, order), None)

@@ -6,7 +6,6 @@ use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use kedge_core::{
     attest::Role,
-    format::Format,
     ids::{NodeId, PublicKey},
     trust::Endorsed,
 };
@@ -46,10 +45,6 @@ impl Command {
         let address = operator.settings.registry.get(usize::from(slot)).cloned();
         let address = address.context("there is no such slot; `kedge status` lists them")?;
         let status = Registry::connect(operator)?.status(operator)?;
-        ensure!(
-            key.is_none() || status.view.format >= Format::V3,
-            "--key needs format 3: upgrade every server, then run `kedge format raise`"
-        );
         let (seed, statement) = machine::new_platform(&region, Role::Replica { slot }, key);
         let platform = NodeId::of_platform(&statement.key);
         // Its key may have the slot from a run that was cut short, before its folder could start.

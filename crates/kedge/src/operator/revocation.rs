@@ -12,10 +12,8 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use kedge_core::{
-    format::Format,
     ids::AppName,
     policy::{ClientId, Expiry, Fate, Moment, UriScheme},
-    view::View,
 };
 use kedge_registry::admin::{Action, Destruction, Instances, Revocation};
 
@@ -95,15 +93,14 @@ impl Revoke {
         naming::find(view, app)?;
         let is_whole = given.is_empty() && target.serials.is_empty();
         if is_whole && stdin().is_terminal() && stderr().is_terminal() {
-            confirm_revocation(app, view.format, stdin().lock())?;
+            confirm_revocation(app, stdin().lock())?;
         }
         let mut names = Vec::new();
         for name in &given {
             let named = naming::to_revoke(view, app, name);
-            names.extend(named.with_context(|| format!("cannot use {name:.200}"))?);
+            names.push(named.with_context(|| format!("cannot use {name:.200}"))?);
         }
-        let mut report =
-            pieces::revoke(operator, target.revocation(view, names, expiry)?, &status)?;
+        let mut report = pieces::revoke(operator, target.revocation(names, expiry)?, &status)?;
         let is_mapped = (view.policy.client_cas.values()).any(|it| it.uris != UriScheme::Native);
         if is_mapped && given.iter().any(|it| !it.contains("://")) {
             report.text += "\nA bare name is that of a client of `app issue`. Any other goes by its whole URI.";
@@ -131,8 +128,8 @@ impl Target {
     fn restore(self, operator: &mut Operator) -> Result<Report> {
         let names = self.names()?;
         let names = names.iter().map(|it| naming::to_restore(&self.app, it));
-        change(operator, &self.app, |view, _| {
-            let revocation = self.revocation(view, names.collect(), Expiry::NEVER)?;
+        change(operator, &self.app, |_, _| {
+            let revocation = self.revocation(names.collect(), Expiry::NEVER)?;
             Ok(Action::Restore(revocation))
         })
     }
@@ -146,16 +143,7 @@ impl Target {
     }
 
     /// With neither names nor serial numbers, it is of the whole app.
-    fn revocation(
-        &self,
-        view: &View,
-        mut names: Vec<String>,
-        expiry: Expiry,
-    ) -> Result<Revocation> {
-        ensure!(
-            self.serials.is_empty() || view.format >= Format::V3,
-            "--serial needs format 3: upgrade every server, then run `kedge format raise`"
-        );
+    fn revocation(&self, mut names: Vec<String>, expiry: Expiry) -> Result<Revocation> {
         names.extend(self.serials.iter().cloned());
         let app = self.app.clone();
         Ok(match &names[..] {
@@ -201,12 +189,10 @@ fn unix_ms(from_now: Duration) -> u64 {
 }
 
 /// Forgetting `--instance` must not stop a whole app.
-fn confirm_revocation(app: &AppName, format: Format, mut input: impl BufRead) -> Result<()> {
-    let until = match format {
-        Format::V1 => "for good, since the cluster is at format 1",
-        _ => "until the admins restore it",
-    };
-    eprint!("This cuts off every client of {app}, {until}. To go on, type its name: ");
+fn confirm_revocation(app: &AppName, mut input: impl BufRead) -> Result<()> {
+    eprint!(
+        "This cuts off every client of {app}, until the admins restore it. To go on, type its name: "
+    );
     let mut typed = String::new();
     input.read_line(&mut typed)?;
     ensure!(
@@ -265,7 +251,7 @@ mod tests {
     #[test]
     fn only_its_name_confirms_an_apps_revocation() {
         let app = "pay".parse().unwrap();
-        let confirms = |typed: &str| confirm_revocation(&app, Format::V2, typed.as_bytes()).is_ok();
+        let confirms = |typed: &str| confirm_revocation(&app, typed.as_bytes()).is_ok();
         assert_eq!(["pay\n", "y\n", ""].map(confirms), [true, false, false]);
     }
 

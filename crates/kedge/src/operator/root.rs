@@ -10,7 +10,6 @@ use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use kedge_core::{
     custody::CustodyChange,
-    format::Format,
     roots::{RootChange, Roots},
 };
 use kedge_registry::admin::Action;
@@ -60,7 +59,7 @@ impl Command {
                     roots.newest() > 0,
                     "there is only one root; run `kedge root replace` first"
                 );
-                // From format 4 the registry knows too, also of other folders' moves.
+                // The registry knows too, also of other folders' moves.
                 let moved = moved_to(operator)?.unwrap_or(0).max(roots.moved);
                 roots.check_moved(moved).map_err(anyhow::Error::msg)?;
                 RootChange::Retire(roots.newest())
@@ -90,11 +89,9 @@ fn moved_path(operator: &Operator) -> PathBuf {
 pub(super) fn note_moved(operator: &Operator, roots: &Roots) -> Result<()> {
     if roots.moved < roots.newest() {
         let registry = Registry::connect(operator)?;
-        if registry.members()?.format >= Format::V4 {
-            let action = Action::Custody(CustodyChange::Roots(RootChange::Moved(roots.newest())));
-            (registry.carry_out(&registry.own_order(operator, action)?))
-                .context("cannot tell the registry which root the clients get")?;
-        }
+        let action = Action::Custody(CustodyChange::Roots(RootChange::Moved(roots.newest())));
+        (registry.carry_out(&registry.own_order(operator, action)?))
+            .context("cannot tell the registry which root the clients get")?;
     }
     if let Err(error) = Moved(roots.newest()).write(&moved_path(operator)) {
         eprintln!("kedge: cannot note which root the clients have: {error:#}");

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Result;
 use clap::Args;
-use kedge_core::{format::Format, ids::Hash, policy::ReleaseState};
+use kedge_core::{ids::Hash, policy::ReleaseState};
 use kedge_server::overview::{Health, Overview, Region, Release, clients::KINDS};
 
 use super::{Operator, Registry};
@@ -103,7 +103,6 @@ fn summary(overview: &Overview) -> String {
         (asked > 0).then(|| format!("{on_time} of {asked} {name}s"))
     });
     let clients = match Vec::from_iter(shares).join(", ") {
-        _ if overview.format == Format::V1 => "not reported at format 1".into(),
         shares if shares.is_empty() => "no requests in the last few seconds".into(),
         shares => format!("{shares} were on time in the last few seconds"),
     };

@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, fmt, ops::RangeInclusive};
 
 use kedge_core::{
-    format::Format,
     ids::{AppName, Hash, NodeId, PublicKey},
     policy::{ClientId, Expiry, Moment, Scope, Subject},
     view::View,
@@ -74,7 +73,7 @@ impl Target {
                 (app, Instances::Hashed(ids), Expiry::NEVER)
             }
         };
-        let ids = instances.into_ids(&app, view.format);
+        let ids = instances.into_ids(&app);
         Self::Clients(app, ids, expiry)
     }
 }
@@ -85,21 +84,18 @@ impl Instances {
         let named = Self::Named(names);
         match bytes <= MAX_NAMED_BYTES {
             true => named,
-            false => Self::Hashed(named.into_ids(app, Format::NEWEST)),
+            false => Self::Hashed(named.into_ids(app)),
         }
     }
 
-    pub(crate) fn into_ids(self, app: &AppName, format: Format) -> BTreeMap<Scope, Vec<ClientId>> {
+    pub(crate) fn into_ids(self, app: &AppName) -> BTreeMap<Scope, Vec<ClientId>> {
         let names = match self {
             Self::Named(names) => names,
             Self::Hashed(ids) => return ids,
         };
         let mut ids = ClientId::by_scope(app.id(), names.iter().map(String::as_str));
         // A serial number is revoked in every app, as a URI is.
-        for name in names
-            .iter()
-            .filter(|it| format >= Format::V4 && ClientId::is_serial_name(it))
-        {
+        for name in names.iter().filter(|it| ClientId::is_serial_name(it)) {
             ids.entry(Scope::Uris).or_default().push(ClientId::of(name));
         }
         ids

@@ -4,7 +4,6 @@ use kedge_core::{
     attest::{Platform, Role},
     crypto::Sealed,
     custody::Duty,
-    format::Format,
     ids::{IncarnationId, NodeId, PublicKey},
     trust::Endorsed,
 };
@@ -23,12 +22,12 @@ impl Registry {
             Call::Audit(_) | Call::Actions | Call::ActionsThrough(_) => {
                 custody.has(key, &Duty::Audit)
             }
-            Call::Order(order) if order.statement.action.notes_a_move() => {
-                custody.delegates.contains_key(key)
-            }
-            Call::Order(order) => {
-                (order.statement.action.duty()).is_some_and(|duty| custody.has(key, &duty))
-            }
+            Call::Order(order) => order
+                .statement
+                .action
+                .terms()
+                .delegates
+                .include(key, custody),
             _ => false,
         };
         is_its_duty && session.is_for(from, &self.trust.cluster())
@@ -43,7 +42,7 @@ impl Registry {
             && policy.replicas.contains(&id)
             && !policy.banned_platforms.contains(&id)
             && !policy.custody.roots.former_replicas.contains(&id);
-        let why = "the present admins have not given that platform a registry slot; run `kedge registry replace` with this release";
+        let why = "the present admins have not given that platform a registry slot; run `kedge registry replace`";
         is_replica.then_some(platform.key).ok_or(why.into())
     }
 
@@ -92,7 +91,7 @@ impl Registry {
             })
         });
         let absent = (view.slots.values())
-            .filter(|it| it.incarnation.is_none() && view.format >= Format::V4)
+            .filter(|it| it.incarnation.is_none())
             .filter(|it| !view.policy.banned_platforms.contains(&it.node));
         Members {
             absent: absent.map(|it| it.node).collect(),
@@ -106,7 +105,7 @@ impl Registry {
             roots: view.policy.custody.roots.clone(),
             nodes: nodes.collect(),
             branches: view.branches.clone(),
-            lineup: (view.format >= Format::V4).then(|| Lineup::of(&view.policy)),
+            lineup: Some(Lineup::of(&view.policy)),
         }
     }
 }

@@ -2,7 +2,6 @@
 
 use kedge_core::{
     attest::Listed,
-    format::Format,
     ids::{Hash, NodeId},
     policy::ReleaseState,
     session::Registration,
@@ -29,8 +28,6 @@ impl Registry {
         clocks.splice(..0, vec![0; silent]);
         let replicas_ms = clocks[(clocks.len() - 1) / 2];
         match state.time_ms {
-            // Release 0.3.0 asks for no new one when the time has caught up.
-            _ if state.view.format < Format::V4 => voted_ms,
             0 => voted_ms.max(replicas_ms),
             // † Clients' clocks follow a step, unlike cluster time. But as for a leap of that, the members must bear it out.
             time_ms => time_ms.max(replicas_ms.min(self.members_ms())),
@@ -54,8 +51,7 @@ impl Registry {
             NodeId::of_platform(&certificate.unverified().key),
         );
         // † Its papers may be ones that an `admin set` from before the raise was to end.
-        if view.format >= Format::V4
-            && state.is_open()
+        if state.is_open()
             && self.trust.revives_papers(&view.policy.successions)
             && view.seat_of_node(&node).is_none()
         {

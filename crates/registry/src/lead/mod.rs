@@ -35,7 +35,6 @@ use window::Window;
 
 use crate::{
     Registry,
-    admin::Action,
     admin::Loss,
     census::Census,
     message::Errand,
@@ -76,7 +75,6 @@ enum Lane {
     Audit,
     Recovery,
     Branch,
-    Order,
 }
 
 impl Registry {
@@ -201,16 +199,6 @@ impl Leader {
                 self.terms.resigned(term);
             }
             Errand::Leave(from) if state.may_leave(&from) => drop(self.leaving.insert(from)),
-            // The log can't refuse it below format 4, where an empty registry of an upgraded cluster is too. It comes again.
-            Errand::Order(order)
-                if state.view.format < Format::V4
-                    && matches!(order.order.action, Action::Recover(_))
-                    && state.record_of(&order.order.hash()).is_none() =>
-            {
-                self.decide(cx, Lane::Order, |_, cx| {
-                    (!cx.state().has_later_recovery(&order.order)).then_some(Command::Order(order))
-                });
-            }
             Errand::Order(order) if state.record_of(&order.order.hash()).is_none() => {
                 cx.propose(&Command::Order(order));
             }
@@ -335,7 +323,7 @@ impl Leader {
 /// Lets far replicas, and so their regions' writers, see the last proposal's commit as it arrives.
 fn hurry(cx: &mut Context) {
     let is_spread = cx.fellows.iter().any(|(_, it)| it.region != cx.me.region);
-    if is_spread && cx.state().view.format >= Format::V2 {
+    if is_spread {
         cx.group.hurry();
     }
 }

@@ -1,12 +1,11 @@
 //! The join window: who becomes a joiner, and which joiners go back to waiting.
 //!
-//! From format 4, one whose ack the anchors would need begins on trial, so it can't hold them up.
+//! One whose ack the anchors would need begins on trial, so it can't hold them up.
 //! After a crowd has held them up, joiners are fewer than members for a while, so that it can't do so again.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{
-    format::Format,
     ids::{IncarnationId, NodeId},
     status::Refusal,
     view::SlotState,
@@ -18,7 +17,7 @@ use crate::{candidate::Candidate, census::Seated, lead::context::Context};
 const STALL: Duration = Duration::from_millis(600);
 /// By now a new sequencer has failed too, and any joiner may be the cause, whatever it reports.
 const LONG_STALL: Duration = Duration::from_secs(4);
-/// How long a joiner on trial may keep others waiting, or before format 4 hold up anchors. It doubles each
+/// How long a joiner on trial may keep others waiting. It doubles each
 /// time that the node is sent back, or a slow one could never join a cluster that needs its ack.
 const START_WITHIN: Duration = Duration::from_secs(2);
 const MAX_DOUBLINGS: u32 = 3;
@@ -76,7 +75,7 @@ impl Window {
         for slot in cx.state().view.slots.values() {
             *sizes.entry(&slot.region).or_default() += 1;
         }
-        let is_on_trial = has_trials(cx) && needs_the_next_ack(cx);
+        let is_on_trial = needs_the_next_ack(cx);
         let mut joins = Vec::new();
         for _ in 0..room {
             // Even regions keep the next window wide.
@@ -132,7 +131,7 @@ impl Window {
                 return silence >= SILENT_FOR || has_failed || (others_wait && is_idle && had_time);
             }
             // It can start again on trial, for as long as it needs.
-            let had_time = had_time || (has_trials(cx) && (costs_majority || age >= START_WITHIN));
+            let had_time = had_time || costs_majority || age >= START_WITHIN;
             silence >= SILENT_FOR
                 || (costs_majority && is_idle && (had_time || has_died || has_failed))
                 || (stall >= LONG_STALL && had_time)
@@ -154,10 +153,6 @@ impl Window {
         let count = self.sent_back.get(node).map_or(0, |&(count, _)| count);
         START_WITHIN * (1 << count.min(MAX_DOUBLINGS))
     }
-}
-
-fn has_trials(cx: &Context) -> bool {
-    cx.state().view.format >= Format::V4
 }
 
 /// Whether those that store blocks would be no majority with one more slot.

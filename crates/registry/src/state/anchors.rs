@@ -1,10 +1,9 @@
 //! A keeper's new roots or keys for a named CA, which need no admin.
 
 use kedge_core::{
-    format::Format,
     ids::Hash,
     login::Publication,
-    policy::{Caller, ClientCa, PolicyChange, check_anchors},
+    policy::{ClientCa, PolicyChange, check_anchors},
 };
 
 use super::{State, orders::require};
@@ -31,30 +30,14 @@ impl State {
         let Publication { keeper, ca, .. } = publication;
         let mut ca = ClientCa::clone(self.view.policy.client_cas.get(ca)?);
         let named = ca.named.as_mut()?;
-        let keeper = &self.as_all_releases_judge(keeper.clone());
         // † Hosts can hold it back until its keeper is revoked, or its roots are withdrawn.
         let is_due = self.view.authorize(keeper, self.time_ms).is_ok()
             && named.is_kept_by(keeper)
             && publication.as_of_ms > named.as_of_ms;
         let is_news = named.anchors != publication.anchors;
         (named.anchors, named.as_of_ms) = (publication.anchors.clone(), publication.as_of_ms);
-        let is_fit = self.view.format >= Format::V3 && check_anchors(&named.anchors).is_ok();
+        let is_fit = check_anchors(&named.anchors).is_ok();
         (is_due && is_news && is_fit).then_some(ca)
-    }
-
-    /// Release 0.3.0 applies the same log, and overlooks a named intermediate. The notary does not.
-    fn as_all_releases_judge(&self, mut keeper: Caller) -> Caller {
-        let policy = &self.view.policy;
-        let cas = || {
-            policy
-                .client_cas
-                .values()
-                .chain(policy.revoked_cas.values())
-        };
-        if self.view.format < Format::V4 {
-            (keeper.chain.issuers).retain(|key| cas().any(|it| it.key() == Some(*key)));
-        }
-        keeper
     }
 
     pub(super) fn publish(&mut self, publication: &Publication) {

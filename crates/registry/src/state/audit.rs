@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use kedge_core::{
     audit::AuditHead,
-    format::Format,
     ids::{Hash, NodeId},
 };
 
@@ -29,10 +28,6 @@ impl State {
                 Some(_) => {}
                 None => self.audit_heads.push_back((node, head)),
             }
-        }
-        if self.view.format < Format::V4 {
-            let excess = self.audit_heads.len().saturating_sub(MAX_CHAINS);
-            self.audit_heads.drain(..excess);
         }
         while self.audit_heads.len() > MAX_CHAINS {
             self.make_room_for_an_audit_head();
@@ -76,7 +71,7 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use kedge_core::{ids::Nonce, trust::TrustRoot};
+    use kedge_core::{format::Format, ids::Nonce, trust::TrustRoot};
 
     use super::*;
 

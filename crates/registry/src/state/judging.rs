@@ -4,21 +4,17 @@
 //! each revocation would settle that, at the price of every write in flight. So the term goes on,
 //! and the order is only called done once no block that an older view judged can still be anchored.
 
-use kedge_core::format::Format;
-
 use super::State;
 
 impl State {
     /// Whether every block that is anchored from now on had its writers judged by `epoch` or later.
     pub fn is_judged(&self, epoch: u64) -> bool {
         // † Floors only rise along a term's chain, and a new term begins with the view of its time.
-        self.view.format == Format::V1 || self.sequencer.is_none() || self.judged >= epoch
+        self.sequencer.is_none() || self.judged >= epoch
     }
 
     /// Called with the floor of a block that was anchored, or with the epoch when a term begins.
     pub(super) fn judge_by(&mut self, epoch: u64) {
-        if self.view.format >= Format::V2 {
-            self.judged = self.judged.max(epoch);
-        }
+        self.judged = self.judged.max(epoch);
     }
 }

@@ -9,7 +9,6 @@ mod anchors;
 mod audit;
 mod custody;
 mod descent;
-mod destruction;
 mod heirs;
 mod history;
 mod judging;
@@ -19,10 +18,8 @@ mod proposals;
 mod records;
 mod recovery;
 mod revocations;
-mod roles;
 mod roots;
 mod rotation;
-mod scrutiny;
 mod shares;
 mod slots;
 mod time;
@@ -44,7 +41,7 @@ use kedge_core::{
     format::{Format, since_2, since_3},
     ids::{Hash, IncarnationId, NodeId},
     log::{Head, Header},
-    policy::{Expiry, PolicyChange},
+    policy::PolicyChange,
     session::{Anchor, Stamp},
     status::Refusal,
     trust::TrustRoot,
@@ -182,9 +179,15 @@ pub(crate) struct Decided {
 
 impl State {
     pub fn first(trust: &TrustRoot) -> Self {
+        let mut view = View::first(trust);
+        view.apply(Change::Format(Format::OLDEST));
+        Self::with_view(Arc::new(view))
+    }
+
+    fn with_view(view: Arc<View>) -> Self {
         let head = Header::genesis().head();
         Self {
-            view: Arc::new(View::first(trust)),
+            view,
             term: 0,
             sequencer: None,
             head,
@@ -289,6 +292,10 @@ impl State {
         self.batch.push(change);
     }
 
+    fn set(&mut self, change: PolicyChange) {
+        self.change(Change::Policy(change));
+    }
+
     /// Makes the changes so far one epoch.
     fn close_batch(&mut self) {
         if !self.batch.is_empty() {
@@ -311,12 +318,7 @@ impl StateMachine for State {
     fn apply(&mut self, command: &[u8]) -> Self::Output {
         let command = wire::decode(command);
         self.broken |= command.is_err();
-        let hour = Expiry::before(self.time_ms);
         let decided = self.execute(command.ok().filter(|_| !self.broken)?);
-        // † Wrong clocks would bar every certificate that ends before their time, so only admins prune.
-        if self.view.format < Format::V3 && Expiry::before(self.time_ms) > hour {
-            self.lapse_clients(self.time_ms);
-        }
         self.close_batch();
         decided
     }
@@ -336,7 +338,15 @@ impl StateMachine for State {
     }
 
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), BadSnapshot> {
-        *self = wire::decode(snapshot).map_err(|error| BadSnapshot(error.to_string()))?;
+        let state: Self = wire::decode(snapshot).map_err(|error| BadSnapshot(error.to_string()))?;
+        // † Commands had other effects at those formats, so replaying them here would give another state.
+        if state.view.format < Format::OLDEST {
+            let format = state.view.format;
+            return Err(BadSnapshot(format!(
+                "it has format {format}, and must be migrated by `kedge format raise`"
+            )));
+        }
+        *self = state;
         self.index_records();
         Ok(())
     }

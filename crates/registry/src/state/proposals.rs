@@ -1,11 +1,10 @@
-//! What ends a proposal before its last signature: a change to what it was made against, or its withdrawal.
+//! The proposals that admins have withdrawn.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use kedge_core::ids::{Hash, PublicKey};
 
 use super::{State, orders::require};
-use crate::admin::{CHANGED_SINCE, Order};
 
 /// For each admin, so that none can push out another's.
 const MAX_WITHDRAWALS: usize = 1024;
@@ -14,21 +13,6 @@ const MAX_WITHDRAWALS: usize = 1024;
 pub(super) type Withdrawals = BTreeMap<PublicKey, VecDeque<Hash>>;
 
 impl State {
-    pub(super) fn check_proposal(
-        &self,
-        order: &Order,
-        signers: &[PublicKey],
-    ) -> Result<(), String> {
-        self.check_not_withdrawn(|| order.hash(), signers)?;
-        let Some(basis) = order.basis else {
-            return Ok(());
-        };
-        // † A leftover proposal must not undo what was decided after it was made.
-        let is_current = order.action.outlook(&self.view).basis == basis
-            && !(order.action.topic()).is_some_and(|it| self.has_set_since(it, order.after));
-        require(is_current, CHANGED_SINCE)
-    }
-
     pub(super) fn check_not_withdrawn(
         &self,
         hash: impl FnOnce() -> Hash,
@@ -43,19 +27,17 @@ impl State {
         )
     }
 
-    pub(super) fn withdraw(&mut self, order: Hash, signers: &[PublicKey]) -> Result<(), String> {
-        require(
-            self.record_of(&order).is_none_or(|it| it.refusal.is_some()),
-            "that proposal has been carried out already",
-        )?;
+    pub(super) fn has_withdrawn(&self, admin: &PublicKey, order: &Hash) -> bool {
+        (self.withdrawals.get(admin)).is_some_and(|it| it.contains(order))
+    }
+
+    pub(super) fn withdraw(&mut self, order: Hash, signers: &[PublicKey]) {
         let admins = &self.view.policy.admins.keys;
         self.withdrawals.retain(|key, _| admins.contains(key));
-        for signer in signers.iter().filter(|it| admins.contains(it)) {
+        for signer in signers {
             let orders = self.withdrawals.entry(*signer).or_default();
-            require(!orders.contains(&order), "you have withdrawn it already")?;
             orders.push_back(order);
             orders.drain(..orders.len().saturating_sub(MAX_WITHDRAWALS));
         }
-        Ok(())
     }
 }

@@ -1,11 +1,11 @@
 //! The chain of admin actions.
 //!
-//! From format 2 on none is forgotten. The chain is cut into *volumes*, which each replica keeps as
+//! None is forgotten. The chain is cut into *volumes*, which each replica keeps as
 //! [files](crate::desk). The state holds the newest few, and only the hashes of the rest.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kedge_core::{format::Format, ids::Hash, wire};
+use kedge_core::{ids::Hash, wire};
 use serde::{Deserialize, Serialize};
 
 use super::State;
@@ -13,7 +13,6 @@ use crate::admin::{ActionRecord, Order};
 
 /// An order lapses after this many others of its weight, while its record is still at hand.
 const ORDER_LIFETIME: usize = 1024;
-const MAX_RECORDS_IN_FORMAT_1: usize = 4096;
 /// About a thousand ordinary records.
 const VOLUME_BYTES: usize = 192 << 10;
 /// Seconds' worth in a storm of revocations, so that a repeated call finds its record.
@@ -70,11 +69,7 @@ impl State {
 
     /// Whether it would have a record at hand, had it been carried out.
     pub(super) fn is_fresh(&self, order: &Order) -> bool {
-        let records = match self.view.format {
-            Format::V1 => &self.actions,
-            _ => &self.volumes.weighty,
-        };
-        let oldest = records.iter().nth_back(ORDER_LIFETIME - 1);
+        let oldest = self.volumes.weighty.iter().nth_back(ORDER_LIFETIME - 1);
         let oldest = oldest.map_or(0, |record| record.number);
         order.era == self.view.era && (oldest..=self.action_count()).contains(&order.after)
     }
@@ -87,11 +82,7 @@ impl State {
     pub(super) fn record(&mut self, record: ActionRecord, is_weighty: bool) {
         self.record_index.insert(record.order, record.number);
         self.actions.push_back(record);
-        if self.view.format == Format::V1 {
-            let number = self.action_count();
-            return self.forget_through(number.saturating_sub(MAX_RECORDS_IN_FORMAT_1 as u64));
-        }
-        // The records from format 1 don't say which were weighty.
+        // Records from before the first volume don't say which were weighty.
         let is_first = self.volumes == Volumes::default();
         let new = if is_first { self.actions.len() } else { 1 };
         let volumes = &mut self.volumes;

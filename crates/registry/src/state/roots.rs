@@ -1,12 +1,9 @@
-//! When the registry needs a new root, which it takes, and how earlier ones are retired.
-
-use std::sync::Arc;
+//! Which new roots the registry takes, and who may renew certificates.
 
 use kedge_core::{
     custody::CustodyChange,
-    format::Format,
-    ids::{Hash, NodeId},
-    policy::{ClientCa, Policy, PolicyChange, Subject, UriScheme},
+    ids::Hash,
+    policy::{ClientCa, PolicyChange, UriScheme},
     roots::{Root, RootChange},
     trust::TrustRoot,
 };
@@ -15,51 +12,6 @@ use super::{State, orders::require};
 use crate::admin::Action;
 
 impl State {
-    /// Whoever has just left, or was an admin before format 3, may know the present one.
-    pub(super) fn order_root(&mut self) {
-        if self.view.format >= Format::V3 {
-            self.set_roots(RootChange::Order);
-        }
-    }
-
-    pub(super) fn see_off_replica(&mut self, platform: NodeId) {
-        if self.view.format >= Format::V3 {
-            self.set_roots(RootChange::Depart(platform));
-        }
-        self.order_root();
-    }
-
-    pub(super) fn obey_on_roots(
-        &mut self,
-        change: &RootChange,
-        first_ca: Option<Hash>,
-    ) -> Result<(), String> {
-        match change {
-            RootChange::Order => Ok(()),
-            RootChange::Retire(below) => self.retire_roots(*below, first_ca),
-            RootChange::Moved(number) => require(
-                *number == self.view.policy.custody.roots.newest(),
-                "the registry has made another root meanwhile: run this again",
-            ),
-            _ => Err("only the registry makes and copies its roots".into()),
-        }
-    }
-
-    fn retire_roots(&mut self, below: u32, first_ca: Option<Hash>) -> Result<(), String> {
-        let policy = self.view.policy.clone();
-        let roots = &policy.custody.roots;
-        require(
-            below > 0 && below == roots.newest() && !roots.is_due(),
-            "the root has been replaced since this was made: see `kedge root list`",
-        )?;
-        roots.check_moved(roots.moved)?;
-        // † If the order listed them, its drafter could leave out one whose key it has.
-        for ca in policy.earlier_own_cas(first_ca) {
-            self.pronounce(Subject::ClientCa(ca), true);
-        }
-        Ok(())
-    }
-
     /// Whether a replica's own proposal would change anything.
     pub fn takes(&self, change: &RootChange) -> bool {
         let policy = &self.view.policy;
@@ -95,7 +47,7 @@ impl State {
                 self.set(PolicyChange::AddClientCa(ca));
             }
         }
-        self.set_roots(change);
+        self.set(PolicyChange::Custody(CustodyChange::Roots(change)));
     }
 
     /// † A renewer can certify any of the CA's clients, and those who sign read only "with renewals".
@@ -113,37 +65,5 @@ impl State {
             ca.renewers.iter().all(is_known),
             "only the registry may renew certificates: make this order again",
         )
-    }
-
-    /// Renewals are on or off for all of the cluster's own CAs together.
-    pub(super) fn match_renewals(&mut self, ordered: &ClientCa) {
-        let is_own = |ca: &ClientCa| ca.uris == UriScheme::Native;
-        let policy = self.view.policy.clone();
-        for ca in policy.client_cas.values() {
-            if is_own(ordered) && is_own(ca) && ca.renews() != ordered.renews() {
-                let mut ca = ClientCa::clone(ca);
-                ca.renewers.clone_from(&ordered.renewers);
-                self.set(PolicyChange::AddClientCa(ca));
-            }
-        }
-    }
-
-    /// A restored CA of the cluster's own has missed any `ca renewals off`. `before` is from before that restoration.
-    pub(super) fn follow_renewals(&mut self, restored: Hash, before: &Policy) {
-        let is_own = |ca: &&Arc<ClientCa>| ca.uris == UriScheme::Native;
-        let are_off = (before.client_cas.values().find(is_own)).is_some_and(|it| !it.renews());
-        if let Some(ca) = before
-            .revoked_cas
-            .get(&restored)
-            .filter(|it| is_own(it) && it.renews() && are_off)
-        {
-            let mut ca = ClientCa::clone(ca);
-            ca.renewers.clear();
-            self.set(PolicyChange::AddClientCa(ca));
-        }
-    }
-
-    fn set_roots(&mut self, change: RootChange) {
-        self.set(PolicyChange::Custody(CustodyChange::Roots(change)));
     }
 }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use kedge_core::{
-    format::Format,
     ids::PublicKey,
     policy::{Policy, RevokedClients},
 };
@@ -42,7 +41,7 @@ impl List {
         }
     }
 
-    /// What each admin may add to it even when it is full, as it can be from before format 4.
+    /// What each admin may add to it even when it is full.
     fn reserve(self) -> usize {
         match self {
             Self::Clients => 2048,
@@ -78,9 +77,6 @@ impl State {
 
     /// After an order. It counts what that has added to each list, or removed.
     pub(super) fn settle_shares(&mut self, before: &Policy, signers: &[PublicKey]) {
-        if self.view.format < Format::V4 {
-            return;
-        }
         let policy = &self.view.policy;
         for list in List::ALL {
             let (had, has) = (list.count(before), list.count(policy));

@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use kedge_core::{
-    format::Format,
     ids::{Hash, IncarnationId, NodeId, PublicKey},
     policy::{PolicyChange, ReleaseState},
     seats::Seat,
@@ -151,21 +150,15 @@ impl State {
         for id in changes.leaving {
             if let Some(seat) = self.view.seat_of(&id).filter(|_| self.may_leave(&id)) {
                 self.start_removal(seat);
-                if self.view.format >= Format::V4 {
-                    self.leavers.insert(id);
-                    self.leavers.retain(|id| self.view.seat_of(id).is_some());
-                }
+                self.leavers.insert(id);
+                self.leavers.retain(|id| self.view.seat_of(id).is_some());
             }
         }
     }
 
     fn seat(&mut self, candidate: Candidate) {
         let id = candidate.incarnation.id;
-        let verdict = match self.view.format >= Format::V4 {
-            true => self.may_seat(&candidate),
-            false => self.check_candidate(&candidate),
-        };
-        if self.view.seat_of(&id).is_some() || verdict.is_err() {
+        if self.view.seat_of(&id).is_some() || self.may_seat(&candidate).is_err() {
             return;
         }
         self.cut_off_members.remove(&candidate.node);
@@ -203,8 +196,18 @@ impl State {
         }
     }
 
+    pub(super) fn remove(&mut self, nodes: &[NodeId]) {
+        (self.cut_off_members).retain(|node, _| !nodes.contains(node));
+        for seat in self.seats_where(|slot| nodes.contains(&slot.node)) {
+            self.forget_wish_to_leave(seat);
+        }
+        for seat in self.seats_where(|slot| nodes.contains(&slot.node) && !slot.leaving) {
+            self.start_removal(seat);
+        }
+    }
+
     /// Returns whether the seat's process had asked to leave, which does not bind the next boot.
-    pub(super) fn forget_wish_to_leave(&mut self, seat: Seat) -> bool {
+    fn forget_wish_to_leave(&mut self, seat: Seat) -> bool {
         (self.view.incarnation(seat)).is_some_and(|it| self.leavers.remove(&it.id))
     }
 

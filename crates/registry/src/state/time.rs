@@ -1,6 +1,6 @@
 //! The admins' correction of cluster time, which is the only way back.
 
-use kedge_core::{format::Format, policy::PolicyChange};
+use kedge_core::policy::PolicyChange;
 use serde::{Deserialize, Serialize};
 
 use super::State;
@@ -32,8 +32,7 @@ impl Corrections {
 
 impl State {
     pub(super) fn move_time(&mut self, time_ms: u64) {
-        let falls = time_ms < self.time_ms && self.view.format >= Format::V2;
-        if !falls && !self.corrections.disowns(time_ms) {
+        if time_ms >= self.time_ms && !self.corrections.disowns(time_ms) {
             (self.time_ms, self.corrections.disowned_above_ms) = (time_ms, None);
         }
     }
@@ -48,7 +47,7 @@ impl State {
             disowned_above_ms: (time_ms < self.time_ms)
                 .then(|| time_ms + room_ms(self.time_ms - time_ms)),
         };
-        if self.view.format >= Format::V4 && time_ms.abs_diff(self.time_ms) >= LEAST_NOTED_MS {
+        if time_ms.abs_diff(self.time_ms) >= LEAST_NOTED_MS {
             self.note_correction(time_ms);
         }
         self.time_ms = time_ms;

@@ -277,15 +277,15 @@ fn a_carried_block_is_kept_until_a_majority_has_stored_it() {
 
 #[test]
 fn nothing_decided_before_a_clients_revocation_is_anchored_after_it() {
-    for format in [Format::V1, Format::V2] {
+    for format in [Format::OLDEST, Format::NEWEST] {
         let mut world = World::at_format(5, format).with_members(5);
         world.must(crate::orders::create(&["a"]));
         let (sequencer, anchor) = next_anchor(&mut world);
         let stolen = Revocation::Instance("a".parse().unwrap(), "stolen".into());
         world.must(Action::Revoke(stolen));
         assert!(!is_anchored(&mut world, sequencer, &anchor));
-        // In format 2 the order waited, until this sequencer was replaced for its silence.
-        assert_eq!(world.sequencer() == Some(sequencer), format == Format::V1);
+        // The order waited, until this sequencer was replaced for its silence.
+        assert_ne!(world.sequencer(), Some(sequencer));
     }
 }
 

@@ -180,7 +180,7 @@ fn a_replica_whose_disk_hangs_is_named_in_the_status() {
 #[test]
 fn no_slot_is_replaced_beside_one_whose_disk_hangs() {
     use kedge_core::format::Format;
-    for format in [Format::V3, Format::NEWEST] {
+    for format in [Format::OLDEST, Format::NEWEST] {
         let mut world = World::at_format(3, format).with_members(3);
         let [hung, sound] = [1, 2].map(|it| (world.leader().unwrap() + it) % 3);
         world.replicas[hung].sync_ms = 60_000;
@@ -207,7 +207,7 @@ fn known_issue_a_replica_that_restarts_while_another_is_down_stops_the_registry(
 
 #[test]
 fn a_voter_that_is_only_unfit_to_lead_is_not_replaced_beside_a_dead_one() {
-    let mut world = World::at_format(3, kedge_core::format::Format::V3).with_members(3);
+    let mut world = World::at_format(3, kedge_core::format::Format::OLDEST).with_members(3);
     let [unfit, dead] = [1, 2].map(|it| (world.leader().unwrap() + it) % 3);
     world.break_links(unfit, 2);
     world.kill_replica(dead);

@@ -188,11 +188,6 @@ fn a_root_is_made_by_and_for_the_replicas_that_have_a_slot() {
     let mut left = Vec::from_iter(cas.values().map(|it| &it.der[..]));
     left.sort_unstable();
     assert_eq!(left, [&[0, 3][..], &[9]]);
-
-    let mut alone = World::at_format(1, kedge_core::format::Format::V2);
-    assert!(alone.process(0).unwrap().keepers().may_make);
-    alone.must(Action::ReplaceReplica { slot: 0, platform });
-    assert!(!alone.process(0).unwrap().keepers().may_make);
 }
 
 #[test]

@@ -6,10 +6,10 @@ use kedge_registry::admin::Action;
 use crate::world::{OLD_RELEASE, World};
 use kedge_testkit::keys::RELEASE;
 
-const RAISE: Action = Action::RaiseFormat(Format::V2);
+const RAISE: Action = Action::RaiseFormat(Format::V5);
 
-fn at_format_1() -> World {
-    World::at_format(3, Format::V1).with_members(3)
+fn at_format_4() -> World {
+    World::at_format(3, Format::V4).with_members(3)
 }
 
 fn reboot_node(world: &mut World, node: usize, release: kedge_core::ids::Hash) {
@@ -26,21 +26,21 @@ fn reboot_replica(world: &mut World, slot: usize, release: kedge_core::ids::Hash
 
 #[test]
 fn the_format_rises_only_once_every_node_reads_it_and_then_keeps_old_nodes_out() {
-    let mut world = at_format_1();
+    let mut world = at_format_4();
     reboot_node(&mut world, 1, OLD_RELEASE);
-    world.must_refuse(RAISE, "not known to read format 2");
+    world.must_refuse(RAISE, "not known to read format 5");
     reboot_node(&mut world, 1, RELEASE);
     let unknown = Format(Format::NEWEST.0 + 1);
     let why = format!("can't read format {unknown}");
     world.must_refuse(Action::RaiseFormat(unknown), &why);
-    assert_eq!(world.view().format, Format::V1);
+    assert_eq!(world.view().format, Format::V4);
     world.must(RAISE);
-    assert_eq!(world.view().format, Format::V2);
-    world.must_refuse(Action::RaiseFormat(Format::V1), "can't become 1");
+    assert_eq!(world.view().format, Format::V5);
+    world.must_refuse(Action::RaiseFormat(Format::V4), "can't become 4");
 
     let seated = world.slot(1);
     reboot_node(&mut world, 1, OLD_RELEASE);
-    assert!(matches!(world.denial(1), Some(Refusal::Rejected(why)) if why.contains("format, 2")));
+    assert!(matches!(world.denial(1), Some(Refusal::Rejected(why)) if why.contains("format, 5")));
     assert!(world.nodes[1].boot.keys.is_empty());
     assert_eq!(world.slot(1), seated);
     reboot_node(&mut world, 1, RELEASE);
@@ -49,7 +49,7 @@ fn the_format_rises_only_once_every_node_reads_it_and_then_keeps_old_nodes_out()
 
 #[test]
 fn the_format_rises_only_once_every_replica_reads_it_and_then_marks_their_logs() {
-    let mut world = at_format_1();
+    let mut world = at_format_4();
     let formats = |world: &World| {
         let logs = world.replicas.iter().map(|replica| &replica.disk);
         Vec::from_iter(logs.map(|log| log["kedge registry log\n".len()]))
@@ -60,10 +60,10 @@ fn the_format_rises_only_once_every_replica_reads_it_and_then_marks_their_logs()
     reboot_replica(&mut world, 2, OLD_RELEASE);
     world.must_refuse(RAISE, "registry slot 2");
     reboot_replica(&mut world, 2, RELEASE);
-    assert_eq!(formats(&world), [1, 1, 1]);
+    assert_eq!(formats(&world), [4, 4, 4]);
     world.must(RAISE);
     world.run(500);
-    assert_eq!(formats(&world), [2, 2, 2]);
+    assert_eq!(formats(&world), [5, 5, 5]);
 
     reboot_replica(&mut world, 2, OLD_RELEASE);
     assert!(world.status().replicas[2].processes.is_empty());

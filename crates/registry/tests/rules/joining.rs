@@ -188,7 +188,7 @@ fn needing_a_joiner(format: Format) -> (World, usize) {
 
 #[test]
 fn a_joiner_whose_disk_fails_is_given_no_time_to_start() {
-    for format in [Format::V3, Format::NEWEST] {
+    for format in [Format::OLDEST, Format::NEWEST] {
         let (mut world, joiner) = needing_a_joiner(format);
         world.script([joiner], |it| it.disk_fails = true);
         world.until(2000, |it| it.slot(joiner).is_some());
@@ -199,12 +199,12 @@ fn a_joiner_whose_disk_fails_is_given_no_time_to_start() {
 
 #[test]
 fn a_joiner_gains_no_time_by_restarting() {
-    for format in [Format::V3, Format::NEWEST] {
+    for format in [Format::OLDEST, Format::NEWEST] {
         let (mut world, joiner) = needing_a_joiner(format);
         world.script([joiner], |it| it.exchange_ms = 60_000);
         world.until(2000, |it| it.slot(joiner).is_some());
         // On trial it holds up nothing but the next joiner.
-        world.add_nodes(usize::from(format >= Format::V4));
+        world.add_nodes(1);
         for _ in 0..3 {
             world.reboot(joiner);
             world.run(1000);

@@ -12,6 +12,7 @@ mod joining;
 mod losses;
 mod orders;
 mod papers;
+mod plans;
 mod proposals;
 mod reboots;
 mod recovery;

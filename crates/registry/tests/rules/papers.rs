@@ -85,21 +85,6 @@ fn what_a_dismissed_certifier_issued_ends_and_no_other_duty_prolongs_it() {
     assert!(has_ended(&world, &ops, later_ms) && !has_ended(&world, &ops, end_ms));
 }
 
-#[test]
-fn the_raise_sets_an_end_for_what_earlier_certifiers_issued() {
-    let mut world = World::at_format(3, Format::V3).with_members(3);
-    world.must(create(&["pay"]));
-    grant(&mut world, &pay());
-    dismiss(&mut world);
-    assert_eq!(Format::needed_by(&*world.view()), Format::V3);
-    world.must(Action::RaiseFormat(Format::V4));
-    assert!(has_ended(
-        &world,
-        &pay(),
-        world.stamp().time_ms + GRACE_MS + 1
-    ));
-}
-
 /// Or changing a job's key would cut off every client that it has certified.
 #[test]
 #[should_panic(expected = "its certificates still count")]
@@ -116,7 +101,7 @@ fn known_issue_a_dismissed_certifiers_certificates_last_for_90_days() {
 
 #[test]
 fn a_withdrawn_recovery_does_not_begin() {
-    for format in [Format::V3, Format::NEWEST] {
+    for format in [Format::OLDEST, Format::NEWEST] {
         let mut world = World::at_format(3, format).with_members(3);
         let order = world.recovery(|it| it.accept_loss = true);
         assert_eq!(

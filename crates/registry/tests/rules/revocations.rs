@@ -223,7 +223,7 @@ fn a_revocation_is_not_done_while_the_sequencer_judges_by_an_older_view() {
 
 #[test]
 fn a_recovery_undoes_no_restoration_and_takes_one_that_it_waits_for() {
-    [Format::V3, Format::V4]
+    [Format::OLDEST, Format::NEWEST]
         .into_iter()
         .for_each(restores_in_a_recovery);
 }

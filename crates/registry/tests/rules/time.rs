@@ -182,7 +182,7 @@ fn latest_times(world: &mut World, duration: u64) -> Vec<u64> {
 
 #[test]
 fn no_confirm_after_an_outage_gives_the_time_at_which_it_began() {
-    for format in [Format::V3, Format::NEWEST] {
+    for format in [Format::OLDEST, Format::NEWEST] {
         for (outage, restarts) in [
             (7000, false),
             (MINUTE, false),
@@ -578,19 +578,6 @@ fn known_issue_a_restart_beside_a_stopped_replica_forgets_which_clock_was_outvot
     assert!(confirms.iter().all(is_sure), "the time is in doubt");
 }
 
-/// A known issue: see docs/formats.md. No message of format 3 has room for a span.
-#[test]
-#[should_panic(expected = "what has ended is served")]
-fn known_issue_until_the_raise_nodes_hear_of_no_doubt() {
-    let mut world = World::at_format(3, Format::V3).with_members(3);
-    set_clocks(&mut world, 0, MONTH);
-    world.nodes_shift = 0;
-    restart(&mut world);
-    let replicas_ms = world.unix_ms() + MONTH as u64;
-    let latest_ms = latest_times(&mut world, 8000).into_iter().max().unwrap();
-    assert!(latest_ms >= replicas_ms, "what has ended is served");
-}
-
 /// A known issue: see docs/time.md. No server can tell this from a true outage.
 #[test]
 #[should_panic(expected = "live secrets are hidden")]
@@ -613,7 +600,7 @@ fn set_by(world: &mut World, step_ms: i64) -> (u32, u32) {
 }
 
 #[test]
-fn no_correction_is_forgotten_and_none_is_noted_before_the_raise() {
+fn no_correction_is_forgotten() {
     let mut world = World::serving(3);
     // The second has the latest start, and is among those that are merged.
     let steps = [MONTH, MINUTE, -MONTH]
@@ -626,10 +613,6 @@ fn no_correction_is_forgotten_and_none_is_noted_before_the_raise() {
     for (early, late) in passed {
         assert!(noted.iter().any(|it| it.0 >= early && it.1 >= late));
     }
-
-    let mut world = World::at_format(3, Format::V3).with_members(3);
-    set_by(&mut world, -60_000);
-    assert_eq!(world.view().policy.time_corrections, []);
 }
 
 fn recover(world: &mut World, dead: &[u8]) {

@@ -76,7 +76,7 @@ fn certify(world: &mut World, node: usize, number: usize, issuer: Endorsed<Issue
 
 #[test]
 fn new_admins_are_real_keys_and_come_with_no_foreign_signature() {
-    for format in [Format::V3, Format::NEWEST] {
+    for format in [Format::OLDEST, Format::NEWEST] {
         let mut world = World::at_format(3, format);
         let mut padded = succession(&world, first_two(&world));
         let junk = *padded.signatures.values().next().unwrap();
@@ -107,7 +107,7 @@ fn a_later_list_of_admins_does_not_revive_what_earlier_ones_endorsed() {
 
 #[test]
 fn a_revoked_issuers_node_stays_out_whoever_certifies_it_again() {
-    for format in [Format::V3, Format::NEWEST] {
+    for format in [Format::OLDEST, Format::NEWEST] {
         let mut world = World::at_format(3, format).with_members(3);
         world.must(Action::SetMinNodes(4));
         let (node, papers) = (world.add_node(), [0, 1].map(|it| issuer(&world, it)));
@@ -164,7 +164,7 @@ fn no_root_goes_to_a_replica_before_its_order_has_passed() {
 
 #[test]
 fn a_withdrawn_escrow_is_refused() {
-    for format in [Format::V3, Format::NEWEST] {
+    for format in [Format::OLDEST, Format::NEWEST] {
         let mut world = World::at_format(3, format);
         let escrow = Escrow {
             proposed: None,
@@ -447,17 +447,17 @@ fn a_restored_ca_does_not_bring_back_renewals_that_were_turned_off() {
 
 #[test]
 fn the_raise_waits_for_every_authority() {
-    let mut world = World::at_format(1, Format::V3);
+    let mut world = World::at_format(1, Format::OLDEST);
     world
         .process(0)
         .unwrap()
         .note_authority_release("a:1", true);
-    world.must_refuse(Action::RaiseFormat(Format::V4), "the authority at a:1");
+    world.must_refuse(Action::RaiseFormat(Format::NEWEST), "the authority at a:1");
     world
         .process(0)
         .unwrap()
         .note_authority_release("a:1", false);
-    world.must(Action::RaiseFormat(Format::V4));
+    world.must(Action::RaiseFormat(Format::NEWEST));
 }
 
 #[test]
@@ -495,7 +495,7 @@ fn of_two_replicas_that_are_replaced_at_once_only_one_can_be_spared() {
 
 #[test]
 fn a_raise_whose_last_signer_leaves_out_the_admins_lets_no_new_node_in() {
-    let mut world = World::at_format(3, Format::V3).with_members(3);
+    let mut world = World::at_format(3, Format::OLDEST).with_members(3);
     let admits = |world: &mut World, node: usize| {
         let (node, keys) = (&world.nodes[node], &world.keys);
         let enclave = keys.enclave(&node.credential, &node.release);
@@ -510,7 +510,7 @@ fn a_raise_whose_last_signer_leaves_out_the_admins_lets_no_new_node_in() {
             .is_ok()
     };
     leave_out_the_third(&mut world);
-    world.must(Action::RaiseFormat(Format::V4));
+    world.must(Action::RaiseFormat(Format::NEWEST));
     let new = world.add_node();
     assert!(admits(&mut world, 0) && !admits(&mut world, new));
     world.stop_nodes([new]);
@@ -550,8 +550,8 @@ fn known_issue_the_first_root_opens_later_audit_records() {
 
 #[test]
 fn an_order_that_is_on_its_way_to_the_log_is_not_refused() {
-    let mut world = World::at_format(3, Format::V3);
-    let order = world.draft(Action::RaiseFormat(Format::V4));
+    let mut world = World::at_format(3, Format::OLDEST);
+    let order = world.draft(Action::RaiseFormat(Format::NEWEST));
     let (order, session) = (
         world.keys.endorse(order),
         world.session(&world.keys.admins[0]),
@@ -564,7 +564,7 @@ fn an_order_that_is_on_its_way_to_the_log_is_not_refused() {
         .unwrap()
         .note_authority_release("a:1", true);
     world.run(3000);
-    assert_eq!(world.view().format, Format::V4);
+    assert_eq!(world.view().format, Format::NEWEST);
     let answer = world.answer_to(id);
     assert!(!matches!(answer, Answer::Refused(_)), "{answer:?}");
 }

@@ -17,7 +17,7 @@ use crate::vetting::Vetting;
 
 pub(super) struct Guarding {
     vetting: Arc<Vetting>,
-    /// The replicas that have sent a view. Older releases show no papers.
+    /// The replicas that have sent a view. `None` stands for one whose papers were forgotten.
     informants: BTreeSet<Option<ReplicaPapers>>,
     /// While the node's view may be from a replica that a guard bars: the last seal from one that none does.
     doubt: Option<Option<ViewSeal>>,

@@ -1,6 +1,5 @@
 //! Whether the cluster could be brought back if every machine were lost.
 
-use kedge_core::format::Format;
 use kedge_registry::admin::Status;
 
 use super::finding::{Finding, Health, finding};
@@ -24,7 +23,7 @@ fn known_age_ms(status: &Status) -> Option<u64> {
 pub fn findings(status: &Status) -> Vec<Finding> {
     let (view, mut findings) = (&status.view, Vec::new());
     let (policy, custody) = (&view.policy, &view.policy.custody);
-    if !view.secret.is_anchored() || view.format < Format::V3 {
+    if !view.secret.is_anchored() {
         return findings;
     }
     let mut note = |problem: &str, remedy| findings.push(finding(Health::Safe, problem, remedy));

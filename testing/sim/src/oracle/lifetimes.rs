@@ -4,7 +4,6 @@ use std::{collections::BTreeSet, time::Duration};
 
 use kedge_core::{
     clock::MAX_TIME_GAP_MS,
-    format::Format,
     log::{Block, Effect, Key, Space},
     write::{Action, Outcome},
 };
@@ -22,8 +21,6 @@ const DRIFT_MS: u64 = 400;
 const PLAUSIBLE_MS: u64 = 3000;
 /// What a replica takes for current, and the age of the votes by which it does.
 const STALE_MS: u64 = MAX_TIME_GAP_MS + 1000;
-/// Cluster time moves in steps, so it is always a little behind.
-const CAUGHT_UP_MS: u64 = 1000;
 /// A lifetime's slack, and the most that a sequencer's own clock can add.
 const LONGEST_SLACK_MS: u64 = 7000 + DRIFT_MS;
 
@@ -38,12 +35,6 @@ pub(crate) struct Times {
     are_early_ends_undone: bool,
     /// By more than erasure allows for, and so that no node could tell.
     was_held_back: bool,
-    /// When the time was last behind because half of the key nodes' clocks kept it from catching up.
-    /// That excuses only being behind, and only until it has caught up.
-    vetoed_at: Option<Duration>,
-    is_vetoed: bool,
-    /// By how much a slow replica may lately have held it back, and when it was last behind.
-    slowed: (u64, Duration),
     /// Replicas whose hosts have told a lie that they could not see through.
     misled: BTreeSet<MachineId>,
 }
@@ -52,39 +43,6 @@ impl World {
     /// Whether too few hosts ever lied to move cluster time.
     pub(crate) fn is_time_honest(&self) -> bool {
         2 * self.oracle.times.misled.len() < self.layout.replicas
-    }
-
-    /// The least time lost by the clocks of any majority of the replicas, of those that run.
-    fn majority_clock_lost_ms(&self) -> u64 {
-        let running = (self.machines[self.replicas()].iter()).filter(|it| !it.running.is_empty());
-        let mut lost = Vec::from_iter(running.map(|it| it.clock.lost(self.now)));
-        lost.sort();
-        (lost.get(self.layout.replicas / 2)).map_or(0, |it| it.as_millis() as u64)
-    }
-
-    /// Below format 4 no node is told of a doubt. Notes how far that may shorten a lifetime without a date.
-    fn see_untold_doubt(&mut self, time_ms: u64) {
-        let is_behind = |time_ms: u64| time_ms + PLAUSIBLE_MS < true_wall_ms(self.now);
-        if time_ms > 0 && is_behind(time_ms) {
-            let clocks = self.machines[self.nodes()]
-                .iter()
-                .map(|it| it.clock.unix_ms(self.now));
-            let behind = clocks.filter(|&it| is_behind(it)).count();
-            self.oracle.times.is_vetoed |= 2 * behind >= self.nodes().len();
-        }
-        let lag_ms = true_wall_ms(self.now).saturating_sub(time_ms);
-        if time_ms > 0 && lag_ms > CAUGHT_UP_MS {
-            let (last, slowest_ms) = (self.oracle.times.slowed, self.majority_clock_lost_ms());
-            let allowed_ms = last.0.max(slowest_ms.min(lag_ms));
-            self.oracle.times.slowed = (allowed_ms, self.now);
-        } else if self.now > self.oracle.times.slowed.1 + Duration::from_millis(LONGEST_SLACK_MS) {
-            self.oracle.times.slowed.0 = 0;
-        }
-        let times = &mut self.oracle.times;
-        if times.is_vetoed {
-            times.vetoed_at = Some(self.now);
-            times.is_vetoed = time_ms + CAUGHT_UP_MS < true_wall_ms(self.now);
-        }
     }
 
     /// A replica reads its clocks. It must see through a wrong wall clock, unless it has been away.
@@ -103,17 +61,8 @@ impl World {
         let history = &mut self.oracle.history;
         history.latest_ms = history.latest_ms.max(time_ms);
         let lag_ms = true_wall_ms(self.now).saturating_sub(time_ms);
-        let newest = self.oracle.views.values().next_back();
-        let is_untold = newest.is_none_or(|it| it.format < Format::V4);
-        if is_untold {
-            self.see_untold_doubt(time_ms);
-        } else if lag_ms <= CAUGHT_UP_MS
-            && self.now > self.oracle.times.slowed.1 + Duration::from_millis(LONGEST_SLACK_MS)
-        {
-            self.oracle.times.slowed.0 = 0;
-        }
         self.oracle.times.was_held_back |=
-            time_ms > 0 && lag_ms > HELD_BACK_MS && (is_untold || !self.is_time_honest());
+            time_ms > 0 && lag_ms > HELD_BACK_MS && !self.is_time_honest();
         let lead_ms = time_ms.saturating_sub(true_wall_ms(self.now));
         require!(
             Time,
@@ -139,10 +88,9 @@ impl World {
         let gate = self.processes[pid].gate().expect("it runs");
         let latest_ms = gate.time_in_doubt().map_or(time_ms, |it| it.latest_ms);
         let sent_ms = true_wall_ms(self.clients.operations[operation].started_at);
-        let is_told = (gate.standing().view.as_ref()).is_some_and(|it| it.format >= Format::V4);
         require!(
             Time,
-            latest_ms + STALE_MS >= sent_ms || !is_told || !self.is_time_honest(),
+            latest_ms + STALE_MS >= sent_ms || !self.is_time_honest(),
             "operation {operation} was sent at {sent_ms}, and is judged by {latest_ms}"
         );
         Ok(())
@@ -217,15 +165,9 @@ impl World {
             _ => None,
         };
         let span = true_wall_ms(operation.started_at)..=true_wall_ms(self.now) + LONGEST_SLACK_MS;
-        // Only its writer's clock can keep a lifetime whole if the servers are misled, or below format 4 in doubt.
-        let times = &self.oracle.times;
-        let early_ms = match operation.tells_time(number) {
-            true => 0,
-            false if !self.is_time_honest() || times.vetoed_at >= Some(operation.started_at) => {
-                u64::MAX
-            }
-            false => times.slowed.0,
-        };
+        // Only its writer's clock can keep a lifetime whole if the servers are misled.
+        let is_whole = operation.tells_time(number) || self.is_time_honest();
+        let early_ms = if is_whole { 0 } else { u64::MAX };
         let is_right = match (ttl_ms, end_ms) {
             (Some(ttl_ms), Some(end_ms)) => {
                 end_ms - ttl_ms >= span.start().saturating_sub(early_ms)
@@ -267,9 +209,6 @@ impl World {
             "the idempotency key {} is forgotten",
             key.name
         );
-        if matches!(effect, Effect::Delete { .. }) && self.format_of(block) == Format::V1 {
-            return self.has_ended(key);
-        }
         let deletes_it = |operation: &Operation| {
             let app = self.clients.all[operation.client].caller.app.id();
             matches!(&operation.kind, Kind::Write(write)
@@ -285,11 +224,5 @@ impl World {
             key.name
         );
         Ok(())
-    }
-
-    /// The lowest that its sequencer can have gone by.
-    fn format_of(&self, block: &Block) -> Format {
-        let view = self.oracle.views.range(..=block.header().floor).next_back();
-        view.map_or(Format::V1, |(_, view)| view.format)
     }
 }

@@ -68,7 +68,7 @@ impl Stage {
         };
         tracing::info!("admins {} order: {action}", generation(admins));
         let mut order = Order::new(action, &status, Nonce::random(&mut self.world.rng));
-        if order.action.needs_basis(&status.view) {
+        if order.action.needs_basis() {
             let call = Call::Foresee(Box::new(order.action.clone()));
             if let Some(Answer::Foreseen(it)) = self.call(admins, status.replica.into(), call)? {
                 order.basis = Some(it.basis);

@@ -102,10 +102,6 @@ impl Export {
         }
         let registry = Registry::connect(operator)?;
         let members = registry.members()?;
-        ensure!(
-            members.format >= Format::V3,
-            "an export needs format 3: upgrade every server, then run `kedge format raise`"
-        );
         run.follow(&members.branches)?;
         run.actions(&registry)?;
         let mut silent = 0;
@@ -224,7 +220,7 @@ impl Run {
 
     fn actions(&mut self, registry: &Registry) -> Result<()> {
         let last = self.cursor.actions;
-        let mut records = admins::actions_from(registry, last, Format::V3)?;
+        let mut records = admins::actions_from(registry, last, Format::OLDEST)?;
         if records
             .first()
             .is_some_and(|it| it.hash() == self.cursor.action)
@@ -233,7 +229,8 @@ impl Run {
         } else if last > 0 {
             // A recovery gives the numbers of lost actions to new ones.
             self.gap(json!({"detail": format!("the admin log has lost action {last}, and is shown again from its start")}))?;
-            (records, self.cursor.actions) = (admins::actions_from(registry, 1, Format::V3)?, 0);
+            (records, self.cursor.actions) =
+                (admins::actions_from(registry, 1, Format::OLDEST)?, 0);
         }
         for record in records {
             (self.cursor.actions, self.cursor.action) = (record.number, record.hash());

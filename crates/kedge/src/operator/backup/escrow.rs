@@ -6,7 +6,6 @@ use anyhow::Result;
 use clap::{Args, value_parser};
 use kedge_core::{
     custody::Escrow,
-    format::Format,
     ids::{Nonce, PublicKey},
     trust::Endorsed,
 };
@@ -15,7 +14,7 @@ use serde_json::json;
 use crate::{
     operator::{
         Operator, Registry,
-        proposal::{self, Change, escrow_action},
+        proposal::{self, Change},
     },
     report::Report,
 };
@@ -42,12 +41,10 @@ impl SetEscrow {
             number: present.number + 1,
             holders: Vec::from_iter(BTreeSet::from_iter(self.holders)),
             threshold,
-            proposed: (status.view.format >= Format::V4)
-                .then(|| (status.view.era, Nonce::random(&mut rand::rng()))),
+            proposed: Some((status.view.era, Nonce::random(&mut rand::rng()))),
         };
         escrow.check().map_err(anyhow::Error::msg)?;
         let escrow = Endorsed::unsigned(escrow, policy.successions.clone());
-        (escrow_action(&escrow).check_format(status.view.format)).map_err(anyhow::Error::msg)?;
         proposal::propose(operator, Change::Escrow(escrow), None)
     }
 }

@@ -1,7 +1,6 @@
 //! `kedge backup --out`: streams one key node's state into a file, which appears whole or not at all.
 
 use std::{
-    collections::HashMap,
     fs,
     io::{Seek, Write},
     path::Path,
@@ -12,7 +11,6 @@ use kedge_backup::{Base, Label};
 use kedge_core::{
     custody::{BackupNote, CustodyChange},
     error::{Code, Error},
-    format::Format,
 };
 use kedge_registry::admin::{Action, Member, Members};
 use kedge_server::{errand::Errand, files};
@@ -36,10 +34,6 @@ pub fn take(operator: &Operator, out: &Path, after: Option<&Path>) -> Result<Rep
     let base = after.map(|path| base_in(operator, path)).transpose()?;
     let registry = Registry::connect(operator)?;
     let mut members = registry.members()?;
-    ensure!(
-        members.format >= Format::V3,
-        "backups need format 3: upgrade every server, then run `kedge format raise`"
-    );
     let is_far = |it: &Member| Some(&it.region) != operator.profile.region.as_ref();
     (members.nodes)
         .sort_by_cached_key(|it| (!it.serves, it.sequences, is_far(it), rand::random::<u32>()));
@@ -50,10 +44,9 @@ pub fn take(operator: &Operator, out: &Path, after: Option<&Path>) -> Result<Rep
         fetch(operator, &registry, &members, base, || drafts::file(folder))
             .with_context(|| format!("no backup was written to {}", out.display()))
     };
-    let flaw = base
-        .as_ref()
-        .zip(after)
-        .and_then(|(base, path)| flaw(base, path));
+    // A lost value may have come back, and an increment would go on without it.
+    let lacks_values = base.as_ref().is_some_and(|it| it.lost_values > 0);
+    let flaw = lacks_values.then_some("the earlier one lacks values");
     let mut draft = fetch(base.as_ref().filter(|_| flaw.is_none()).map(Label::as_base))?;
     let mut why_full =
         flaw.unwrap_or("the cluster was recovered, rolled back or raised after the earlier one");
@@ -86,38 +79,6 @@ pub fn take(operator: &Operator, out: &Path, after: Option<&Path>) -> Result<Rep
         text += &format!("\nIt is whole, but `kedge status` may not know of it: {error:#}");
     }
     Ok(Report::new(text, json))
-}
-
-/// Why no increment may follow this backup, whatever the cluster is like now.
-fn flaw(base: &Label, path: &Path) -> Option<&'static str> {
-    // A lost value may have come back, and an increment would go on without it.
-    if base.lost_values > 0 {
-        return Some("the earlier one lacks values");
-    }
-    // Below format 4, release 0.3.0 may have taken the chain past a change of holders.
-    if base.mark.is_some() || base.base.is_none() {
-        return None;
-    }
-    let files = fs::read_dir(files::folder_of(path)).into_iter().flatten();
-    let paths = files
-        .flatten()
-        .map(|it| it.path())
-        .filter(|it| it.is_file());
-    let labels = paths.filter_map(|it| Some(open::file(&it).ok()?.label));
-    let mut labels = HashMap::<_, _>::from_iter(labels.map(|it| (it.id, it)));
-    let mut earlier = base.base;
-    while let Some(id) = earlier {
-        earlier = match labels.remove(&id) {
-            Some(label) if has_same_holders(&label, base) => label.base,
-            Some(_) => return Some("the chain has a backup with other escrow holders"),
-            None => {
-                return Some(
-                    "until the format is raised, only the chain's earlier files show that it has one set of escrow holders, and they are not in its folder",
-                );
-            }
-        };
-    }
-    None
 }
 
 fn has_same_holders(Label { escrow: a, .. }: &Label, Label { escrow: b, .. }: &Label) -> bool {

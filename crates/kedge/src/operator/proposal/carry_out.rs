@@ -19,7 +19,7 @@ use crate::{
     operator::{
         Operator, RELEASES, Registry,
         machine::{self, Custodian, NodeOptions, Papers},
-        profile::{ISSUER_PROFILE, Settings, seal_root},
+        profile::{ISSUER_PROFILE, Settings},
     },
     report::{Report, count, quoted},
 };
@@ -216,10 +216,7 @@ fn finish_replica(
     };
     exit::note_change();
     // The registry gives it only once the order has passed.
-    let root = match operator.registry_root()?.zip(seed) {
-        Some((root, seed)) => seal_root(&root, seed)?,
-        None => SealedRoot(registry.root_for(platform).context(UNFINISHED)?),
-    };
+    let root = SealedRoot(registry.root_for(platform).context(UNFINISHED)?);
     root.write(&folder.join(machine::SEALED_ROOT))
         .context(UNFINISHED)?;
     let config = folder.join(machine::CONFIG);
@@ -233,7 +230,7 @@ fn finish_replica(
     let text = format!(
         "{start}. Move the folder to {address}, and start it there:\n  \
          kedge serve registry {}\n\
-         From format 3 the registry makes a new root for each new key, to which clients must move before `kedge root retire`.",
+         The registry makes a new root for each new key, to which clients must move before `kedge root retire`.",
         quoted(out.join(machine::CONFIG))
     );
     let mut json = json!({"id": papers.node(), "config": config.to_string_lossy()});

@@ -1,15 +1,15 @@
 //! An order is "Done" only once it would outlast the loss of the registry's disks.
 
-use kedge_core::{format::Format, view::View};
+use kedge_core::view::View;
 use serde_json::json;
 
 use crate::{operator::Registry, report::Report};
 
-/// `view` is from before the order, and `format` is the cluster's after it.
-pub fn await_saved(registry: &Registry, view: &View, format: Format, mut report: Report) -> Report {
+/// `view` is from before the order.
+pub fn await_saved(registry: &Registry, view: &View, mut report: Report) -> Report {
     let epoch = report.json["epoch"].as_u64();
     // Before the genesis there is nothing to recover from.
-    let Some(epoch) = epoch.filter(|_| format >= Format::V4 && view.secret.is_anchored()) else {
+    let Some(epoch) = epoch.filter(|_| view.secret.is_anchored()) else {
         return report;
     };
     let is_saved = registry.is_saved(epoch);

@@ -10,7 +10,6 @@ use anyhow::{Result, bail, ensure};
 use kedge_core::{
     custody::CustodyChange,
     error::{Code, Error},
-    format::Format,
     ids::{Hash, NodeId},
     roots::RootChange,
     trust::Endorsed,
@@ -37,14 +36,10 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
     }
     let registry = Registry::connect(operator)?;
     let status = registry.status(operator)?;
-    let before = registry.foresee(action, &status)?;
+    let before = registry.foresee(action)?;
     // Even an order that changes nothing waits here until what it asks for holds.
     let epoch = registry.carry_out(order)?;
-    let format = match action {
-        Action::RaiseFormat(format) => *format,
-        _ => status.view.format,
-    };
-    let once_saved = |report| await_saved(&registry, &status.view, format, report);
+    let once_saved = |report| await_saved(&registry, &status.view, report);
     let was_earlier = epoch < status.view.epoch && before.changes;
     if let Action::Rotate = action {
         // † A node that has been revoked since knows that generation.
@@ -60,13 +55,7 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
         await_removal(&registry, operator, nodes)?;
     }
     ensure!(!was_earlier, CARRIED_OUT);
-    let is_repeat = || {
-        let after = registry.any_status().map(|it| action.outlook(&it.view));
-        after.is_ok_and(|after| after.basis == before.basis)
-    };
-    let is_blind = status.view.format < Format::V3 && action.revokes_clients();
-    let changed = before.changes && !(is_blind && is_repeat());
-    Ok(once_saved(outcome(action, changed, epoch)))
+    Ok(once_saved(outcome(action, before.changes, epoch)))
 }
 
 pub fn outcome(action: &Action, changed: bool, epoch: u64) -> Report {

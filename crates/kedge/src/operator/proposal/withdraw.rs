@@ -21,9 +21,6 @@ impl Change {
         // The papers go first, so that a second try is not refused as a repeat.
         let revocation = self.revocation(&status)?.map(Action::Revoke);
         let actions = Vec::from_iter(revocation.into_iter().chain(hash.map(Action::Withdraw)));
-        for action in &actions {
-            (action.check_format(status.view.format)).map_err(anyhow::Error::msg)?;
-        }
         let mut report: Option<Report> = None;
         for action in actions {
             let mut next = order(operator, action)?;

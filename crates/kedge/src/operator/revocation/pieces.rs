@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, thread, time::Duration};
 
 use anyhow::{Context, Result};
-use kedge_core::{format::Format, trust::Endorsed};
+use kedge_core::trust::Endorsed;
 use kedge_registry::admin::{Action, Instances, Order, Revocation, Status};
 use serde_json::json;
 
@@ -20,8 +20,7 @@ const SPACING: Duration = Duration::from_millis(25);
 
 pub fn revoke(operator: &mut Operator, all: Revocation, status: &Status) -> Result<Report> {
     let pieces = split(&all);
-    // Before format 3 the registry can't tell whether a piece changes anything.
-    if pieces.len() < 2 || status.view.format < Format::V3 {
+    if pieces.len() < 2 {
         return proposal::order_at(operator, Action::Revoke(all), status);
     }
     let (key, cluster) = (operator.key()?.signer(), operator.trust().cluster());
@@ -31,7 +30,7 @@ pub fn revoke(operator: &mut Operator, all: Revocation, status: &Status) -> Resu
         let begin = |order| {
             thread::sleep(SPACING);
             let registry = &registry;
-            scope.spawn(move || carry_out(registry, &order, status))
+            scope.spawn(move || carry_out(registry, &order))
         };
         let begun = Vec::from_iter(pieces.into_iter().map(sign).map(begin));
         Vec::from_iter(
@@ -50,17 +49,12 @@ pub fn revoke(operator: &mut Operator, all: Revocation, status: &Status) -> Resu
     report.text += &format!("\nThe admin log has it as {count} orders.");
     report.json["orders"] = json!(count);
     let view = &status.view;
-    Ok(proposal::saved::await_saved(
-        &registry,
-        view,
-        view.format,
-        report,
-    ))
+    Ok(proposal::saved::await_saved(&registry, view, report))
 }
 
 /// Returns whether it changed anything, and the epoch that shows it.
-fn carry_out(registry: &Registry, order: &Endorsed<Order>, status: &Status) -> Result<(bool, u64)> {
-    let changes = registry.foresee(&order.statement.action, status)?.changes;
+fn carry_out(registry: &Registry, order: &Endorsed<Order>) -> Result<(bool, u64)> {
+    let changes = registry.foresee(&order.statement.action)?.changes;
     Ok((changes, registry.carry_out(order)?))
 }
 

@@ -61,7 +61,7 @@ impl World {
         let mut order = Order::new(action, &status, Nonce::random(&mut self.rng));
         let slot = self.admin_slot();
         let view = self.process(slot).unwrap().view();
-        order.basis = (order.action.needs_basis(view)).then(|| order.action.outlook(view).basis);
+        order.basis = (order.action.needs_basis()).then(|| order.action.outlook(view).basis);
         order
     }
 

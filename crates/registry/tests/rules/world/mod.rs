@@ -72,12 +72,12 @@ enum Packet {
     Disk(IncarnationId, Store),
 }
 
-/// A release that says that it reads only format 1.
+/// A release that says that it reads only the oldest format that is served.
 pub const OLD_RELEASE: Hash = Hash([0xd1; 32]);
 
 fn newest_format(release: Hash) -> Format {
     match release {
-        OLD_RELEASE => Format::V1,
+        OLD_RELEASE => Format::OLDEST,
         _ => Format::NEWEST,
     }
 }
@@ -526,9 +526,7 @@ impl World {
         (anchor.head, *due) = (header.head(), now + 200);
         let (mut anchor, from, home) = (anchor.clone(), node.boot.id, node.boot.home);
         (anchor.storers.epoch, anchor.version) = (view.epoch, self.version);
-        if view.format >= Format::V2 {
-            anchor.floor = view.epoch.min(self.nodes[number].script.judges_by);
-        }
+        anchor.floor = view.epoch.min(self.nodes[number].script.judges_by);
         for node in self
             .nodes
             .iter_mut()

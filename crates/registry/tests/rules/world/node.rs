@@ -7,7 +7,6 @@ use kedge_core::{
     audit::AuditHead,
     branches::Mark,
     crypto::SecretKey,
-    format::Format,
     ids::*,
     log::{Head, Header},
     session::*,
@@ -307,8 +306,7 @@ impl Node {
                 messages.push(ToRegistry::Claim { hash });
             }
         }
-        let is_format_4 = view.is_some_and(|it| it.format >= Format::V4);
-        messages.extend((self.boot.objection.filter(|_| is_format_4)).map(ToRegistry::Object));
+        messages.extend(self.boot.objection.map(ToRegistry::Object));
         messages.extend(self.boot.fence.map(|attempt| self.fenced(attempt)));
         messages
     }
@@ -332,7 +330,6 @@ impl Node {
         };
         let anchored = self.boot.stamp.map(|it| it.head).filter(is_applied);
         let anchored = (self.applied.or(anchored)).unwrap_or(Header::genesis().head());
-        let format = self.view.as_ref().map_or(Format::V1, |it| it.view.format);
         let terms = (self.blocks.iter().chain(&self.tip)).map(|it| it.term);
         let made_up = terms
             .chain([0])
@@ -343,9 +340,8 @@ impl Node {
             anchored,
             tip: self.tip.clone(),
             term_ends: self.term_ends.clone(),
-            applied_version: (format >= Format::V3)
-                .then(|| applied.as_ref().map_or(0, |it| it.version)),
-            applied: applied.filter(|_| format >= Format::V4),
+            applied_version: Some(applied.as_ref().map_or(0, |it| it.version)),
+            applied,
             damaged_tip: self.damaged_tip.clone(),
             key_generation: None,
         };

@@ -1,28 +1,25 @@
 //! Destroying an app: two orders of the threshold, with a wait between them.
 
 use kedge_core::{
-    ids::{AppName, Hash},
-    policy::{Fate, PolicyChange},
+    ids::AppName,
+    policy::{Fate, PolicyChange, Subject},
 };
 
-use super::{State, orders::require};
+use super::{
+    plan::{Planned, Planner, Step},
+    signed::require,
+};
 use crate::admin::Destruction;
 
 /// Too short to be wise, but the threshold is trusted, and a rehearsal should not take a day.
 const MIN_WAIT_MS: u64 = 5000;
 
-impl State {
-    /// `this` is the hash of the order in hand.
-    pub(super) fn destroy(
-        &mut self,
-        name: AppName,
-        step: Destruction,
-        this: Hash,
-    ) -> Result<(), String> {
-        let app = self.view.policy.apps.get(&name);
-        let app = app.ok_or_else(|| format!("there is no app {name}: check its name"))?;
-        let fate = match (step, app.fate) {
-            (_, Fate::Destroyed) => return Err(format!("app {name} was destroyed")),
+impl Planner<'_> {
+    pub(super) fn destroy(&mut self, name: &AppName, step: &Destruction) -> Planned {
+        self.rests_on(self.policy.standings.get(&Subject::App(name.clone())), true);
+        let (app, time_ms) = (self.app(name)?, self.state.time_ms);
+        let fate = match (step.clone(), app.fate) {
+            (_, Fate::Destroyed) => return Err(format!("app {name} was destroyed").into()),
             (Destruction::Announce { wait_ms, clock_ms }, Fate::Kept) => {
                 require(
                     app.revoked,
@@ -30,12 +27,12 @@ impl State {
                 )?;
                 require(wait_ms >= MIN_WAIT_MS, "the wait is at least 5 s")?;
                 Fate::Doomed {
-                    order: this,
-                    from_ms: clock_ms.max(self.time_ms).saturating_add(wait_ms),
+                    order: self.signed.order.hash(),
+                    from_ms: clock_ms.max(time_ms).saturating_add(wait_ms),
                 }
             }
             (Destruction::Announce { .. }, Fate::Doomed { .. }) => {
-                return Err(format!("the destruction of {name} is announced already"));
+                return Err(format!("the destruction of {name} is announced already").into());
             }
             (Destruction::CallOff, Fate::Doomed { .. }) => Fate::Kept,
             // † A confirmation is for one announcement, and dies when that is called off.
@@ -47,7 +44,7 @@ impl State {
                 },
             ) if order == announced => {
                 // † Hosts can hurry the cluster's clock, but not the admins'.
-                let left_ms = from_ms.saturating_sub(clock_ms.min(self.time_ms));
+                let left_ms = from_ms.saturating_sub(clock_ms.min(time_ms));
                 let seconds = left_ms.div_ceil(1000);
                 require(
                     left_ms == 0,
@@ -56,10 +53,9 @@ impl State {
                 Fate::Destroyed
             }
             (Destruction::CallOff | Destruction::Confirm { .. }, _) => {
-                return Err(format!("no such destruction of {name} is announced"));
+                return Err(format!("no such destruction of {name} is announced").into());
             }
         };
-        self.set(PolicyChange::Fate(name, fate));
-        Ok(())
+        Ok(vec![Step::Set(PolicyChange::Fate(name.clone(), fate))])
     }
 }

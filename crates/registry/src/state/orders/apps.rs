@@ -1,0 +1,74 @@
+//! Orders that create apps and set their limits.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kedge_core::{
+    ids::AppName,
+    policy::{PolicyChange, Quota, Rates},
+};
+
+use super::{
+    plan::{Planned, Planner, Step},
+    signed::require,
+};
+
+/// Every node holds the whole view, and a snapshot is one message.
+const MAX_APPS: usize = 100_000;
+
+impl Planner<'_> {
+    pub(super) fn create_apps(&mut self, apps: &[(AppName, Quota)]) -> Planned {
+        let existing = &self.policy.apps;
+        self.rests_on((), apps.iter().any(|it| !existing.contains_key(&it.0)));
+        let wanted = BTreeSet::from_iter(apps.iter().map(|(name, _)| name.id()));
+        let mut ids: BTreeMap<_, _> = (existing.iter())
+            .filter(|(_, app)| wanted.contains(&app.id))
+            .map(|(name, app)| (app.id, name.clone()))
+            .collect();
+        let mut new = BTreeMap::new();
+        for (name, quota) in apps.iter().cloned() {
+            if let Some(app) = existing.get(&name) {
+                require(
+                    !app.revoked,
+                    format!("app {name} was revoked, and a name is never reused: choose another"),
+                )?;
+                require(
+                    app.quota == quota,
+                    format!("app {name} exists with another quota: set its quota instead"),
+                )?;
+                continue;
+            }
+            let owner = ids.entry(name.id()).or_insert_with(|| name.clone());
+            require(
+                *owner == name,
+                format!("app {name} would share an id with {owner}: choose another name"),
+            )?;
+            new.insert(name, quota);
+        }
+        require(
+            existing.len() + new.len() <= MAX_APPS,
+            "a cluster has at most 100,000 apps",
+        )?;
+
+        let create = |(name, quota)| Step::Set(PolicyChange::App(name, quota));
+        Ok(new.into_iter().map(create).collect())
+    }
+
+    pub(super) fn set_quota(&mut self, name: &AppName, new: Quota) -> Planned {
+        let now = self.policy.apps.get(name).map(|it| it.quota);
+        let lost = now.filter(|it| {
+            it.secrets > new.secrets || it.bytes > new.bytes || it.versions > new.versions
+        });
+        self.about(format!("quota {name}"));
+        self.replaces(now, new);
+        self.takes_away(lost.map(|it| format!("its quota of {it}")));
+        require(!self.app(name)?.revoked, format!("app {name} is revoked"))?;
+        Ok(vec![Step::Set(PolicyChange::App(name.clone(), new))])
+    }
+
+    pub(super) fn set_rates(&mut self, name: &AppName, new: Rates) -> Planned {
+        self.about(format!("rates {name}"));
+        self.replaces(self.policy.apps.get(name).map(|it| it.rates), new);
+        self.app(name)?;
+        Ok(vec![Step::Set(PolicyChange::Rates(name.clone(), new))])
+    }
+}

@@ -1,0 +1,83 @@
+//! Orders that let clients in: a CA to trust, and a certificate from the registry.
+
+use kedge_core::{
+    custody::Duty,
+    ids::Hash,
+    policy::{ClientCa, PolicyChange, Subject, UriScheme},
+};
+
+use super::{
+    plan::{Planned, Planner, Step, unfit_unless},
+    signed::require,
+};
+use crate::admin::Certify;
+
+const MAX_CLIENT_CAS: usize = 64;
+
+impl Planner<'_> {
+    pub(super) fn add_client_ca(&mut self, new: &ClientCa) -> Planned {
+        let (policy, hash) = (self.policy, Hash::of_bytes(&new.der));
+        let (now, subject) = (policy.client_cas.get(&hash), Subject::ClientCa(hash));
+        let (changes, is_revoked) = (
+            now.is_none_or(|it| it.differs_from(new)),
+            policy.is_revoked(&subject),
+        );
+        self.about(format!("ca {hash}"));
+        self.rests_on((now, policy.standings.get(&subject)), changes);
+        self.takes_away(now.into_iter().flat_map(|now| losses(now, new)));
+        self.takes_away(is_revoked.then(|| format!("the revocation of {subject}")));
+        self.state.check_named(new)?;
+        require(
+            policy.client_cas.len() < MAX_CLIENT_CAS,
+            "there are already 64 client CAs: revoke one first",
+        )?;
+        let mut steps = Vec::from_iter(is_revoked.then(|| self.pronounce(subject, false)));
+        // Renewals are on or off for all of the cluster's own CAs together.
+        let is_own = |ca: &ClientCa| ca.uris == UriScheme::Native;
+        for ca in policy.client_cas.values() {
+            if is_own(new) && is_own(ca) && ca.renews() != new.renews() {
+                let mut ca = ClientCa::clone(ca);
+                ca.renewers.clone_from(&new.renewers);
+                steps.push(Step::Set(PolicyChange::AddClientCa(ca)));
+            }
+        }
+        steps.push(Step::Set(PolicyChange::AddClientCa(new.clone())));
+        Ok(steps)
+    }
+
+    /// It changes nothing. Its record is what lets a replica sign the certificate.
+    pub(super) fn certify(&self, Certify { app, certifier, .. }: &Certify) -> Planned {
+        let policy = self.policy;
+        unfit_unless(
+            self.view.secret.is_anchored(),
+            "a certificate must name the master secret, and there is none yet: start the key nodes",
+        )?;
+        // † Or a certifier could name one who outlasts it.
+        let may_name = |key| {
+            policy.admins.keys.contains(key) || policy.custody.has(key, &Duty::Certify(app.clone()))
+        };
+        require(
+            self.signed.signers.contains(certifier) && may_name(certifier),
+            "its certifier must sign it",
+        )?;
+        require(!self.app(app)?.revoked, format!("app {app} is revoked"))?;
+        Ok(Vec::new())
+    }
+}
+
+fn losses(now: &ClientCa, new: &ClientCa) -> Vec<String> {
+    let mut lost = Vec::new();
+    if let (UriScheme::Mapped(old), UriScheme::Mapped(kept)) = (&now.uris, &new.uris) {
+        let gone = old.iter().filter(|it| !kept.contains(it));
+        lost.extend(gone.map(|it| format!("the mapping {it}")));
+    } else if now.uris != new.uris {
+        lost.push(format!("the mapping {}", now.uris));
+    }
+    for (id, key) in now.named.iter().flat_map(|it| &it.anchors) {
+        if !new.named.iter().any(|it| it.anchors.contains_key(id)) {
+            lost.push(format!("the key {:.16}", Hash::of_bytes(key)));
+        }
+    }
+    lost.extend((now.renews() && !new.renews()).then(|| "every renewed certificate".into()));
+    lost
+}

@@ -1,0 +1,102 @@
+//! Carrying out a plan, and recording it in the admin log.
+
+use kedge_core::{ids::Hash, view::Change};
+
+use super::{
+    plan::{Plan, Refusal, Step},
+    signed::SignedOrder,
+};
+use crate::{
+    admin::{ActionRecord, Delegates},
+    state::State,
+};
+
+const MAX_DESCRIPTION_BYTES: usize = 64 << 10;
+
+impl State {
+    pub(in crate::state) fn obey(&mut self, signed: SignedOrder) {
+        let hash = signed.order.hash();
+        if self.record_of(&hash).is_some()
+            || self.defers(&signed.order.action)
+            // † Another has lost its slot since. With no record, its replica judges this one again.
+            || (signed.spared_among.as_ref()).is_some_and(|it| *it != self.view.policy.replicas)
+        {
+            return;
+        }
+        if let Ok(plan) = self.judge(&signed) {
+            self.commit(plan, &signed, hash);
+        }
+    }
+
+    fn commit(&mut self, plan: Plan, signed: &SignedOrder, order: Hash) {
+        let (action, terms) = (&signed.order.action, signed.order.action.terms());
+        let mut signers = [&signed.signers[..], &signed.appointers].concat();
+        signers.sort_unstable();
+        signers.dedup();
+        let (before, said) = (self.view.policy.clone(), self.said_meanwhile.len());
+        let is_outside_the_view =
+            (plan.steps.iter()).any(|it| matches!(it, Step::Withdraw(..) | Step::SetTime(_)));
+        for step in plan.steps {
+            self.take_step(step, signed);
+        }
+        // Key nodes save only views, and a registry that forgets this order must be seen to be behind.
+        if is_outside_the_view && plan.refusal.is_none() {
+            self.next_epoch();
+        }
+        self.date_dismissals();
+        self.sign_words(said, &signers, terms.needs_one_admin);
+        self.settle_shares(&before, &signers);
+        self.close_batch();
+        if terms.cuts_clients {
+            self.cut_off = self.view.epoch;
+        }
+        let mut description = action.to_string();
+        description.truncate(description.floor_char_boundary(MAX_DESCRIPTION_BYTES));
+        let record = ActionRecord {
+            number: self.action_count() + 1,
+            previous: (self.actions.back()).map_or_else(Hash::default, ActionRecord::hash),
+            order,
+            signers,
+            description,
+            time_ms: self.time_ms,
+            epoch: self.view.epoch,
+            topic: plan.topic.filter(|_| plan.refusal.is_none()),
+            refusal: plan.refusal.map(Refusal::into_reason),
+        };
+        let is_weighty = !terms.needs_one_admin && terms.delegates == Delegates::None;
+        self.record(record, is_weighty);
+    }
+
+    fn take_step(&mut self, step: Step, signed: &SignedOrder) {
+        match step {
+            Step::Set(change) => self.set(change),
+            Step::Say(change) => self.say(change),
+            Step::RotateKeys => self.change(Change::RotateKeys),
+            Step::Raise(format) => self.change(Change::Format(format)),
+            Step::GuardDisks => self.guard_disks(),
+            Step::EvictRevoked => self.evict_revoked(),
+            Step::RetireBanned => self.retire_banned(),
+            Step::Readmit(seats) => {
+                for seat in seats {
+                    if !self.view.is_banned(&self.view.slots[&seat]) {
+                        self.edit(seat, |slot| slot.leaving = false);
+                    }
+                }
+            }
+            Step::Remove(nodes) => self.remove(&nodes),
+            Step::AcceptLoss(nodes) => {
+                for seat in self.seats_where(|it| nodes.contains(&it.node) && !it.accepts_loss) {
+                    self.edit(seat, |slot| slot.accepts_loss = true);
+                }
+            }
+            Step::CancelRemoval => {
+                for seat in self.seats_where(|slot| slot.leaving) {
+                    self.edit(seat, |slot| slot.leaving = false);
+                }
+            }
+            Step::SetTime(time) => self.set_time(time),
+            Step::Withdraw(order, admins) => self.withdraw(order, &admins),
+            Step::Recover { accept_loss } => self.begin_recovery(signed.clone(), accept_loss),
+        }
+    }
+}

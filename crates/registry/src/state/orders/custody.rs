@@ -1,0 +1,117 @@
+//! Orders about the escrow, the delegates, backups and the registry's roots.
+
+use std::collections::BTreeSet;
+
+use kedge_core::{
+    custody::{CustodyChange, Duty, Escrow},
+    ids::PublicKey,
+    policy::{PolicyChange, Subject},
+    roots::RootChange,
+    trust::Endorsed,
+};
+
+use super::{
+    plan::{Planned, Planner, Refusal, Step, unfit_unless},
+    signed::{enough, require},
+};
+
+/// Every node holds them all, in its view.
+const MAX_DUTIES: usize = 100_000;
+
+impl Planner<'_> {
+    pub(super) fn change_custody(&mut self, change: &CustodyChange) -> Planned {
+        let (mut change, mut steps) = (change.clone(), Vec::new());
+        match &mut change {
+            CustodyChange::Escrow(escrow) => self.take_escrow(escrow)?,
+            CustodyChange::Grant(key, duties) => self.check_grant(key, duties)?,
+            CustodyChange::Dismiss(key) => steps = self.before_dismissal(*key)?,
+            CustodyChange::Roots(change) => steps = self.before_root_change(change)?,
+            // Or one wrong note would silence the warning for years.
+            CustodyChange::BackedUp(note) => note.time_ms = note.time_ms.min(self.state.time_ms),
+            CustodyChange::Grace(..) => return Err("only the registry sets those ends".into()),
+            CustodyChange::Guard(_) => return Err("only the registry makes its guards".into()),
+        }
+        steps.push(Step::Set(PolicyChange::Custody(change)));
+        Ok(steps)
+    }
+
+    fn take_escrow(&self, escrow: &mut Endorsed<Escrow>) -> Result<(), Refusal> {
+        let (policy, endorsers) = (self.policy, &self.signed.appointers);
+        unfit_unless(
+            (escrow.statement.proposed).is_none_or(|(era, _)| era == self.view.era),
+            "this proposal is from before a recovery: make it again",
+        )?;
+        (self
+            .state
+            .check_not_withdrawn(|| escrow.statement.hash(), endorsers))
+        .map_err(Refusal::Unfit)?;
+        escrow.statement.check()?;
+        // † The holders together get the master secret.
+        enough(endorsers, policy.admins.threshold, policy, "the escrow")?;
+        let last = (policy.custody.escrow.as_ref()).map_or(0, |it| it.statement.number);
+        require(
+            last.checked_add(1) == Some(escrow.statement.number),
+            "the escrow has changed since this one was made: make it again",
+        )?;
+        escrow.successions.clone_from(&policy.successions);
+        escrow.signatures.retain(|key, _| endorsers.contains(key));
+        Ok(())
+    }
+
+    fn check_grant(&mut self, key: &PublicKey, duties: &BTreeSet<Duty>) -> Result<(), String> {
+        let delegates = &self.policy.custody.delegates;
+        let now = delegates.get(key);
+        self.about(format!("delegate {key}"));
+        self.rests_on(now, now.is_none_or(|it| !it.is_superset(duties)));
+        for duty in duties {
+            if let Duty::Certify(app) = duty {
+                self.app(app)?;
+            }
+        }
+        let given: usize = delegates.values().map(|it| it.len()).sum();
+        require(
+            !duties.is_empty() && given + duties.len() <= MAX_DUTIES,
+            "delegates have 1 to 100,000 duties in all",
+        )
+    }
+
+    fn before_dismissal(&self, key: PublicKey) -> Planned {
+        let custody = &self.policy.custody;
+        require(
+            custody.can_dismiss(&key),
+            format!("key {key} has no duty: see `kedge delegate list`"),
+        )?;
+        // One who could read the audit trails keeps their keys, so later records get new ones.
+        let new_keys = custody.has(&key, &Duty::Audit).then_some(Step::RotateKeys);
+        let graces = self.state.graces_for(key).into_iter().map(Step::Set);
+        Ok(new_keys.into_iter().chain(graces).collect())
+    }
+
+    fn before_root_change(&self, change: &RootChange) -> Planned {
+        let roots = &self.policy.custody.roots;
+        match change {
+            RootChange::Order => Ok(Vec::new()),
+            RootChange::Moved(number) if *number == roots.newest() => Ok(Vec::new()),
+            RootChange::Moved(_) => {
+                Err("the registry has made another root meanwhile: run this again".into())
+            }
+            RootChange::Retire(below) => self.retire_roots(*below),
+            RootChange::Add(_) | RootChange::Copy(..) | RootChange::Depart(_) => {
+                Err("only the registry makes and copies its roots".into())
+            }
+        }
+    }
+
+    fn retire_roots(&self, below: u32) -> Planned {
+        let roots = &self.policy.custody.roots;
+        require(
+            below > 0 && below == roots.newest() && !roots.is_due(),
+            "the root has been replaced since this was made: see `kedge root list`",
+        )?;
+        roots.check_moved(roots.moved)?;
+        // † If the order listed them, its drafter could leave out one whose key it has.
+        let cas = self.policy.earlier_own_cas(self.signed.first_ca);
+        let revoke = |ca| self.pronounce(Subject::ClientCa(ca), true);
+        Ok(cas.into_iter().map(revoke).collect())
+    }
+}

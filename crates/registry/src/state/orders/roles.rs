@@ -1,0 +1,87 @@
+//! Orders that set an app's roles, and what it shares with other apps.
+
+use std::collections::BTreeSet;
+
+use kedge_core::{
+    ids::AppName,
+    limits::MAX_PATH_BYTES,
+    policy::{PolicyChange, Right, Role, RoleName},
+};
+
+use super::{
+    plan::{Planned, Planner, Step},
+    signed::require,
+};
+
+/// A request is checked against each in turn.
+const MAX_PREFIXES: usize = 64;
+/// Every server holds them, and a whole view is one message.
+const MAX_BYTES_AN_APP: usize = 64 << 10;
+const MAX_BYTES: usize = 8 << 20;
+
+impl Planner<'_> {
+    pub(super) fn set_role(
+        &mut self,
+        app: &AppName,
+        name: &RoleName,
+        new: Option<&Role>,
+    ) -> Planned {
+        let now = self.policy.apps.get(app).and_then(|it| it.roles.get(name));
+        let keeps =
+            |right: Right, prefix| new.is_some_and(|it| it.grant_for(right, prefix).is_some());
+        let lost =
+            (now.into_iter().flat_map(|it| it.0.iter())).filter(|it| !keeps(it.right, &it.prefix));
+        self.about(format!("role {app} {name}"));
+        self.rests_on(now, now != new);
+        self.takes_away(lost.map(|grant| format!("role {name}'s right to {grant}")));
+        self.app(app)?;
+        match new {
+            Some(Role(grants)) => self.check_room(app, grants.iter().map(|it| &it.prefix))?,
+            None => require(now.is_some(), format!("app {app} has no role {name}"))?,
+        }
+        let change = PolicyChange::Role(app.clone(), name.clone(), new.cloned());
+        Ok(vec![Step::Set(change)])
+    }
+
+    pub(super) fn share(
+        &mut self,
+        owner: &AppName,
+        with: &AppName,
+        new: &BTreeSet<String>,
+    ) -> Planned {
+        let now = (self.policy.apps.get(owner)).and_then(|it| it.shares.get(with));
+        let is_lost = |old: &&String| !new.iter().any(|it| old.starts_with(it));
+        let lost = now.into_iter().flatten().filter(is_lost);
+        self.about(format!("share {owner} {with}"));
+        self.replaces(now, new);
+        self.takes_away(lost.map(|it| format!("app {with}'s right to read {it:?}")));
+        self.app(with)?;
+        require(owner != with, "an app shares with other apps only")?;
+        match new.is_empty() {
+            true => require(
+                self.app(owner)?.shares.contains_key(with),
+                format!("app {owner} shares nothing with {with}"),
+            )?,
+            false => self.check_room(owner, new.iter())?,
+        }
+        let change = PolicyChange::Share(owner.clone(), with.clone(), new.clone());
+        Ok(vec![Step::Set(change)])
+    }
+
+    fn check_room<'a>(
+        &self,
+        app: &AppName,
+        mut prefixes: impl ExactSizeIterator<Item = &'a String>,
+    ) -> Result<(), String> {
+        require(
+            (1..=MAX_PREFIXES).contains(&prefixes.len())
+                && prefixes.all(|prefix| prefix.len() <= MAX_PATH_BYTES),
+            "give 1 to 64 prefixes, of at most 1,024 bytes each",
+        )?;
+        let all = self.policy.apps.rights_bytes();
+        require(
+            self.app(app)?.rights_bytes() < MAX_BYTES_AN_APP && all < MAX_BYTES,
+            "roles and shares take at most 64 KiB an app, and 8 MiB in all: delete some",
+        )
+    }
+}

@@ -1,0 +1,146 @@
+//! Orders about the servers: their releases, their slots, their format and their time.
+
+use std::collections::BTreeSet;
+
+use kedge_core::{
+    custody::CustodyChange,
+    format::Format,
+    ids::{Hash, NodeId},
+    policy::{PolicyChange, ReleaseState, Subject},
+    roots::RootChange,
+    view::{Slot, SlotState, View},
+};
+
+use super::{
+    plan::{Planned, Planner, Step, unfit_unless},
+    signed::require,
+};
+use crate::admin::SetTime;
+
+impl Planner<'_> {
+    pub(super) fn set_release(&mut self, release: Hash, new: ReleaseState) -> Planned {
+        let now = self.policy.releases.get(&release).copied();
+        self.about(format!("release {release}"));
+        self.replaces(now, new);
+        require(
+            now != Some(ReleaseState::Revoked),
+            "that release is revoked: restore it, or build another",
+        )?;
+        let set = Step::Set(PolicyChange::Release(release, new));
+        Ok(Vec::from_iter((now != Some(new)).then_some(set)))
+    }
+
+    pub(super) fn replace_replica(&mut self, slot: u8, platform: NodeId) -> Planned {
+        let policy = self.policy;
+        self.about(format!("replica {slot}"));
+        // † Its successor starts empty, and nobody is left to give it the log or the later roots.
+        unfit_unless(
+            policy.replicas.len() != 1,
+            "the registry's only replica can't be replaced: move its folder and its key to the new machine, or restore a backup as a new cluster",
+        )?;
+        // Folders remember either kind as a former replica, also after `node restore`.
+        unfit_unless(
+            !policy.custody.roots.former_replicas.contains(&platform)
+                && !policy.standings.contains_key(&Subject::Node(platform)),
+            "that platform has been a replica before, or revoked: make a new key on its machine",
+        )?;
+        let former = policy.replicas.get(usize::from(slot));
+        let former = former.ok_or_else(|| format!("there is no registry slot {slot}"))?;
+        require(
+            !policy.replicas.contains(&platform) && !policy.banned_platforms.contains(&platform),
+            "that platform is revoked or has a registry slot: issue a new one",
+        )?;
+        let roots = |change| Step::Set(PolicyChange::Custody(CustodyChange::Roots(change)));
+        Ok(vec![
+            Step::Set(PolicyChange::Replica { slot, platform }),
+            roots(RootChange::Depart(*former)),
+            // The one that leaves knows the present root.
+            roots(RootChange::Order),
+            Step::GuardDisks,
+        ])
+    }
+
+    pub(super) fn set_min_nodes(&mut self, count: u16) -> Planned {
+        self.about("min_nodes");
+        self.replaces(Some(self.policy.min_nodes), count);
+        require(count > 0, "min_nodes must be at least 1")?;
+        Ok(vec![
+            Step::Set(PolicyChange::MinNodes(count)),
+            Step::RetireBanned,
+        ])
+    }
+
+    pub(super) fn remove(&mut self, nodes: &[NodeId], accepts_loss: bool) -> Planned {
+        let view = self.view;
+        let slot_of = |node| view.slots.values().find(|it| it.node == node);
+        let is_done = |it: &Slot| {
+            if accepts_loss {
+                it.accepts_loss
+            } else {
+                it.leaving
+            }
+        };
+        self.about("removal");
+        self.rests_on(
+            (),
+            nodes
+                .iter()
+                .any(|&it| slot_of(it).is_none_or(|it| !is_done(it))),
+        );
+        if let Some(node) = nodes.iter().find(|&&it| slot_of(it).is_none()) {
+            return Err(format!("node {node} has no slot: see `kedge node list`").into());
+        }
+        let staying = self.state.count(|slot| {
+            slot.state == SlotState::Member && !slot.leaving && !nodes.contains(&slot.node)
+        });
+        require(
+            staying > 0 || !view.secret.is_anchored(),
+            "that would leave no member, and so no data: add nodes first",
+        )?;
+        let mut steps = vec![Step::Remove(nodes.into())];
+        steps.extend(accepts_loss.then(|| Step::AcceptLoss(nodes.into())));
+        Ok(steps)
+    }
+
+    pub(super) fn cancel_removal(&mut self) -> Planned {
+        self.about("removal");
+        self.rests_on((), self.view.slots.values().any(|it| it.leaving));
+        Ok(vec![Step::CancelRemoval])
+    }
+
+    pub(super) fn raise_format(&mut self, format: Format) -> Planned {
+        let now = self.view.format;
+        self.rests_on((), now < format);
+        require(
+            format.is_known() && format >= now,
+            format!("the format is {now}, and can't become {format}"),
+        )?;
+        // A node may have rebooted into an older release since a replica checked.
+        check_nodes(self.view, format, &self.signed.readers)?;
+        let mut steps = vec![Step::Raise(format)];
+        steps.extend((self.policy.custody.guards.is_empty()).then_some(Step::GuardDisks));
+        Ok(steps)
+    }
+
+    pub(super) fn set_time(&mut self, time: SetTime) -> Planned {
+        self.about("time");
+        Ok(vec![Step::SetTime(time)])
+    }
+}
+
+/// Whether the release of every slot is among `readers`.
+pub(crate) fn check_nodes(
+    view: &View,
+    format: Format,
+    readers: &BTreeSet<Hash>,
+) -> Result<(), String> {
+    let mut slots = view.incarnations();
+    match slots.find(|(_, _, current)| !readers.contains(&current.release)) {
+        Some((_, slot, current)) => Err(format!(
+            "node {} has release {:.16}, which is not known to read format {format}: \
+             upgrade, start or remove that node first",
+            slot.node, current.release
+        )),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,130 @@
+//! Who has signed an order, and whether that is enough.
+
+use std::collections::BTreeSet;
+
+use kedge_core::{
+    crypto::Statement,
+    custody::CustodyChange,
+    format::since_2,
+    ids::{ClusterId, Hash, NodeId, PublicKey},
+    policy::Policy,
+    trust::{Endorsed, Signatures, Succession, TrustRoot},
+    view::View,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    admin::{Action, Certify, Order},
+    candidate::Lineage,
+};
+
+pub(super) const MAX_ADMINS: usize = 64;
+
+/// An order whose signatures a replica has verified.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct SignedOrder {
+    pub order: Order,
+    pub(in crate::state) signers: Vec<PublicKey>,
+    /// For a recovery that some admin set endorses: the registry may have forgotten that set.
+    heirs: Option<Lineage>,
+    /// For a succession or an escrow: who signed the new set.
+    pub(in crate::state) appointers: Vec<PublicKey>,
+    /// For a raise of the format: the releases that are known to read it.
+    #[serde(with = "since_2")]
+    pub readers: BTreeSet<Hash>,
+    /// For an order about roots: the trust root's client CA.
+    #[serde(with = "kedge_core::format::since_3")]
+    pub(super) first_ca: Option<Hash>,
+    /// For a replica's replacement: those among whom a replica found that it can be spared.
+    #[serde(with = "kedge_core::format::since_4")]
+    pub spared_among: Option<Vec<NodeId>>,
+}
+
+impl SignedOrder {
+    pub fn verify(endorsed: &Endorsed<Order>, trust: &TrustRoot) -> Self {
+        let (cluster, order) = (trust.cluster(), &endorsed.statement);
+        let mut appointers = Vec::new();
+        if let Action::ReplaceAdmins(Succession { admins, signatures }) = &order.action {
+            appointers = valid_signers(admins, signatures, &cluster);
+        }
+        if let Action::Custody(CustodyChange::Escrow(escrow)) = &order.action {
+            appointers = valid_signers(&escrow.statement, &escrow.signatures, &cluster);
+        }
+        let is_recovery = matches!(order.action, Action::Recover(_));
+        Self {
+            order: order.clone(),
+            signers: valid_signers(order, &endorsed.signatures, &cluster),
+            heirs: (is_recovery && endorsed.verify(trust).is_ok())
+                .then(|| Lineage::of(&endorsed.successions)),
+            appointers,
+            readers: BTreeSet::new(),
+            spared_among: None,
+            first_ca: matches!(order.action, Action::Custody(CustodyChange::Roots(_)))
+                .then(|| Hash::of_bytes(&trust.client_ca)),
+        }
+    }
+
+    /// For a preview: as if every admin had signed it, and every server could read it.
+    pub(super) fn supposed(order: Order, view: &View) -> Self {
+        Self {
+            order,
+            signers: view.policy.admins.keys.clone(),
+            heirs: None,
+            appointers: view.policy.admins.keys.clone(),
+            readers: view.policy.releases.keys().copied().collect(),
+            first_ca: None,
+            spared_among: None,
+        }
+    }
+
+    pub fn check_signers(&self, policy: &Policy) -> Result<(), String> {
+        if (self.heirs.as_ref()).is_some_and(|heirs| heirs.is_current(policy)) {
+            return Ok(());
+        }
+        let terms = self.order.action.terms();
+        let may_give_it = |key| terms.delegates.include(key, &policy.custody);
+        if self.signers.iter().any(may_give_it) {
+            return Ok(());
+        }
+        let needed = match terms.needs_one_admin {
+            true => 1,
+            false => policy.admins.threshold,
+        };
+        let signed = enough(&self.signers, needed, policy, "this order");
+        if let (Err(_), Action::Certify(Certify { app, .. })) = (&signed, &self.order.action) {
+            return Err(format!(
+                "this key may not certify clients of app {app}: the admins can run `kedge delegate add KEY --certify {app}`"
+            ));
+        }
+        signed
+    }
+}
+
+pub(in crate::state) fn enough(
+    signers: &[PublicKey],
+    needed: u8,
+    policy: &Policy,
+    what: &str,
+) -> Result<(), String> {
+    let admins = &policy.admins.keys;
+    let signed = signers.iter().filter(|key| admins.contains(key)).count();
+    let needed = usize::from(needed.max(1));
+    require(
+        signed >= needed,
+        format!("{signed} of the present admins signed {what}, and {needed} must: have more sign"),
+    )
+}
+
+fn valid_signers(
+    statement: &impl Statement,
+    signatures: &Signatures,
+    cluster: &ClusterId,
+) -> Vec<PublicKey> {
+    let signatures = signatures.iter().take(MAX_ADMINS);
+    let valid = signatures.filter(|(key, sign)| sign.verify(key, cluster, statement).is_ok());
+    valid.map(|(&key, _)| key).collect()
+}
+
+pub(in crate::state) fn require(holds: bool, why: impl Into<String>) -> Result<(), String> {
+    if holds { Ok(()) } else { Err(why.into()) }
+}

@@ -1,0 +1,82 @@
+//! What the log does with commands that no replica of this release would pass on.
+
+use std::sync::Arc;
+
+use kedge_consensus::StateMachine;
+use kedge_core::{
+    format::Format,
+    ids::{Hash, Nonce},
+    trust::TrustRoot,
+};
+use kedge_testkit::keys::Keys;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use super::signed::SignedOrder;
+use crate::{
+    admin::{Action, Order, SetTime},
+    state::State,
+};
+
+fn state_at(format: Format) -> State {
+    let mut keys = Keys::new(3, &mut ChaCha20Rng::seed_from_u64(1));
+    keys.trust.charter.format = format;
+    State::first(&keys.trust)
+}
+
+fn by_all(state: &State, action: Action) -> SignedOrder {
+    let order = Order {
+        nonce: Nonce::default(),
+        era: 0,
+        after: state.action_count(),
+        action,
+        basis: None,
+    };
+    SignedOrder::supposed(order, &state.view)
+}
+
+#[test]
+fn the_log_asks_for_every_basis_from_format_5() {
+    let times = [Format::V4, Format::V5].map(|format| {
+        let mut state = state_at(format);
+        let (cluster_ms, clock_ms) = (0, 9000);
+        state.obey(by_all(
+            &state,
+            Action::SetTime(SetTime {
+                cluster_ms,
+                clock_ms,
+            }),
+        ));
+        state.obey(by_all(&state, Action::SetMinNodes(77)));
+        assert_ne!(state.view.policy.min_nodes, 77);
+        state.time_ms
+    });
+    assert_eq!(times, [9000, 0]);
+}
+
+#[test]
+fn a_withdrawal_that_one_signer_repeats_counts_for_the_signers_before() {
+    let (mut state, proposal) = (state_at(Format::V4), Hash([1; 32]));
+    let admins = state.view.policy.admins.keys.clone();
+    let mut first = by_all(&state, Action::Withdraw(proposal));
+    first.signers = vec![admins[1]];
+    state.obey(first);
+    state.obey(by_all(&state, Action::Withdraw(proposal)));
+    assert!(state.actions[1].refusal.is_some());
+    let have = admins.iter().map(|it| state.has_withdrawn(it, &proposal));
+    assert_eq!(Vec::from_iter(have), [true, true, false]);
+}
+
+#[test]
+fn a_snapshot_from_before_the_oldest_format_is_refused() {
+    for format in Format::all() {
+        let trust = TrustRoot::empty(format);
+        let (mut stored, mut state) = (State::first(&trust), State::blank(&trust));
+        Arc::make_mut(&mut stored.view).format = format;
+        assert_eq!(
+            state.restore(&stored.snapshot()).is_ok(),
+            format >= Format::OLDEST
+        );
+        assert!(state.view.format >= Format::OLDEST);
+    }
+}
