@@ -111,7 +111,12 @@ impl Census {
     }
 
     pub fn record_outsider(&mut self, outsider: Outsider, now: Duration) {
-        if self.outsiders.len() < MAX_OUTSIDERS || self.outsiders.contains_key(&outsider.node) {
+        // A removed process is told so once and asks no more, so nothing shows that it still runs.
+        if outsider.refusal == Refusal::Removed {
+            self.outsiders.remove(&outsider.node);
+        } else if self.outsiders.len() < MAX_OUTSIDERS
+            || self.outsiders.contains_key(&outsider.node)
+        {
             self.outsiders.insert(outsider.node, (outsider, now));
         }
     }

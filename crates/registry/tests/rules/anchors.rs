@@ -175,6 +175,13 @@ fn nodes_remove_themselves_down_to_min_nodes() {
     world.await_anchors(2000);
     let removed = (0..6).filter(|&node| world.denial(node) == Some(Refusal::Removed));
     assert_eq!((removed.count(), world.members()), (3, 3));
+    for slot in 0..5 {
+        let outsiders = world.process(slot).unwrap().status().outsiders;
+        assert!(
+            outsiders.is_empty(),
+            "those that left show as {outsiders:?}"
+        );
+    }
 }
 
 #[test]
