@@ -14,6 +14,7 @@ mod orders;
 mod papers;
 mod plans;
 mod proposals;
+mod raised;
 mod reboots;
 mod recovery;
 mod registration;

@@ -52,7 +52,7 @@ fn a_release_that_was_proposed_with_an_order_runs_only_once_that_has_passed() {
     });
 }
 
-const CERTIFIER: PublicKey = PublicKey([7; 32]);
+pub const CERTIFIER: PublicKey = PublicKey([7; 32]);
 
 fn grant(world: &mut World, app: &AppName) {
     let duties = [Duty::Certify(app.clone())].into();
@@ -65,7 +65,7 @@ fn dismiss(world: &mut World) -> u64 {
     world.stamp().time_ms + GRACE_MS + 1
 }
 
-fn has_ended(world: &World, app: &AppName, time_ms: u64) -> bool {
+pub fn has_ended(world: &World, app: &AppName, time_ms: u64) -> bool {
     (world.view().policy.custody).has_ended(&CERTIFIER, app, time_ms)
 }
 

@@ -9,7 +9,6 @@ use kedge_core::{
     ids::{AppName, Hash, NodeId, PublicKey},
     policy::{ClientCa, ClientId, Expiry, Moment, Scope, UriScheme},
     roots::RootChange,
-    session::ToRegistry,
     status::Refusal,
     trust::{AdminSet, Endorsed, Succession},
     view::View,
@@ -53,7 +52,7 @@ fn first_two(world: &World) -> Vec<PublicKey> {
     Vec::from_iter(world.keys.admins[..2].iter().map(SigningKey::public))
 }
 
-fn leave_out_the_third(world: &mut World) {
+pub fn leave_out_the_third(world: &mut World) {
     let next = succession(world, first_two(world));
     world.must(Action::ReplaceAdmins(next.clone()));
     world.keys.admins.truncate(2);
@@ -491,32 +490,6 @@ fn of_two_replicas_that_are_replaced_at_once_only_one_can_be_spared() {
     world.run(3000);
     let policy = world.process(2).unwrap().view().policy.clone();
     assert_eq!(policy.custody.roots.former_replicas.len(), 1);
-}
-
-#[test]
-fn a_raise_whose_last_signer_leaves_out_the_admins_lets_no_new_node_in() {
-    let mut world = World::at_format(3, Format::OLDEST).with_members(3);
-    let admits = |world: &mut World, node: usize| {
-        let (node, keys) = (&world.nodes[node], &world.keys);
-        let enclave = keys.enclave(&node.credential, &node.release);
-        let attestation = keys.attest(&enclave, Default::default(), Default::default());
-        let ToRegistry::Register(registration) = node.registration(attestation) else {
-            unreachable!()
-        };
-        world
-            .process(0)
-            .unwrap()
-            .check_papers(&registration)
-            .is_ok()
-    };
-    leave_out_the_third(&mut world);
-    world.must(Action::RaiseFormat(Format::NEWEST));
-    let new = world.add_node();
-    assert!(admits(&mut world, 0) && !admits(&mut world, new));
-    world.stop_nodes([new]);
-    leave_out_the_third(&mut world);
-    world.run(500);
-    assert!(admits(&mut world, new));
 }
 
 #[test]
