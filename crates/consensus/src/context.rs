@@ -49,10 +49,11 @@ impl<M: StateMachine> Context<M> {
             && !self.disk.is_stalled(self.now())
     }
 
-    /// Whether it has answered a ping from after this process began to retire. One that has just hung is not yet silent.
-    pub fn outlasts_me(&self, id: NodeId) -> bool {
+    /// Whether it has answered a ping from this long after this process began to retire. One that has just hung is not
+    /// yet silent.
+    pub fn outlasts_me(&self, id: NodeId, by: Duration) -> bool {
         let peer = self.peers.with_id(id).filter(|_| self.retiring);
-        peer.is_some_and(|(peer, _)| self.peers.asked_at(peer) >= Some(self.retired_at))
+        peer.is_some_and(|(peer, _)| self.peers.asked_at(peer) >= Some(self.retired_at + by))
     }
 
     pub fn is_leaving(&self, id: NodeId) -> bool {

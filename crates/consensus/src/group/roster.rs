@@ -12,6 +12,7 @@ use super::Group;
 use crate::{
     StateMachine,
     context::Context,
+    disk::HANG_SHOWS_AFTER,
     membership::{Change, MAX_SLOTS, NodeId, slot_of},
 };
 
@@ -27,7 +28,13 @@ impl Group {
         let (membership, me) = (&self.membership, self.raft.id);
         let is_left = |id: &&NodeId| **id == me || cx.peers.with_id(**id).is_some();
         let both = || (membership.voters.iter()).chain(&membership.outgoing);
-        let is_in_doubt = |id: &NodeId| *id != me && is_left(&id) && !cx.outlasts_me(*id);
+        // Of three slots, both that stay must store, so a disk that has just hung must have had time to show it.
+        let wait_for = |id| match cx.slots == 3 && is_fit(cx, id) {
+            true => HANG_SHOWS_AFTER,
+            false => Duration::ZERO,
+        };
+        let is_in_doubt =
+            |id: &NodeId| *id != me && is_left(&id) && !cx.outlasts_me(*id, wait_for(*id));
         if membership.votes(me) && both().any(is_in_doubt) {
             return true;
         }

@@ -279,19 +279,20 @@ fn a_voter_with_a_frozen_clock_has_its_vote_again_soon_after_anothers_stop() {
     world.commit();
 }
 
-/// A replica calls its disk stalled only after a second, and its reports say no more of it.
 #[test]
-#[should_panic(expected = "nothing is committed")]
-fn known_issue_a_stop_in_good_order_within_a_second_of_a_disks_hang_ends_the_quorum() {
-    let mut world = World::running(3, 0);
-    world.hosts[2].sync_time = ms(60_000);
-    world.commit();
-    stop(&mut world, 0);
-    world.restart(0);
-    let (leader, before) = (world.leader().unwrap(), world.history.len());
-    world.propose(leader, 1, 0);
-    world.run(ms(10_000));
-    assert!(world.history.len() > before, "nothing is committed");
+fn a_stop_in_good_order_just_after_a_disk_hangs_is_survived() {
+    for (hung, step) in (0..6).map(|it| (it % 3, 1 + it / 3)) {
+        for gap in [0, 400, 900] {
+            let (stopping, mut world) = ((hung + step) % 3, World::running(3, 0));
+            world.hosts[hung].sync_time = ms(60_000);
+            world.commit();
+            world.run(ms(gap));
+            stop(&mut world, stopping);
+            world.restart(stopping);
+            let took = world.commit();
+            assert!(took < ms(2000), "{hung}, then {stopping}: {took:?}");
+        }
+    }
 }
 
 /// In a quick roll, the last replica sees its links to both others break, and takes that for its own fault.
