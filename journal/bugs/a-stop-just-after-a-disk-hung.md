@@ -8,6 +8,9 @@ its disk as stalled only once a write has taken a second, and the stop was over 
 **Fix.** Among three slots, the stopping replica waits for a report that was asked for 1.25 s after its stop began: that second, and the 200 ms
 until an idle cluster's next write. It hands over the lead at once, as before, and waits for nobody who is unfit or stopping too.
 
+That alone made a leader's stop take 2.5 s. It tried the hung replica as its successor, again after a second, just before the hang showed, and then waited another second.
+It now tries the next as soon as the one that it tried turns out unfit.
+
 **Not taken.** Asking each voter to prove that it stores would be faster. But only the leader sees acks, and reports can't get a new field while the cluster may still roll back to 0.4.0.
 
 **Cost.** Each planned stop of one of three replicas takes 1.25 s, during which it serves.

@@ -23,6 +23,8 @@ pub(super) struct Placement {
     successors: Vec<(Duration, NodeId)>,
     beaten_since: Option<Duration>,
     retry_at: Duration,
+    /// The last successor that was tried, unless it was only a last resort.
+    tried: Option<NodeId>,
 }
 
 impl Placement {
@@ -57,6 +59,11 @@ impl Placement {
             .collect();
         self.successors.sort_unstable();
 
+        // A hand-over to one that has since turned out unfit has failed, and is no reason to wait.
+        let is_unfit = |tried: &mut NodeId| self.successors.iter().all(|(_, id)| id != tried);
+        if self.tried.take_if(is_unfit).is_some() {
+            self.retry_at = now;
+        }
         let best = self.successors.first().copied();
         let is_beaten = best
             .zip(cost_of(me))
@@ -72,7 +79,7 @@ impl Placement {
         let successor = (best.map(|(_, id)| id).or_else(last_resort))
             .filter(|_| (settled || !cx.fit_to_lead()) && now >= self.retry_at)?;
         self.beaten_since = None;
-        self.retry_at = now + RETRY_AFTER;
+        (self.retry_at, self.tried) = (now + RETRY_AFTER, best.map(|(_, id)| id));
         Some(successor)
     }
 }
