@@ -8,8 +8,8 @@ its disk as stalled only once a write has taken a second, and the stop was over 
 **Fix.** Among three slots, the stopping replica waits for a report that was asked for 1.25 s after its stop began: that second, and the 200 ms
 until an idle cluster's next write. It hands over the lead at once, as before, and waits for nobody who is unfit or stopping too.
 
-That alone made a leader's stop take 2.5 s. It tried the hung replica as its successor, again after a second, just before the hang showed, and then waited another second.
-It now tries the next as soon as the one that it tried turns out unfit.
+With that alone, a leader's stop took 2.5 s if it had chosen the hung replica as its successor. Dropping the second's pause before it tries another
+changed nothing: a trace showed that the new choice came while the first hand-over still ran, was ignored, and began the pause anew. A new choice now replaces a running hand-over.
 
 **Not taken.** Asking each voter to prove that it stores would be faster. But only the leader sees acks, and reports can't get a new field while the cluster may still roll back to 0.4.0.
 
@@ -17,4 +17,4 @@ It now tries the next as soon as the one that it tried turns out unfit.
 
 **What is left.** A disk that hangs once the stop has begun is a second fault during the first, which three replicas never survive.
 
-**Test.** `shrunk::a_stop_in_good_order_just_after_a_disk_hangs_is_survived` in `consensus`, for every pair of slots and three delays.
+**Test.** `shrunk::a_stop_in_good_order_just_after_a_disk_hangs_is_survived` in `consensus`, and the next one there for every pair of slots and three delays.

@@ -207,6 +207,7 @@ impl Group {
         let better = leader
             .placement
             .review(cx, &self.membership, me, |id| self.is_caught_up(id));
+        (leader.hand_over).take_if(|running| better.is_some_and(|to| to != running.to));
         if !leader.announced || leader.hand_over.is_some() {
             return;
         }

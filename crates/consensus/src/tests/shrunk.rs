@@ -281,13 +281,30 @@ fn a_voter_with_a_frozen_clock_has_its_vote_again_soon_after_anothers_stop() {
 
 #[test]
 fn a_stop_in_good_order_just_after_a_disk_hangs_is_survived() {
+    let mut world = World::running(3, 0);
+    world.hosts[2].sync_time = ms(60_000);
+    world.commit();
+    stop(&mut world, 0);
+    world.restart(0);
+    let (leader, before) = (world.leader().unwrap(), world.history.len());
+    world.propose(leader, 1, 0);
+    world.run(ms(10_000));
+    assert!(world.history.len() > before, "nothing is committed");
+}
+
+/// If either leads, the stop also takes a hand-over.
+#[test]
+fn any_slot_can_stop_just_after_any_other_ones_disk_hangs() {
     for (hung, step) in (0..6).map(|it| (it % 3, 1 + it / 3)) {
         for gap in [0, 400, 900] {
             let (stopping, mut world) = ((hung + step) % 3, World::running(3, 0));
             world.hosts[hung].sync_time = ms(60_000);
             world.commit();
             world.run(ms(gap));
-            stop(&mut world, stopping);
+            world.replica(stopping).hand_over();
+            let took = world.until(|world| !world.replica(stopping).is_needed());
+            assert!(took < ms(2000), "{hung}, then {stopping}: {took:?}");
+            world.kill_and_close(stopping);
             world.restart(stopping);
             let took = world.commit();
             assert!(took < ms(2000), "{hung}, then {stopping}: {took:?}");
