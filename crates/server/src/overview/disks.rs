@@ -21,13 +21,14 @@ pub fn findings(status: &Status) -> Vec<Finding> {
 
 fn without_note(status: &Status) -> Option<Finding> {
     let slots = &status.replicas_without_note;
-    let (health, effect) = match slots.len() {
+    let effect = match slots.len() {
         0 => return None,
-        few if 2 * few < status.replicas.len() => (Health::Safe, ""),
-        _ => (Health::Degraded, ", and a power cut needs `kedge recover`"),
+        few if 2 * few < status.replicas.len() => "",
+        _ => ", and a power cut needs `kedge recover`",
     };
+    // Any one machine can still be lost, and rolling restarts wait for that verdict.
     Some(finding(
-        health,
+        Health::Safe,
         format!(
             "registry slots {slots:?} cannot write the note of their logs' ranks, so they count as empty at a cold start{effect}"
         ),
