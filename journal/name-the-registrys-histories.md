@@ -44,7 +44,7 @@ With n members, a write on w, r heard and f rolled back, noticing needs r + w âˆ
 client that has seen the write is outside the premise. Such a client does notice.
 
 **A node returns to a higher era that never knew its branch.** I first listed this here: either the admins accepted the loss of silent nodes like this one, or the cluster went back and forth, and only time
-tells the two apart. That holds only for a node that was silent while they did. [Every other now objects](bugs/a-late-node-gave-up-unasked.md), and [so does that one, if the clocks say that its branch is the later](bugs/a-loss-covered-later-writes.md).
+tells the two apart. That holds only for a node that was silent while they did. [Every other now objects](bugs/a-late-node-gave-up-unasked.md), and that one [went by the clocks](bugs/a-loss-covered-later-writes.md) until [foundings](foundings.md) made it a stranger.
 
 **Everything goes back.** That is a restart at that moment.
 

@@ -13,9 +13,9 @@
 **Fix.** Each branch notes when it began by the latest clock, of the replicas' and the admin's, and a loss notes its order by the earliest. A node dates what it remembers by its own view, and a loss covers only what is older than its order. A node that can't date it objects.
 So while one clock is right, a wrong one can only add an objection. At first the admin's clock alone dated a recovery, and a model tester showed that a fast one hid later writes.
 
-**What no design removes.** If every replica's clock is set back as well, the two runs are the same again. `known_issue_a_loss_covers_later_writes_of_its_silent_nodes_if_every_replicas_clock_was_behind` shows it.
+**Why the clocks went again.** With every replica's clock set back, the two runs were the same once more, and the writes were set aside. And a node of an earlier try stopped a later one. With [foundings](../foundings.md) there is a third outcome for both runs:
+the node keeps its disk, stops nothing, and `status` names it. The admins can still go back to it with `--keep`.
+
 A running client follows any accepted loss. It can't stop the cluster, and would otherwise refuse until its restart after every `kedge restore`.
 
-**Cost.** Format 4. A few bytes for each branch. A silent node of an unknown branch stops the cluster if it has lost its view, or if a replica's clock was ahead of the loss when that branch began.
-
-**Tests.** `a_loss_does_not_cover_what_its_silent_nodes_write_later_elsewhere` in the simulator's scripts, and `a_node_leaves_an_unknown_branch_only_for_a_later_loss_in_which_it_was_silent` in `node/tests/rules/branches.rs`.
+**Test.** `a_silent_nodes_unknown_branch_stops_nothing_and_stays_on_its_disk_whatever_the_clocks_say` in `registry/tests/rules/branches.rs`.

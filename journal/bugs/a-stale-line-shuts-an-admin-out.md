@@ -1,4 +1,4 @@
-# A profile with an abandoned line of admins is refused by an older registry (open)
+# A profile with an abandoned line of admins is refused by an older registry
 
 **Found by** a model tester of recoveries, in random rounds on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A session sends the profile's line of admins, and his ended without him. `status` does not replace that line, and a signer does not use the proposal's.
 
-**No fix was tried.** It was found as the code was frozen, and [two changes to how profiles choose a line](given-up-admins-can-recover.md) had just been undone. `admin list` at the serving cluster mends the profile.
+**Fix.** An admin's folder keeps every line that it has seen, in a [logbook](../foundings.md). A session offers each, cut back to the last set that has the admin's key, and a recovery signs for one that the registry obeys. [Two earlier tries](given-up-admins-can-recover.md) had each guessed at one line.
 
-**Test.** `known_issue_a_profile_with_an_abandoned_line_of_admins_is_refused_by_an_empty_registry` in `kedge/tests/recover.rs`.
+**Test.** `a_profile_with_an_abandoned_line_of_admins_recovers_an_empty_registry` in `kedge/tests/recover.rs`.

@@ -14,8 +14,10 @@ An ended recovery now counts by its branch. Below format 4 the log must stay as 
 A third tester showed that the fix itself could lose a write: an admin whose clock was a minute fast abandoned `--accept-loss`, and the plain order that followed passed for the earlier. A plain order now always takes over from a recovery under way.
 So the seeds' own case is back: a late plain order can replace an `--accept-loss`, which then has to be given again. That only waits, and the simulator's admin does so.
 
-**What is left.** Clocks decide, so a wrong one lets an abandoned `--accept-loss` through as before. The tester showed that with one replica five minutes slow: the order ran after the later had ended, and stopped service for 5 to 7 s: `known_issue_it_follows_one_that_has_ended_beside_a_slow_clock`.
+Clocks still decided, so a wrong one let an abandoned `--accept-loss` through. The tester showed that with one replica five minutes slow: the order ran after the later had ended, and stopped service for 5 to 7 s.
 
-**Cost.** Of two admins who accept a loss at once, the one with the slower clock may have to run it again.
+**The rule that replaced them.** An `--accept-loss` lapses once any recovery begins that its signers had not seen, whichever was drafted first. No clock is asked. At format 4 the log still applies the old test, and the leader the new one.
 
-**Test.** `an_earlier_recovery_does_not_take_the_place_of_a_later_one` and the three after it, in `registry/tests/rules/recovery.rs`. On real processes the orders came in reverse in one of four runs, which had the fix and refused the earlier.
+**Cost.** Of two admins who accept a loss at once, the second must run it again. So must one whose status came from a replica that had missed a recovery, unless the logbook knows of it.
+
+**Test.** `an_earlier_recovery_does_not_take_the_place_of_a_later_one` and the four after it, in `registry/tests/rules/recovery.rs`.

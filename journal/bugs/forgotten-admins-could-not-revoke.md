@@ -1,4 +1,4 @@
-# New admins can't revoke on a registry that has forgotten them (open)
+# New admins can't revoke on a registry that has forgotten them
 
 **Found by** a model tester of recoveries, by reading.
 
@@ -11,6 +11,6 @@
 **Why it was undone.** A model tester had an `admin set` given up by an accepted loss. At any later power cycle, while the replicas were up before the nodes, its admin could revoke an app, and that stood. Until it hears a key node, a registry
 can't tell admins whom it has forgotten from ones who never took office. The wait for `recover` is the milder fault.
 
-**What a second try needs.** Such a revocation must lapse unless a key node bears those admins out, and the command must say so. Today the end of a probation undoes nothing.
+**Fix.** With [foundings](../foundings.md) the registry can tell the two apart: admins whom a loss gave up were named under an earlier founding than its own. So one heir's revocation counts again. An empty registry knows no founding, but its recovery repeats only what the resulting admins had signed.
 
-**Test.** `known_issue_new_admins_cannot_revoke_on_a_registry_that_has_forgotten_them` in `registry/tests/rules/branches.rs`.
+**Tests.** `new_admins_revoke_on_a_registry_that_has_forgotten_them` in `registry/tests/rules/branches.rs`, and `it_neither_revokes_nor_restores_on_a_registry_that_has_restarted` in `given_up.rs` there.

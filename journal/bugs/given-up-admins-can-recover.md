@@ -1,4 +1,4 @@
-# Admins whose `admin set` was given up can still order a recovery (open)
+# Admins whose `admin set` was given up can still order a recovery
 
 **Found by** a model tester of recoveries.
 
@@ -38,6 +38,6 @@ The simulator found none of this in 16,500 seeds. Its admins are one line, hold 
 
 **Weighed and not tried.** A loss that lists the lines it heard of: it often hears of none. A count of losses as the date: two histories with one loss each look alike. Refusing given-up admins' papers: a node that joined under them may have the only copy of the data.
 
-**Until then,** another `admin set` ends the line, and a given-up node's disk should be emptied before it starts.
+**Fix.** [Foundings](../foundings.md). Each `admin set` names the founding under which it was made, and only the first unknown set's number counts. Unlike the second form, no founding overrules a state that does not obey its admins: the recovery waits, and the true admins stop the other side's nodes.
 
-**Tests.** The expected failures in `registry/tests/rules/given_up.rs`, `known_issue_most_nodes_outvote_the_loss_…` in `branches.rs` there, and `known_issue_an_admin_whose_handover_a_loss_gave_up_cannot_recover` in `kedge/tests/recover.rs`. The passing tests beside them hold what a fix must not break.
+**Tests.** `registry/tests/rules/given_up.rs`, `a_former_admins_founding_on_old_copies_does_not_take_the_true_registry` in `foundings.rs` there, and `an_admin_whose_handover_a_loss_gave_up_recovers_and_her_heir_does_not` in `kedge/tests/recover.rs`.

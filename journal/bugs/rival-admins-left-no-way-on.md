@@ -1,4 +1,4 @@
-# Two histories with an `admin set` each leave no way on (open)
+# Two histories with an `admin set` each leave no way on
 
 **Found by** a model tester of the disks' keys, in two forms.
 
@@ -15,6 +15,6 @@ And since the rival's admins ruled from the adoption on, that admin alone could 
 
 **What a second try needs.** The admins in office must agree by name to the change of admins, before any adoption. Today an order can name only a loss of writes, which is known only afterwards.
 
-A profile and a server's folder also kept the longest line of admins that they had ever seen. Both now follow the registry where the two lines part, and that stays.
+**Fix.** With [foundings](../foundings.md) no recovery prefers newer admins. It says which node or registry has the other ones. Once those nodes are stopped and those replicas emptied, either side can recover with its own profiles, and nobody else's history changes hands by accident.
 
-**Tests.** `known_issue_a_recovery_waits_for_a_disk_of_the_history_with_the_newer_admins` and `known_issue_no_way_leads_back_to_a_given_up_admin_set_after_another` in `registry/tests/rules/branches.rs`.
+**Tests.** `the_only_disk_of_rival_admins_is_used_once_the_replicas_are_empty` and `a_node_of_rival_admins_holds_a_recovery_up_until_it_is_stopped` in `registry/tests/rules/branches.rs`.

@@ -1,21 +1,26 @@
 //! Names for the registry's histories.
 //!
 //! A registry that was rolled back counts its epochs and terms again, so a higher number need not
-//! descend from a lower one. But its history can fork only where a new group starts. So there, from
-//! format 4, epoch and term leap by chance, and the view notes where the history stood. Every epoch
-//! and every term then belongs to one *branch*, and anyone can tell whether a view descends from it.
+//! descend from a lower one. But its history can fork only where a new group starts. So there a new
+//! *branch* begins: epoch and term leap by chance, and the view notes where its parent ended. A view
+//! lists all of its branch's ancestors, so anyone can tell what it descends from.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    format::since_5,
     ids::NodeId,
     log::{ERA_SHIFT, Head, Header},
 };
 
 /// How far epoch and term rise at a new branch.
 pub const LEAPS: Range<u64> = 1 << 20..1 << 32;
+
+/// A branch's first epoch, which chance makes unique. 0 before the first cold start.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BranchId(pub u64);
 
 /// A place in the registry's history. The epoch never falls, and within an era neither do term and height.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,15 +29,19 @@ pub struct Mark {
     pub epoch: u64,
     pub term: u64,
     pub head: Head,
-    /// When its branch began, if a node's view has [said so](crate::view::View::date).
-    pub began_ms: Option<u64>,
+    /// The number of its node's last founding, if the node's view has [said so](crate::view::View::place).
+    /// Release 0.4.0 gives the time at which its branch began, which lies between that number and the next.
+    pub founding: Option<u64>,
+    /// Blocks, stamps and leases name none. Theirs is the branch whose numbers are [near](are_near).
+    #[serde(with = "since_5")]
+    pub branch: Option<BranchId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cause {
     ColdStart,
     Recovery,
-    /// A recovery in which the admins accepted a loss.
+    /// A [founding](crate::foundings): a recovery in which the admins accepted a loss.
     Loss,
     /// To format 4. It parts this history from any that goes back to before.
     Raise,
@@ -43,7 +52,7 @@ pub struct Branch {
     pub cause: Cause,
     /// The number of the registry's group.
     pub group: u64,
-    /// By the latest clock, of the replicas' and any admin's who ordered it.
+    /// By the latest clock, of the replicas' and any admin's who ordered it. Only release 0.4.0 goes by it.
     pub began_ms: u64,
     /// The view's, when it began.
     pub key_generation: u32,
@@ -51,7 +60,7 @@ pub struct Branch {
     pub era: u32,
     pub epoch: u64,
     pub term: u64,
-    /// Where the branch before it ends.
+    /// Where its parent, the branch before it, ends.
     pub after: Mark,
     /// The highest version up to there.
     pub version: Version,
@@ -68,10 +77,10 @@ pub struct Weighed {
     pub extents: Vec<Extent>,
     /// Where the chain that it kept ends, and leaves each of the last few terms before.
     pub chain: Vec<TermEnd>,
-    /// The nodes that answered, if it accepted a loss.
+    /// The nodes that showed a view, if it is a founding.
     pub heard: Vec<NodeId>,
-    /// By the earliest of those clocks. So while one is right, a wrong one can only make a node object.
-    pub ordered_ms: u64,
+    /// Its number, if it is a founding. Release 0.4.0 noted the time of every recovery here.
+    pub founding: u64,
     /// The kept blocks above this version may never have been anchored, and so may have rivals.
     pub sure_version: u64,
     /// The revocations and restorations that it has repeated or dropped, each by the start of its hash.
@@ -90,6 +99,8 @@ pub struct TermEnd {
 pub struct Extent {
     pub epoch: u64,
     pub height: u64,
+    #[serde(with = "since_5")]
+    pub branch: Option<BranchId>,
 }
 
 /// The registry does not know it for a head from an earlier format, or for some that a recovery chose.
@@ -106,7 +117,7 @@ pub struct Seen {
     pub height: u64,
 }
 
-/// Oldest first.
+/// Oldest first, each the parent of the next.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Branches(pub Vec<Branch>);
 
@@ -123,7 +134,8 @@ impl Mark {
             epoch,
             term: 0,
             head: Header::genesis().head(),
-            began_ms: None,
+            founding: None,
+            branch: None,
         }
     }
 
@@ -134,7 +146,8 @@ impl Mark {
             epoch: header.floor,
             term: header.term,
             head: header.head(),
-            began_ms: None,
+            founding: None,
+            branch: None,
         }
     }
 
@@ -151,6 +164,23 @@ impl Mark {
     }
 }
 
+impl Extent {
+    pub fn of(mark: &Mark) -> Self {
+        Self {
+            epoch: mark.epoch,
+            height: mark.head.height,
+            branch: mark.branch,
+        }
+    }
+
+    pub fn is_on_branch_of(&self, other: &Self) -> bool {
+        match self.branch.zip(other.branch) {
+            Some((own, other)) => own == other,
+            None => are_near(self.epoch, other.epoch),
+        }
+    }
+}
+
 impl Branch {
     fn is_recovery(&self) -> bool {
         matches!(self.cause, Cause::Recovery | Cause::Loss)
@@ -163,11 +193,14 @@ impl Branch {
         !self.after.is_behind(seen) && is_comparable
     }
 
-    /// Whether this is a later recovery that knew of `seen`, or that had leave to lose it. `end` is the
+    /// Whether this is a later recovery that knew of `seen`, or that was allowed to lose it. `end` is the
     /// last epoch of its branch, if that is in this history.
     fn has_weighed(&self, seen: &Mark, end: Option<u64>) -> bool {
-        let epoch = end.unwrap_or(seen.epoch);
-        let mut extents = (self.weighed.extents.iter()).filter(|it| are_near(it.epoch, epoch));
+        let own = Extent {
+            epoch: end.unwrap_or(seen.epoch),
+            ..Extent::of(seen)
+        };
+        let mut extents = (self.weighed.extents.iter()).filter(|it| it.is_on_branch_of(&own));
         // A term's chain has every block that its branch anchored before.
         let leads_through = |end: &TermEnd| {
             are_near(end.term, seen.term) && seen.term <= end.term && seen.head.height <= end.height
@@ -235,23 +268,25 @@ impl Branches {
     /// Only a recovery that has weighed it excuses its loss.
     pub fn has_dropped(&self, seen: &Mark) -> bool {
         let later = self.after(seen.epoch);
-        let end = self.end_of(seen.epoch);
-        later.first().is_some_and(|next| !next.keeps(seen))
+        let is_foreign = self.is_foreign(seen);
+        let end = self.end_of(seen.epoch).filter(|_| !is_foreign);
+        (later.first()).is_some_and(|next| is_foreign || !next.keeps(seen))
             && !later.iter().any(|it| it.has_weighed(seen, end))
     }
 
-    /// Whether the admins have since given up what this node had, while it was silent.
-    pub fn has_given_up(&self, node: &NodeId, seen: &Mark) -> bool {
-        self.losses_after(seen).any(|it| {
-            // † The hosts may have let it write on older disks after that loss.
-            seen.began_ms.is_some_and(|at| at < it.weighed.ordered_ms)
-                && !it.weighed.heard.contains(node)
-        })
+    /// The last that began by this epoch.
+    pub fn id_at(&self, epoch: u64) -> BranchId {
+        let branch = self.0.iter().rfind(|it| it.epoch <= epoch);
+        BranchId(branch.map_or(0, |it| it.epoch))
     }
 
-    pub(crate) fn losses_after(&self, seen: &Mark) -> impl Iterator<Item = &Branch> {
-        let losses = self.0.iter().filter(|it| it.cause == Cause::Loss);
-        losses.filter(|it| it.era > seen.era && it.epoch > seen.epoch)
+    /// † Whether it names another branch than this history has at its epoch. Two leaps can land close together.
+    pub(crate) fn is_foreign(&self, seen: &Mark) -> bool {
+        seen.branch.is_some_and(|it| it != self.id_at(seen.epoch))
+    }
+
+    pub fn foundings(&self) -> impl Iterator<Item = &Branch> {
+        self.0.iter().filter(|it| it.cause == Cause::Loss)
     }
 
     /// Whether this history has parted from that epoch's, within the present era.

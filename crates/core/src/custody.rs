@@ -38,6 +38,9 @@ pub struct Custody {
     /// As [`Self::upheld`], for that cluster's admins, who may have certified for any app.
     #[serde(with = "crate::format::since_4")]
     pub upheld_admins: BTreeSet<PublicKey>,
+    /// The [founding](crate::foundings) that the next admin set must name. Sets of format 4 name none.
+    #[serde(with = "crate::format::since_5")]
+    pub founding: u64,
 }
 
 /// How long a certificate can outlast its certifier: the default lifetime, so that the usual ones run their course.

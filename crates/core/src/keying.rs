@@ -1,6 +1,6 @@
 //! What leads to the keys of a node's disk.
 //!
-//! A node writes under a view's keys before it may save that view. So from format 4 it notes this much
+//! A node writes under a view's keys before it may save that view. So it notes this much
 //! first. If the registry then forgets those keys, the node objects, and a recovery takes them from the note.
 
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     branches::Mark,
     custody::CustodyChange,
+    foundings::sets,
     guard::Guard,
     policy::PolicyChange,
     roots::RootChange,
@@ -33,7 +34,7 @@ pub struct Keying {
 impl Keying {
     pub fn of(view: &View) -> Self {
         Self {
-            given_at: view.date(Mark::of_epoch(view.era, view.epoch)),
+            given_at: view.mark(),
             generation: view.key_generation,
             guards: view.policy.custody.guards.clone(),
             successions: view.policy.successions.clone(),
@@ -46,7 +47,7 @@ impl Keying {
         let mut keying = Self::of(view);
         let first = view.branches.on_probation(stored);
         if let Some(it) = first.filter(|it| it.key_generation == view.key_generation) {
-            keying.given_at = view.date(Mark::of_epoch(it.after.era, it.after.epoch));
+            keying.given_at = view.place(Mark::of_epoch(it.after.era, it.after.epoch));
         }
         keying
     }
@@ -73,19 +74,8 @@ impl Keying {
         if self.generation <= (view.key_generation).saturating_add(MAX_FORGOTTEN_GENERATIONS) {
             view.key_generation = view.key_generation.max(self.generation);
         }
-        let known = &view.policy.successions;
-        let is_ahead = self.successions.len() > known.len()
-            && !are_rivals(known, &self.successions)
-            && trust.admins_after(&self.successions).is_ok();
         // † What a guard opens must not be left to the admins whom it shuts out.
-        for next in self
-            .successions
-            .iter()
-            .skip(known.len())
-            .filter(|_| is_ahead)
-        {
-            hand_over(view, next);
-        }
+        hand_over(view, &self.successions, trust);
         for guard in &self.guards {
             let policy = &view.policy;
             let has_admins = |hash| policy.successions.iter().any(|it| it.admins.hash() == hash);
@@ -97,13 +87,34 @@ impl Keying {
     }
 }
 
-/// Whether two histories have each made an `admin set` in the place of the other's.
-pub fn are_rivals(one: &[Succession], other: &[Succession]) -> bool {
-    (one.iter().zip(other)).any(|(one, other)| one.admins != other.admins)
+/// Repeats the `admin set` orders of this line that no key node remembers, with the new keys that those bring.
+pub fn put_in_office(view: &mut View, line: &[Succession], trust: &TrustRoot) {
+    if hand_over(view, line, trust) {
+        // Those who leave could read the audit trails.
+        view.key_generation += 1;
+    }
+    // † New data is stored under the last guard, which must shut the former admins out.
+    let last = view.policy.custody.guards.last();
+    if let Some(guard) = (view.guard()).filter(|new| last.is_none_or(|it| it.admins != new.admins))
+    {
+        Arc::make_mut(&mut view.policy).apply(PolicyChange::Custody(CustodyChange::Guard(guard)));
+    }
 }
 
-/// Repeats an `admin set` that the view has forgotten.
-fn hand_over(view: &mut View, next: &Succession) {
+/// Returns whether the line led to heirs of the view's admins.
+fn hand_over(view: &mut View, line: &[Succession], trust: &TrustRoot) -> bool {
+    let known = view.policy.successions.len();
+    let has_heirs =
+        line.len() > known && view.policy.obeys(sets(line)) && trust.admins_after(line).is_ok();
+    if has_heirs {
+        line[known..]
+            .iter()
+            .for_each(|next| replace_admins(view, next));
+    }
+    has_heirs
+}
+
+fn replace_admins(view: &mut View, next: &Succession) {
     let policy = Arc::make_mut(&mut view.policy);
     let mut leavers = policy.admins.keys.clone();
     leavers.retain(|key| !next.admins.keys.contains(key));

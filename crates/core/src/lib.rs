@@ -23,6 +23,7 @@ pub mod custody;
 pub mod derive;
 pub mod error;
 pub mod format;
+pub mod foundings;
 pub mod frames;
 pub mod frozen;
 pub mod generations;

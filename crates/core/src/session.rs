@@ -269,11 +269,9 @@ pub struct Stamp {
 impl Stamp {
     pub fn mark(&self) -> Mark {
         Mark {
-            era: self.era,
-            epoch: self.epoch,
             term: self.term,
             head: self.head,
-            began_ms: None,
+            ..Mark::of_epoch(self.era, self.epoch)
         }
     }
 

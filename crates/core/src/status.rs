@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     audit::AuditHead,
     error::{Code, Error},
-    format::{since_2, since_3},
+    format::{Format, since_2, since_3},
     ids::AppName,
 };
 
@@ -48,9 +48,11 @@ pub enum Refusal {
     Removed,
     #[error("it is shutting down")]
     Stopping,
-    /// From format 4.
     #[error("the registry is behind what another node has already seen")]
     Disputed,
+    /// Sent only from format 5: see [`Self::at`].
+    #[error("its disk has a history that `recover --accept-loss` has given up")]
+    Stranger,
 }
 
 impl Refusal {
@@ -59,9 +61,28 @@ impl Refusal {
         matches!(self, Self::Revoked | Self::Replaced | Self::Removed)
     }
 
+    /// As servers at that format can read it.
+    pub fn at(self, format: Format) -> Self {
+        match self {
+            Self::Stranger if format < Format::V5 => Self::Rejected(self.to_string()),
+            other => other,
+        }
+    }
+
+    pub fn is_stranger(&self) -> bool {
+        match self {
+            Self::Rejected(_) => *self == Self::Stranger.at(Format::V4),
+            other => *other == Self::Stranger,
+        }
+    }
+
     pub fn remedy(&self) -> &'static str {
         match self {
             Self::Registering => "check that it can reach the authority and the registry",
+            Self::Rejected(_) if self.is_stranger() => Self::Stranger.remedy(),
+            Self::Stranger => {
+                "stop it, move its `data/` away, and start it again; to go back to that history instead, see docs/recovery.md"
+            }
             Self::Rejected(_) => {
                 "make room for it, or restart it with a valid platform credential and release"
             }

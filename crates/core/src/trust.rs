@@ -108,6 +108,7 @@ impl TrustRoot {
                 generation: 0,
                 keys: Vec::new(),
                 threshold: 1,
+                founding: 0,
             },
             authority: PublicKey::default(),
             registry: PublicKey::default(),
@@ -178,6 +179,9 @@ pub struct AdminSet {
     pub generation: u32,
     pub keys: Vec<PublicKey>,
     pub threshold: u8,
+    /// The number of the [founding](crate::foundings) under which they were named.
+    #[serde(with = "crate::format::since_5")]
+    pub founding: u64,
 }
 
 impl Statement for AdminSet {

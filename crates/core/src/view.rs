@@ -8,9 +8,9 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    branches::{Branches, Mark, are_near},
+    branches::{BranchId, Branches, Mark, are_near},
     crypto::{Signed, Statement},
-    format::{Format, since_2, since_4},
+    format::{Format, since_2, since_4, since_5},
     guard::Guard,
     ids::{Hash, IncarnationId, NodeId, PublicKey, SealKey},
     log::ERA_SHIFT,
@@ -36,6 +36,9 @@ pub struct View {
     pub key_generation: u32,
     #[serde(with = "since_4")]
     pub branches: Branches,
+    /// The epoch of the last change to the policy. A history that has been through it has all of this one's orders.
+    #[serde(with = "since_5")]
+    pub policy_epoch: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,7 +157,7 @@ pub struct Storers {
 impl View {
     pub fn first(root: &TrustRoot) -> Self {
         Self {
-            format: root.charter.format,
+            format: root.charter.format.max(Format::OLDEST),
             era: 0,
             epoch: 1,
             policy: Arc::new(Policy::first(root)),
@@ -162,29 +165,30 @@ impl View {
             secret: SecretState::Unclaimed,
             key_generation: 0,
             branches: Branches::default(),
+            policy_epoch: 0,
         }
     }
 
     /// Whether this view's history has parted from `seen`, and no recovery in it has weighed that.
     pub fn has_dropped(&self, seen: &Mark) -> bool {
-        // A recovery below format 4 notes nothing, but passes every epoch that it hears of.
+        // A recovery passes every epoch that it hears of.
         let is_unheard = seen.era < self.era && seen.epoch > self.epoch;
-        seen.era <= self.era && (is_unheard || self.branches.has_dropped(seen))
+        let is_present = (self.branches.since_epoch()..=self.epoch).contains(&seen.epoch);
+        let is_foreign = is_present && self.branches.is_foreign(seen);
+        seen.era <= self.era && (is_unheard || is_foreign || self.branches.has_dropped(seen))
     }
 
-    /// Whether a node that remembers `seen` must not follow this view.
-    pub fn is_refuted_by(&self, node: &NodeId, seen: &Mark) -> bool {
-        self.has_dropped(seen) && !self.branches.has_given_up(node, seen)
+    /// Whether this view descends from the one of that epoch.
+    pub fn has_been_through(&self, epoch: u64) -> bool {
+        let is_present = epoch >= self.branches.since_epoch();
+        let end = self.branches.end_of(epoch);
+        end.or(is_present.then_some(self.epoch)) >= Some(epoch)
     }
 
-    /// For a node whose own view this is. What it still has from before a loss that it has followed counts as the oldest.
-    pub fn date(&self, seen: Mark) -> Mark {
-        let branch = (self.branches.0.iter()).rfind(|it| it.epoch <= seen.epoch);
-        let began_ms = match self.has_been_on(seen.epoch) {
-            true => Some(branch.map_or(0, |it| it.began_ms)),
-            false => self.branches.losses_after(&seen).next().map(|_| 0),
-        };
-        Mark { began_ms, ..seen }
+    /// `None` for another history's epoch, and at a format that has no room for ids.
+    pub fn branch_of(&self, epoch: u64) -> Option<BranchId> {
+        let is_known = self.format >= Format::V5 && self.has_been_through(epoch);
+        is_known.then(|| self.branches.id_at(epoch))
     }
 
     /// The reverse of [`Self::has_dropped`], for a view that is known to be no older than `seen`. Another branch's epochs may be the higher.
@@ -204,6 +208,12 @@ impl View {
         is_present || are_near(epoch, self.epoch) || self.branches.end_of(epoch).is_some()
     }
 
+    /// The number of the last [founding](crate::foundings), or 0.
+    pub fn founding(&self) -> u64 {
+        let numbers = self.branches.foundings().map(|it| it.weighed.founding);
+        numbers.max().unwrap_or(0)
+    }
+
     /// This era's writes have higher ones.
     pub fn first_version(&self) -> u64 {
         let starts = self.branches.0.iter().map(|it| it.first_version);
@@ -212,14 +222,19 @@ impl View {
 
     /// Makes one batch of changes, as one epoch.
     pub fn advance(&mut self, batch: &[Change]) {
-        self.epoch += 1;
         batch.iter().for_each(|change| self.apply(change.clone()));
+        self.epoch += 1;
     }
 
     /// Makes one change of a batch, and leaves the epoch to the caller.
     pub fn apply(&mut self, change: Change) {
         match change {
-            Change::Policy(change) => Arc::make_mut(&mut self.policy).apply(change),
+            Change::Policy(change) => {
+                Arc::make_mut(&mut self.policy).apply(change);
+                if self.format >= Format::V5 {
+                    self.policy_epoch = self.epoch + 1;
+                }
+            }
             Change::Slot(seat, slot) => drop(self.slots.insert(seat, slot)),
             Change::Vacate(seat) => drop(self.slots.remove(&seat)),
             Change::Secret(secret) => self.secret = secret,
@@ -279,6 +294,11 @@ impl View {
     fn raise(&mut self, format: Format) {
         if self.format == Format::V1 && format > Format::V1 {
             Arc::make_mut(&mut self.policy).raise_to_format_2();
+        }
+        if self.format < Format::V5 && format >= Format::V5 {
+            self.policy_epoch = self.epoch + 1;
+            // Never 0, so that each later admin set shows a registry that it has forgotten the raise.
+            Arc::make_mut(&mut self.policy).custody.edit().founding = self.founding().max(1);
         }
         self.format = self.format.max(format);
     }

@@ -103,7 +103,7 @@ fn a_block_that_a_recovery_kept_is_not_dropped_though_its_branch_was_left_out() 
 fn a_client_of_a_branch_that_a_plain_recovery_never_heard_of_is_told() {
     let (mut recovered, epoch) = (history(&[(Cause::Recovery, 10)]), LEAP / 2);
     assert!(recovered.has_forgotten(epoch, 7));
-    recovered.0[0].weighed.extents = vec![Extent { epoch, height: 0 }];
+    recovered.0[0].weighed.extents = vec![Extent::of(&Mark::of_epoch(0, epoch))];
     assert!(!recovered.has_forgotten(epoch, 7));
 }
 

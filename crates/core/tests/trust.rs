@@ -220,6 +220,7 @@ fn admin_set(generation: u32, keys: [u8; 2]) -> AdminSet {
         generation,
         keys: keys.map(|byte| key(byte).public()).into(),
         threshold: 2,
+        founding: 0,
     }
 }
 

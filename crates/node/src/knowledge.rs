@@ -10,8 +10,9 @@ use kedge_core::{
     ids::{Hash, NodeId, PublicKey},
     keying::Keying,
     log::{ERA_SHIFT, Head, Header},
-    session::{Admission, Stamp},
+    session::Stamp,
     timing::{MAX_REGISTRY_SILENCE, OUT_OF_TOUCH},
+    trust::Succession,
     view::{SignedView, View, ViewUpdate},
 };
 use kedge_store::DiskError;
@@ -47,11 +48,11 @@ pub(crate) struct Knowledge {
     /// The era in which the registry was caught behind. In that era, only a history that has the objection counts again.
     rolled_back: Option<u32>,
     /// What this node remembers that the registry lacked then.
-    objection: Option<Mark>,
+    objection: Option<Objection>,
     /// The epochs of a probation that this process has left for a later era. They hold nothing of their own.
     abandoned: Range<u64>,
-    /// The newest that the registry has offered a view or keys of, whether or not this node took it.
-    offered_format: Format,
+    /// That of the last whole view that the registry has offered, whether or not this node took it.
+    pub offered_format: Format,
     /// Whether the registry's last word was that another node has objected.
     pub is_disputed: bool,
     /// The head at the first confirm of this era or after a silence, which this node must apply before it serves.
@@ -67,6 +68,14 @@ pub(crate) struct Knowledge {
     /// The registry has shown that a majority stored a block after this time.
     stored_at: Option<Duration>,
     pub time: Reckoning,
+}
+
+struct Objection {
+    seen: Mark,
+    /// The admins that this node knew then, if they are what the registry lacks.
+    line: Vec<Succession>,
+    /// Whether a founding in the registry's view has given it up.
+    is_void: bool,
 }
 
 /// What a node knew when a round started. The answer cannot be behind any of it.
@@ -114,7 +123,7 @@ impl Knowledge {
             rolled_back: None,
             objection: None,
             abandoned: 0..0,
-            offered_format: Format::V1,
+            offered_format: Format::V4,
             is_disputed: false,
             first_height: None,
             term_epoch: 0,
@@ -174,57 +183,63 @@ impl Knowledge {
         if self.unkept.is_none() || self.is_borne_out(&newest.view) {
             return [Some(newest), None];
         }
-        let unproven = Some(newest).filter(|it| it.view.format >= Format::V4);
-        [self.file.get().cloned(), unproven]
+        [self.file.get().cloned(), Some(newest)]
     }
 
     fn newest_view(&self) -> Option<&SignedView> {
         self.unkept.as_ref().or(self.file.get())
     }
 
-    /// The newest that the cluster is known to have had, in this boot or an earlier one.
-    pub fn format(&self) -> Format {
-        let views = self.file.get().into_iter().chain(&self.unkept);
-        (views.map(|it| it.view.format)).fold(self.offered_format, Ord::max)
-    }
-
     pub fn view_mark(&self) -> Option<Mark> {
-        self.newest_view().map(mark_of)
+        self.newest_view().map(|it| it.view.mark())
     }
 
     pub fn is_rolled_back(&self) -> bool {
         self.rolled_back.is_some()
     }
 
-    /// For a registry that can read it.
+    pub fn is_stranger(&self) -> bool {
+        self.objection.as_ref().is_some_and(|it| it.is_void)
+    }
+
     pub fn objection(&self) -> Option<Mark> {
-        self.objection.filter(|_| self.format() >= Format::V4)
+        self.objection.as_ref().map(|it| self.to_tell(it.seen))
+    }
+
+    /// For a node without a slot, which leaves the check to the registry.
+    pub fn marks_to_tell(&self, known: &Known) -> Vec<Mark> {
+        let marks = self.marks(known).filter(|it| it.epoch > 0);
+        marks.map(|it| self.to_tell(it)).collect()
+    }
+
+    /// † A registry that has gone back to release 0.4.0 must still be able to read an objection.
+    fn to_tell(&self, seen: Mark) -> Mark {
+        let branch = seen.branch.filter(|_| self.offered_format >= Format::V5);
+        Mark { branch, ..seen }
     }
 
     pub fn on_offered(&mut self, update: Option<&ViewUpdate>) {
         if let Some(ViewUpdate::Whole(signed)) = update {
-            self.offered_format = self.offered_format.max(signed.view.format);
-        }
-    }
-
-    pub fn on_admitted(&mut self, admission: &Admission) {
-        if admission.is_format_4 {
-            self.offered_format = self.offered_format.max(Format::V4);
+            self.offered_format = signed.view.format;
         }
     }
 
     /// † Gives a registry that was caught out a new hearing once it has its true disks again. Only branches can show that.
     pub fn reconsider(&mut self, stamp: &Stamp, update: Option<&ViewUpdate>, own: &View) {
-        let Some(seen) = self.objection else {
+        let Some(objection) = &mut self.objection else {
             return;
         };
         let offered = match update {
             Some(ViewUpdate::Whole(signed)) => &*signed.view,
             _ => own,
         };
-        let is_named = offered.format >= Format::V4 && are_near(offered.epoch, stamp.epoch);
-        let has_it = !stamp.mark().is_behind(&seen) && !offered.is_refuted_by(&self.node, &seen);
-        if is_named && has_it && self.genesis.admits(&offered.secret) {
+        if !are_near(offered.epoch, stamp.epoch) || offered.epoch == 0 {
+            return;
+        }
+        let seen = objection.seen;
+        objection.is_void = offered.is_stranger(&self.node, &seen, &objection.line);
+        let has_it = !stamp.mark().is_behind(&seen) && !offered.has_dropped(&seen);
+        if has_it && !objection.is_void && self.genesis.admits(&offered.secret) {
             tracing::info!(?seen, "the registry has again what it had forgotten");
             (self.rolled_back, self.objection) = (None, None);
         }
@@ -236,7 +251,7 @@ impl Knowledge {
             return false;
         }
         if let Some(seen) = self.marks(known).find(|seen| stamp.mark().is_behind(seen)) {
-            self.object(stamp.era, seen);
+            self.object(stamp.era, seen, Vec::new());
         }
         if self.rolled_back.take_if(|era| stamp.era > *era).is_some() {
             self.objection = None;
@@ -246,48 +261,66 @@ impl Knowledge {
 
     /// † Whether the view descends from all that was known. Higher numbers don't show that.
     pub fn check_descent(&mut self, view: &View, known: &Known) -> bool {
-        if let Some(seen) = self
-            .marks(known)
-            .find(|seen| view.is_refuted_by(&self.node, seen))
-        {
-            self.object(view.era, seen);
+        if let Some(seen) = self.marks(known).find(|seen| view.has_dropped(seen)) {
+            self.object(view.era, seen, Vec::new());
+        } else if let Some((seen, line)) = self.given_up_admins(view, known) {
+            self.object(view.era, seen, line);
         }
         !self.is_rolled_back()
+    }
+
+    fn given_up_admins(&self, view: &View, known: &Known) -> Option<(Mark, Vec<Succession>)> {
+        let own = self.newest_view().map(|it| &it.view);
+        let own =
+            (own.filter(|it| it.era < view.era)).map(|it| (it.mark(), &it.policy.successions));
+        let noted = (known.keying.as_ref()).map(|it| (it.given_at, &it.successions));
+        let mut lines = own.into_iter().chain(noted);
+        let (seen, line) = lines.find(|(seen, line)| view.has_given_up_admins(seen, line))?;
+        Some((seen, line.clone()))
     }
 
     /// † Whether a view that is no older than its round leads to the disk's keys, or has given them up.
     /// Their note may be all that is left of the order that made them.
     pub fn check_keys(&mut self, view: &View, known: &Known) -> bool {
         let lacked = (known.keying.as_ref()).filter(|it| !it.is_in(view));
-        let is_forgotten = |it: &Mark| it.epoch > view.epoch || view.is_refuted_by(&self.node, it);
+        let is_forgotten = |it: &Mark| it.epoch > view.epoch || view.has_dropped(it);
         if let Some(seen) = lacked.map(|it| it.given_at).filter(is_forgotten) {
-            self.offered_format = self.offered_format.max(Format::V4);
-            self.object(view.era, seen);
+            self.object(view.era, self.place(seen), Vec::new());
         }
         !self.is_rolled_back()
     }
 
-    pub fn marks(&self, known: &Known) -> impl Iterator<Item = Mark> + use<> {
+    fn place(&self, seen: Mark) -> Mark {
+        self.newest_view().map_or(seen, |own| own.view.place(seen))
+    }
+
+    fn marks(&self, known: &Known) -> impl Iterator<Item = Mark> + use<> {
         // The saved view may have been read since.
         let saved = self.file.get().filter(|_| self.first_height.is_none());
         let is_kept = |epoch: u64| !self.abandoned.contains(&epoch);
         let memory = Some(known.memory).filter(|it| is_kept(it.epoch));
         let stamps = [memory, known.log_end, known.store];
-        let date = |it: Stamp| {
-            self.newest_view()
-                .map_or(it.mark(), |own| own.view.date(it.mark()))
-        };
-        let stamps = stamps.map(|it| it.map(date)).into_iter().flatten();
+        let stamps = stamps.map(|it| it.map(|it| self.place(it.mark())));
+        let stamps = stamps.into_iter().flatten();
         stamps
             .chain(known.view.filter(|it| is_kept(it.epoch)))
-            .chain(saved.map(mark_of))
+            .chain(saved.map(|it| it.view.mark()))
     }
 
-    fn object(&mut self, era: u32, seen: Mark) {
+    fn object(&mut self, era: u32, seen: Mark, line: Vec<Succession>) {
         if !self.is_rolled_back() {
-            tracing::error!(era, ?seen, "the registry has been rolled back");
+            tracing::error!(
+                era,
+                ?seen,
+                "the registry has been rolled back, or has given up this node's history"
+            );
         }
-        (self.rolled_back, self.objection) = (self.rolled_back.max(Some(era)), Some(seen));
+        self.rolled_back = self.rolled_back.max(Some(era));
+        self.objection = Some(Objection {
+            seen,
+            line,
+            is_void: self.is_stranger(),
+        });
     }
 
     /// Returns the view that `update` leads to, if that is newer than this node's and truly sealed.
@@ -355,7 +388,7 @@ impl Knowledge {
         };
         if let Some(first) = own.branches.on_probation(self.stamp.stored)
             && new.era > own.era
-            && !new.is_refuted_by(&self.node, &own.date(first.after))
+            && !new.has_dropped(&own.place(first.after))
             && new.keeps_revocations_of(own)
         {
             self.abandoned = first.epoch..own.epoch + 1;
@@ -508,11 +541,6 @@ pub(crate) fn least_stamp_after(header: &Header) -> Stamp {
         head: header.head(),
         ..blank((header.version >> ERA_SHIFT) as u32, header.floor)
     }
-}
-
-fn mark_of(signed: &SignedView) -> Mark {
-    let view = &signed.view;
-    view.date(Mark::of_epoch(view.era, view.epoch))
 }
 
 fn pause_after(view: &View) -> Duration {

@@ -4,6 +4,7 @@
 
 mod certify;
 mod delegates;
+mod logbook;
 mod loss;
 mod outlook;
 mod revocations;
@@ -20,11 +21,13 @@ use kedge_core::{
     audit::{AuditHead, AuditKey},
     crypto::{Sealed, Signature, SigningKey, Statement},
     custody::CustodyChange,
-    format::{Format, since_2, since_3},
+    format::{Format, since_2, since_3, since_5},
     ids::{AppName, ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey},
     policy::{Caller, ClientCa, Quota, Rates, Role, RoleName},
     trust::{Endorsed, Succession},
+    view::View,
 };
+pub use logbook::Logbook;
 pub use loss::Loss;
 pub use outlook::Outlook;
 pub(crate) use revocations::Target;
@@ -42,6 +45,8 @@ pub const FOR_NOW: &str = "for now, ";
 /// A replica says so by its own state, which may be behind.
 pub const NO_ADMIN: &str =
     "this key is not one of the cluster's admins, nor a delegate for this: use another profile";
+pub(crate) const OVERTAKEN: &str =
+    "a later `kedge recover` has taken this one's place: run it again if it is still wanted";
 pub const CHANGED_SINCE: &str = "what this proposal would change has changed since it was made: \
                                  see `kedge admin log`, and make it again if it is still wanted";
 
@@ -253,11 +258,15 @@ pub enum Action {
 impl Action {
     /// The format that the cluster must be at. A variant that a later format adds must be named here.
     pub fn format(&self) -> Format {
-        Format::needed_by(self).max(Format::OLDEST)
+        match self {
+            // An old or empty registry may have forgotten the format too.
+            Self::Recover(_) => Format::OLDEST,
+            _ => Format::needed_by(self).max(Format::OLDEST),
+        }
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recover {
     /// From [`Status::challenge`].
     pub challenge: Nonce,
@@ -275,6 +284,48 @@ pub struct Recover {
     /// From [`Answer::WouldLose`]. No other known loss is accepted.
     #[serde(with = "since_2")]
     pub told: Option<Loss>,
+    /// With `accept_loss`: the key node whose history is to go on.
+    #[serde(with = "since_5")]
+    pub keep: Option<NodeId>,
+    /// From the admin's [`Logbook`]. The recovery starts above these.
+    #[serde(with = "since_5")]
+    pub known: Highest,
+}
+
+impl Recover {
+    /// Group numbers count seconds from the start of 2026, and so last until 2094.
+    pub(crate) fn group_by_clock(&self) -> Option<u64> {
+        (self.clock_ms / 1000).checked_sub(1_767_225_600)
+    }
+}
+
+/// The highest of each number that a registry may have forgotten.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Highest {
+    pub format: Format,
+    pub founding: u64,
+    pub era: u32,
+    pub group: u64,
+}
+
+impl Highest {
+    pub fn of(view: &View) -> Self {
+        Self {
+            format: view.format,
+            founding: view.founding(),
+            era: view.era,
+            group: view.branches.highest_group().unwrap_or(0),
+        }
+    }
+
+    pub fn max(self, other: Self) -> Self {
+        Self {
+            format: self.format.max(other.format),
+            founding: self.founding.max(other.founding),
+            era: self.era.max(other.era),
+            group: self.group.max(other.group),
+        }
+    }
 }
 
 /// What the admin who drafted the order saw.
@@ -397,6 +448,9 @@ impl fmt::Display for Action {
                     "recover (dead slots: {:?}, accept empty disks: {}, accept loss: {})",
                     recover.dead, recover.accept_empty, recover.accept_loss
                 )?;
+                if let Some(node) = recover.keep {
+                    write!(f, ", keep the history of node {node}")?;
+                }
                 (recover.told).map_or(Ok(()), |loss| write!(f, ", and lose {loss}"))
             }
         }

@@ -45,9 +45,9 @@ impl Lineage {
         Self(successions.iter().map(|next| next.admins.clone()).collect())
     }
 
-    /// Whether the present admins made the endorsement, or named those who did.
+    /// Whether the present admins made the endorsement, or their heirs.
     pub fn is_current(&self, policy: &Policy) -> bool {
-        policy.admins.generation == 0 || self.0.contains(&policy.admins)
+        policy.obeys(&self.0)
     }
 
     /// What replaced admins allowed stands only if the registry saw it in their time.

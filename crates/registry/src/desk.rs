@@ -11,6 +11,7 @@ use kedge_consensus::Authorisation;
 use kedge_core::{
     attest::Platform,
     audit::AuditKey,
+    format::Format,
     ids::{Hash, IncarnationId, NodeId, Nonce, PublicKey},
     policy::Caller,
     trust::{Endorsed, Succession},
@@ -21,8 +22,8 @@ pub(crate) use shelf::Shelf;
 use crate::{
     Clock, Output, Registry,
     admin::{
-        Action, Answer, Call, Delegates, FOR_NOW, Loss, NO_ADMIN, NOT_TAKEN_UP, Order, Recover,
-        Reply, Request, Session, Trail,
+        Action, Answer, Call, Delegates, FOR_NOW, Loss, NO_ADMIN, NOT_TAKEN_UP, OVERTAKEN, Order,
+        Recover, Reply, Request, Session, Trail,
     },
     candidate::{Lineage, MAX_SLOTS},
     message::Errand,
@@ -41,8 +42,6 @@ const MAX_CALLS: usize = 1024;
 /// Enough to create 30,000 apps, or to revoke 130,000 instances.
 const MAX_ORDER_BYTES: usize = 1 << 20;
 const MAX_SUCCESSIONS: usize = 256;
-/// Group numbers count seconds from the start of 2026, and so last until 2094.
-const FIRST_GROUP_SECOND: u64 = 1_767_225_600;
 
 const ON_PROBATION: &str = "the registry has restarted, and takes this order once a majority of key nodes store blocks again";
 
@@ -184,7 +183,16 @@ impl Registry {
         if wire::encode(&endorsed).len() > MAX_ORDER_BYTES {
             return Err("an order is at most 1 MiB: split it".into());
         }
-        let order = Pending::new(SignedOrder::verify(&endorsed, &self.trust));
+        let view = &self.state().view;
+        let mut signed = SignedOrder::verify(&endorsed, &self.trust, view.format);
+        // At format 4, admins whom a founding gave up pass for heirs too.
+        if !view.policy.admins.keys.contains(&session.admin)
+            && let Some(line) = self.line_of_heir(session)
+            && view.format.max(Format::needed_by(line)) >= Format::V5
+        {
+            signed.revoke_as_heir(&session.admin, line);
+        }
+        let order = Pending::new(signed);
         if let Action::Recover(recover) = &endorsed.statement.action
             && self.state().record_of(&order.hash).is_none()
         {
@@ -207,9 +215,12 @@ impl Registry {
     fn is_admin(&self, from: IncarnationId, session: &Session) -> bool {
         let (policy, admin) = (&self.state().view.policy, &session.admin);
         session.is_for(from, &self.trust.cluster())
-            && (policy.admins.keys.contains(admin)
-                || self.is_heir(admin, &session.successions)
-                || self.is_heir(admin, &self.desk.remembered))
+            && (policy.admins.keys.contains(admin) || self.line_of_heir(session).is_some())
+    }
+
+    fn line_of_heir<'a>(&'a self, session: &'a Session) -> Option<&'a [Succession]> {
+        let mut lines = [&session.successions[..], &self.desk.remembered].into_iter();
+        lines.find(|it| self.is_heir(&session.admin, it))
     }
 
     /// Whether these lead from the admins that the log knows to a set that has this key.
@@ -227,9 +238,12 @@ impl Registry {
             Some(known) => known.leave.clone(),
             None if recover.challenge == self.desk.challenge => {
                 self.state().judge(&order.signed)?;
+                if self.state().has_later_recovery(&order.signed.order) {
+                    return Err(OVERTAKEN.into());
+                }
                 // An absent slot's disk may know of a higher group than all those present.
-                let by_clock = (recover.clock_ms / 1000)
-                    .checked_sub(FIRST_GROUP_SECOND)
+                let by_clock = recover
+                    .group_by_clock()
                     .ok_or("this machine's clock is before 2026: set it, and run this again")?;
                 // So may one from a recovery that is later than the admin's clock. Hosts add a year at most.
                 // A number that is too high would outrank later recoveries, so most of the replicas that run must agree.
@@ -240,7 +254,7 @@ impl Registry {
                 Authorisation {
                     dead: recover.dead.clone(),
                     accept_empty: recover.accept_empty,
-                    group_above: Some(by_clock.max(self.group.group().unwrap_or(0))),
+                    group_above: Some(by_clock.max(recover.known.group)).max(self.group.group()),
                 }
             }
             None => return Err("this recovery's challenge is stale: run it again".into()),
@@ -307,10 +321,10 @@ impl Registry {
                 let mut status = self.status_as(is_confirmed);
                 Arc::make_mut(&mut status.view).policy = Arc::new(status.view.policy.outline());
                 // A profile learns of `admin set` only from the registry, and needs it to sign a recovery.
-                let known =
-                    (status.view.policy.successions.len()).max(call.session.successions.len());
                 let remembered = &self.desk.remembered;
-                if remembered.len() > known && self.is_heir(&call.session.admin, remembered) {
+                if remembered.len() > status.view.policy.successions.len()
+                    && self.is_heir(&call.session.admin, remembered)
+                {
                     status.forgotten_successions.clone_from(remembered);
                 }
                 Some(Answer::Status(Box::new(status)))
@@ -417,6 +431,9 @@ impl Registry {
                     epoch: record.epoch,
                 }),
             };
+        }
+        if state.has_later_recovery(&order.signed.order) {
+            return Some(Answer::Refused(OVERTAKEN.into()));
         }
         // It was judged when it was last sent, and planning a large order is not free.
         if self.now() < order.send_at {

@@ -44,7 +44,8 @@ struct Links {
     cluster: ClusterId,
     registry: PublicKey,
     key: SigningKey,
-    successions: Vec<Succession>,
+    /// Each leads from the trust root to `key`. Never empty.
+    lines: Vec<Vec<Succession>>,
     vetting: Option<Arc<Vetting>>,
     /// By address. A handshake costs far more than an order.
     idle: Mutex<BTreeMap<String, Vec<Link>>>,
@@ -77,7 +78,7 @@ impl Admin {
             cluster: root.cluster(),
             registry: root.registry,
             key: key.clone(),
-            successions,
+            lines: vec![successions],
             vetting: None,
             idle: Mutex::default(),
             best: Mutex::default(),
@@ -90,6 +91,13 @@ impl Admin {
     pub fn vetting(mut self, vetting: Vetting) -> Self {
         let links = Arc::get_mut(&mut self.links).expect("it has made no call yet");
         links.vetting = Some(Arc::new(vetting));
+        self
+    }
+
+    /// More lines that lead to its key, for a replica of another history than the first one's.
+    pub fn or_by(mut self, lines: impl IntoIterator<Item = Vec<Succession>>) -> Self {
+        let links = Arc::get_mut(&mut self.links).expect("it has made no call yet");
+        links.lines.extend(lines);
         self
     }
 
@@ -114,7 +122,7 @@ impl Admin {
             (Call::Order(_) | Call::Insist(_), Some(_)) => ORDER_STAGGER,
             _ => STAGGER,
         };
-        let successions = &self.links.successions;
+        let successions = self.links.lines.iter().max_by_key(|it| it.len());
         if wire::encode(&(&call, successions)).len() + ENVELOPE_BYTES > STRANGER_MESSAGE_BYTES {
             return Ok(Answer::Refused(
                 "the order is over 1 MiB; split it into smaller ones".into(),
@@ -173,14 +181,22 @@ impl Links {
             wanted.is_none_or(|wanted| wanted == slot),
             "it is slot {slot}"
         );
-        let (id, session) = (0, link.session.clone());
-        let request = wire::encode(&Request { id, session, call });
-        self.sent.fetch_add(1, Relaxed);
-        link.connection.send(request.into()).await?;
-        let reply: Reply = wire::decode(&link.connection.receive(MAX_FRAME_BYTES).await?)?;
+        let mut answer = Answer::Refused(NO_ADMIN.into());
+        for line in &self.lines {
+            let (id, call, mut session) = (0, call.clone(), link.session.clone());
+            session.successions.clone_from(line);
+            let request = wire::encode(&Request { id, session, call });
+            self.sent.fetch_add(1, Relaxed);
+            link.connection.send(request.into()).await?;
+            let reply: Reply = wire::decode(&link.connection.receive(MAX_FRAME_BYTES).await?)?;
+            answer = reply.answer;
+            if !matches!(&answer, Answer::Refused(it) if it == NO_ADMIN) {
+                break;
+            }
+        }
         link.used_at = Instant::now();
         self.idle.lock().entry(address).or_default().push(link);
-        Ok((slot, reply.answer))
+        Ok((slot, answer))
     }
 
     async fn open(&self, address: &str) -> Result<Link> {
@@ -197,7 +213,7 @@ impl Links {
         }
         Ok(Link {
             connection: opened?,
-            session: Session::new(&self.key, &self.cluster, key.id(), self.successions.clone()),
+            session: Session::new(&self.key, &self.cluster, key.id(), Vec::new()),
             used_at: Instant::now(),
         })
     }

@@ -12,13 +12,14 @@ use std::{
 use anyhow::Result;
 use kedge_core::{
     format::Format,
+    foundings::{leads_to_heirs, sets},
     genesis::Genesis,
     ids::{Hash, NodeId},
     roots::Roots,
     trust::{Succession, TrustRoot},
     view::View,
 };
-use kedge_registry::admin::Lineup;
+use kedge_registry::admin::{Lineup, Logbook};
 use serde::{Deserialize, Serialize};
 
 use crate::files::Stored;
@@ -37,13 +38,19 @@ impl Stored for Memo {
     const KIND: &'static str = "genesis";
 }
 
-/// From the newest view of format 3 that was seen.
+impl Stored for Logbook {
+    const KIND: &'static str = "logbook";
+}
+
+/// From the newest view that was seen.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegistryMemo {
     epoch: u64,
     pub successions: Vec<Succession>,
     pub replicas: Vec<NodeId>,
     pub roots: Roots,
+    #[serde(with = "kedge_core::format::since_5")]
+    founding: u64,
 }
 
 impl Stored for RegistryMemo {
@@ -196,7 +203,7 @@ impl Memory {
 
     fn note_registry(&mut self, epoch: u64, lineup: Lineup, roots: &Roots) -> bool {
         let old = self.registry.as_deref();
-        if old.is_some_and(|it| it.epoch >= epoch) {
+        if old.is_some_and(|it| (it.founding, it.epoch) >= (lineup.founding, epoch)) {
             return false;
         }
         let mut new = RegistryMemo {
@@ -204,6 +211,7 @@ impl Memory {
             successions: lineup.successions,
             replicas: lineup.replicas,
             roots: roots.clone(),
+            founding: lineup.founding,
         };
         // The view notes no departure from before format 3, and a withdrawn replica only as revoked.
         let left = (self.first_replicas.iter()).chain(&lineup.banned);
@@ -214,10 +222,7 @@ impl Memory {
             if (new.replicas.iter()).any(|it| old.roots.former_replicas.contains(it)) {
                 new.replicas.clone_from(&old.replicas);
             }
-            // A recovery may have given up the old line of admins for another.
-            if old.successions.len() > new.successions.len()
-                && !kedge_core::keying::are_rivals(&old.successions, &new.successions)
-            {
+            if leads_to_heirs(&new.successions, new.founding, sets(&old.successions)) {
                 new.successions.clone_from(&old.successions);
             }
         }

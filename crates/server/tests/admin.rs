@@ -29,6 +29,7 @@ fn cluster() -> (SigningKey, TrustRoot) {
             generation: 0,
             keys: vec![key.public()],
             threshold: 1,
+            founding: 0,
         },
         authority: key.public(),
         registry: key.public(),

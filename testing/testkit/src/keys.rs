@@ -39,6 +39,7 @@ impl Keys {
                 generation: 0,
                 keys: admins.iter().map(SigningKey::public).collect(),
                 threshold: 2,
+                founding: 0,
             },
             authority: key("authority", 0).public(),
             registry: root.signing_key().public(),

@@ -19,7 +19,6 @@ use serde_json::json;
 use super::{
     Operator, Registry,
     key::{self, OwnKey},
-    profile::AdminKey,
     proposal::{self, Change},
 };
 use crate::report::{Report, table, timestamp};
@@ -70,13 +69,8 @@ impl Command {
                     keys.len()
                 );
                 let status = Registry::connect(operator)?.status(operator)?;
-                let policy = &status.view.policy;
-                let admins = AdminSet {
-                    generation: policy.admins.next_generation(status.view.format),
-                    keys,
-                    threshold,
-                };
-                let admins = Endorsed::unsigned(admins, policy.successions.clone());
+                let admins = status.view.next_admins(keys, threshold);
+                let admins = Endorsed::unsigned(admins, status.view.policy.successions.clone());
                 proposal::propose(operator, Change::Admins(admins), None)
             }
             Self::Log { all, from } => {
@@ -97,10 +91,7 @@ fn copy_with_new_key(operator: &Operator, out: &Path) -> Result<Report> {
     let key = OwnKey::generate();
     let mut settings = operator.settings.clone();
     settings.key_file = None;
-    settings.key = Some(match operator.registry_root()? {
-        Some(root) => AdminKey::new(&key, &root)?.to_text(),
-        None => key.to_text(),
-    });
+    settings.key = Some(key.to_text());
     if files::folder_of(&std::path::absolute(out)?) != operator.resolve(Path::new("")) {
         settings.releases = operator.releases();
         settings.client_ca = settings.client_ca.map(|path| operator.resolve(&path));

@@ -203,6 +203,7 @@ impl Shape {
                 generation: 0,
                 keys: dealt.chain(self.admin_keys.clone()).collect(),
                 threshold: self.threshold,
+                founding: 0,
             },
             authority: SigningKey::from_seed(&authority.0).public(),
             registry: root.signing_key().public(),

@@ -8,10 +8,10 @@ use kedge_core::{
     attest::{Issuer, keeper_key},
     crypto::SecretKey,
     error::{Code, Error},
-    format::Format,
     trust::{AdminSet, Endorsed, RegistryRoot, Succession, TrustRoot},
     view::View,
 };
+use kedge_registry::admin::Logbook;
 use kedge_server::{
     files::{self, IssuerCredential, SealedRoot, Stored},
     genesis::Memory,
@@ -46,9 +46,9 @@ pub struct Settings {
     pub successions: Option<String>,
 }
 
-/// Before format 3 a key comes with the registry's root, which `registry replace` needs.
+/// Before format 3 a profile kept the registry's root with its key.
 #[derive(Serialize, Deserialize)]
-pub struct AdminKey {
+struct AdminKey {
     seed: SecretKey,
     root: SealedRoot,
 }
@@ -63,13 +63,6 @@ struct Successions(Vec<Succession>);
 
 impl Stored for Successions {
     const KIND: &'static str = "admin successions";
-}
-
-impl AdminKey {
-    pub fn new(key: &OwnKey, root: &RegistryRoot) -> Result<Self> {
-        let (seed, root) = (key.0.clone(), seal_root(root, &key.0)?);
-        Ok(Self { seed, root })
-    }
 }
 
 impl Settings {
@@ -137,12 +130,6 @@ impl Operator {
         OwnKey::load(&path).context("the profile's `key_file` must name your key")
     }
 
-    /// `None` from format 3 on.
-    pub fn registry_root(&self) -> Result<Option<RegistryRoot>> {
-        let open = |it: AdminKey| RegistryRoot::unseal(&it.root.0, &keeper_key(&it.seed));
-        Ok(self.key_with_root()?.map(open).transpose()?)
-    }
-
     pub fn issuer(&self) -> Result<Option<IssuerCredential>> {
         let read = |text: &str| match self.settings.key_file {
             None => IssuerCredential::from_text(text),
@@ -182,7 +169,55 @@ impl Operator {
         Ok(())
     }
 
+    /// The likeliest line of admins that ends with this profile's key, or else the likeliest of all.
     pub fn successions(&self) -> Result<Vec<Succession>> {
+        Ok(self.likeliest_line(&self.logbook()?))
+    }
+
+    fn likeliest_line(&self, logbook: &Logbook) -> Vec<Succession> {
+        let key = self.key().ok().map(|it| it.signer().public());
+        let has_key =
+            |line: &&[Succession]| key.is_some_and(|it| self.admins(line).keys.contains(&it));
+        let line = logbook.lines().find(has_key).or(logbook.lines().next());
+        line.unwrap_or_default().to_vec()
+    }
+
+    /// What the profiles in this folder have seen of recoveries and admins.
+    pub fn logbook(&self) -> Result<Logbook> {
+        let path = self.logbook_path();
+        let stored = path.exists().then(|| Logbook::read(&path)).transpose();
+        let stored = stored.context("copy that file from another admin's folder, or delete it")?;
+        let mut logbook = stored.unwrap_or_default();
+        logbook.include(&self.own_successions()?);
+        Ok(logbook)
+    }
+
+    /// Profiles of several clusters may share a folder.
+    fn logbook_path(&self) -> PathBuf {
+        self.resolve(format!("logbook-{:.8}.pem", self.trust().cluster()).as_ref())
+    }
+
+    /// Adds to the logbook, and returns it even if it can't be saved.
+    pub fn note(&mut self, add: impl FnOnce(&mut Logbook)) -> Result<Logbook> {
+        let before = self.logbook()?;
+        let mut logbook = before.clone();
+        add(&mut logbook);
+        if logbook != before
+            && let Err(error) = logbook.write(&self.logbook_path())
+        {
+            tracing::warn!("cannot note the cluster's recoveries and admins: {error:#}");
+        }
+        // The profile itself has one line, so that a copy of it works without its folder.
+        let line = self.likeliest_line(&logbook);
+        if line != self.own_successions()? {
+            let text = Successions(line).to_text();
+            self.rewrite("successions", &text, "note the new admins in");
+            self.settings.successions = Some(text);
+        }
+        Ok(logbook)
+    }
+
+    fn own_successions(&self) -> Result<Vec<Succession>> {
         let Some(text) = &self.settings.successions else {
             return Ok(Vec::new());
         };
@@ -206,12 +241,12 @@ impl Operator {
     /// Notes what the registry's view says of the admins and the master secret.
     pub fn learn_view(&mut self, view: &View) -> Result<()> {
         self.memory()?.note(view);
-        if view.format >= Format::V3 && self.key_with_root()?.is_some() {
+        if self.key_with_root()?.is_some() {
             let text = self.key()?.to_text();
             self.rewrite("key", &text, "take the registry's root out of");
             self.settings.key = Some(text);
         }
-        self.learn(&view.policy.successions)
+        self.note(|it| it.note_view(view)).map(drop)
     }
 
     /// Orders must not make a restored registry, or a second master secret, fit for clients.
@@ -224,30 +259,6 @@ impl Operator {
             )),
             None => Ok(()),
         }
-    }
-
-    /// Notes in the profile that the admins have been replaced, if they have.
-    pub fn learn(&mut self, successions: &[Succession]) -> Result<()> {
-        if successions.len() <= self.successions()?.len() {
-            return Ok(());
-        }
-        self.note_successions(successions);
-        Ok(())
-    }
-
-    /// As [`Self::learn`], for those that are known to hold. They also replace a rival `admin set` that was lost.
-    pub fn follow(&mut self, successions: &[Succession]) -> Result<()> {
-        let known = self.successions()?;
-        if (known.iter().zip(successions)).any(|(old, new)| old.admins != new.admins) {
-            self.note_successions(successions);
-        }
-        self.learn(successions)
-    }
-
-    fn note_successions(&mut self, successions: &[Succession]) {
-        let text = Successions(successions.to_vec()).to_text();
-        self.rewrite("successions", &text, "note the new admins in");
-        self.settings.successions = Some(text);
     }
 
     fn rewrite(&self, setting: &str, text: &str, purpose: &str) {

@@ -92,6 +92,15 @@ impl Stored for Proposal {
 /// Signs a change, and carries it out if that is enough. `out` is the folder that it makes.
 pub fn propose(operator: &mut Operator, mut change: Change, out: Option<&Path>) -> Result<Report> {
     let cluster = operator.trust().cluster();
+    if let Change::Order(order) = &mut change
+        && matches!(order.statement.action, Action::Revoke(_))
+    {
+        // A registry that went back may have forgotten this admin.
+        let key = operator.key()?.signer().public();
+        if !operator.admins(&order.successions).keys.contains(&key) {
+            order.successions = operator.logbook()?.line_for(operator.trust(), &key, None);
+        }
+    }
     let order = change.order_mut().map(|it| &mut it.statement);
     order.map(|it| origin::bind(operator, it)).transpose()?;
     let origin = Some(Origin::new(operator, change.hash())?);
@@ -191,6 +200,14 @@ impl Proposal {
             ensure!(
                 !has_papers || part.successions().len() >= known,
                 "this proposal was made for admins who have since been replaced; make it again"
+            );
+        }
+        if let Some(Action::Recover(terms)) = self.change.order().map(|it| &it.statement.action) {
+            // † Or versions could fall, and an earlier founding outrank this one.
+            let logbook = operator.note(|it| it.note_highest(terms.known))?;
+            ensure!(
+                !logbook.knows_more_than(terms),
+                "your profile knows of a recovery that this proposal's does not; run the `kedge recover` command yourself, and pass your proposal on"
             );
         }
         if let Change::Release(release, Some(_)) = &self.change {
@@ -410,7 +427,16 @@ trait Effect: Statement {
 
 impl Effect for Order {
     fn effect(&self) -> String {
-        self.action.to_string()
+        match &self.action {
+            // There are only 8,192 eras, so the signers should see what the drafter claims.
+            Action::Recover(terms) if terms.known.era > self.era => {
+                format!(
+                    "{}, skipping from era {} past {}",
+                    self.action, self.era, terms.known.era
+                )
+            }
+            action => action.to_string(),
+        }
     }
 
     fn needs_one_admin(&self) -> bool {

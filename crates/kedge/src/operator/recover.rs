@@ -2,14 +2,11 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use kedge_core::{format::Format, wire};
+use kedge_core::{ids::NodeId, wire};
 use kedge_registry::admin::{self, Loss};
 use kedge_server::overview::{Health, Overview};
 
-use super::{
-    Operator, Registry,
-    proposal::submit::{clock_ms, propose_recovery},
-};
+use super::{Operator, Registry, proposal::submit::propose_recovery};
 use crate::report::Report;
 
 #[derive(Args)]
@@ -29,6 +26,9 @@ pub struct Recover {
     /// Go on without silent key nodes. A loss that is certain is shown first, and needs its own signatures
     #[arg(long)]
     accept_loss: bool,
+    /// Keep the history that this key node has, and give up any other. Takes its whole id, as `kedge status` shows it
+    #[arg(long, value_name = "NODE", requires = "accept_loss")]
+    keep: Option<NodeId>,
     /// Agree to exactly the loss that `--accept-loss` has shown, by the name that it printed
     #[arg(long, value_name = "LOSS", requires = "accept_loss", value_parser = named_loss)]
     lose: Option<Loss>,
@@ -36,9 +36,8 @@ pub struct Recover {
 
 impl Recover {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
-        let status = unsafe_status(operator)?;
+        let status = unsafe_status(operator, self.keep.is_some())?;
         operator.learn_view(&status.view)?;
-        operator.learn(&status.forgotten_successions)?;
         if status.view.secret.is_anchored() {
             operator
                 .check_genesis(&status.view)
@@ -46,13 +45,13 @@ impl Recover {
         }
         let known = operator.memory()?.memo().map(|it| it.secret);
         let recover = admin::Recover {
-            challenge: status.challenge,
-            clock_ms: clock_ms()?,
             dead: self.dead,
             accept_empty: self.accept_empty,
             accept_loss: self.accept_loss,
-            secret: known.filter(|_| status.view.format >= Format::V2),
+            secret: known,
             told: self.lose,
+            keep: self.keep,
+            ..Default::default()
         };
         propose_recovery(operator, recover, &status)
     }
@@ -66,9 +65,14 @@ fn named_loss(name: &str) -> Result<Loss, &'static str> {
 }
 
 /// A verdict of "safe" can rest on reports from just before a failure, so only new anchors bear it out.
-fn unsafe_status(operator: &Operator) -> Result<admin::Status> {
+fn unsafe_status(operator: &Operator, goes_back: bool) -> Result<admin::Status> {
     let registry = Registry::connect(operator)?;
     let mut status = registry.any_status()?;
+    // A cluster that has forgotten this admin, or is to go back to a stranger's history, seems safe too.
+    let is_heir = !(status.view.policy.admins.keys).contains(&operator.key()?.signer().public());
+    if is_heir || goes_back {
+        return Ok(status);
+    }
     let proof = status.stamp.head.height + 3;
     while Overview::of(&status).health == Health::Safe {
         ensure!(

@@ -81,16 +81,8 @@ impl Operator {
     pub fn confirmed_status(&mut self) -> Result<Option<Status>> {
         let status = Registry::connect(self)?.any_status();
         let status = status.ok().filter(|it| it.confirmed);
-        status.iter().try_for_each(|it| self.learn_status(it))?;
+        status.iter().try_for_each(|it| self.learn_view(&it.view))?;
         Ok(status)
-    }
-
-    fn learn_status(&mut self, status: &Status) -> Result<()> {
-        self.learn_view(&status.view)?;
-        if is_serving(status) {
-            self.follow(&status.view.policy.successions)?;
-        }
-        Ok(())
     }
 
     /// As [`Self::client_ca_key`], but asks the registry if that file is gone, since the folder may not know of a new root.
@@ -116,7 +108,12 @@ impl Registry {
             let (trust, successions) = (operator.trust(), operator.successions()?);
             let memory = operator.memory()?;
             let vetting = Vetting::new(trust.clone().into(), successions.clone(), &memory);
-            let admin = Admin::new(trust, replicas, &key, successions);
+            let (logbook, own) = (operator.logbook()?, key.public());
+            let others = logbook
+                .lines_of(trust, &own)
+                .filter(|it| *it != successions);
+            let others = Vec::from_iter(others.map(<[_]>::to_vec));
+            let admin = Admin::new(trust, replicas, &key, successions).or_by(others);
             // `release allow` must reach a cluster that is yet to be migrated, whose replicas may show no evidence.
             match memory.format().has_custody() {
                 true => admin.vetting(vetting),
@@ -163,7 +160,7 @@ impl Registry {
         loop {
             let failure = match self.any_status() {
                 Ok(status) if status.confirmed => {
-                    operator.learn_status(&status)?;
+                    operator.learn_view(&status.view)?;
                     return Ok(status);
                 }
                 Ok(_) => unavailable("the registry has no quorum; `kedge status` says what to do"),

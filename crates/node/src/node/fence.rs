@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use kedge_core::{
-    format::Format,
     ids::Nonce,
     session::{DiskReport, Fenced, ToRegistry},
 };
@@ -61,10 +60,7 @@ impl Node {
         let noted = self.enrolment.key_note.get();
         let keying =
             (noted.filter(|it| !saved.is_some_and(|saved| it.is_in(&saved.view)))).cloned();
-        let format = noted
-            .map_or(Format::V1, |_| Format::V4)
-            .max(self.knowledge.format());
-        let key_generation = (self.enrolment.key_generation()).filter(|_| format >= Format::V4);
+        let key_generation = self.enrolment.key_generation();
         let disk = match &self.ledger {
             // † Without all its keys, a full disk seems older than it is, or empty.
             _ if !fence.has_keys || has_unused_keys => None,
@@ -76,10 +72,10 @@ impl Node {
                     // † A damaged value hides no write, and peers mend it afterwards.
                     tip: (ledger.store.has_all_records()).then(|| ledger.tip_header().clone()),
                     term_ends: fence.term_ends.get_or_insert_with(read).1.clone(),
-                    applied_version: (format >= Format::V3).then(|| ledger.store.applied().version),
-                    damaged_tip: (format >= Format::V4 && !ledger.store.has_all_records())
+                    applied_version: Some(ledger.store.applied().version),
+                    damaged_tip: (!ledger.store.has_all_records())
                         .then(|| ledger.tip_header().clone()),
-                    applied: (format >= Format::V4).then(|| ledger.store.applied().clone()),
+                    applied: Some(ledger.store.applied().clone()),
                     key_generation,
                 })
             }

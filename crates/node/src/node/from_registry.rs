@@ -35,7 +35,11 @@ impl Node {
         if !is_due && !is_doubted {
             return;
         }
-        let epoch = self.cx.view.epoch;
+        // Only a whole view can show it that a founding has given up what it objects with.
+        let epoch = match self.knowledge.objection() {
+            Some(_) => 0,
+            None => self.cx.view.epoch,
+        };
         let nonces = self.permits.nonces_for(&self.rounds, self.cx.now);
         let report = self
             .rounds
@@ -69,7 +73,6 @@ impl Node {
                 self.replicas.on_pong(slot, id, nonce, ready, self.cx.now)
             }
             ToNode::Admitted(admission) => {
-                self.knowledge.on_admitted(&admission);
                 self.enrolment
                     .on_admitted(admission, &self.setup, &mut self.cx);
                 if let Role::Fenced(fence) = &mut self.role {
@@ -83,11 +86,7 @@ impl Node {
                 self.knowledge.is_disputed = false;
                 // † Without a slot it gets no confirm, so it leaves the check to the registry.
                 if refusal == Refusal::Waiting {
-                    for seen in self
-                        .knowledge
-                        .marks(&self.known())
-                        .filter(|it| it.epoch > 0)
-                    {
+                    for seen in self.knowledge.marks_to_tell(&self.known()) {
                         self.cx.tell_registry(slot, ToRegistry::Object(seen));
                     }
                 }

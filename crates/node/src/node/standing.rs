@@ -150,7 +150,9 @@ impl Node {
         let is_idle = self.probation.is_idle();
         let refusal = match &self.published.refusal {
             Some(Refusal::Copying | Refusal::CatchingUp) if is_idle => Some(Refusal::Opening),
-            refusal => refusal.clone(),
+            refusal => refusal
+                .clone()
+                .map(|it| it.at(self.knowledge.offered_format)),
         };
         Report {
             saved_epoch: self.knowledge.saved_epoch,
@@ -247,6 +249,7 @@ impl Node {
         }
 
         require(!self.role.is_fenced(), Refusal::Fenced)?;
+        require(!self.knowledge.is_stranger(), Refusal::Stranger)?;
         require(
             !self.knowledge.is_rolled_back(),
             Refusal::RegistryRolledBack,

@@ -43,6 +43,7 @@ fn the_registry_cannot_name_who_opens_a_backup() {
     let admins = AdminSet {
         generation: 1,
         keys: thief.clone(),
+        founding: 0,
         threshold: 1,
     };
     let signed =

@@ -174,30 +174,31 @@ fn recover(script: &mut Script, cause: Cause) {
     (script.view.era, script.stamp.era) = (90, 90);
     let branch = script.view.branches.0.last_mut().unwrap();
     (branch.cause, branch.era) = (cause, 90);
-    branch.weighed.ordered_ms = script.unix_ms;
+    branch.weighed.founding = 2000;
     branch.weighed.heard = vec![script.view.slots[&ME].node];
 }
 
 #[test]
-fn a_node_leaves_an_unknown_branch_only_for_a_later_loss_in_which_it_was_silent() {
-    for (cause, was_silent, ordered_ms) in [
-        (Cause::Recovery, true, 2000),
-        (Cause::Loss, false, 2000),
-        (Cause::Loss, true, 500),
-        (Cause::Loss, true, 2000),
+fn a_node_keeps_an_unknown_branch_and_is_a_stranger_to_a_later_founding_that_did_not_hear_it() {
+    for (cause, was_silent, own_founding) in [
+        (Cause::Recovery, true, 1000),
+        (Cause::Loss, false, 1000),
+        (Cause::Loss, true, 3000),
+        (Cause::Loss, true, 1000),
     ] {
         for reboots in [false, true] {
             let mut script = Script::serving();
             let (view, stamp, header) = (script.view.clone(), script.stamp, script.header.clone());
-            script.unix_ms = 1000;
             script.start_cold(LEAP);
+            let own = &mut script.view.branches.0[0];
+            (own.cause, own.weighed.founding) = (Cause::Loss, own_founding);
+            (own.era, script.view.era, script.stamp.era) = (1, 1, 1);
             for _ in 0..3 {
                 script.confirm();
                 script.commit_in_term();
             }
             script.pass(SECOND);
             (script.view, script.stamp, script.header) = (view, stamp, header);
-            script.unix_ms = ordered_ms;
             recover(&mut script, cause);
             if was_silent {
                 script.view.branches.0[0].weighed.heard.clear();
@@ -205,11 +206,21 @@ fn a_node_leaves_an_unknown_branch_only_for_a_later_loss_in_which_it_was_silent(
             if reboots {
                 script.reboot();
             }
-            // Its store still has that branch's blocks once it has taken the new view.
+            let before = script.disk.contents();
             script.confirm();
             script.confirm();
-            let follows = (cause, was_silent, ordered_ms) == (Cause::Loss, true, 2000);
-            assert_eq!(has_objected(&script), !follows);
+            script.pass(SECOND);
+            let refusal = match (cause, was_silent, own_founding) {
+                (Cause::Loss, true, 1000) => Refusal::Stranger,
+                _ => Refusal::RegistryRolledBack,
+            };
+            assert_eq!(
+                script.refusal(),
+                Some(refusal),
+                "{cause:?} {own_founding} {reboots}"
+            );
+            assert!(script.disk.contents()["view"] == before["view"]);
+            assert!(script.disk.list_aside().unwrap().is_empty());
         }
     }
 }
@@ -245,17 +256,73 @@ fn a_node_that_missed_a_recovery_gives_up_a_block_or_an_order_only_for_an_accept
 }
 
 #[test]
-fn a_node_objects_to_a_later_era_from_before_the_raise() {
+fn a_node_whose_admins_a_founding_gave_up_keeps_its_disk() {
+    for reboots in [false, true] {
+        let mut script = Script::serving();
+        let (view, stamp, header) = (script.view.clone(), script.stamp, script.header.clone());
+        script.change_policy(PolicyChange::Admins(kedge_core::trust::Succession {
+            admins: view.next_admins(Vec::new(), 1),
+            signatures: Default::default(),
+        }));
+        script.confirm();
+        script.commit();
+        script.confirm();
+        script.pass(SECOND);
+        (script.view, script.stamp, script.header) = (view, stamp, header);
+        recover(&mut script, Cause::Loss);
+        if reboots {
+            script.reboot();
+        }
+        script.confirm();
+        script.confirm();
+        script.pass(SECOND);
+        assert_eq!(script.refusal(), Some(Refusal::Stranger));
+        assert!(script.disk.list_aside().unwrap().is_empty());
+    }
+}
+
+#[test]
+fn a_founding_does_not_cover_a_branch_whose_leap_landed_beside_one_that_it_knew() {
+    let mut script = Script::serving();
+    let (view, stamp, header) = (script.view.clone(), script.stamp, script.header.clone());
+    script.start_cold(LEAP + 1000);
+    for _ in 0..3 {
+        script.confirm();
+        script.commit_in_term();
+    }
+    script.pass(SECOND);
+    (script.view, script.stamp, script.header) = (view, stamp, header);
+    script.start_cold(LEAP);
+    recover(&mut script, Cause::Loss);
+    script.confirm();
+    assert!(has_objected(&script));
+}
+
+#[test]
+fn a_node_objects_to_a_later_era_with_a_lower_epoch_in_words_that_the_last_release_reads() {
     let mut script = Script::serving();
     let (mut view, stamp) = (script.view.clone(), script.stamp);
     script.start_cold(1 << 30);
     script.confirm();
+    script.commit_in_term();
+    script.confirm();
+    script.pass(SECOND);
     view.epoch += 1 << 20;
-    (view.format, view.era) = (Format::V3, 1);
+    (view.format, view.era) = (Format::V4, 1);
     (script.stamp, script.view) = (stamp, view);
     (script.stamp.era, script.stamp.epoch) = (1, script.view.epoch);
+    script.reboot();
     script.confirm();
     assert!(has_objected(&script));
+    for output in &script.outputs {
+        if let Output::Registry {
+            message: objection @ ToRegistry::Object(_),
+            ..
+        } = output
+        {
+            assert!(Format::needed_by(objection) <= Format::V4);
+        }
+    }
 }
 
 #[test]
@@ -398,7 +465,6 @@ fn glimpses_old_disks(on_probation: impl Fn(&mut Script)) -> Script {
     let mut script = Script::serving();
     let (view, stamp, header) = (script.view.clone(), script.stamp, script.header.clone());
     script.change(Change::RotateKeys);
-    script.unix_ms = 2000;
     script.start_cold(LEAP);
     script.start_cold(LEAP);
     on_probation(&mut script);
@@ -406,7 +472,6 @@ fn glimpses_old_disks(on_probation: impl Fn(&mut Script)) -> Script {
     script.admit(2);
     script.pass(SECOND);
     (script.view, script.stamp, script.header) = (view, stamp, header);
-    script.unix_ms = 1000;
     recover(&mut script, Cause::Loss);
     script
 }

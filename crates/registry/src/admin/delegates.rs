@@ -44,6 +44,8 @@ pub struct Lineup {
     pub successions: Vec<Succession>,
     pub replicas: Vec<NodeId>,
     pub banned: BTreeSet<NodeId>,
+    #[serde(with = "kedge_core::format::since_5")]
+    pub founding: u64,
 }
 
 impl Lineup {
@@ -52,6 +54,7 @@ impl Lineup {
             successions: policy.successions.clone(),
             replicas: policy.replicas.clone(),
             banned: policy.banned_platforms.clone(),
+            founding: policy.custody.founding,
         }
     }
 }

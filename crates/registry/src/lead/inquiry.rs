@@ -1,6 +1,7 @@
 //! The leader's part of a recovery: it gathers what the fenced nodes know, and decides when that is
 //! enough to adopt a view, and then to resume from a block.
 
+mod admins;
 mod evidence;
 mod extents;
 mod histories;
@@ -16,11 +17,11 @@ use kedge_core::{
     ids::{Hash, IncarnationId, NodeId, Nonce},
     keying::Keying,
     session::{DiskReport, Fenced},
-    view::{Change, Slot, SlotState, View, ViewSeal},
+    view::{Change, SlotState, View, ViewSeal},
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
-use witnesses::{Panel, Witness, Witnesses};
+use witnesses::{Panel, Witness, Witnesses, is_revoked};
 
 use super::context::Context;
 use crate::{
@@ -47,12 +48,14 @@ pub(super) struct Inquiry {
     is_fresh: bool,
     /// Whether it is fresh, and accepts a loss.
     may_lose: bool,
+    /// The node whose history it keeps, if it may lose the others.
+    keep: Option<NodeId>,
     witnesses: Witnesses,
     own: ViewSeal,
     chance: Nonce,
     began_at: Duration,
     /// An epoch whose view has all the revocations of so many others, and the keys of so many notes. Merging large views is slow.
-    merged: Cell<(u64, usize, u64)>,
+    merged: Cell<(u64, usize, u64, bool)>,
 }
 
 /// One look at all that is known.
@@ -83,6 +86,7 @@ impl Inquiry {
             loss: None,
             is_fresh: false,
             may_lose: false,
+            keep: None,
             witnesses: Witnesses::new(now),
             own: recovery.own_view.seal(),
             chance,
@@ -92,11 +96,14 @@ impl Inquiry {
     }
 
     /// † The admins gave up the nodes that were silent then, and old disks can bring their order back much later.
-    /// So its leave lasts only while the replica that took it repeats it.
+    /// So it counts only while the replica that took it repeats it.
     pub fn hear_repeated(&mut self, SignedOrder { order, .. }: &SignedOrder) {
-        let accepts_loss = matches!(&order.action, Action::Recover(it) if it.accept_loss);
-        self.is_fresh |= order.nonce == self.attempt;
-        self.may_lose |= accepts_loss && order.nonce == self.attempt;
+        if let Action::Recover(terms) = &order.action
+            && order.nonce == self.attempt
+        {
+            (self.is_fresh, self.may_lose) = (true, terms.accept_loss);
+            self.keep = terms.keep.filter(|_| terms.accept_loss);
+        }
     }
 
     pub fn record(&mut self, cx: &Context, node: NodeId, id: IncarnationId, fenced: Fenced) {
@@ -113,7 +120,10 @@ impl Inquiry {
             tip.is_some_and(|tip| tip.height >= state.stored().max(1))
                 && state.view.seat_of_node(&it.node).is_none()
         };
-        let witnesses = self.witnesses.panel(&state.view).witnesses;
+        let witnesses = self
+            .witnesses
+            .panel(&state.view, &state.view, None)
+            .witnesses;
         witnesses
             .into_values()
             .filter(is_holder)
@@ -122,15 +132,12 @@ impl Inquiry {
     }
 
     pub fn review(&mut self, cx: &Context) -> Option<Command> {
-        // Older releases repeat no order.
-        if (cx.fellows.iter()).any(|(_, it)| it.reads < Format::V4) {
-            self.hear_repeated(&cx.state().recovery.as_ref()?.order);
-        }
+        let (view, recovery) = (&cx.state().view, cx.state().recovery.as_ref()?);
         let review = Review {
             inquiry: self,
             cx,
-            recovery: cx.state().recovery.as_ref()?,
-            panel: self.witnesses.panel(&cx.state().view),
+            recovery,
+            panel: self.witnesses.panel(view, &recovery.own_view, self.keep),
         };
         let step = review.next_step();
         let wait = step.as_ref().err();
@@ -141,15 +148,10 @@ impl Inquiry {
 
 impl Review<'_> {
     fn next_step(&self) -> Result<Command, Wait> {
-        let choice = (self.histories().choose())
-            .ok_or_else(|| String::from("no key node has shown a view: start the key nodes"))?;
+        let choice = self.histories().choose()?;
         let (source, view) = (choice.seal, choice.view);
         self.require_one_secret(view)?;
-        (self
-            .recovery
-            .order
-            .check_signers(&self.with_keys(view.clone()).policy))
-        .map_err(|why| format!("the key nodes know of newer admins: {why}"))?;
+        self.require_admins(&choice)?;
         if self.recovery.adopted.as_ref() != Some(source) || self.has_new_revocations(&choice) {
             self.adoption(&choice).map(Command::Adopt)
         } else {
@@ -168,9 +170,13 @@ impl Review<'_> {
         if !choice.rivals.is_empty() && !self.inquiry.may_lose {
             self.accept_loss(TWO_HISTORIES.into())?;
         }
+        // As below, its own revocations would decide for the admins.
+        if !choice.is_settled && self.panel.witnesses.keys().any(|it| is_revoked(view, it)) {
+            return Err(self.histories().ask_which().into());
+        }
         let mut view = self.with_revocations(view, choice);
         // † Two recoveries that know nothing of each other may pick one era, but hardly these numbers too.
-        if self.recovery.accept_loss && view.format >= Format::V3 {
+        if self.recovery.accept_loss {
             (Arc::make_mut(&mut view.policy).generations.edit())
                 .branch(&mut self.chance("numbers"));
         }
@@ -191,6 +197,7 @@ impl Review<'_> {
             recovery: self.recovery,
             own_seal: &self.inquiry.own,
             panel: &self.panel,
+            keep: self.inquiry.keep,
         }
     }
 
@@ -202,44 +209,38 @@ impl Review<'_> {
         let others = [&self.recovery.own_view].into_iter();
         let others = others.chain(shown.map(|it| &it.view));
         let mut view = self.with_keys(view.clone());
-        let format = (others.clone().map(|it| it.format)).fold(view.format, Ord::max);
-        for other in others {
-            match format >= Format::V4 {
-                true => keep_foreign_revocations(&mut view, other),
-                false => view.keep_revocations(other),
-            }
+        // † One history may have revoked another's nodes, and would then be the only one left.
+        if !choice.is_settled {
+            view.key_generation =
+                (others.map(|it| it.key_generation)).fold(view.key_generation, u32::max);
+            return self.with_heirs(view, choice);
         }
-        for &rival in choice.rivals.iter().filter(|_| format >= Format::V4) {
+        others.for_each(|other| keep_foreign_revocations(&mut view, other));
+        for &rival in &choice.rivals {
             let mut rival = rival.clone();
             Arc::make_mut(&mut rival.policy).outdate_restorations(&choice.view.policy);
             keep_foreign_revocations(&mut view, &rival);
         }
-        view
+        self.with_heirs(view, choice)
     }
 
     /// † A disk may have keys from an order that no saved view has.
     fn with_keys(&self, mut view: View) -> View {
         // Nor may a later adoption go back on the admins: the node that showed them may have been revoked since.
         let state = self.cx.state();
-        let is_adopted = state.descent.has_adopted && state.view.format >= Format::V4;
-        let adopted = is_adopted.then(|| Keying::of(&state.view));
-        // The admins go back to a state that was set aside by starting its node alone.
-        let is_going_back = self.inquiry.may_lose && self.panel.witnesses.len() == 1;
+        let adopted = state.descent.has_adopted.then(|| Keying::of(&state.view));
         let noted = self.panel.witnesses.values().filter_map(|it| {
+            let is_kept = self.inquiry.keep == Some(it.node);
             let saved = it.view.and_then(|it| self.panel.view(&it));
-            let saved = saved.filter(|_| is_going_back).map(Keying::of);
-            let keying = it.keying.clone().or(saved.filter(|it| !it.is_first()))?;
-            // † Keys that an earlier recovery gave up stay so, and so does the `admin set` behind them.
-            let seen = &keying.given_at;
-            let is_given_up = view.has_left(seen) || view.branches.has_given_up(&it.node, seen);
-            (!is_given_up || is_going_back).then_some(keying)
+            let keying = (it.keying.clone()).or(saved.filter(|_| is_kept).map(Keying::of))?;
+            // † Keys that an earlier recovery gave up stay so, unless the admins go back to them.
+            (!view.has_left(&keying.given_at) || is_kept).then_some(keying)
         });
-        let is_format_4 = view.format >= Format::V4;
-        let noted = noted.filter(|_| is_format_4 || self.panel.keyings().next().is_some());
         for keying in Vec::from_iter(adopted.into_iter().chain(noted)) {
-            view.apply(Change::Format(Format::V4));
             keying.add_to(&mut view, self.cx.trust);
         }
+        // A node may have saved its view under an earlier release.
+        view.apply(Change::Format(Format::V4));
         view
     }
 
@@ -249,6 +250,7 @@ impl Review<'_> {
             view.epoch,
             self.panel.views.len(),
             self.inquiry.witnesses.keyings,
+            choice.is_settled,
         );
         if self.inquiry.merged.get() != seen && self.with_revocations(view, choice) != *view {
             return true;
@@ -315,7 +317,7 @@ impl Review<'_> {
     /// † A running node still reads a disk whose keys the adopted view leaves out, and sets it aside afterwards.
     fn loses_its_keys(&self, witness: &Witness) -> bool {
         let saved = witness.view.and_then(|it| self.panel.view(&it));
-        let saved = saved.filter(|it| it.format >= Format::V4).map(Keying::of);
+        let saved = saved.map(Keying::of);
         (witness.keying.clone().or(saved)).is_some_and(|it| !it.is_in(&self.cx.state().view))
     }
 
@@ -356,15 +358,8 @@ impl Review<'_> {
         answered: impl Fn(&Witness) -> bool,
         vouches: impl Fn(&Witness) -> bool,
     ) -> Result<bool, String> {
-        // From format 2 a revoked member keeps its slot, since it may hold what the others lack.
-        let is_gone = |slot: &Slot| {
-            let mut views =
-                (self.panel.views.iter().map(|it| &it.view)).chain([&self.recovery.own_view]);
-            view.format < Format::V2
-                && views.any(|it| it.policy.banned_platforms.contains(&slot.node))
-        };
-        let members =
-            (view.slots.values()).filter(|it| it.state == SlotState::Member && !is_gone(it));
+        // A revoked member keeps its slot, since it may hold what the others lack.
+        let members = (view.slots.values()).filter(|it| it.state == SlotState::Member);
         let members = Vec::from_iter(members.map(|slot| self.panel.witnesses.get(&slot.node)));
         let vouching = members.iter().flatten().filter(|it| vouches(it)).count();
         let (count, needed) = (members.len(), members.len() / 2 + 1);

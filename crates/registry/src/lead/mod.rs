@@ -35,7 +35,7 @@ use window::Window;
 
 use crate::{
     Registry,
-    admin::Loss,
+    admin::{Action, Loss},
     census::Census,
     message::Errand,
     state::{Command, Leap, SlotChanges, State},
@@ -75,6 +75,7 @@ enum Lane {
     Audit,
     Recovery,
     Branch,
+    Order,
 }
 
 impl Registry {
@@ -199,6 +200,15 @@ impl Leader {
                 self.terms.resigned(term);
             }
             Errand::Leave(from) if state.may_leave(&from) => drop(self.leaving.insert(from)),
+            // At format 4 the log does not refuse it, so each is judged once the last has been applied. It comes again.
+            Errand::Order(order)
+                if matches!(order.order.action, Action::Recover(_))
+                    && state.record_of(&order.order.hash()).is_none() =>
+            {
+                self.decide(cx, Lane::Order, |_, cx| {
+                    (!cx.state().has_later_recovery(&order.order)).then_some(Command::Order(order))
+                });
+            }
             Errand::Order(order) if state.record_of(&order.order.hash()).is_none() => {
                 cx.propose(&Command::Order(order));
             }

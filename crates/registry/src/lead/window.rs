@@ -127,6 +127,9 @@ impl Window {
             let has_died = node.report.is_some() && silence >= 2 * STALL;
             let refusal = node.live_report(cx.now).and_then(|it| it.refusal.as_ref());
             let has_failed = matches!(refusal, Some(Refusal::Disk(_)));
+            if refusal.is_some_and(Refusal::is_stranger) {
+                return true;
+            }
             if node.slot.state == SlotState::Trial {
                 return silence >= SILENT_FOR || has_failed || (others_wait && is_idle && had_time);
             }

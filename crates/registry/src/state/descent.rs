@@ -1,4 +1,4 @@
-//! From format 4: the branch that each new group begins, its probation, and the key nodes' objections.
+//! The branch that each new group begins, its probation, and the key nodes' objections.
 //!
 //! A registry that starts cold can't know whether its disks went back. Until a majority of key nodes
 //! has stored a block of its new term, it keeps what it was before, and does nothing that a recovery
@@ -12,6 +12,7 @@ use std::{
 use kedge_core::{
     branches::{Branch, Cause, LEAPS, Mark, Version, Weighed},
     format::Format,
+    foundings::Relation,
     ids::NodeId,
     log::Head,
     session::Stamp,
@@ -22,7 +23,7 @@ use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 
 use super::{State, words::Word};
-use crate::admin::Action;
+use crate::admin::{Action, When};
 
 /// Old disks are seldom more changes of sequencer behind.
 const MAX_TERM_ENDS: usize = 256;
@@ -71,7 +72,7 @@ impl Leap {
 impl State {
     /// Until its branch has begun, a group proposes nothing else and confirms nothing.
     pub fn needs_branch(&self, group: Option<u64>) -> bool {
-        self.view.format >= Format::V4 && self.is_open() && self.descent.group != group
+        self.is_open() && self.descent.group != group
     }
 
     /// Whether the format was raised since the last group began.
@@ -95,17 +96,7 @@ impl State {
 
     /// Whether an order must wait for the end of the probation. A majority may need a removal, or a release, first.
     pub fn defers(&self, action: &Action) -> bool {
-        use Action::{AllowRelease, CancelRemoval, Recover, Remove, Restore, Revoke, Withdraw};
-        let is_allowed = matches!(
-            action,
-            Recover(_)
-                | Revoke(_)
-                | Restore(_)
-                | Withdraw(_)
-                | Remove(_)
-                | CancelRemoval
-                | AllowRelease(_)
-        );
+        let is_allowed = action.terms().when <= When::OnProbation;
         self.is_on_probation() && self.is_open() && !is_allowed && !self.names_heirs(action)
     }
 
@@ -165,7 +156,7 @@ impl State {
 
     pub(super) fn note_term_end(&mut self) {
         let (ends, end) = (&mut self.descent.term_ends, (self.head_term, self.head));
-        if self.view.format >= Format::V4 && ends.back() != Some(&end) {
+        if ends.back() != Some(&end) {
             ends.push_back(end);
             ends.drain(..ends.len().saturating_sub(MAX_TERM_ENDS));
         }
@@ -182,25 +173,40 @@ impl State {
 
     /// `None` if the head has moved to a block whose version nobody told.
     pub(super) fn note_version(&mut self, version: Option<u64>) {
-        if self.view.format >= Format::V4 {
-            let least = Version::AtLeast(self.descent.version.least());
-            self.descent.version = version.map_or(least, Version::Exactly);
-        }
+        let least = Version::AtLeast(self.descent.version.least());
+        self.descent.version = version.map_or(least, Version::Exactly);
     }
 
-    /// Whether a node that remembers this has more to say against the registry. Only one that has seen
-    /// format 4 objects, so at an older format the registry has gone back to before the raise.
+    /// Whether a node that remembers this has more to say against the registry.
     pub fn heeds(&self, node: &NodeId, seen: &Mark) -> bool {
+        // † A stranger stops nothing.
+        self.is_news(node, seen) && self.view.relate(node, seen) != Relation::GivenUp
+    }
+
+    fn is_news(&self, node: &NodeId, seen: &Mark) -> bool {
         // † A node's host can make it refuse for other reasons, and that must not stop the rest.
-        let has_forgotten =
-            self.stamp(0).mark().is_behind(seen) || self.view.is_refuted_by(node, seen);
+        let has_forgotten = self.stamp(0).mark().is_behind(seen) || self.view.has_dropped(seen);
         let is_news = self.recovery.is_none() && !self.descent.objections.contains_key(node);
         is_news && has_forgotten
     }
 
+    /// As replicas of release 0.4.0 apply the same log. They know fewer strangers.
+    fn heeds_at_format_4(&self, node: &NodeId, seen: &Mark) -> bool {
+        let is_given_up = self.view.branches.foundings().any(|it| {
+            (it.era > seen.era && it.epoch > seen.epoch)
+                && seen.founding.is_some_and(|own| own < it.weighed.founding)
+                && !it.weighed.heard.contains(node)
+        });
+        self.is_news(node, seen) && (self.stamp(0).mark().is_behind(seen) || !is_given_up)
+    }
+
     /// † One node's memory stops the cluster: the others may all have gone back, or have missed the writes.
     pub(super) fn object(&mut self, node: NodeId, seen: Mark) {
-        if self.heeds(&node, &seen) {
+        let is_heeded = match self.view.format >= Format::V5 {
+            true => self.heeds(&node, &seen),
+            false => self.heeds_at_format_4(&node, &seen),
+        };
+        if is_heeded {
             self.descent.objections.insert(node, seen);
             self.begin_term(None);
             // A replica that has confirmed this epoch knows that it must not answer.

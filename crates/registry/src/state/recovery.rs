@@ -33,8 +33,8 @@ pub(crate) struct Recovery {
     pub own_stamp: Stamp,
     /// Names the view that the present one was made from.
     pub adopted: Option<ViewSeal>,
-    /// Revoked while it runs. A view of format 1 keeps no trace of that, so adopting one would undo it.
-    pub revoked_cas: Vec<Hash>,
+    /// Only format 1 had any. It keeps its place in stored states.
+    revoked_cas: Vec<Hash>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -125,7 +125,7 @@ impl State {
     /// Whether a recovery that goes on from this block can keep the carried ones after it.
     pub fn carries_on(&self, header: &Header) -> bool {
         let hash = header.head().hash;
-        self.view.format >= Format::V4 && self.carried.iter().any(|it| it.parent == hash)
+        self.carried.iter().any(|it| it.parent == hash)
     }
 
     /// Whether it has no slot, and could get one.
@@ -136,29 +136,50 @@ impl State {
     /// No process is told during a recovery that it has lost its slot for good. So one that is revoked and restored
     /// meanwhile still runs, and must get its slot again.
     pub(super) fn forget_departures(&mut self) {
-        if self.recovery.is_some() && self.view.format >= Format::V4 {
+        if self.recovery.is_some() {
             self.departed.retain(|it| it.1 != Refusal::Revoked);
         }
     }
 
-    /// † Replicas hold orders until a group forms, so a flag that the admins have since left out could come last.
-    /// An order that was made in sight of the other recovery is the later, whatever its clock.
+    /// † Whether it accepts a loss, and a recovery has begun that its signers had not seen. Replicas hold
+    /// orders until a group forms, so a flag that the admins have since left out could come last.
     pub fn has_later_recovery(&self, order: &Order) -> bool {
+        let Action::Recover(terms) = &order.action else {
+            return false;
+        };
+        let is_unseen = |it: &Recovery| {
+            (self.record_of(&it.order.order.hash())).is_some_and(|it| it.number > order.after)
+        };
+        // An adoption raises the era too, by recoveries that ended before the one under way began.
+        let era = (self.recovery.as_ref()).map_or(self.view.era, |it| it.own_view.era);
+        let has_one_ended = order.era < era && terms.known.era != era;
+        terms.accept_loss && (has_one_ended || self.recovery.as_ref().is_some_and(is_unseen))
+    }
+
+    /// Whether the log refuses a recovery. At format 4 only the leader and the desk go by [`Self::has_later_recovery`].
+    pub(super) fn is_overtaken(&self, order: &Order) -> bool {
+        match self.view.format >= Format::V5 {
+            true => self.has_later_recovery(order),
+            false => self.has_later_recovery_by_clocks(order),
+        }
+    }
+
+    /// As replicas of release 0.4.0 apply the same log.
+    fn has_later_recovery_by_clocks(&self, order: &Order) -> bool {
         let is_before = |order: &Order, at_ms| matches!(&order.action, Action::Recover(it) if it.clock_ms < at_ms);
         let is_under_way = |other: &Order| {
             matches!(&other.action, Action::Recover(it) if is_before(order, it.clock_ms))
                 && (self.record_of(&other.hash())).is_some_and(|it| it.number > order.after)
         };
-        let has_ended = |it: &Branch| it.era > order.era && is_before(order, it.weighed.ordered_ms);
-        // Clocks may be wrong, so a plain order always takes over. At worst it waits.
+        let has_ended = |it: &Branch| it.era > order.era && is_before(order, it.weighed.founding);
         let may_lose = matches!(&order.action, Action::Recover(it) if it.accept_loss);
         (self.recovery.as_ref()).is_some_and(|it| may_lose && is_under_way(&it.order.order))
             || self.view.branches.0.iter().any(has_ended)
     }
 
     pub(super) fn begin_recovery(&mut self, order: SignedOrder, accept_loss: bool) {
-        let (own_view, own_stamp, revoked_cas) = match self.recovery.take() {
-            Some(earlier) => (earlier.own_view, earlier.own_stamp, earlier.revoked_cas),
+        let (own_view, own_stamp) = match self.recovery.take() {
+            Some(earlier) => (earlier.own_view, earlier.own_stamp),
             None => {
                 // † No key node has borne out what came after, and its admins may be former ones.
                 let proven = self.descent.proven.take();
@@ -168,7 +189,7 @@ impl State {
                     let ends = left_out.skip(1).map(|it| it.after);
                     self.descent.unproven_ends = ends.chain([self.stamp(0).mark()]).collect();
                 }
-                (view, stamp, Vec::new())
+                (view, stamp)
             }
         };
         self.recovery = Some(Recovery {
@@ -177,7 +198,7 @@ impl State {
             own_view,
             own_stamp,
             adopted: None,
-            revoked_cas,
+            revoked_cas: Vec::new(),
         });
         self.begin_term(None);
         // A replica that has confirmed this epoch knows that it must not answer.
@@ -191,20 +212,8 @@ impl State {
         };
         recovery.adopted = Some(adoption.source);
         let mut view = adoption.view;
-        for &ca in &recovery.revoked_cas {
-            Arc::make_mut(&mut view.policy).apply(PolicyChange::RemoveClientCa(ca));
-        }
         let own_view = recovery.own_view.clone();
-        let mut newest = if view.format >= Format::V4 {
-            self.weigh_words(&mut view, &own_view)
-        } else {
-            view.keep_revocations(&self.view);
-            self.said_meanwhile.clone()
-        };
-        // A registry that has lost its state may have lost its format too.
-        if self.blank && self.view.format == Format::V1 && view.format > Format::V1 {
-            newest.extend(self.view.policy.revocations_of_format_1());
-        }
+        let newest = self.weigh_words(&mut view, &own_view);
         let is_banned_leaver = |it: &(&Seat, &Arc<Slot>)| it.1.leaving && view.is_banned(it.1);
         let leavers = Vec::from_iter(view.slots.iter().filter(is_banned_leaver).map(|it| *it.0));
         // † Cluster time stands still meanwhile, so by their times alone these could seem older.
@@ -214,15 +223,13 @@ impl State {
         view.era = view.era.max(self.view.era);
         view.epoch = view.epoch.max(self.view.epoch);
         // † That ends each proposal to restore, which the registry may have forgotten to be withdrawn.
-        if view.format >= Format::V4 {
-            view.epoch += LEAPS.start;
-        }
+        view.epoch += LEAPS.start;
         self.view = Arc::new(view);
         // A process that a lost history replaced may be the one that runs.
         self.departed.clear();
         // As at the restoration itself, which knew another view.
         for seat in leavers {
-            if self.view.format >= Format::V4 && !self.view.is_banned(&self.view.slots[&seat]) {
+            if !self.view.is_banned(&self.view.slots[&seat]) {
                 self.edit(seat, |slot| slot.leaving = false);
             }
         }
@@ -282,16 +289,23 @@ impl State {
         };
         self.settle_descent(version);
         let after = Mark {
-            era: branch.source.0,
-            epoch: branch.source.1,
             term: self.head_term,
             head: self.head,
-            began_ms: None,
+            ..Mark::of_epoch(branch.source.0, branch.source.1)
         };
         self.branch(after, branch.leap, branch.cause);
-        if let Some(new) = Arc::make_mut(&mut self.view).branches.0.last_mut() {
+        let view = Arc::make_mut(&mut self.view);
+        if let Some(new) = view.branches.0.last_mut() {
             new.first_version = (u64::from(new.era) << ERA_SHIFT) + branch.skipped_versions;
             new.weighed = branch.weighed;
+        }
+        if view.format >= Format::V5 {
+            // † That ends every `admin set` that the founding went on without.
+            Arc::make_mut(&mut view.policy).custody.edit().founding = view.founding();
+            // The epochs of the recovery itself belong to no branch.
+            if view.policy_epoch > after.epoch {
+                view.policy_epoch = view.epoch;
+            }
         }
     }
 }

@@ -67,8 +67,10 @@ impl State {
             // † One admin leaves as much as he takes, or nobody could ever revoke again.
             own <= list.reserve() || free.is_some_and(|free| is_threshold || own <= free)
         };
+        // Heirs whom the registry has forgotten have no share of their own.
+        let is_by_heirs = admins.is_empty() && free.is_some_and(|it| it >= capacity / 2);
         require(
-            admins.iter().any(may_add),
+            is_by_heirs || admins.iter().any(may_add),
             format!(
                 "this key has had its share of the {capacity} such revocations that are kept: have another admin revoke this, or the admins restore or prune some"
             ),

@@ -1,10 +1,9 @@
-//! From format 4: which revocations and restorations a recovery takes from outside the history that it adopts.
+//! Which revocations and restorations a recovery takes from outside the history that it adopts.
 
 use std::sync::Arc;
 
 use kedge_core::{
     branches::are_near,
-    format::Format,
     ids::PublicKey,
     policy::{PolicyChange, Subject},
     view::{Change, View},
@@ -49,7 +48,7 @@ impl State {
         signers: &[PublicKey],
         needs_one_admin: bool,
     ) {
-        if self.view.format >= Format::V4 && self.said_meanwhile.len() > known {
+        if self.said_meanwhile.len() > known {
             self.descent.words.push(Word {
                 order: None,
                 epoch: self.view.epoch,

@@ -1,11 +1,6 @@
 //! Every order stays, though the registry's state holds only the newest.
 
-use kedge_core::{
-    crypto::Cipher,
-    policy::Expiry,
-    trust::{AdminSet, Succession},
-    wire,
-};
+use kedge_core::{crypto::Cipher, policy::Expiry, trust::Succession, wire};
 use kedge_registry::admin::*;
 
 use crate::{orders::create, world::World};
@@ -93,15 +88,7 @@ fn an_admin_who_has_the_key_cannot_rewrite_a_volume() {
 fn a_change_of_admins_names_all_who_signed_it() {
     let mut world = with_app();
     let old = world.keys.admins.clone();
-    let admins = AdminSet {
-        generation: world
-            .view()
-            .policy
-            .admins
-            .next_generation(world.view().format),
-        keys: vec![old[0].public()],
-        threshold: 1,
-    };
+    let admins = world.view().next_admins(vec![old[0].public()], 1);
     let signatures = world.keys.sign(admins.clone(), &old).signatures;
     let order = world.draft(Action::ReplaceAdmins(Succession { admins, signatures }));
     world.submit(&world.keys.sign(order, &old[..1]), 3);

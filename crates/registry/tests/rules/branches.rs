@@ -17,6 +17,7 @@ use kedge_registry::admin::*;
 use kedge_testkit::keys::key;
 
 use crate::{
+    foundings::{keep, waits_for_a_name},
     losses::send_to_carry,
     orders::{create, replace_admins},
     recovery::{accept_named_loss, await_done, disks, highest_tip, restart_from, stays_pending},
@@ -26,7 +27,7 @@ use crate::{
 
 /// Every disk, at a moment when all nodes have applied the head.
 pub struct Snapshot {
-    registry: Vec<Vec<u8>>,
+    pub registry: Vec<Vec<u8>>,
     nodes: Vec<(Option<SignedView>, Option<Header>)>,
 }
 
@@ -61,13 +62,14 @@ pub fn go_back(world: &mut World, to: &Snapshot, nodes: std::ops::Range<usize>) 
     for number in nodes {
         let node = &mut world.nodes[number];
         (node.view, node.tip) = to.nodes[number].clone();
+        node.applied = node.tip.as_ref().map(Header::head);
         world.reboot(number);
     }
     restart_from(world, to.registry.clone());
 }
 
 /// From version 10, node 2 has seen the log go to `first`. The rest went back, and then to `second`.
-fn forked(first: u64, second: u64) -> (World, [Header; 2]) {
+pub fn forked(first: u64, second: u64) -> (World, [Header; 2]) {
     let mut world = with_app(3);
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
@@ -80,7 +82,7 @@ fn forked(first: u64, second: u64) -> (World, [Header; 2]) {
 }
 
 /// A running node, unlike one that boots, remembers the head.
-fn bring_back(world: &mut World, node: usize) {
+pub fn bring_back(world: &mut World, node: usize) {
     world.nodes[node].is_up = true;
     world.until(5000, |it| !it.status().objectors.is_empty());
 }
@@ -176,7 +178,7 @@ fn of_two_histories_with_writes_the_loss_begins_where_they_part() {
         bring_back(&mut world, 2);
         let order = world.recovery(|_| {});
         stays_pending(&mut world, &order, "find out who restored");
-        let loss = accept_named_loss(&mut world);
+        let loss = keep(&mut world, 0).unwrap();
         assert_eq!((loss.version, loss.keeps), (10, tip.head()));
     }
 }
@@ -248,22 +250,21 @@ fn a_former_admins_orders_do_not_outlast_a_recovery() {
     }
 }
 
-/// A known issue: see docs/recovery.md. Their `admin set` could as well be one that was given up.
 #[test]
-#[should_panic(expected = "the new admins can't revoke")]
-fn known_issue_new_admins_cannot_revoke_on_a_registry_that_has_forgotten_them() {
-    let mut world = with_app(3);
-    write_up_to(&mut world, 10);
-    let old = snapshot(&world);
-    replace_admins(&mut world);
-    write_up_to(&mut world, 20);
-    go_back(&mut world, &old, 0..0);
-    let order = world.draft(Action::Revoke(instance("thief")));
-    let answer = world.submit(&world.keys.endorse(order), 5);
-    assert!(
-        matches!(answer, Answer::Done { .. }),
-        "the new admins can't revoke"
-    );
+fn new_admins_revoke_on_a_registry_that_has_forgotten_them() {
+    for nodes_go_back in [0, 3] {
+        let mut world = with_app(3);
+        write_up_to(&mut world, 10);
+        let old = snapshot(&world);
+        replace_admins(&mut world);
+        write_up_to(&mut world, 20);
+        go_back(&mut world, &old, 0..nodes_go_back);
+        world.must(Action::Revoke(instance("thief")));
+        (0..3).for_each(|node| drop(world.reboot(node)));
+        let order = world.recovery(|_| {});
+        await_done(&mut world, &order);
+        assert!(!admits(&world, "thief"));
+    }
 }
 
 #[test]
@@ -331,7 +332,7 @@ fn a_revocation_counts_although_the_registry_has_an_earlier_one_of_that_probatio
 }
 
 /// Node 2 has seen `order`, and no write. The rest went back to before it, and then wrote up to `version`.
-fn parted_by(order: impl FnOnce(&mut World), version: u64) -> World {
+pub fn parted_by(order: impl FnOnce(&mut World), version: u64) -> World {
     let mut world = with_app(3);
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
@@ -369,9 +370,10 @@ fn a_history_that_shows_only_after_the_adoption_is_not_dropped_unasked() {
 }
 
 #[test]
-fn of_two_histories_that_of_the_newer_admins_goes_on() {
+fn a_history_with_newer_admins_goes_on_only_by_name() {
     let mut world = parted_by(replace_admins, 20);
-    assert_eq!(accept_named_loss(&mut world).version, 10);
+    waits_for_a_name(&mut world);
+    assert_eq!(keep(&mut world, 2).unwrap().version, 10);
     assert_eq!(
         world.view().policy.admins.keys,
         [world.keys.admins[0].public()]
@@ -401,7 +403,8 @@ fn a_higher_era_of_another_history_does_not_win_unasked() {
     bring_back(&mut world, 2);
     let order = world.recovery(|_| {});
     stays_pending(&mut world, &order, "more than one history");
-    let loss = accept_named_loss(&mut world);
+    waits_for_a_name(&mut world);
+    let loss = keep(&mut world, 0).unwrap();
     assert_eq!((loss.version, loss.keeps), (10, tip.head()));
 }
 
@@ -488,8 +491,7 @@ fn a_dropped_historys_revoked_client_stays_out_though_another_was_restored_later
     world.must(Action::Revoke(instance("web")));
     world.must(Action::Restore(instance("web")));
     bring_back(&mut world, 2);
-    let order = world.recovery(|it| it.accept_loss = true);
-    await_done(&mut world, &order);
+    keep(&mut world, 0);
     assert!(
         !admits(&world, "thief"),
         "the dropped history's revocation is lost"
@@ -531,24 +533,33 @@ fn of_recoveries_that_hear_nothing_of_each_other_the_later_has_the_higher_versio
     }
 }
 
-/// A known issue: see docs/recovery.md. Nobody who answers knows how many eras are in use.
 #[test]
-#[should_panic(expected = "versions fall")]
-fn known_issue_a_recovery_that_hears_nothing_of_the_last_two_has_lower_versions() {
-    let mut world = with_app(3);
-    write_up_to(&mut world, 10);
-    let old = snapshot(&world);
-    let [_, last] = [(); 2].map(|()| accept_loss(&mut world));
-    go_back(&mut world, &old, 0..3);
-    assert!(accept_loss(&mut world) > last, "versions fall");
+fn a_recovery_that_hears_nothing_of_the_last_two_has_higher_versions_by_the_admins_logbook() {
+    for accepts_loss in [false, true] {
+        let mut world = with_app(3);
+        write_up_to(&mut world, 10);
+        let old = snapshot(&world);
+        let [_, last] = [(); 2].map(|()| accept_loss(&mut world));
+        let known = Highest::of(&world.view());
+        go_back(&mut world, &old, 0..3);
+        let order = world.recovery(|it| (it.accept_loss, it.known) = (accepts_loss, known));
+        await_done(&mut world, &order);
+        assert!(world.view().first_version() > last, "versions fall");
+    }
 }
 
 #[test]
-fn a_node_that_a_dropped_historys_guard_keeps_shut_is_not_waited_for() {
+fn a_node_of_rival_admins_holds_a_recovery_up_until_it_is_stopped() {
     let mut world = rival_admins(1);
-    world.script(2..3, |it| it.opens = false);
     bring_back(&mut world, 2);
-    assert_eq!(accept_named_loss(&mut world).version, 10);
+    let kept = world.nodes[0].id();
+    let order = world.recovery(|it| (it.accept_loss, it.keep) = (true, Some(kept)));
+    stays_pending(&mut world, &order, "other admins");
+    world.stop_nodes([2]);
+    accept_named_loss(&mut world);
+    world.reboot(2);
+    world.run(5000);
+    assert!(world.status().objectors.is_empty());
 }
 
 /// Node 2 has written under one `admin set`, and the others have since made so many that never heard of it.
@@ -562,8 +573,8 @@ fn rival_admins(sets: usize) -> World {
     go_back(&mut world, &old, 0..2);
     write_up_to(&mut world, 20);
     for _ in 0..sets {
-        let mut admins = world.view().policy.admins.clone();
-        admins.generation = admins.next_generation(Format::V4);
+        let present = world.view().policy.admins.clone();
+        let admins = world.view().next_admins(present.keys, present.threshold);
         let signatures = (world.keys.sign(admins.clone(), &world.keys.admins)).signatures;
         let succession = Succession { signatures, admins };
         world.must(Action::ReplaceAdmins(succession.clone()));
@@ -574,57 +585,37 @@ fn rival_admins(sets: usize) -> World {
 }
 
 #[test]
-fn no_recovery_goes_on_from_a_disk_whose_keys_it_gives_up() {
-    let mut world = rival_admins(2);
-    world.stop_nodes(0..2);
-    bring_back(&mut world, 2);
-    let order = world.recovery(|_| {});
-    stays_pending(&mut world, &order, "--accept-loss");
-    let order = world.recovery(|it| it.accept_loss = true);
-    stays_pending(&mut world, &order, "another history's `admin set`");
-    world.reboot(0);
-    accept_named_loss(&mut world);
-}
+fn the_only_disk_of_rival_admins_is_used_once_the_replicas_are_empty() {
+    for was_given_up in [false, true] {
+        let mut world = rival_admins(2);
+        if was_given_up {
+            accept_loss(&mut world);
+        }
+        world.stop_nodes(0..2);
+        world.reboot(2);
+        let kept = world.nodes[2].id();
+        let order = world.recovery(|it| (it.accept_loss, it.keep) = (true, Some(kept)));
+        stays_pending(&mut world, &order, "the registry has other admins");
 
-/// Only the third node answers, and the admins of both histories sign.
-fn goes_on_with_the_only_disk(was_given_up: bool) {
-    let mut world = rival_admins(2);
-    if was_given_up {
-        accept_loss(&mut world);
+        restart_from(&mut world, vec![Vec::new(); 5]);
+        let theirs = world.nodes[2].view.clone().unwrap().view;
+        world.keys.admins = vec![key("heir", 0)];
+        world.keys.successions = theirs.policy.successions.clone();
+        let order = world.recovery(|it| (it.accept_empty, it.accept_loss) = (true, true));
+        await_done(&mut world, &order);
+        assert_eq!(world.view().policy.admins, theirs.policy.admins);
+        assert_eq!(Some(world.stamp().head), world.nodes[2].applied);
     }
-    world.stop_nodes(0..2);
-    world.keys.admins.push(key("heir", 0));
-    let order = world.recovery(|it| it.accept_loss = true);
-    world.submit(&order, 3);
-    world.reboot(2);
-    let answer = world.submit(&order, 40);
-    assert!(
-        !matches!(&answer, Answer::Pending(why) if why.contains("another history's `admin set`")),
-        "it neither ends nor names a loss"
-    );
-}
-
-/// A known issue: see docs/recovery.md.
-#[test]
-#[should_panic(expected = "it neither ends nor names a loss")]
-fn known_issue_a_recovery_waits_for_a_disk_of_the_history_with_the_newer_admins() {
-    goes_on_with_the_only_disk(false);
-}
-
-/// A known issue: see docs/recovery.md.
-#[test]
-#[should_panic(expected = "it neither ends nor names a loss")]
-fn known_issue_no_way_leads_back_to_a_given_up_admin_set_after_another() {
-    goes_on_with_the_only_disk(true);
 }
 
 #[test]
 fn one_node_stops_a_registry_that_went_back_to_before_the_raise() {
-    let mut world = World::at_format(5, Format::V3).with_members(3);
+    let mut world = World::at_format(5, Format::V4).with_members(3);
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
-    world.must(Action::RaiseFormat(Format::V4));
+    world.must(Action::RaiseFormat(Format::V5));
     write_up_to(&mut world, 20);
+    let tip = highest_tip(&world);
     go_back(&mut world, &old, 0..2);
     write_up_to(&mut world, 10);
     world.nodes[2].is_up = true;
@@ -635,15 +626,14 @@ fn one_node_stops_a_registry_that_went_back_to_before_the_raise() {
     let heard = &world.nodes[0].boot.heard;
     assert!(heard.iter().any(|it| matches!(it, ToNode::Disputed)));
 
-    let order = world.recovery(|it| it.accept_loss = true);
-    await_done(&mut world, &order);
-    assert_eq!(world.view().format, Format::V4);
-    assert_eq!(world.stamp().head, highest_tip(&world).head());
+    assert_eq!(keep(&mut world, 2), None);
+    assert_eq!(world.view().format, Format::V5);
+    assert_eq!(world.stamp().head, tip.head());
 }
 
 #[test]
 fn old_disks_do_not_bring_back_the_leave_to_lose() {
-    for format in [Format::V3, Format::V4] {
+    for format in [Format::V4, Format::V5] {
         let mut world = World::at_format(5, format).with_members(3);
         write_up_to(&mut world, 10);
         world.stop_nodes(0..3);
@@ -914,10 +904,7 @@ fn meets_a_loss(is_later: bool, clocks_ms: i64) -> World {
         go_back(&mut world, &old, if accepts_loss { 0..2 } else { 0..3 });
         write_up_to(&mut world, 20);
         if accepts_loss {
-            // The admin's clock alone must not make later writes seem earlier.
-            let order = world
-                .recovery(|it| (it.accept_loss, it.clock_ms) = (true, it.clock_ms + 3_600_000));
-            await_done(&mut world, &order);
+            accept_loss(&mut world);
             recovered = Some(snapshot(&world));
         }
     }
@@ -928,25 +915,21 @@ fn meets_a_loss(is_later: bool, clocks_ms: i64) -> World {
 }
 
 #[test]
-fn a_loss_covers_a_silent_nodes_unknown_branch_only_if_that_began_before_it() {
-    for is_later in [false, true] {
-        let objectors = meets_a_loss(is_later, 0).status().objectors;
-        assert_eq!(objectors.len(), usize::from(is_later));
+fn a_silent_nodes_unknown_branch_stops_nothing_and_stays_on_its_disk_whatever_the_clocks_say() {
+    for (is_later, clocks_ms) in [
+        (false, 0),
+        (false, 3_600_000),
+        (true, 0),
+        (true, -3_600_000),
+    ] {
+        let world = meets_a_loss(is_later, clocks_ms);
+        assert!(world.status().objectors.is_empty());
+        assert!(world.nodes[2].boot.is_rolled_back);
     }
 }
 
-/// A known issue: see docs/recovery.md. Nothing but the hosts' clocks dates a cold start.
 #[test]
-#[should_panic(expected = "later writes are given up")]
-fn known_issue_a_loss_covers_later_writes_of_its_silent_nodes_if_every_replicas_clock_was_behind() {
-    let objectors = meets_a_loss(true, -3_600_000).status().objectors;
-    assert!(!objectors.is_empty(), "later writes are given up");
-}
-
-/// A known issue: see docs/recovery.md. It can follow only a higher era than its own.
-#[test]
-#[should_panic(expected = "a node that was given up stops the cluster")]
-fn known_issue_a_node_of_an_unheard_loss_stops_the_cluster() {
+fn a_node_of_an_earlier_founding_that_was_never_heard_of_stops_nothing() {
     let mut world = with_app(3);
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
@@ -965,7 +948,7 @@ fn known_issue_a_node_of_an_unheard_loss_stops_the_cluster() {
 }
 
 /// With the admin's clock an hour behind at the second of two recoveries, and the replicas' by so much.
-fn outranks_an_absent_slot(replicas_behind_ms: i64, nodes_go_back: bool) {
+fn outranks_an_absent_slot(replicas_behind_ms: i64, nodes_go_back: bool, is_noted: bool) {
     let mut world = with_app(3);
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
@@ -973,6 +956,7 @@ fn outranks_an_absent_slot(replicas_behind_ms: i64, nodes_go_back: bool) {
     await_done(&mut world, &order);
     write_up_to(&mut world, 5);
     let absent = disks(&world)[4].clone();
+    let known = Some(Highest::of(&world.view())).filter(|_| is_noted);
     world.run(10_000);
     (world.replicas.iter_mut()).for_each(|it| it.shift.1 = -replicas_behind_ms);
     match nodes_go_back {
@@ -984,7 +968,10 @@ fn outranks_an_absent_slot(replicas_behind_ms: i64, nodes_go_back: bool) {
     }
     world.kill_replica(4);
     world.run(3000);
-    let order = world.recovery(|it| (it.dead, it.clock_ms) = (vec![4], it.clock_ms - 3_600_000));
+    let order = world.recovery(|it| {
+        (it.dead, it.clock_ms) = (vec![4], it.clock_ms - 3_600_000);
+        it.known = known.unwrap_or_default();
+    });
     await_done(&mut world, &order);
     write_up_to(&mut world, 7);
 
@@ -997,19 +984,24 @@ fn outranks_an_absent_slot(replicas_behind_ms: i64, nodes_go_back: bool) {
 
 #[test]
 fn an_admins_slow_clock_does_not_let_an_absent_slots_disk_win_a_cold_start() {
-    outranks_an_absent_slot(0, true);
+    outranks_an_absent_slot(0, true, false);
 }
 
 #[test]
 fn a_recovery_under_slow_clocks_outranks_one_that_the_key_nodes_know_of() {
-    outranks_an_absent_slot(3_600_000, false);
+    outranks_an_absent_slot(3_600_000, false, false);
 }
 
-/// A known issue: see docs/recovery.md. Nobody who answers knows of that number.
+/// A known issue: see docs/recovery.md. Neither a signer nor a server that answers knows of that number.
 #[test]
 #[should_panic(expected = "the absent slot's disk has won")]
 fn known_issue_an_absent_slots_disk_outranks_a_recovery_under_slow_clocks_that_never_heard_of_it() {
-    outranks_an_absent_slot(3_600_000, true);
+    outranks_an_absent_slot(3_600_000, true, false);
+}
+
+#[test]
+fn a_recovery_under_slow_clocks_outranks_one_that_only_the_admins_know_of() {
+    outranks_an_absent_slot(3_600_000, true, true);
 }
 
 #[test]
@@ -1048,17 +1040,15 @@ fn a_recovery_that_old_disks_bring_back_repeats_no_versions() {
     assert!(second > first);
 }
 
-/// A known issue: see docs/recovery.md. Only clocks say that their branch is not the later one.
 #[test]
-#[should_panic(expected = "the given-up history has won")]
-fn known_issue_most_nodes_outvote_the_loss_that_gave_them_up_if_they_return_during_a_recovery() {
+fn most_nodes_do_not_outvote_the_loss_that_gave_them_up() {
     let mut world = with_app(3);
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     restart_from(&mut world, old.registry.clone());
     write_up_to(&mut world, 20);
     go_back(&mut world, &old, 0..1);
-    accept_named_loss(&mut world);
+    accept_loss(&mut world);
     let first = world.view().first_version();
     let loss = world.view().branches.last().cloned().unwrap();
     world.must(Action::Remove(vec![

@@ -46,52 +46,62 @@ fn given_up_on_a_branch(restarts: bool) -> (World, Line) {
     (world, given_up)
 }
 
-/// A known issue: see docs/recovery.md. To the registry they are admins whom it may have forgotten.
 #[test]
-#[should_panic(expected = "given-up admins have recovered the cluster")]
-fn known_issue_an_admin_set_that_was_given_up_still_orders_a_recovery() {
-    let (mut world, given_up) = with_given_up_admins();
-    sign_as(&mut world, given_up);
-    let order = world.recovery(|it| it.accept_loss = true);
-    let is_done = matches!(world.submit(&order, 40), Answer::Done { .. });
-    assert!(!is_done, "given-up admins have recovered the cluster");
-}
-
-/// Their node first returns during their own recovery, with so many others running.
-fn given_up_admins_return(restarts: bool, others: usize) {
-    let (mut world, given_up) = given_up_on_a_branch(restarts);
-    sign_as(&mut world, given_up);
-    world.stop_nodes(0..2);
-    let order = world.recovery(|it| it.accept_loss = true);
-    world.submit(&order, 3);
-    (2 - others..3).for_each(|node| drop(world.reboot(node)));
-    let mut answer = world.submit(&order, 40);
-    if let Answer::WouldLose(loss) = answer {
-        let order = world.recovery(|it| (it.accept_loss, it.told) = (true, Some(loss)));
-        answer = world.submit(&order, 40);
+fn an_admin_set_that_was_given_up_orders_no_recovery_and_names_no_heirs_who_could() {
+    for names_heirs in [false, true] {
+        let (mut world, (keys, mut line)) = with_given_up_admins();
+        if names_heirs {
+            let mut admins = line[0].admins.clone();
+            (admins.generation, admins.founding) = (admins.generation + 1, u64::MAX);
+            let signatures = world.keys.sign(admins.clone(), &keys).signatures;
+            line.push(Succession { signatures, admins });
+        }
+        let order = world.recovery(|it| it.accept_loss = true).statement;
+        assert!(is_refused(&mut world, order, (keys, line)));
     }
-    let is_out = world.view().policy.successions.is_empty();
-    assert!(is_out, "given-up admins are in office: {answer:?}");
 }
 
-/// A known issue: see docs/recovery.md. That is also how a state that was set aside is put back.
-#[test]
-#[should_panic(expected = "given-up admins are in office")]
-fn known_issue_given_up_admins_return_to_office_if_their_node_answers_alone() {
-    given_up_admins_return(false, 0);
+/// An admin in office passes it on, since the others get no session.
+fn is_refused(world: &mut World, order: Order, signers: Line) -> bool {
+    let present = sign_as(world, signers);
+    let order = world.keys.endorse(order);
+    assert!(order.verify(&world.keys.trust).is_ok());
+    assert!(matches!(world.call(Call::Status), Answer::Refused(_)));
+    sign_as(world, present);
+    matches!(world.submit(&order, 5), Answer::Refused(why) if why.contains("have more sign"))
 }
 
-/// A known issue: see docs/recovery.md. The loss could as well be a former admin's, on old copies.
 #[test]
-#[should_panic(expected = "given-up admins are in office")]
-fn known_issue_a_given_up_history_wins_by_its_admins_if_its_node_returns_during_a_recovery() {
-    given_up_admins_return(true, 2);
+fn given_up_admins_do_not_recover_an_empty_registry_beside_a_node_of_the_founding() {
+    for restarts in [false, true] {
+        let (mut world, given_up) = given_up_on_a_branch(restarts);
+        let present = sign_as(&mut world, given_up);
+        restart_from(&mut world, vec![Vec::new(); 5]);
+        (0..3).for_each(|node| drop(world.reboot(node)));
+        let order = world.recovery(|it| (it.accept_empty, it.accept_loss) = (true, true));
+        stays_pending(&mut world, &order, "other admins");
+        sign_as(&mut world, present);
+        accept_loss(&mut world);
+        assert!(world.view().policy.successions.is_empty());
+    }
 }
 
-/// A known issue: see docs/recovery.md. A moment earlier, that node would have set its state aside.
 #[test]
-#[should_panic(expected = "it takes that node for a second history")]
-fn known_issue_a_given_up_node_that_returns_during_a_recovery_needs_another_accepted_loss() {
+fn a_given_up_node_that_answers_alone_brings_back_neither_its_history_nor_its_admins() {
+    let (mut world, _) = with_given_up_admins();
+    world.stop_nodes(0..2);
+    world.reboot(2);
+    let order = world.recovery(|it| it.accept_loss = true);
+    let answer = world.submit(&order, 40);
+    assert!(
+        matches!(&answer, Answer::Pending(why) if why.contains("was given up")),
+        "{answer:?}"
+    );
+    assert!(world.view().policy.successions.is_empty());
+}
+
+#[test]
+fn a_given_up_node_that_returns_during_a_recovery_needs_no_accepted_loss() {
     let (mut world, _) = given_up_on_a_branch(true);
     world.stop_nodes(0..2);
     let order = world.recovery(|_| {});
@@ -107,11 +117,15 @@ fn known_issue_a_given_up_node_that_returns_during_a_recovery_needs_another_acce
 fn it_neither_revokes_nor_restores_on_a_registry_that_has_restarted() {
     let (mut world, given_up) = with_given_up_admins();
     world.must(Action::Revoke(instance("thief")));
-    sign_as(&mut world, given_up);
     let same = disks(&world);
     restart_from(&mut world, same);
-    world.must_refuse(Action::Revoke(instance("web")), "have more sign");
-    world.must_refuse(Action::Restore(instance("thief")), "have more sign");
+    for action in [
+        Action::Revoke(instance("web")),
+        Action::Restore(instance("thief")),
+    ] {
+        let order = world.draft(action);
+        assert!(is_refused(&mut world, order, given_up.clone()));
+    }
 }
 
 #[test]
@@ -125,10 +139,8 @@ fn forgotten_admins_restore_nothing_before_their_recovery() {
     world.must_refuse(Action::Restore(instance("thief")), "have more sign");
 }
 
-/// A known issue: see docs/recovery.md. A node that joined under them may have the only copy of the data.
 #[test]
-#[should_panic(expected = "given-up admins have added a node")]
-fn known_issue_an_admin_set_that_was_given_up_still_certifies_nodes() {
+fn an_admin_set_that_was_given_up_certifies_no_node() {
     let (mut world, given_up) = with_given_up_admins();
     sign_as(&mut world, given_up);
     let node = world.add_node();
@@ -177,6 +189,9 @@ fn recovers_with_no_trace_of_its_admins(losses: usize) {
     let order = world.recovery(|it| it.accept_loss = true);
     let is_done = matches!(world.submit(&order, 40), Answer::Done { .. });
     assert!(is_done, "the true admins can't recover");
+    let view = world.view();
+    assert_eq!(view.policy.successions, world.keys.successions);
+    assert_eq!(view.policy.custody.guards.last(), view.guard().as_ref());
 }
 
 #[test]
@@ -201,8 +216,12 @@ fn forgotten_admins_do_not_give_themselves_up() {
 fn an_admin_set_that_was_repeated_after_the_loss_recovers_by_the_nodes_word() {
     let (mut world, given_up) = with_given_up_admins();
     let old = disks(&world);
-    world.must(Action::ReplaceAdmins(given_up.1[0].clone()));
-    let first = sign_as(&mut world, given_up);
+    world.must_refuse(
+        Action::ReplaceAdmins(given_up.1[0].clone()),
+        "make it again",
+    );
+    let first = (world.keys.admins.clone(), Vec::new());
+    replace_admins(&mut world);
     write_up_to(&mut world, 7);
     let admins = world.view().policy.admins.clone();
     restart_from(&mut world, old);

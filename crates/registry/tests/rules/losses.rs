@@ -6,7 +6,6 @@ use kedge_core::{
     log::{Head, Header},
     session::ToRegistry,
 };
-use kedge_registry::admin::*;
 
 use crate::{
     recovery::{
@@ -54,22 +53,14 @@ fn about_to_write(format: Format) -> (World, Header) {
 }
 
 #[test]
-fn a_carried_write_is_kept_or_below_format_4_its_loss_is_shown() {
-    for format in [Format::V3, Format::V4] {
-        let (mut world, base) = about_to_write(format);
-        let write = carry_a_write(&mut world, &base);
-        // These three have stored it, and are gone before the anchor is sent.
-        world.stop_nodes(2..5);
-        let order = world.recovery(|it| it.accept_loss = true);
-        let answer = world.submit(&order, 40);
-        match format {
-            Format::V3 => assert!(matches!(answer, Answer::WouldLose(_)), "{answer:?}"),
-            _ => assert_eq!(
-                (world.view().era > 0, world.stamp().head),
-                (true, write.head())
-            ),
-        }
-    }
+fn a_carried_write_is_kept() {
+    let (mut world, base) = about_to_write(Format::NEWEST);
+    let write = carry_a_write(&mut world, &base);
+    // These three have stored it, and are gone before the anchor is sent.
+    world.stop_nodes(2..5);
+    let order = world.recovery(|it| it.accept_loss = true);
+    await_done(&mut world, &order);
+    assert_eq!(world.stamp().head, write.head());
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod branches;
 mod confirms;
 mod custody;
 mod formats;
+mod foundings;
 mod given_up;
 mod joining;
 mod losses;

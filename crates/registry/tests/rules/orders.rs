@@ -1,10 +1,4 @@
-use kedge_core::{
-    attest::Role,
-    crypto::SigningKey,
-    ids::*,
-    policy::Quota,
-    trust::{AdminSet, Succession},
-};
+use kedge_core::{attest::Role, crypto::SigningKey, ids::*, policy::Quota, trust::Succession};
 use kedge_registry::admin::*;
 
 use crate::{
@@ -21,15 +15,7 @@ pub fn create(names: &[&str]) -> Action {
 /// Hands the cluster to one new admin.
 pub fn replace_admins(world: &mut World) {
     let heir = key("heir", 0);
-    let admins = AdminSet {
-        generation: world
-            .view()
-            .policy
-            .admins
-            .next_generation(world.view().format),
-        keys: vec![heir.public()],
-        threshold: 1,
-    };
+    let admins = world.view().next_admins(vec![heir.public()], 1);
     let succession = |signers: &[SigningKey]| Succession {
         signatures: world.keys.sign(admins.clone(), signers).signatures,
         admins: admins.clone(),

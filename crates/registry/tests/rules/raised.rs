@@ -51,6 +51,7 @@ fn a_raise_whose_last_signer_leaves_out_the_admins_lets_no_new_node_in() {
     let keys = world.keys.trust.admins.keys[..2].to_vec();
     // As sets were numbered before format 4.
     let admins = AdminSet {
+        founding: 0,
         generation: 1,
         keys,
         threshold: 2,

@@ -5,6 +5,7 @@ use kedge_core::{
 use kedge_registry::admin::*;
 
 use crate::{
+    foundings::{keep, waits_for_a_name},
     orders::{create, replace_admins},
     world::{World, block},
 };
@@ -390,10 +391,8 @@ fn an_applied_block_that_a_longer_chain_has_replaced_is_a_loss() {
     (world.nodes[4].applied, world.nodes[4].tip) = (Some(write.head()), Some(write));
     let order = world.recovery(|_| {});
     stays_pending(&mut world, &order, "a later term has gone on without it");
-    assert_eq!(
-        accept_named_loss(&mut world).anchored,
-        Some(base.height + 1)
-    );
+    waits_for_a_name(&mut world);
+    assert_eq!(keep(&mut world, 0).unwrap().anchored, Some(base.height + 1));
     assert_eq!(world.stamp().head, tip.head());
 }
 
@@ -526,7 +525,7 @@ fn a_longer_chain_from_an_earlier_era_does_not_hide_the_loss_of_this_ones() {
             continue;
         }
         stays_pending(&mut world, &order, "--accept-loss");
-        let loss = accept_named_loss(&mut world);
+        let loss = keep(&mut world, 0).unwrap();
         assert_eq!(
             (loss.keeps, loss.anchored),
             (given_up.head(), Some(head.height))
@@ -615,10 +614,8 @@ fn nor_does_it_follow_one_that_has_ended() {
     assert!(is_refused, "{answer:?}");
 }
 
-/// A known issue: see the README. A recovery is dated by the earliest clock that it hears.
 #[test]
-#[should_panic(expected = "it is carried out")]
-fn known_issue_it_follows_one_that_has_ended_beside_a_slow_clock() {
+fn nor_one_that_has_ended_beside_a_slow_clock() {
     let mut world = World::serving(3);
     world.replicas[1].shift.1 = -300_000;
     world.kill_replica(4);
@@ -635,11 +632,14 @@ fn known_issue_it_follows_one_that_has_ended_beside_a_slow_clock() {
 
 /// An empty registry has the format at which the cluster began.
 #[test]
-fn nor_does_it_take_its_place_below_format_4() {
-    let mut world = World::at_format(5, kedge_core::format::Format::V3).with_members(3);
+fn nor_does_it_take_its_place_at_format_4_whatever_its_clock() {
+    let mut world = World::at_format(5, kedge_core::format::Format::V4).with_members(3);
     world.stop_nodes(0..3);
     world.kill_replica(4);
-    let earlier = world.recovery(|it| (it.accept_loss, it.dead) = (true, vec![4]));
+    let earlier = world.recovery(|it| {
+        (it.accept_loss, it.dead) = (true, vec![4]);
+        it.clock_ms += 3_600_000;
+    });
     world.start_replica(4);
     world.run(3000);
     let later = world.recovery(|_| {});

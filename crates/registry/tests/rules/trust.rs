@@ -10,7 +10,7 @@ use kedge_core::{
     policy::{ClientCa, ClientId, Expiry, Moment, Scope, UriScheme},
     roots::RootChange,
     status::Refusal,
-    trust::{AdminSet, Endorsed, Succession},
+    trust::{Endorsed, Succession},
     view::View,
 };
 use kedge_registry::admin::*;
@@ -38,12 +38,7 @@ pub fn refusal(world: &mut World, order: &Endorsed<Order>) -> Option<String> {
 }
 
 fn succession(world: &World, keys: Vec<PublicKey>) -> Succession {
-    let view = world.view();
-    let admins = AdminSet {
-        generation: view.policy.admins.next_generation(view.format),
-        keys,
-        threshold: 2,
-    };
+    let admins = world.view().next_admins(keys, 2);
     let signatures = world.keys.endorse(admins.clone()).signatures;
     Succession { admins, signatures }
 }
@@ -543,17 +538,17 @@ fn an_order_that_is_on_its_way_to_the_log_is_not_refused() {
 }
 
 #[test]
-fn a_registry_that_is_not_in_doubt_takes_no_revocation_from_admins_who_were_only_proposed() {
+fn a_registry_takes_no_revocation_from_admins_who_were_only_proposed() {
     let mut world = World::with_replicas(3);
     let heirs = vec![key("heir", 0), key("heir", 1)];
-    let next = succession(&world, heirs.iter().map(SigningKey::public).collect());
+    let mut next = succession(&world, heirs.iter().map(SigningKey::public).collect());
+    next.signatures
+        .retain(|it, _| *it == world.keys.admins[0].public());
+    let order = world.draft(Action::Revoke(Revocation::Node(NodeId([1; 16]))));
     (world.keys.admins, world.keys.successions) = (heirs, vec![next]);
-    let why = alone(
-        &mut world,
-        0,
-        Action::Revoke(Revocation::Node(NodeId([1; 16]))),
-    );
-    let why = why.unwrap();
+    let Answer::Refused(why) = world.submit(&world.keys.endorse(order), 5) else {
+        panic!("it is not refused");
+    };
     assert!(why.contains("admin"), "{why}");
     assert!(world.view().policy.banned_platforms.is_empty());
 }

@@ -78,9 +78,9 @@ pub fn all(status: &Status) -> Vec<Node> {
         }
     });
     // The registry remembers an outsider for a while, even once it has stopped or has a slot.
-    let is_outside = |it: &&Outsider| match it.refusal {
-        Refusal::Waiting => it.age_ms < WAITING_MS && status.view.seat_of_node(&it.node).is_none(),
-        _ => true,
+    let is_outside = |it: &&Outsider| {
+        let keeps_asking = it.refusal == Refusal::Waiting || it.refusal.is_stranger();
+        !keeps_asking || (it.age_ms < WAITING_MS && status.view.seat_of_node(&it.node).is_none())
     };
     let outside = status.outsiders.iter().filter(is_outside).map(|outsider| {
         let (reason, remedy) = explain(&outsider.refusal);

@@ -124,7 +124,8 @@ fn finish_admins(operator: &mut Operator, admins: &Endorsed<AdminSet>) -> Result
         .signed_by(&operator.key()?.signer(), &operator.trust().cluster());
     let mut report = submit(operator, &order)?;
     report.text += "\nThe nodes in the cluster stay. Issuers, and folders of nodes that have not yet joined, must be made again.";
-    operator.follow(&[&admins.successions[..], &[succession]].concat())?;
+    let line = [&admins.successions[..], &[succession]].concat();
+    operator.note(|it| it.note_line(&line, status.view.founding()))?;
     Ok(report)
 }
 

@@ -10,7 +10,7 @@ use anyhow::{Result, bail, ensure};
 use kedge_core::{
     custody::CustodyChange,
     error::{Code, Error},
-    ids::{Hash, NodeId},
+    ids::{Hash, NodeId, Nonce},
     roots::RootChange,
     trust::Endorsed,
     view::SlotState,
@@ -20,7 +20,7 @@ use kedge_registry::admin::{self, Action, Destruction, Loss, Order, Revocation};
 use kedge_server::overview::findings;
 use serde_json::json;
 
-use super::{draft, propose, saved::await_saved};
+use super::{propose, saved::await_saved};
 use crate::{
     operator::{Operator, Registry, proposal::Change},
     report::Report,
@@ -132,8 +132,6 @@ fn agree(
     );
     let status = registry.any_status()?;
     let recover = admin::Recover {
-        challenge: status.challenge,
-        clock_ms: clock_ms()?,
         told: Some(loss),
         ..earlier.clone()
     };
@@ -246,8 +244,9 @@ fn agreeing_command(earlier: &admin::Recover, loss: &Loss) -> String {
     } else {
         ""
     };
+    let keep = String::from_iter(earlier.keep.map(|node| format!(" --keep {node}")));
     let name = hex::encode(wire::encode(loss));
-    format!("kedge recover{dead}{empty} --accept-loss --lose {name}")
+    format!("kedge recover{dead}{empty} --accept-loss{keep} --lose {name}")
 }
 
 pub fn clock_ms() -> Result<u64> {
@@ -260,8 +259,16 @@ pub fn propose_recovery(
     recover: admin::Recover,
     status: &admin::Status,
 ) -> Result<Report> {
-    let mut order = draft(Action::Recover(recover), status);
-    // A registry that was rolled back may know older admins than the profile does.
-    order.successions = operator.successions()?;
+    let mut logbook = operator.note(|it| it.note(status))?;
+    ensure!(
+        recover.keep.is_none() || logbook.has_foundings(),
+        "--keep needs format 5; follow the steps under \"Rival admins\" in docs/recovery.md instead"
+    );
+    let (key, nonce) = (
+        operator.key()?.signer().public(),
+        Nonce::random(&mut rand::rng()),
+    );
+    let order = logbook.recovery(recover, status, operator.trust(), &key, clock_ms()?, nonce);
+    operator.note(|it| *it = logbook)?;
     propose(operator, Change::Order(order), None)
 }

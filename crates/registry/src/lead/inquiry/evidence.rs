@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 
 use kedge_core::{
     branches::{Branches, Mark, are_near},
-    format::Format,
     log::{ERA_SHIFT, Head, Header},
     session::DiskReport,
     view::View,
@@ -23,7 +22,7 @@ use crate::{
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Fact {
     pub head: Head,
-    /// It was anchored by the end of this term. Below format 4 a damaged disk may not know.
+    /// It was anchored by the end of this term. A node without a store does not know.
     pub term: Option<u64>,
     /// The highest version in it.
     pub version: Option<u64>,
@@ -35,8 +34,8 @@ pub(super) struct Evidence<'a> {
     facts: BTreeMap<Head, Fact>,
     /// Anchored too, but a chain need not have them: an earlier recovery may have given them up.
     earlier: Vec<Fact>,
-    /// Of every view that is known. `None` below format 4, where all terms pass for one history's.
-    histories: Option<Vec<&'a Branches>>,
+    /// Of every view that is known.
+    histories: Vec<&'a Branches>,
 }
 
 /// What resuming from a chain would mean.
@@ -49,6 +48,8 @@ pub(super) struct Verdict {
     pub lacks: Option<u64>,
     /// The same among those that may have writes.
     pub loses: Option<u64>,
+    /// Whether another of the chains has one of those.
+    pub has_rival: bool,
     /// Whether the chain has anchored blocks in the place of those that it lacks.
     pub is_fork: bool,
 }
@@ -116,7 +117,7 @@ impl<'a> Evidence<'a> {
             marks,
             facts,
             earlier: past.into_iter().map(|it| it.1).chain(ends).collect(),
-            histories: (state.view.format >= Format::V4).then_some(histories),
+            histories,
         }
     }
 
@@ -128,6 +129,12 @@ impl<'a> Evidence<'a> {
     pub fn is_all_in(&self, chains: &Chains, chain: Chain, more: &[Head]) -> bool {
         let (_, lacked) = self.sort(chains, chain);
         lacked.iter().all(|it| more.contains(&it.head))
+    }
+
+    /// Whether the chain provably has all that this disk has applied.
+    pub fn has_all_of(&self, chain: Chain, disk: &DiskReport) -> bool {
+        [chain.disk.anchored, chain.tip.head()].contains(&disk.anchored)
+            || self.leads_past(chain, &applied_on(disk))
     }
 
     pub fn judge(&self, chains: &Chains, chain: Chain) -> Verdict {
@@ -148,7 +155,6 @@ impl<'a> Evidence<'a> {
         let sure = held.iter().filter(|it| it.term.is_some());
         let kept = sure.max_by_key(|it| (it.head.height, it.version));
         let kept = kept.copied().unwrap_or(Fact::of(&Header::genesis()));
-        // Below format 3 a disk does not say which version it has applied.
         let own = (held.iter().filter_map(|it| it.version).max()).unwrap_or(tip.version);
         let partings = Vec::from_iter(lacked.iter().map(|it| self.parting(chains, &kept, it)));
         let shared = |parting: &Parting| match *parting {
@@ -161,7 +167,9 @@ impl<'a> Evidence<'a> {
         let lost = lacked.iter().zip(&partings).filter(|&(fact, parting)| {
             *parting == Parting::Unknown || self.most_in(fact).is_none_or(|it| it > version)
         });
+        let is_shown = |fact: &Fact| chains.shown.iter().any(|it| it.disk.anchored == fact.head);
         Verdict {
+            has_rival: lost.clone().any(|it| is_shown(it.0)),
             kept,
             version,
             lacks: lacked.iter().map(|it| it.head.height).max(),
@@ -193,11 +201,7 @@ impl<'a> Evidence<'a> {
         };
         let descends = |later: u64| {
             let leads = |it: &&Branches| it.leads_through(later, term, fact.head);
-            are_near(later, term)
-                || self
-                    .histories
-                    .as_ref()
-                    .is_none_or(|it| it.iter().any(leads))
+            are_near(later, term) || self.histories.iter().any(leads)
         };
         let is_skipped = chain.end_of(term).is_some_and(|end| end < height);
         let mut terms = chain.terms_from(height).filter(|&later| later >= term);
@@ -223,8 +227,7 @@ impl<'a> Evidence<'a> {
         } else {
             Parting::Nowhere
         };
-        let (Some(histories), Some(own), Some(other)) = (&self.histories, kept.term, fact.term)
-        else {
+        let (histories, Some(own), Some(other)) = (&self.histories, kept.term, fact.term) else {
             return in_one_history;
         };
         let ours = || histories.iter().filter(|it| it.holds(own, kept.head));
@@ -245,7 +248,7 @@ impl<'a> Evidence<'a> {
         let later = self.facts.values().filter(is_later).chain([fact]);
         let version = later.filter_map(|it| it.version).min()?;
         let has_it = |it: &&&Branches| fact.term.is_some_and(|term| it.holds(term, fact.head));
-        let histories = self.histories.iter().flatten().filter(has_it);
+        let histories = self.histories.iter().filter(has_it);
         histories
             .map(|it| it.last_write(version))
             .max()
@@ -298,7 +301,7 @@ pub(super) fn applied_on(disk: &DiskReport) -> Fact {
     }
 }
 
-/// Of its applied block. Below format 4 that tells no epoch, and perhaps no era but the view's.
+/// Of its applied block. A node without a store tells no epoch, and no era but the view's.
 pub(super) fn mark_on(disk: &DiskReport, view: &View) -> Mark {
     let era = era_on(disk).unwrap_or(view.era);
     let older = Mark {

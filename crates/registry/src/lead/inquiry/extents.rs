@@ -1,7 +1,7 @@
 //! How far a recovery has heard of each branch. A node that later shows more stops the cluster.
 
 use kedge_core::{
-    branches::{Extent, Mark, are_near},
+    branches::{Extent, Mark},
     view::View,
 };
 
@@ -13,17 +13,18 @@ pub(super) fn extents<'a>(
     told: impl Iterator<Item = Mark>,
     others: impl Iterator<Item = &'a View>,
 ) -> Vec<Extent> {
-    let foreign = others.flat_map(|it| &it.branches.0);
-    let foreign = Vec::from_iter(foreign.filter(|it| !view.branches.0.contains(it)));
-    let ends = told.chain(foreign.iter().map(|it| it.after)).map(extent_of);
-    let inherited = foreign.iter().flat_map(|it| &it.weighed.extents).copied();
+    let foreign = others.flat_map(|other| other.branches.0.iter().map(move |it| (other, it)));
+    let foreign = Vec::from_iter(foreign.filter(|it| !view.branches.0.contains(it.1)));
+    let ends = told.chain(foreign.iter().map(|(other, it)| other.place(it.after)));
+    let ends = ends.map(|it| Extent::of(&it));
+    let inherited = foreign.iter().flat_map(|it| &it.1.weighed.extents).copied();
     let left_out = ends
         .chain(inherited)
         .filter(|it| !view.has_been_on(it.epoch));
 
     let (views, blocks): (Vec<_>, Vec<_>) = heard.partition(Mark::is_of_view);
     let mut all = Vec::<Extent>::new();
-    for new in views.into_iter().map(extent_of).chain(left_out) {
+    for new in views.iter().map(Extent::of).chain(left_out) {
         let extent = entry(&mut all, new);
         (extent.epoch, extent.height) =
             (extent.epoch.max(new.epoch), extent.height.max(new.height));
@@ -32,22 +33,18 @@ pub(super) fn extents<'a>(
         // † A block's epoch tells of orders, but not what they were. Only a view does.
         let last = (view.branches.end_of(block.epoch))
             .or(view.has_been_on(block.epoch).then_some(view.epoch));
-        let (epoch, height) = (last.unwrap_or(block.epoch), block.head.height);
-        let extent = entry(&mut all, Extent { epoch, height });
-        extent.height = extent.height.max(height);
+        let new = Extent {
+            epoch: last.unwrap_or(block.epoch),
+            ..Extent::of(&block)
+        };
+        let extent = entry(&mut all, new);
+        extent.height = extent.height.max(new.height);
     }
     all
 }
 
-fn extent_of(mark: Mark) -> Extent {
-    Extent {
-        epoch: mark.epoch,
-        height: mark.head.height,
-    }
-}
-
 fn entry(all: &mut Vec<Extent>, new: Extent) -> &mut Extent {
-    let known = all.iter().position(|it| are_near(it.epoch, new.epoch));
+    let known = all.iter().position(|it| it.is_on_branch_of(&new));
     all.extend(known.is_none().then_some(new));
     let place = known.unwrap_or(all.len() - 1);
     &mut all[place]

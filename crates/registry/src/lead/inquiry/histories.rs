@@ -1,19 +1,32 @@
 //! Which view a recovery goes on from, when the registry and the nodes know of several histories.
+//!
+//! It never ranks them. It keeps the one that has all the others' writes and orders, or the one that the admins name.
+
+use std::collections::BTreeMap;
 
 use kedge_core::{
     branches::Mark,
     format::Format,
+    ids::NodeId,
+    log::Header,
     view::{View, ViewSeal},
 };
 
-use super::witnesses::Panel;
+use super::witnesses::{Panel, Witness};
 use crate::state::{Recovery, State};
+
+/// A note names no more than so many.
+const MAX_NAMED: usize = 8;
+
+type Sealed<'a> = (&'a ViewSeal, &'a View);
 
 pub(super) struct Choice<'a> {
     pub seal: &'a ViewSeal,
     pub view: &'a View,
     /// The ends of the histories that it does not descend from. Key nodes have served each of them.
     pub rivals: Vec<&'a View>,
+    /// If not, it is adopted only so that the nodes get their keys, and can show what they have written.
+    pub is_settled: bool,
 }
 
 pub(super) struct Histories<'a> {
@@ -21,37 +34,120 @@ pub(super) struct Histories<'a> {
     pub recovery: &'a Recovery,
     pub own_seal: &'a ViewSeal,
     pub panel: &'a Panel<'a>,
+    pub keep: Option<NodeId>,
 }
 
 impl<'a> Histories<'a> {
-    /// `None` if nobody has a view.
-    pub fn choose(&self) -> Option<Choice<'a>> {
+    pub fn choose(&self) -> Result<Choice<'a>, String> {
         let own = (!self.state.blank).then_some((self.own_seal, &*self.recovery.own_view));
         let shown = self.panel.views.iter().filter(|it| it.is_proven);
-        let mut all = Vec::from_iter(shown.map(|it| (&it.seal, &*it.view)));
-        all.extend(own.filter(|_| all.is_empty() || self.is_own_true()));
+        let shown = Vec::from_iter(shown.map(|it| (&it.seal, &*it.view)));
+        let mut all = Vec::from_iter(shown.iter().copied().chain(own));
         let is_anchored = all.iter().any(|it| it.1.secret.is_anchored());
         all.retain(|it| it.1.secret.is_anchored() == is_anchored);
-        let is_passed = |view| (all.iter()).any(|it| follows(it.1, view) && !follows(view, it.1));
-        let ends = Vec::from_iter(all.iter().filter(|it| !is_passed(it.1)));
-        let rivals_of = |view| {
-            ends.iter()
-                .map(|it| it.1)
-                .filter(move |it| !follows(view, it))
+        let ends = ends_of(&all);
+        let (settled, eligible) = match self.keep {
+            Some(node) => (None, ends_of(&self.with_state_of(node, &all)?)),
+            // What only the registry has is lost with the silent nodes, and shown as that.
+            None => {
+                let of_nodes = ends_of(&shown);
+                let has_a_node = |end: &&Sealed| of_nodes.iter().any(|it| follows(end.1, it.1));
+                (
+                    self.fullest(&ends),
+                    ends.iter().filter(has_a_node).copied().collect(),
+                )
+            }
         };
-        let &&(seal, view) = ends.iter().max_by_key(|&&&(_, view)| {
-            let views = self.panel.witnesses.values().filter_map(|it| it.view);
-            let votes = views.filter(|it| self.panel.view(it).is_some_and(|it| follows(view, it)));
-            (
-                // † Former admins and their hosts can make a history, with any number of writes.
-                view.policy.admins.generation,
-                rivals_of(view).any(|rival| self.may_have_writes(view, rival)),
-                votes.count(),
-                (view.era, view.epoch),
+        let settled = settled.or_else(|| self.fullest(&eligible));
+        let is_adopted = |it: &&Sealed| self.recovery.adopted.as_ref() == Some(it.0);
+        let (seal, view) = (settled.or(eligible.iter().max_by_key(is_adopted).copied()))
+            .ok_or("no key node has shown a view: start the key nodes")?;
+        let others = ends.iter().map(|it| it.1);
+        Ok(Choice {
+            seal,
+            view,
+            rivals: others.filter(|it| !follows(view, it)).collect(),
+            is_settled: settled.is_some(),
+        })
+    }
+
+    /// † One that lacks nothing of the others. If several do, they have the same writes and orders.
+    fn fullest(&self, ends: &[Sealed<'a>]) -> Option<Sealed<'a>> {
+        let has_all = |(_, view): &Sealed| {
+            let mut others = ends.iter().filter(|it| !follows(view, it.1));
+            !others.any(|it| self.may_have_writes(it.1, view) || may_have_orders(it.1, view))
+        };
+        let full = ends.iter().copied().filter(has_all);
+        full.max_by_key(|it| (it.1.founding(), it.1.epoch))
+    }
+
+    /// The node's own view, and each that goes on from both that and its data.
+    fn with_state_of(&self, node: NodeId, all: &[Sealed<'a>]) -> Result<Vec<Sealed<'a>>, String> {
+        let witness = self.panel.witnesses.get(&node);
+        let own = all
+            .iter()
+            .find(|it| witness.is_some_and(|own| own.view == Some(it.0.hash)));
+        let (witness, own) = (witness.zip(own)).ok_or_else(|| {
+            format!(
+                "node {node}, which is to be kept, has shown no view: start it, or name another"
             )
         })?;
-        let rivals = rivals_of(view).collect();
-        Some(Choice { seal, view, rivals })
+        let goes_on = |view: &View| {
+            let has = |it: &Header| {
+                view.branches.holds(it.term, it.head()) && !view.has_given_up_block(it)
+            };
+            view.has_been_through(own.1.epoch) && witness.applied().is_none_or(has)
+        };
+        Ok((all.iter().copied())
+            .filter(|it| it.0 == own.0 || goes_on(it.1))
+            .collect())
+    }
+
+    /// For when the key nodes' histories conflict. It names the node that has come furthest on each branch.
+    pub fn ask_which(&self) -> String {
+        let mut branches = BTreeMap::<_, Vec<&Witness>>::new();
+        for witness in self.panel.witnesses.values() {
+            if let Some(view) = witness.view.and_then(|it| self.panel.view(&it)) {
+                branches
+                    .entry(view.branches.id_at(view.epoch))
+                    .or_default()
+                    .push(witness);
+            }
+        }
+        let describe = |nodes: &Vec<&Witness>| {
+            let best = nodes
+                .iter()
+                .max_by_key(|it| it.applied().map(|it| it.height))?;
+            let data = (best.applied()).map_or("data not read".into(), |it| {
+                format!("up to version {}", it.version)
+            });
+            Some(format!(
+                "node {} ({} alike, {data})",
+                best.node,
+                nodes.len()
+            ))
+        };
+        let all = Vec::from_iter(branches.values().rev().take(MAX_NAMED).filter_map(describe));
+        format!(
+            "the key nodes have served more than one history, and each may have what another lacks: {}. To choose one, {}",
+            all.join("; "),
+            self.how_to_keep()
+        )
+    }
+
+    pub fn how_to_keep(&self) -> &'static str {
+        let mut views = self
+            .panel
+            .views
+            .iter()
+            .map(|it| &it.view)
+            .chain([&self.state.view]);
+        match views.any(|it| it.format >= Format::V5) {
+            true => "run `kedge recover --accept-loss --keep NODE`",
+            false => {
+                "run only its nodes, empty the replicas, and run `kedge recover --accept-empty --accept-loss`"
+            }
+        }
     }
 
     /// Whether anything may have been written on `side` since it left `other`.
@@ -68,15 +164,22 @@ impl<'a> Histories<'a> {
         };
         (versions.chain(own)).any(|version| version.zip(shared).is_none_or(is_later))
     }
+}
 
-    /// Below format 4, a registry that was rolled back may have counted its epoch up again on a false
-    /// history. So its own view competes only if no node has seen more than it has.
-    fn is_own_true(&self) -> bool {
-        let own = &self.recovery.own_stamp;
-        let is_behind = self.panel.stamps().any(|seen| own.is_behind(&seen))
-            || (self.panel.disks()).any(|disk| disk.anchored.height > own.head.height);
-        self.recovery.own_view.format >= Format::V4 || !is_behind
-    }
+/// Whether `side` may have orders that `other` lacks. A view of format 4 does not say when it had its last.
+fn may_have_orders(side: &View, other: &View) -> bool {
+    let are_shared = side.format >= Format::V5 && other.has_been_through(side.policy_epoch);
+    !are_shared && side.policy != other.policy
+}
+
+/// Those that no other goes on from.
+fn ends_of<'a>(views: &[Sealed<'a>]) -> Vec<Sealed<'a>> {
+    let is_passed = |view| (views.iter()).any(|it| follows(it.1, view) && !follows(view, it.1));
+    views
+        .iter()
+        .copied()
+        .filter(|it| !is_passed(it.1))
+        .collect()
 }
 
 /// Whether the history of `view` has been through that epoch, or has left its era by a recovery.

@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 
 use kedge_core::{
     branches::{Cause, Extent, Mark, TermEnd, Version, Weighed},
-    format::Format,
+    foundings::Relation,
     ids::NodeId,
     keying::Keying,
     log::{ERA_LEAP, ERA_SHIFT, Head, Header, SECOND_SHIFT, SECONDS_AN_ERA},
     session::DiskReport,
     view::{Slot, SlotState, View},
 };
-use rand::RngExt;
 
 use super::{
     Review, SETTLE_FOR_LOSS, TWO_HISTORIES, Wait,
@@ -28,6 +27,9 @@ use crate::{
 
 /// Versions of later eras are no longer exact as JSON's numbers.
 const LAST_ERA: u32 = (1 << (53 - ERA_SHIFT)) - 1;
+
+/// So that no order, a former admin's included, leaves later foundings without a higher number.
+const MAX_ORDERED_FOUNDING: u64 = 1 << 62;
 
 /// More than clocks that are kept right differ by.
 const FAR_AHEAD_MS: u64 = 60_000;
@@ -55,8 +57,9 @@ impl Review<'_> {
         let has_data = |it: &Witness| {
             self.has_disk(it) && it.tip().is_some_and(|tip| tip.height > 0 || is_unwritten)
         };
-        let chains = self.chains(choice, has_data);
-        self.require_survivor(&chains)?;
+        self.require_one_history(choice)?;
+        let chains = self.chains(choice, &evidence, has_data);
+        self.require_survivor(&chains, choice)?;
         let is_vouched =
             self.require_members(view, "shown their data", |it| self.has_disk(it), has_data)?;
         // † Any node that answers may have the only copy of a write. One that takes too long objects afterwards.
@@ -69,12 +72,14 @@ impl Review<'_> {
                 Onset::Block { term, head, .. } => (term, head.height),
             };
             let earlier = earlier.iter().filter(|it| it.height <= height).copied();
-            let heard = self.panel.witnesses.keys().copied();
+            // One with an empty disk has shown nothing, and may get its old disk back.
+            let heard = self.panel.witnesses.values().filter(|it| it.view.is_some());
+            let heard = heard.map(|it| it.node);
             let weighed = Weighed {
                 chain: earlier.chain([TermEnd { term, height }]).collect(),
                 extents: self.extents(choice.view, &evidence),
                 heard: heard.filter(|_| self.inquiry.may_lose).collect(),
-                ordered_ms: self.cx.wall_clocks().fold(self.clock_ms(), u64::min),
+                founding: self.founding(),
                 sure_version,
                 orders: state.word_ids(),
             };
@@ -93,6 +98,7 @@ impl Review<'_> {
         if way.is_carried_on {
             let version = state.descent.version.least();
             (verdict.lacks, verdict.loses, verdict.version) = (None, None, version);
+            verdict.has_rival = false;
         }
         let risks = [
             self.risk_of_rivals(choice),
@@ -104,9 +110,13 @@ impl Review<'_> {
             self.accept_loss(risk)?;
             self.require_disks()?;
         }
+        // † Two histories can share a view, if one has only writes of its own.
+        if verdict.has_rival {
+            return Err(self.histories().ask_which().into());
+        }
 
         // † Those who are missing may have given the versions of later blocks to other writes, and other seeds.
-        let is_cut = view.format >= Format::V4 && (verdict.loses.is_some() || !is_vouched);
+        let is_cut = verdict.loses.is_some() || !is_vouched;
         let onset = match way.is_carried_on {
             true => Onset::Carried,
             false if is_cut => onset_at(&verdict),
@@ -139,7 +149,7 @@ impl Review<'_> {
         let state = self.cx.state();
         let shown = self.panel.views.iter().map(|it| &*it.view);
         let views = shown.chain([&*self.recovery.own_view]);
-        let view_marks = views.clone().map(|it| Mark::of_epoch(it.era, it.epoch));
+        let view_marks = views.clone().map(View::mark);
         let lacked = self.panel.keyings().filter(|it| !it.is_in(&state.view));
         let objections = Vec::from_iter(self.objections().map(|it| it.1));
         let is_hearsay = |it: &Mark| it.is_of_view() && objections.contains(it);
@@ -153,7 +163,45 @@ impl Review<'_> {
     fn objections(&self) -> impl Iterator<Item = (NodeId, Mark)> {
         let state = self.cx.state();
         let all = state.descent.objections.iter();
-        (all.map(|(&node, &seen)| (node, seen))).filter(|it| !is_revoked(&state.view, &it.0))
+        let has_say = |(node, seen): &(NodeId, Mark)| {
+            let is_stranger = self.panel.strangers.contains_key(node)
+                || self.panel.judge.relate(node, seen) == Relation::GivenUp;
+            !is_revoked(&state.view, node)
+                && (!is_stranger || self.panel.witnesses.contains_key(node))
+        };
+        (all.map(|(&node, &seen)| (node, seen))).filter(has_say)
+    }
+
+    /// † No recovery chooses between histories.
+    fn require_one_history(&self, choice: &Choice) -> Result<(), String> {
+        if choice.is_settled {
+            return Ok(());
+        }
+        self.accept_loss(TWO_HISTORIES.into())?;
+        self.require_disks()?;
+        Err(self.histories().ask_which())
+    }
+
+    /// Also the strangers', whose numbers are in use.
+    fn all_views(&self) -> impl Iterator<Item = &View> {
+        let shown = self.panel.views.iter().map(|it| &*it.view);
+        let own = [&*self.recovery.own_view, &*self.cx.state().view];
+        shown
+            .chain(own)
+            .chain(self.panel.strangers.values().flatten().copied())
+    }
+
+    /// † Above every founding that the signers or the servers know of. The clock covers those that nobody does.
+    fn founding(&self) -> u64 {
+        let Some(terms) = self.terms().filter(|_| self.inquiry.may_lose) else {
+            return 0;
+        };
+        let objections = self.cx.state().descent.objections.values();
+        let marks = objections.chain(self.panel.keyings().map(|it| &it.given_at));
+        let known =
+            (self.all_views().map(View::founding)).chain(marks.filter_map(|it| it.founding));
+        let ordered = terms.clock_ms.max(terms.known.founding.saturating_add(1));
+        (known.map(|it| it.saturating_add(1))).fold(ordered.min(MAX_ORDERED_FOUNDING), u64::max)
     }
 
     /// † Admins' orders can't be merged, so a history that key nodes have served is not dropped unasked.
@@ -190,7 +238,12 @@ impl Review<'_> {
         ))
     }
 
-    fn chains(&self, choice: &Choice, has_data: impl Fn(&Witness) -> bool) -> Chains<'_> {
+    fn chains(
+        &self,
+        choice: &Choice,
+        evidence: &Evidence,
+        has_data: impl Fn(&Witness) -> bool,
+    ) -> Chains<'_> {
         let witnesses = &self.panel.witnesses;
         let member = |node| match witnesses.get(node).filter(|it| self.has_disk(it)) {
             Some(it) => (it.tip().filter(|_| has_data(it))).map_or(Member::Empty, Member::At),
@@ -202,6 +255,21 @@ impl Review<'_> {
         let mut shown = Vec::from_iter(counted.clone().filter_map(|it| it.chain()));
         if shown.iter().all(|it| it.tip.height == 0) {
             shown.extend(self.to_pool(counted.filter_map(|it| it.disk.as_ref())));
+        }
+        let is_given_up = |disk: &DiskReport| {
+            (disk.applied.as_ref()).is_some_and(|it| choice.view.has_given_up_block(it))
+        };
+        match self
+            .inquiry
+            .keep
+            .map(|it| witnesses.get(&it)?.disk.as_ref())
+        {
+            // † What a founding gave up comes back only by name.
+            None => shown.retain(|it| !is_given_up(it.disk)),
+            Some(None) => shown.clear(),
+            Some(Some(kept)) => shown.retain(|it| {
+                is_given_up(it.disk) == is_given_up(kept) && evidence.has_all_of(*it, kept)
+            }),
         }
         // The view names the seeds and the members of its own history's data.
         let is_rivals = |chain: &Chain| {
@@ -243,7 +311,7 @@ impl Review<'_> {
     }
 
     /// † Without a member to sequence, and a state to resume from, the cluster could never serve again.
-    fn require_survivor(&self, chains: &Chains) -> Result<(), String> {
+    fn require_survivor(&self, chains: &Chains, choice: &Choice) -> Result<(), String> {
         let view = &self.cx.state().view;
         let has_member = (chains.members.iter()).any(|it| !matches!(it, Member::Silent));
         if !view.secret.is_anchored() || (has_member && !chains.shown.is_empty()) {
@@ -258,11 +326,32 @@ impl Review<'_> {
             );
         }
         self.require_disks()?;
-        if let Some(it) = (self.panel.witnesses.values()).find(|it| self.loses_its_keys(it)) {
+        let is_given_up = |it: &&&Witness| {
+            self.loses_its_keys(it)
+                || it
+                    .applied()
+                    .is_some_and(|it| choice.view.has_given_up_block(it))
+        };
+        let given_up = self.panel.witnesses.values().filter(is_given_up);
+        let mut given_up = given_up
+            .map(|it| &it.node)
+            .chain(self.panel.strangers.keys());
+        if let Some(node) = given_up.find(|it| self.inquiry.keep != Some(**it)) {
             return Err(format!(
-                "node {} has its data under the keys of another history's `admin set`, and no member \
-                 that answers has this history's: bring one back, or the registry's disks of the \
-                 other history (see docs/recovery.md)",
+                "no member that answers has this history's data: bring one back. Node {node} has a history \
+                 that was given up. To go back to that, {}",
+                self.histories().how_to_keep()
+            ));
+        }
+        if let Some(it) = self
+            .panel
+            .witnesses
+            .values()
+            .find(|node| !self.gets_keys(node))
+        {
+            return Err(format!(
+                "no member that answers has a whole state, and node {} gets no keys to show its own: if it is \
+                 turned away, have the present admins certify it and allow its release, and restart it",
                 it.node
             ));
         }
@@ -312,8 +401,10 @@ impl Review<'_> {
                 // † One history may have only empty blocks of its own, however many nodes have served it.
                 let worth = |chain: &Chain| {
                     let is_dropped = |it| !view.descends_from(&Mark::of_block(it));
+                    let verdict = evidence.judge(chains, *chain);
                     (
-                        evidence.judge(chains, *chain).loses.is_none(),
+                        verdict.loses.is_none(),
+                        !verdict.has_rival,
                         !chain.disk.applied.as_ref().is_some_and(is_dropped),
                         chain.tip == tip,
                     )
@@ -335,7 +426,7 @@ impl Review<'_> {
         Some((way, passed_over.or(doubt)))
     }
 
-    /// † A loss that can be named is taken only on an order that names it. Format 1's orders can't.
+    /// † A loss that can be named is taken only on an order that names it.
     fn require_agreement(
         &self,
         keeps: Head,
@@ -352,7 +443,7 @@ impl Review<'_> {
                 .and_then(|it| it.checked_sub(version))
                 .filter(|&it| it > 0 && keeps != state.head),
         };
-        if state.view.format < Format::V2 || self.terms().and_then(|it| it.told) == Some(loss) {
+        if self.terms().and_then(|it| it.told) == Some(loss) {
             return Ok(());
         }
         Err(Wait {
@@ -374,17 +465,16 @@ impl Review<'_> {
         let tips = self.panel.disks().filter_map(|it| it.tip.as_ref());
         let tips = tips.map(|it| (era_of(it), it.floor, it.term));
         let seen = heard.map(|it| (it.era, it.epoch, it.term)).chain(tips);
-        let views = (self.panel.views.iter()).map(|it| (it.view.era, it.view.epoch, 0));
+        // † The signers may know of eras that every server has forgotten.
+        let seen = seen.chain(self.terms().map(|it| (it.known.era, 0, 0)));
+        let views = self.all_views().map(|it| (it.era, it.epoch, 0));
         let highest = |a: (u32, u64, u64), b: (_, _, _)| (a.0.max(b.0), a.1.max(b.1), a.2.max(b.2));
         let all = seen.filter(|it| it.0 <= LAST_ERA).chain(views);
         let (era, epoch, term) = all.fold((view.era, view.epoch, tip.term), highest);
         let skipped = self.eras_to_skip(era);
         // Running nodes and clients take no lower epoch than they have seen, in any era.
-        let past = |seen: u64| match view.format >= Format::V4 {
-            true => seen.max(u64::from(era + skipped + 1) << ERA_SHIFT),
-            false => seen + u64::from(skipped) * Resumption::LEAP,
-        };
-        let group = self.cx.group.group().filter(|_| view.format >= Format::V4);
+        let past = |seen: u64| seen.max(u64::from(era + skipped + 1) << ERA_SHIFT);
+        let group = self.cx.group.group();
         Resumption {
             attempt: self.inquiry.attempt,
             tip: tip.clone(),
@@ -430,32 +520,25 @@ impl Review<'_> {
         let wall_ms = *walls.get(state.view.policy.replicas.len() / 2)?;
         let clock_ms = self.terms()?.clock_ms.max(wall_ms);
         let is_far_ahead = state.time_ms > clock_ms.saturating_add(FAR_AHEAD_MS);
-        (is_far_ahead && state.view.format >= Format::V4).then_some(clock_ms)
+        is_far_ahead.then_some(clock_ms)
     }
 
     fn least_time(&self) -> u64 {
-        match self.terms() {
-            // Nodes that have rebooted remember no time. No host can push it past the admin's clock.
-            Some(recover) if self.cx.state().view.format >= Format::V2 => {
-                let heard = self.panel.stamps().map(|it| it.time_ms);
-                heard.fold(self.cx.vote_ms, u64::max).min(recover.clock_ms)
-            }
-            _ => 0,
-        }
+        // Nodes that have rebooted remember no time. No host can push it past the admin's clock.
+        let heard = self.panel.stamps().map(|it| it.time_ms);
+        let ordered_ms = self.terms().map_or(0, |it| it.clock_ms);
+        heard.fold(self.cx.vote_ms, u64::max).min(ordered_ms)
     }
 
     /// † The nodes that it does without may have been through other recoveries, whose versions are in use.
     fn eras_to_skip(&self, era: u32) -> u32 {
         let least = ERA_LEAP.min(LAST_ERA.saturating_sub(era) / 16);
         if !self.inquiry.may_lose || least == 0 {
-            0
-        } else if self.cx.state().view.format >= Format::V4 {
-            // The new era goes round with the clock, so that a later such recovery has higher versions.
-            let ahead = (self.clock_s() / SECONDS_AN_ERA) as i64 - i64::from(era + 1);
-            least + ahead.rem_euclid(least.into()) as u32
-        } else {
-            self.chance("era").random_range(least..2 * least)
+            return 0;
         }
+        // The new era goes round with the clock, so that a later such recovery has higher versions.
+        let ahead = (self.clock_s() / SECONDS_AN_ERA) as i64 - i64::from(era + 1);
+        least + ahead.rem_euclid(least.into()) as u32
     }
 
     /// The admin's, unless old disks may have brought the order back. Its time has been used then.

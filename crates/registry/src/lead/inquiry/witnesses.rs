@@ -7,6 +7,7 @@ use std::{
 };
 
 use kedge_core::{
+    branches::Mark,
     ids::{Hash, IncarnationId, NodeId},
     keying::Keying,
     log::Header,
@@ -56,6 +57,12 @@ pub(super) struct Shown {
 pub(super) struct Panel<'a> {
     pub witnesses: BTreeMap<NodeId, &'a Witness>,
     pub views: Vec<&'a Shown>,
+    /// The newest view of the highest founding.
+    pub judge: &'a View,
+    /// The nodes that it has given up, each with its view. They count as silent.
+    pub strangers: BTreeMap<NodeId, Option<&'a View>>,
+    /// Of the nodes that are revoked. Only their changes of admins count, since those prove themselves.
+    pub revoked_views: Vec<&'a View>,
 }
 
 impl Witnesses {
@@ -120,7 +127,11 @@ impl Witnesses {
         }
         let count = self.views.values().filter(|it| it.by.contains(&node));
         let is_signed = signed.seal.verify(&cx.trust.registry, &cx.trust.cluster());
-        if count.count() >= MAX_VIEWS_OF_A_NODE || is_signed.is_err() || view.seal() != *seal {
+        if count.count() >= MAX_VIEWS_OF_A_NODE
+            || is_signed.is_err()
+            || view.seal() != *seal
+            || cx.trust.admins_after(&view.policy.successions).is_err()
+        {
             return None;
         }
         let (seal, by) = (seal.clone(), BTreeSet::from([node]));
@@ -137,25 +148,64 @@ impl Witnesses {
         Some(hash)
     }
 
+    /// `own` is the registry's view from before the recovery, and `keep` the node that the admins have named.
+    pub fn panel<'a>(&'a self, present: &View, own: &'a View, keep: Option<NodeId>) -> Panel<'a> {
+        let mut witnesses = self.unrevoked(present);
+        let view_of = |it: &Witness| it.view.map(|hash| &*self.views[&hash].view);
+        let revoked = self
+            .all
+            .values()
+            .filter(|it| !witnesses.contains_key(&it.node));
+        let revoked_views = revoked.filter_map(view_of).collect();
+        // † A founding that a later one has given up must not silence that one's nodes.
+        let shown = self.views_of(&witnesses).into_iter().map(|it| &*it.view);
+        let judge = (shown.chain([own])).max_by_key(|it| (it.founding(), it.epoch));
+        let judge = judge.unwrap_or(own);
+        let kept = keep.and_then(|it| view_of(witnesses.get(&it)?));
+        let is_kept = |it: &Witness| {
+            let views = kept.zip(view_of(it));
+            views.is_some_and(|(kept, it)| {
+                kept.has_been_through(it.epoch)
+                    || it.has_been_through(kept.epoch) && !judge.has_been_through(kept.epoch)
+            })
+        };
+        // † Or the nodes that were given up could take the place of those that were kept.
+        let strangers = witnesses.extract_if(.., |_, it| {
+            it.is_stranger(view_of(it), judge) && !is_kept(it)
+        });
+        let strangers = strangers.map(|(node, it)| (node, view_of(it))).collect();
+        Panel {
+            views: self.views_of(&witnesses),
+            witnesses,
+            judge,
+            strangers,
+            revoked_views,
+        }
+    }
+
+    fn views_of(&self, witnesses: &BTreeMap<NodeId, &Witness>) -> Vec<&Shown> {
+        let is_backed = |it: &&Shown| it.by.iter().any(|node| witnesses.contains_key(node));
+        self.views.values().filter(is_backed).collect()
+    }
+
     /// † A revoked node's enclave may be broken, and may have a root that signs views. The registry
     /// may have forgotten its revocation, so the word of most other nodes counts too.
-    pub fn panel(&self, present: &View) -> Panel<'_> {
+    fn unrevoked(&self, present: &View) -> BTreeMap<NodeId, &Witness> {
         let mut votes = BTreeMap::<_, usize>::new();
         for hash in self.all.values().filter_map(|it| it.view) {
             *votes.entry(hash).or_default() += 1;
         }
         let has_say = |node: &NodeId| {
-            let against = (votes.iter()).filter(|it| is_revoked(&self.views[it.0].view, node));
+            let changes = |view: &View| view.policy.successions.len();
+            let own = self.all[node].view.map(|it| changes(&self.views[&it].view));
+            // Former admins on old disks may have revoked the nodes that know their heirs.
+            let is_against = |view: &View| is_revoked(view, node) && Some(changes(view)) >= own;
+            let against = (votes.iter()).filter(|it| is_against(&self.views[it.0].view));
             let against: usize = against.map(|(_, count)| count).sum();
             !is_revoked(present, node) && 2 * against <= votes.values().sum()
         };
         let witnesses = self.all.iter().filter(|(node, _)| has_say(node));
-        let witnesses = BTreeMap::from_iter(witnesses.map(|(&node, it)| (node, it)));
-        let is_backed = |it: &&Shown| it.by.iter().any(|node| witnesses.contains_key(node));
-        Panel {
-            views: self.views.values().filter(is_backed).collect(),
-            witnesses,
-        }
+        witnesses.map(|(&node, it)| (node, it)).collect()
     }
 }
 
@@ -179,6 +229,23 @@ impl Panel<'_> {
 }
 
 impl Witness {
+    /// As the node itself would find, with this view of its own.
+    fn is_stranger(&self, own: Option<&View>, judge: &View) -> bool {
+        let saved = own.map(|it| (it.mark(), &it.policy.successions[..]));
+        let noted = (self.keying.as_ref()).map(|it| (it.given_at, &it.successions[..]));
+        let applied = self.applied().map(|it| (Mark::of_block(it), &[][..]));
+        [saved, noted, applied]
+            .into_iter()
+            .flatten()
+            .any(|(seen, line)| {
+                judge.is_stranger(&self.node, &own.map_or(seen, |it| it.place(seen)), line)
+            })
+    }
+
+    pub fn applied(&self) -> Option<&Header> {
+        self.disk.as_ref()?.applied.as_ref()
+    }
+
     pub fn tip(&self) -> Option<&Header> {
         self.disk.as_ref()?.tip.as_ref()
     }

@@ -12,7 +12,7 @@ use super::{
     plan::{Planned, Planner, Refusal, Step, unfit_unless},
     signed::{MAX_ADMINS, enough, require},
 };
-use crate::admin::Recover;
+use crate::admin::{OVERTAKEN, Recover};
 
 impl Planner<'_> {
     pub(super) fn replace_admins(&self, succession: &Succession) -> Planned {
@@ -37,7 +37,8 @@ impl Planner<'_> {
             )));
         }
         require(
-            policy.admins.next_generation(self.view.format) == next.generation,
+            policy.admins.next_generation(self.view.format) == next.generation
+                && policy.custody.founding == next.founding,
             "the new admin set does not follow the present one: make it again",
         )?;
         enough(
@@ -98,10 +99,7 @@ impl Planner<'_> {
     }
 
     pub(super) fn recover(&self, recover: &Recover) -> Planned {
-        require(
-            !self.state.has_later_recovery(&self.signed.order),
-            "a later `kedge recover` has taken this one's place: run it again if it is still wanted",
-        )?;
+        require(!self.state.is_overtaken(&self.signed.order), OVERTAKEN)?;
         let accept_loss = recover.accept_loss;
         Ok(vec![Step::Recover { accept_loss }])
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use kedge_core::{
     crypto::Statement,
     custody::CustodyChange,
-    format::since_2,
+    format::{Format, since_2, since_5},
     ids::{ClusterId, Hash, NodeId, PublicKey},
     policy::Policy,
     trust::{Endorsed, Signatures, Succession, TrustRoot},
@@ -25,7 +25,7 @@ pub(super) const MAX_ADMINS: usize = 64;
 pub(crate) struct SignedOrder {
     pub order: Order,
     pub(in crate::state) signers: Vec<PublicKey>,
-    /// For a recovery that some admin set endorses: the registry may have forgotten that set.
+    /// For a recovery or a revocation that some admin set endorses: the registry may have forgotten that set.
     heirs: Option<Lineage>,
     /// For a succession or an escrow: who signed the new set.
     pub(in crate::state) appointers: Vec<PublicKey>,
@@ -38,10 +38,13 @@ pub(crate) struct SignedOrder {
     /// For a replica's replacement: those among whom a replica found that it can be spared.
     #[serde(with = "kedge_core::format::since_4")]
     pub spared_among: Option<Vec<NodeId>>,
+    /// For a recovery: what it takes to put the heirs in office.
+    #[serde(with = "since_5")]
+    pub line: Vec<Succession>,
 }
 
 impl SignedOrder {
-    pub fn verify(endorsed: &Endorsed<Order>, trust: &TrustRoot) -> Self {
+    pub fn verify(endorsed: &Endorsed<Order>, trust: &TrustRoot, format: Format) -> Self {
         let (cluster, order) = (trust.cluster(), &endorsed.statement);
         let mut appointers = Vec::new();
         if let Action::ReplaceAdmins(Succession { admins, signatures }) = &order.action {
@@ -51,16 +54,26 @@ impl SignedOrder {
             appointers = valid_signers(&escrow.statement, &escrow.signatures, &cluster);
         }
         let is_recovery = matches!(order.action, Action::Recover(_));
+        let line = (is_recovery && endorsed.verify(trust).is_ok()).then_some(&endorsed.successions);
+        // The admins may know of a raise that the registry has forgotten.
+        let has_room = || format.max(Format::needed_by(endorsed)) >= Format::V5;
         Self {
             order: order.clone(),
             signers: valid_signers(order, &endorsed.signatures, &cluster),
-            heirs: (is_recovery && endorsed.verify(trust).is_ok())
-                .then(|| Lineage::of(&endorsed.successions)),
+            heirs: line.map(|it| Lineage::of(it)),
+            line: line.filter(|_| has_room()).cloned().unwrap_or_default(),
             appointers,
             readers: BTreeSet::new(),
             spared_among: None,
             first_ca: matches!(order.action, Action::Custody(CustodyChange::Roots(_)))
                 .then(|| Hash::of_bytes(&trust.client_ca)),
+        }
+    }
+
+    /// Lets a revocation count by the signature of this one heir, whose line has been verified.
+    pub fn revoke_as_heir(&mut self, heir: &PublicKey, line: &[Succession]) {
+        if matches!(self.order.action, Action::Revoke(_)) && self.signers.contains(heir) {
+            self.heirs = Some(Lineage::of(line));
         }
     }
 
@@ -70,6 +83,7 @@ impl SignedOrder {
             order,
             signers: view.policy.admins.keys.clone(),
             heirs: None,
+            line: Vec::new(),
             appointers: view.policy.admins.keys.clone(),
             readers: view.policy.releases.keys().copied().collect(),
             first_ca: None,

@@ -95,11 +95,7 @@ impl World {
         let mut recover = Recover {
             challenge: self.ask_status().challenge,
             clock_ms: self.unix_ms(),
-            dead: Vec::new(),
-            accept_empty: false,
-            accept_loss: false,
-            secret: None,
-            told: None,
+            ..Recover::default()
         };
         edit(&mut recover);
         let order = self.draft(Action::Recover(recover));

@@ -193,18 +193,17 @@ impl Node {
     }
 
     fn confirmed(&mut self, now: u64, confirmed: &Confirmed) {
-        let node = self.id();
         let (boot, stamp) = (&mut self.boot, confirmed.stamp);
         let kept = self
             .view
             .as_ref()
             .map(|it| Mark::of_epoch(it.view.era, it.view.epoch));
         let is_dropped = |seen: &Mark| match &confirmed.view {
-            Some(ViewUpdate::Whole(signed)) => signed.view.is_refuted_by(&node, seen),
+            Some(ViewUpdate::Whole(signed)) => signed.view.has_dropped(seen),
             _ => false,
         };
         let known = boot.stamp.map(|it| it.mark()).into_iter().chain(kept);
-        let mut known = known.map(|it| self.view.as_ref().map_or(it, |own| own.view.date(it)));
+        let mut known = known.map(|it| self.view.as_ref().map_or(it, |own| own.view.place(it)));
         boot.objection = known.find(|seen| stamp.mark().is_behind(seen) || is_dropped(seen));
         boot.is_rolled_back = boot.objection.is_some();
         if boot.is_rolled_back {

@@ -1,0 +1,60 @@
+//! Who may order a recovery, and who rules after it.
+
+use kedge_core::{
+    format::Format,
+    foundings::{extends, sets},
+    keying::put_in_office,
+    view::View,
+};
+
+use super::{Review, histories::Choice, witnesses::Witness};
+
+impl Review<'_> {
+    /// † The signers' `admin set` may be on no disk, and a founding would end it.
+    pub(super) fn with_heirs(&self, mut view: View, choice: &Choice) -> View {
+        let signers = (view.format >= Format::V5).then_some(&self.recovery.order.line);
+        let others = choice.rivals.iter().chain(&self.panel.revoked_views);
+        for line in others.map(|it| &it.policy.successions).chain(signers) {
+            put_in_office(&mut view, line, self.cx.trust);
+        }
+        view
+    }
+
+    /// † Those who rule afterwards must have signed, and be the admins or their heirs in every state that counts.
+    /// Otherwise former admins could make a history on old copies, and keep that.
+    pub(super) fn require_admins(&self, choice: &Choice) -> Result<(), String> {
+        let policy = (self.with_heirs(self.with_keys(choice.view.clone()), choice)).policy;
+        let line = &policy.successions;
+        let obeys = |view: &View| view.policy.obeys(sets(line));
+        let disobeys = |witness: &&&Witness| {
+            let view = witness.view.and_then(|it| self.panel.view(&it));
+            view.is_some_and(|it| choice.rivals.contains(&it) && !obeys(it))
+                || (witness.keying.as_ref()).is_some_and(|it| !extends(line, &it.successions))
+        };
+        let ours = self.a_node_of(choice.view);
+        if let Some(Witness { node, .. }) = self.panel.witnesses.values().find(disobeys) {
+            return Err(format!(
+                "node {node} has other admins than {ours}: {RIVAL_ADMINS}"
+            ));
+        }
+        if !obeys(&self.recovery.own_view) {
+            return Err(format!(
+                "the registry has other admins than {ours}: {RIVAL_ADMINS}"
+            ));
+        }
+        (self.recovery.order.check_signers(&policy)).map_err(|why| {
+            format!(
+                "the key nodes know of newer admins, or other admins, than those who signed: {why}"
+            )
+        })
+    }
+
+    fn a_node_of(&self, view: &View) -> String {
+        let has_it = |it: &&&Witness| it.view.and_then(|it| self.panel.view(&it)) == Some(view);
+        let witness = self.panel.witnesses.values().find(has_it);
+        witness.map_or("the registry".into(), |it| format!("node {}", it.node))
+    }
+}
+
+const RIVAL_ADMINS: &str = "stop the nodes of the side that is to go, empty the replicas if they are on it, \
+                            and run `kedge recover` again (see \"Rival admins\" in docs/recovery.md)";

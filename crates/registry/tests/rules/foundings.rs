@@ -1,0 +1,325 @@
+//! Accepted losses: their numbers, their strangers, and the histories that they keep.
+
+use kedge_core::format::Format;
+use kedge_registry::admin::*;
+
+use crate::{
+    branches::{accept_loss, bring_back, forked, go_back, parted_by, snapshot, write_up_to},
+    orders::{create, replace_admins},
+    recovery::{accept_named_loss, await_done, disks, highest_tip, restart_from, stays_pending},
+    revocations::with_app,
+    world::World,
+};
+
+/// Keeps that node's history, and returns the loss that it had to agree to.
+pub fn keep(world: &mut World, node: usize) -> Option<Loss> {
+    let keep = Some(world.nodes[node].id());
+    let order = world.recovery(|it| (it.accept_loss, it.keep) = (true, keep));
+    let told = match world.submit(&order, 40) {
+        Answer::WouldLose(loss) => Some(loss),
+        Answer::Done { .. } => return None,
+        other => panic!("{other:?}"),
+    };
+    let order = world.recovery(|it| (it.accept_loss, it.keep, it.told) = (true, keep, told));
+    await_done(world, &order);
+    told
+}
+
+#[track_caller]
+pub fn waits_for_a_name(world: &mut World) {
+    let order = world.recovery(|it| it.accept_loss = true);
+    let answer = world.submit(&order, 40);
+    let asks = matches!(&answer, Answer::Pending(why) if why.contains("--keep NODE"));
+    assert!(asks, "{answer:?}");
+}
+
+#[test]
+fn of_two_histories_with_writes_the_admins_name_one() {
+    for (node, side) in [(2, 0), (0, 1)] {
+        let (mut world, tips) = forked(20, 30);
+        bring_back(&mut world, 2);
+        waits_for_a_name(&mut world);
+        let loss = keep(&mut world, node).unwrap();
+        assert_eq!((loss.version, world.stamp().head), (10, tips[side].head()));
+        world.run(5000);
+        assert!(world.nodes.iter().all(|it| !it.boot.is_rolled_back));
+    }
+}
+
+#[test]
+fn so_too_if_one_has_an_order_and_the_other_a_write() {
+    for node in [0, 2] {
+        let mut world = parted_by(|it| it.must(create(&["later"])), 20);
+        waits_for_a_name(&mut world);
+        let loss = keep(&mut world, node);
+        let has_order = world.view().policy.apps.get("later").is_some();
+        assert_eq!((has_order, loss.is_some()), (node == 2, node == 2));
+    }
+}
+
+#[test]
+fn the_only_history_with_an_order_is_kept_although_most_nodes_have_another() {
+    let mut world = parted_by(|it| it.must(create(&["later"])), 10);
+    accept_loss(&mut world);
+    assert!(world.view().policy.apps.get("later").is_some());
+}
+
+#[test]
+fn a_history_does_not_win_by_having_revoked_the_others_nodes() {
+    // Either view may be adopted first, by its hash.
+    for app in ["a", "b", "c", "d", "e"] {
+        let revoke = |it: &mut World| {
+            it.must(create(&[app]));
+            it.must(Action::Revoke(Revocation::Node(it.nodes[0].id())))
+        };
+        let mut world = parted_by(revoke, 20);
+        world.stop_nodes([1]);
+        restart_from(&mut world, vec![Vec::new(); 5]);
+        let order = world.recovery(|it| (it.accept_empty, it.accept_loss) = (true, true));
+        let answer = world.submit(&order, 40);
+        assert!(
+            matches!(&answer, Answer::Pending(why) if why.contains("--keep")),
+            "{answer:?}"
+        );
+    }
+}
+
+#[test]
+fn a_recovery_waits_for_the_node_that_it_is_to_keep() {
+    let (mut world, _) = forked(20, 30);
+    let silent = Some(world.nodes[2].id());
+    let order = world.recovery(|it| (it.accept_loss, it.keep) = (true, silent));
+    world.run(20_000);
+    stays_pending(&mut world, &order, "which is to be kept");
+}
+
+#[test]
+fn writes_that_a_founding_gave_up_come_back_only_by_name() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    write_up_to(&mut world, 20);
+    let given_up = highest_tip(&world);
+    go_back(&mut world, &old, 0..2);
+    let first = accept_loss(&mut world);
+    write_up_to(&mut world, first + 5);
+    world.stop_nodes(0..2);
+    world.reboot(2);
+    waits_for_a_name(&mut world);
+    assert!(keep(&mut world, 2).is_some());
+    assert_eq!(world.stamp().head, given_up.head());
+}
+
+#[test]
+fn no_recovery_goes_on_from_a_disk_whose_keys_it_gives_up() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    world.must(Action::Revoke(Revocation::Release(Default::default())));
+    let noted = kedge_core::keying::Keying::of(&world.view());
+    go_back(&mut world, &old, 0..3);
+    world.stop_nodes([2]);
+    world.nodes[2].keying = Some(noted);
+    accept_loss(&mut world);
+    world.stop_nodes(0..2);
+    let order = world.recovery(|it| it.accept_loss = true);
+    world.submit(&order, 3);
+    world.nodes[2].is_up = true;
+    stays_pending(&mut world, &order, "was given up");
+}
+
+/// Nodes 1 and 2 accept a loss. Nodes 0 and 1 then do so from the same copies, by a clock that is an hour slow.
+fn founds_again(is_noted: bool) -> World {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    go_back(&mut world, &old, 1..3);
+    accept_loss(&mut world);
+    write_up_to(&mut world, 5);
+    let known = Some(Highest::of(&world.view())).filter(|_| is_noted);
+    go_back(&mut world, &old, 0..2);
+    let order = world.recovery(|it| {
+        (it.accept_loss, it.known) = (true, known.unwrap_or_default());
+        it.clock_ms -= 3_600_000;
+    });
+    await_done(&mut world, &order);
+    write_up_to(&mut world, 7);
+    world.reboot(2);
+    world.run(5000);
+    world
+}
+
+#[test]
+fn a_founding_outranks_one_that_only_its_signers_remember() {
+    assert!(founds_again(true).status().objectors.is_empty());
+}
+
+/// A known issue: see docs/trust-model.md. Nothing that anyone present knows says which came first.
+#[test]
+#[should_panic(expected = "the earlier founding has stopped the later")]
+fn known_issue_a_founding_by_a_slow_clock_is_outranked_by_one_that_no_signer_remembers() {
+    let objectors = founds_again(false).status().objectors;
+    assert!(
+        objectors.is_empty(),
+        "the earlier founding has stopped the later"
+    );
+}
+
+#[test]
+fn a_founding_outranks_one_that_only_an_objection_has_told_of() {
+    let mut world = founds_again(false);
+    world.stop_nodes([2]);
+    let order =
+        world.recovery(|it| (it.accept_loss, it.clock_ms) = (true, it.clock_ms - 3_600_000));
+    await_done(&mut world, &order);
+    world.reboot(2);
+    world.run(5000);
+    assert!(world.status().objectors.is_empty());
+}
+
+#[test]
+fn a_node_that_a_founding_heard_still_stops_it_with_what_it_wrote_on_older_disks() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    accept_loss(&mut world);
+    write_up_to(&mut world, 5);
+    let founded = snapshot(&world);
+    go_back(&mut world, &old, 0..3);
+    write_up_to(&mut world, 20);
+    go_back(&mut world, &founded, 0..2);
+    bring_back(&mut world, 2);
+}
+
+#[test]
+fn only_the_highest_founding_says_who_is_a_stranger() {
+    let mut world = founds_again(true);
+    let tip = world.nodes[0].tip.clone().unwrap();
+    restart_from(&mut world, vec![Vec::new(); 5]);
+    let order = world.recovery(|it| it.accept_empty = true);
+    await_done(&mut world, &order);
+    assert_eq!(world.stamp().head, tip.head());
+}
+
+#[test]
+fn the_admins_can_go_back_to_a_strangers_history() {
+    let mut world = founds_again(true);
+    let tip = world.nodes[2].tip.clone().unwrap();
+    assert_eq!(keep(&mut world, 2).unwrap().version, 10);
+    assert_eq!(world.stamp().head, tip.head());
+    world.run(5000);
+    assert!(world.nodes.iter().all(|it| !it.boot.is_rolled_back));
+}
+
+#[test]
+fn a_former_admins_founding_on_old_copies_does_not_take_the_true_registry() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let (old, former) = (snapshot(&world), world.keys.admins.clone());
+    replace_admins(&mut world);
+    write_up_to(&mut world, 20);
+    let (present, tip) = (snapshot(&world), highest_tip(&world));
+    let heirs = (world.keys.admins.clone(), world.keys.successions.clone());
+    (world.keys.admins, world.keys.successions) = (former.clone(), Vec::new());
+    go_back(&mut world, &old, 1..3);
+    accept_loss(&mut world);
+    write_up_to(&mut world, 5);
+    (world.keys.admins, world.keys.successions) = heirs;
+    go_back(&mut world, &present, 0..2);
+    bring_back(&mut world, 2);
+
+    // Even if the same people are among both sets.
+    world.keys.admins.extend(former);
+    let order = world.recovery(|it| it.accept_loss = true).statement;
+    let order = world.keys.sign(order, &world.keys.admins);
+    stays_pending(&mut world, &order, "has other admins");
+    world.stop_nodes(0..2);
+    let order = world.recovery(|it| it.accept_loss = true).statement;
+    let order = world.keys.sign(order, &world.keys.admins);
+    stays_pending(&mut world, &order, "the registry has other admins");
+    world.stop_nodes([2]);
+    (0..2).for_each(|node| drop(world.reboot(node)));
+    accept_named_loss(&mut world);
+    assert_eq!(world.stamp().head, tip.head());
+}
+
+#[test]
+fn a_recovery_outranks_an_unfinished_one_that_a_fast_clock_had_numbered() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let (old, mut logbook) = (snapshot(&world), Logbook::default());
+    let mut draft = |world: &mut World, dead: Vec<u8>, ahead_ms| {
+        let (status, key) = (world.ask_status(), world.keys.admins[0].public());
+        let (terms, clock_ms) = (
+            Recover {
+                dead,
+                ..Recover::default()
+            },
+            world.unix_ms() + ahead_ms,
+        );
+        logbook.note(&status);
+        let order = logbook.recovery(
+            terms,
+            &status,
+            &world.keys.trust,
+            &key,
+            clock_ms,
+            status.challenge,
+        );
+        world.keys.endorse(order.statement)
+    };
+    world.stop_nodes(0..3);
+    let order = draft(&mut world, Vec::new(), 3_600_000);
+    world.submit(&order, 3);
+    let abandoned = disks(&world)[4].clone();
+    go_back(&mut world, &old, 0..3);
+    world.kill_replica(4);
+    world.run(3000);
+    let order = draft(&mut world, vec![4], 0);
+    await_done(&mut world, &order);
+    write_up_to(&mut world, 5);
+
+    let mut last = disks(&world);
+    last[4] = abandoned;
+    world.stop_nodes(0..3);
+    restart_from(&mut world, last);
+    assert_eq!((world.view().era, world.status().recovery), (1, None));
+}
+
+#[test]
+fn heirs_revoke_and_take_office_on_an_empty_registry_that_has_forgotten_the_raise_too() {
+    let mut world = World::at_format(5, Format::V4).with_members(3);
+    world.must(Action::RaiseFormat(Format::V5));
+    write_up_to(&mut world, 10);
+    let mut old = snapshot(&world);
+    replace_admins(&mut world);
+    old.registry = vec![Vec::new(); 5];
+    go_back(&mut world, &old, 0..0);
+    let order = world.recovery(|it| it.accept_empty = true);
+    world.submit(&order, 3);
+    let thief = kedge_core::ids::NodeId([9; 16]);
+    world.must(Action::Revoke(Revocation::Node(thief)));
+    old.registry = disks(&world);
+    go_back(&mut world, &old, 0..3);
+    await_done(&mut world, &order);
+    let policy = world.view().policy.clone();
+    assert_eq!(policy.successions, world.keys.successions);
+    assert!(policy.banned_platforms.contains(&thief));
+}
+
+#[test]
+fn a_founding_at_format_4_stores_nothing_that_the_last_release_cannot_read() {
+    let mut world = World::at_format(5, Format::V4).with_members(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    let same = disks(&world);
+    restart_from(&mut world, same);
+    write_up_to(&mut world, 20);
+    go_back(&mut world, &old, 0..2);
+    accept_loss(&mut world);
+    replace_admins(&mut world);
+    world.reboot(2);
+    world.run(5000);
+    assert!(world.status().objectors.is_empty() && world.view().founding() > 0);
+    assert_eq!(Format::needed_by(&world.status()), Format::V4);
+}

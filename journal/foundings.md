@@ -1,0 +1,64 @@
+# Foundings: a recovery that guesses nothing
+
+## Problem
+Twelve of the 19 known ways to a wrong answer in 0.4.0 came from rollbacks and `recover`. A recovery guessed which history the admins meant, and each guess was wrong in the mirrored accident.
+
+| Guess | Right when | Wrong when |
+|---|---|---|
+| The newer admins win | Former admins made a history on old disks | A loss had given the newer admins up |
+| Most nodes win | One node was restored by mistake | A lost site's two machines were mended, and outvoted the survivor |
+| Clocks date a branch | The replicas' clocks are right | They are slow, so later writes are set aside. Or a second try from the same snapshots is stopped by the first |
+| A lone node means "go back to it" | An admin put a folder back | A given-up node booted first |
+| A profile keeps the longest line of admins | The registry went back | A loss gave that line up, and the admin in office can't sign |
+
+[Three fixes](bugs/given-up-admins-can-recover.md) had been undone, each for making the mirrored case worse.
+
+## Design
+[Histories](../docs/histories.md) has the rules. A model wrote them, with a small state model and a prototype, before this work. In short, each `--accept-loss` gets a number and lists whom it heard;
+a node that it gave up unseen has no say; a recovery keeps the history that lacks nothing, or the one that the admins name; and an `admin set` names its founding.
+
+The last rule resembles the fixes that were undone. The difference is the way out: if a former admin's founding outranks the true cluster, the true admins stop its nodes and found again. No state that counts is ever overruled by admins whom it does not obey.
+
+| Option | Why not |
+|---|---|
+| A new cluster identity at each loss | Every client must move. A registry from before would ignore the new nodes and serve old values, where today one of them stops it |
+| Durable marks in clients | A new client can always come first |
+| Wait for all members at a cold start | Hosts can roll back any node that they can silence, and a dead node would end unattended restarts |
+| Strangers rejoin by themselves | A former admin's founding would then wipe true nodes. The model fails |
+
+## What changed on the way
+- **The number lives in fields that format 4 has.** 0.4.0 stored the time of a loss, and a node sent the time of its branch. The number is a clock too, and a branch's time lies between its founding's number and the next. So old and new nodes can be judged alike, and
+  strangers work before the raise. Only two predicates remain to replay format 4's commands.
+- **The next admin set's founding is in the policy,** not read from the branches. It stays 0 at format 4, so no check needs to test the format.
+- **"Has all the others' orders" needs a new field.** Two views that differ don't say which of them changed. I weighed a count of changes, and a hash of the policy at each branch. A recovery's own changes would upset both.
+  The view now notes the epoch of its last change of policy, and a history has all of another's orders if it has been through that epoch.
+- **A recovery must adopt before it can compare.** A restarted node reads its disk only with keys from an adopted view. So an undecided recovery adopts any of the views, without the others' revocations. With them, a history that had revoked
+  the other's nodes would be the only one left. A second model, written apart from this work, found that.
+- **Signers are checked as lines, not only as keys.** An admin who is in both sets passes either side's count of signatures. By keys alone, she would have put a dismissed colleague back in office.
+- **Heirs take office with new disk keys.** The prototype left them out of office, and its founding then locked them out.
+- **`--keep` keeps a history, not a disk.** The named node may lag its peers, and their writes should not be lost for that.
+- **A logbook is a file beside the profile.** 0.4.0 refuses a profile with an unknown setting.
+- **An objection names its branch only to a registry at format 5.** So one that goes back to 0.4.0 still hears it.
+
+## Ids for branches
+A branch's id is its first epoch, and its parent is the entry before it in the view. So every branch of format 4 has one already. Before, two epochs were taken for one branch if they lay within 2^19.
+Two leaps from the same disks land that close once in 4,096 times, and a founding would then have covered a branch that it never saw. A node's marks now carry the id, which leaves one chance in 2^32.
+
+Blocks, stamps and leases still go by nearness. An id in each would change the block header and every client's lease, and format 4 needs the old test in any case.
+So the review's estimate of 800 lines saved was wrong: most of a recovery's code proves that a chain lacks nothing, and that stays.
+
+## What no design removes
+I checked both arguments for a way round, and found none.
+
+**Nobody who runs remembers.** The running servers have the same disks and messages as after a power cut with the same nodes dead. That restart must serve, so this one does.
+
+**Those given up can't be told.** They hear only silence, so by the first argument they serve. What they bring back looks the same whether it was written before the founding or after. 0.4.0 asked the hosts' clocks. Now neither stops the cluster, and neither is set aside.
+
+## Cost
+- A stranger rejoins only once its `data/` is moved away.
+- Given-up nodes that wrote later no longer stop the cluster. `status` only names them.
+- Histories that conflict need `--keep`. Rival admins need nodes stopped and replicas emptied.
+- An `admin set` that a founding gave up must be signed anew.
+- If no signer and no answering server remembers a founding, and the admin's clock is behind it, it outranks the later one.
+
+**Tests.** `foundings.rs`, `given_up.rs` and `branches.rs` in `registry/tests/rules`, `node/tests/rules/branches.rs`, and `kedge/tests/recover.rs`.
