@@ -166,4 +166,12 @@ fn a_proposal_says_what_it_takes_and_ends_when_it_is_stale_or_withdrawn() {
     let sign = || run("b", &format!("proposal sign {signed}")).ok();
     assert!(sign().starts_with("Done") && sign().starts_with("Nothing changed"));
     run("b", &format!("proposal sign {stale}")).fails(1, "has changed since");
+
+    let hopeless = run("a", "app restore demo --json").json()["proposal"].take();
+    let name = hopeless.as_str().unwrap().rsplit('/').next().unwrap();
+    let shown = run("b", &format!("proposal show {name}")).ok();
+    assert!(
+        shown.contains("would refuse it now: app demo is not revoked"),
+        "{shown}"
+    );
 }

@@ -133,10 +133,10 @@ fn prospects(operator: &Operator, order: &Order) -> Result<(String, Vec<String>)
     let lost = outlook.takes_away.iter().map(|it| one_line(it));
     let lines = match Vec::from_iter(lost).join("\n  ") {
         _ if is_stale => format!("It can't be carried out: {CHANGED_SINCE}.\n"),
-        _ if !outlook.changes => "That is so already.\n".into(),
         _ if let Some(why) = &outlook.refusal => {
             format!("The registry would refuse it now: {}.\n", one_line(why))
         }
+        _ if !outlook.changes => "That is so already.\n".into(),
         lost if lost.is_empty() => lost,
         lost => format!("It would take away:\n  {lost}\n"),
     };
