@@ -30,7 +30,7 @@ use std::time::Duration;
 
 pub use api::*;
 pub use clock::Steady;
-pub use disk::{first_record, replay};
+pub use disk::first_record;
 pub use event::Event;
 pub use message::Message;
 pub use replica::Replica;
