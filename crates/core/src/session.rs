@@ -235,6 +235,9 @@ pub struct Admission {
     /// Or later. A node without a view could not tell what a recovery can read.
     #[serde(with = "since_4")]
     pub is_format_4: bool,
+    /// This node's last, for its next audit chain to name.
+    #[serde(with = "crate::format::since_5")]
+    pub audit_head: Option<crate::audit::AuditHead>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -456,6 +456,7 @@ impl Registry {
         let (node, registration) = (applicant.candidate.node, &applicant.registration);
         let admit = Admit {
             node,
+            audit_head: self.state().last_audit_head(node),
             node_keys: self.root.node_keys(&node, self.state().view.key_generation),
             guards: self.state().view.policy.custody.guards.clone(),
             tls_key: registration.tls_key.clone(),

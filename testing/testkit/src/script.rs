@@ -233,6 +233,7 @@ impl Script {
     /// With this many generations of keys.
     pub fn admit(&mut self, keys: u8) {
         self.tell(ToNode::Admitted(Admission {
+            audit_head: None,
             guards: self.view.policy.custody.guards.clone(),
             is_format_4: self.view.format >= Format::V4,
             later: Vec::new(),

@@ -18,6 +18,12 @@ impl State {
             .is_none_or(|at| self.audit_heads[at].1.batches < head.batches)
     }
 
+    /// `None` at a format that has no word for it.
+    pub fn last_audit_head(&self, node: NodeId) -> Option<AuditHead> {
+        let last = self.audit_heads.iter().rfind(|(of, _)| *of == node)?;
+        (self.view.format >= kedge_core::format::Format::V5).then_some(last.1)
+    }
+
     pub(super) fn anchor_audit_heads(&mut self, heads: Vec<(NodeId, AuditHead)>) {
         for (node, head) in heads {
             match self
@@ -96,6 +102,15 @@ mod tests {
         assert_eq!((sum.batches, sum.records), (3, 15));
         assert_eq!(sum.chain, AuditHead::chain_of_sum(node));
         assert_eq!(heads[1..4], [boot(1, 0), boot(1, 1), boot(2, 3)]);
+    }
+
+    #[test]
+    fn a_node_is_told_its_own_last_head_from_format_5() {
+        for (format, told) in [(Format::V4, None), (Format::V5, Some(boot(1, 1).1))] {
+            let mut state = State::first(&TrustRoot::empty(format));
+            state.anchor_audit_heads(vec![boot(1, 0), boot(1, 1), boot(2, 2)]);
+            assert_eq!(state.last_audit_head(boot(1, 0).0), told);
+        }
     }
 
     #[test]

@@ -187,6 +187,7 @@ mod tests {
     /// Whether an admission from this replica brings the node the view's guards.
     fn is_guarded(guarding: &mut Guarding, from: u8, view: &View) -> bool {
         let mut message = ToNode::Admitted(Admission {
+            audit_head: None,
             node_keys: Vec::new(),
             certificate: Vec::new(),
             later: Vec::new(),
