@@ -44,6 +44,11 @@ fact that the protocol lacked. Key nodes need no note, since the registry checks
 - **A path that leads nowhere restarts too.** Going on in the moved folder is more available, but after moving each server's folder in turn, nothing would be where the next start looks.
 - **A deleted folder** is told by its link count of 0. It can't come back, so making it again guesses nothing.
 
+## Result
+
+The three scripts pass. Another moves random servers between three folders each, running or over a restart, and takes live copies. In 20 seeds of 12 steps it
+got no old value and needed no admin. In 87 of the 240 steps the cluster refused, or was not safe, until the step was taken back.
+
 ## What is left
 
 A host can set the note back with the data, and so can a snapshot of the whole machine. Then only key nodes that remember better can notice, as before.

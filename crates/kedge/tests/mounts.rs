@@ -327,4 +327,40 @@ mod in_a_mount_namespace {
             while_paused(&all, detach);
         });
     }
+
+    #[test]
+    fn a_node_that_is_stuck_for_room_serves_again_by_the_advice_of_status() {
+        unshared(|| {
+            let mut cluster = Cluster::start();
+            let restart_on_an_empty_disk = |cluster: &mut Cluster| {
+                let small = cluster.manifest.nodes[0].clone();
+                cluster.kill(&small);
+                let mut mount = Command::new("mount");
+                mount.args(["-t", "tmpfs", "-o", "size=8m", "small"]);
+                mount.arg(&small.data).run().ok();
+                cluster.restart(&small);
+                await_ready(&small);
+            };
+            restart_on_an_empty_disk(&mut cluster);
+            put(&cluster, "true");
+            let (other, value) = (cluster.curl("demo", 1), "x".repeat(60_000));
+            let names = Vec::from_iter((0..160).map(|it| format!("large-{it}")));
+            for name in &names {
+                wait_until("a write", || other.put(name, &value).status == 200);
+            }
+            let says =
+                |words| wait_until(words, || cluster.admin(&["status"]).text().contains(words));
+            says("even emptied");
+            for name in &names {
+                let path = format!("/v1/secrets/{name}");
+                other.request("DELETE", &path, &[], b"").ok();
+            }
+            says("move all but `audit/`");
+            restart_on_an_empty_disk(&mut cluster);
+            assert_eq!(first_answer(&cluster), "true");
+            let small = cluster.manifest.nodes[0].clone();
+            cluster.kill(&small);
+            [&small; 2].into_iter().for_each(detach);
+        });
+    }
 }

@@ -12,6 +12,7 @@ mod links;
 pub mod nodes;
 pub(crate) mod page;
 mod raise;
+mod stuck;
 
 use std::collections::BTreeMap;
 

@@ -54,7 +54,7 @@ pub fn all(status: &Status) -> Vec<Node> {
                 "it is silent".into(),
                 "restart it, and check its log, its network and that an authority runs; if it is gone for good, run `kedge node remove`",
             )),
-            (_, Some(report)) => report.refusal.as_ref().map(explain),
+            (_, Some(report)) => super::stuck::explain(report, status).or_else(|| report.refusal.as_ref().map(explain)),
         };
         let (reason, remedy) = problem.unzip();
         Node {

@@ -350,6 +350,7 @@ fn known_issue_damage_that_is_found_late_leaves_no_room_to_mend_it() {
         fetch(&mut node);
         node.tick();
     }
+    assert_eq!(node.store.space().unwrap().room, 0, "`status` goes by this");
     assert!(node.store.is_whole(), "it is never mended");
 }
 

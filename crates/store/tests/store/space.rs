@@ -212,6 +212,7 @@ fn known_issue_a_copy_that_has_filled_its_disk_makes_no_room() {
         }
         node.tick();
     }
+    assert_eq!(node.store.space().unwrap().room, 0, "`status` goes by this");
     assert!(
         node.store.is_whole() && node.store.is_synced(),
         "it stays full"
