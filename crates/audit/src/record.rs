@@ -49,10 +49,13 @@ pub enum Event<'a> {
     Derives {
         keys: u64,
     },
-    /// A request that names no secret was forbidden.
+    /// A forbidden request whose usual record has no place for an error, or that has none.
     Denied {
         request: &'a str,
         why: &'a str,
+        /// The prefix, the derive's path or the named key that it asked for, if any.
+        #[serde(with = "kedge_core::format::since_5")]
+        name: &'a str,
     },
     CertificateRefused {
         from: IpAddr,
@@ -93,25 +96,6 @@ pub enum Event<'a> {
 pub(crate) struct Account {
     app: u64,
     is_write: bool,
-}
-
-impl Event<'_> {
-    /// The same as earlier releases can read it. Below format 3, each of the newer kinds is a refusal.
-    pub fn before_format_3(self) -> Self {
-        let why = "named keys need format 3";
-        match self {
-            Self::KeyChanged { change, .. } => Self::Denied {
-                request: change.into(),
-                why,
-            },
-            Self::KeyUsed { op, .. } => Self::Denied {
-                request: op.into(),
-                why,
-            },
-            Self::PetitionRefused { from, why } => Self::CertificateRefused { from, why },
-            other => other,
-        }
-    }
 }
 
 impl<'a> Record<'a> {
@@ -167,6 +151,7 @@ impl<'a> Event<'a> {
                 Some(name)
             }
             Self::KeyChanged { name, .. } | Self::KeyUsed { name, .. } => Some(name),
+            Self::Denied { name, .. } => Some(name).filter(|it| !it.is_empty()),
             Self::Applied { write, .. } => write.map(|(_, name, _)| name),
             _ => None,
         }

@@ -122,13 +122,6 @@ pub const LEASE_IS_STALE: &str = "the registry has restarted since this client's
 pub const LOST_VALUE: &str = "no node that is running has the stored value";
 const TRY_IN: &str = ", or try again in ";
 
-/// How long to wait after this error, if it is [`Code::Overloaded`].
-pub fn retry_after(code: Code, message: &str) -> Option<Duration> {
-    Error::new(code, message)
-        .with_reason_from_text()
-        .retry_after()
-}
-
 impl Code {
     /// How long to wait after an error with this code and reason, if it is [`Self::Overloaded`].
     pub fn retry_after(self, reason: Option<Reason>) -> Option<Duration> {

@@ -6,11 +6,14 @@
 use std::time::Duration;
 
 use crate::{
+    format::Format,
     frames,
     ids::{Hash, Nonce},
 };
 
 const NEED_PREFIX: &[u8] = b"kedge/1 need ";
+const FORMAT_PREFIX: &[u8] = b"kedge/1 format ";
+/// Without this, a node of release 0.4.0 sends no version, app or directions ahead of a reply.
 const HINTS: &[u8] = b"kedge/1 hints";
 const PIN_PREFIX: &[u8] = b"kedge/1 secret ";
 
@@ -27,10 +30,9 @@ pub fn pin_among<'a>(mut protocols: impl Iterator<Item = &'a [u8]>) -> Option<Ha
 pub struct Hello {
     /// Of a first lease.
     pub nonce: Option<Nonce>,
-    /// A client that states it can read [`frames::Reply::Queue`].
-    pub need: Option<Need>,
-    /// Whether a [`frames::Reply::Page`], [`frames::Reply::Directions`] or [`frames::Reply::Status`] may come ahead of its answer.
-    pub reads_hints: bool,
+    pub need: Need,
+    /// The newest whose replies it reads. Release 0.4.0 states none.
+    pub format: Format,
 }
 
 /// How much a client needs a connection. A node that is short of something turns the last away first.
@@ -77,48 +79,45 @@ impl Need {
 impl Hello {
     /// This release's.
     pub fn new(nonce: Option<Nonce>, need: Need) -> Self {
+        let format = Format::NEWEST;
         Self {
             nonce,
-            need: Some(need),
-            reads_hints: true,
+            need,
+            format,
         }
     }
 
     pub fn protocols(&self) -> Vec<Vec<u8>> {
-        let nonce = (self.nonce).map(|nonce| [frames::NONCE_ALPN_PREFIX, &nonce.0].concat());
-        let need = self.need.map(|need| [NEED_PREFIX, need.word()].concat());
-        let hints = self.reads_hints.then(|| HINTS.to_vec());
-        let offers = [Some(frames::ALPN.to_vec()), nonce, need, hints];
-        offers.into_iter().flatten().collect()
+        let mut offers = vec![frames::ALPN.to_vec()];
+        offers.extend((self.nonce).map(|nonce| [frames::NONCE_ALPN_PREFIX, &nonce.0].concat()));
+        offers.push([NEED_PREFIX, self.need.word()].concat());
+        offers.extend([HINTS.to_vec(), [FORMAT_PREFIX, &[self.format.0]].concat()]);
+        offers
     }
 
     /// `None` if the caller is not the library.
     pub fn read<'a>(protocols: impl Iterator<Item = &'a [u8]>) -> Option<Self> {
-        let (mut is_library, mut nonce, mut need) = (false, None, None);
-        let mut reads_hints = false;
+        let (mut is_library, mut nonce, mut need, mut format) = (false, None, None, Format::V4);
         for offer in protocols {
-            reads_hints |= offer == HINTS;
             is_library |= offer == frames::ALPN;
             if let Some(bytes) = offer.strip_prefix(frames::NONCE_ALPN_PREFIX) {
                 nonce = nonce.or(bytes.try_into().ok().map(Nonce));
             } else if let Some(word) = offer.strip_prefix(NEED_PREFIX) {
                 need = need.or(Need::ALL.into_iter().find(|need| need.word() == word));
+            } else if let Some(&[number]) = offer.strip_prefix(FORMAT_PREFIX) {
+                format = Format(number);
             }
         }
+        let need = need.unwrap_or(Need::Only);
         is_library.then_some(Self {
             nonce,
             need,
-            reads_hints,
+            format,
         })
     }
 
-    /// Releases before 0.3.0 state none, and send no nonce with a spare.
     pub fn need(&self) -> Need {
-        match (self.need, self.nonce) {
-            (Some(need), _) => need,
-            (None, Some(_)) => Need::Only,
-            (None, None) => Need::Spare,
-        }
+        self.need
     }
 }
 
@@ -132,13 +131,9 @@ mod tests {
 
     #[test]
     fn a_hello_is_read_as_it_was_written_and_other_offers_are_ignored() {
-        for need in Need::ALL.map(Some).into_iter().chain([None]) {
+        for need in Need::ALL {
             for nonce in [None, Some(Nonce([7; 16]))] {
-                let hello = Hello {
-                    nonce,
-                    need,
-                    reads_hints: nonce.is_some(),
-                };
+                let hello = Hello::new(nonce, need);
                 let mut protocols = hello.protocols();
                 protocols.insert(1, [NEED_PREFIX, b"more"].concat());
                 protocols.insert(1, [frames::NONCE_ALPN_PREFIX, b"short"].concat());
@@ -146,5 +141,12 @@ mod tests {
                 assert_eq!(read(&protocols[1..]), None);
             }
         }
+    }
+
+    #[test]
+    fn the_hello_of_0_4_0_reads_format_4() {
+        let offers = ["kedge/1", "kedge/1 need spare", "kedge/1 hints"].map(Vec::from);
+        let hello = read(&offers).unwrap();
+        assert_eq!((hello.need, hello.format), (Need::Spare, Format::V4));
     }
 }

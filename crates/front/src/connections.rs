@@ -13,6 +13,7 @@ use std::{
 
 use kedge_api::listen::IDLE_TIMEOUT;
 use kedge_core::{
+    format::Format,
     frames,
     hello::{Hello, Need},
     limits::DEADLINE,
@@ -164,7 +165,7 @@ impl Connections {
         if self.lane.is_crowded() {
             self.evict_a_spare();
         }
-        let format = kedge_core::format::Format::V4;
+        let format = hello.map_or(Format::NEWEST, |hello| hello.format);
         let Some(client) = Client::new(self.lane.clone(), caller, format) else {
             return;
         };

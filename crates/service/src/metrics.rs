@@ -97,12 +97,6 @@ pub struct Timings {
     pub write: Histogram,
 }
 
-impl Op {
-    pub fn name(self) -> &'static str {
-        OPS[self as usize]
-    }
-}
-
 impl Meters {
     pub(crate) fn count(&self, op: Op, waited: Duration, failure: Option<Code>) {
         self.requests[op as usize][failure.map_or(0, |code| code as usize + 1)]

@@ -142,16 +142,10 @@ pub fn frame_seeds() -> Vec<Vec<u8>> {
         write: Write::new("name", Action::put("value"), Condition::Absent),
     };
     let (id, epoch) = (1, 1);
-    let (nonce, need) = (Some(Nonce::default()), Some(Need::Extra));
+    let (nonce, need) = (Some(Nonce::default()), Need::Extra);
     [Request::Batch(vec![derive; 2]), write]
         .map(|request| wire::encode(&RequestFrame { id, epoch, request }))
         .into_iter()
-        .chain([Hello {
-            nonce,
-            need,
-            reads_hints: true,
-        }
-        .protocols()
-        .join(&b',')])
+        .chain([Hello::new(nonce, need).protocols().join(&b',')])
         .collect()
 }

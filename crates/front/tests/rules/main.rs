@@ -131,16 +131,7 @@ fn a_crowded_port_refuses_spares_before_the_handshake_and_closes_them_for_caller
     setrlimit(Resource::Nofile, Rlimit { current, ..files }).unwrap();
     let mut port = Port::start();
     setrlimit(Resource::Nofile, files).unwrap();
-    let dial = |port: &Port, need| {
-        port.connect(
-            Hello {
-                nonce: None,
-                need,
-                reads_hints: false,
-            }
-            .protocols(),
-        )
-    };
+    let dial = |port: &Port, need| port.connect(Hello::new(None, need).protocols());
     let ask = |stream: &mut StreamOwned<_, _>, request| {
         let (frame, mut bytes) = (
             frames::RequestFrame {
@@ -165,7 +156,7 @@ fn a_crowded_port_refuses_spares_before_the_handshake_and_closes_them_for_caller
     let ping = |stream: &mut _| ask(stream, frames::Request::Ping);
     let status = |stream: &mut _| ask(stream, frames::Request::Status);
     let open = |port: &Port| {
-        let mut stream = dial(port, Some(Need::Only));
+        let mut stream = dial(port, Need::Only);
         ping(&mut stream).unwrap();
         stream
     };
@@ -188,11 +179,9 @@ fn a_crowded_port_refuses_spares_before_the_handshake_and_closes_them_for_caller
     waiting.write_all(&bytes).unwrap();
     let mut spares = Vec::from_iter((0..55).map(|_| open(&port)));
 
-    for need in [Some(Need::Spare), None] {
-        let error = ping(&mut dial(&port, need)).unwrap_err();
-        let alert = rustls::Error::AlertReceived(AlertDescription::InternalError);
-        assert_eq!(error.downcast::<rustls::Error>().unwrap(), alert);
-    }
+    let error = ping(&mut dial(&port, Need::Spare)).unwrap_err();
+    let alert = rustls::Error::AlertReceived(AlertDescription::InternalError);
+    assert_eq!(error.downcast::<rustls::Error>().unwrap(), alert);
     port.while_confirming(|| {
         for _ in 0..55 {
             thread::sleep(Duration::from_millis(100));

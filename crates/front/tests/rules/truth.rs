@@ -122,11 +122,7 @@ fn a_watch_is_told_its_app_by_the_node_that_serves_it() {
     port.grant_confirm();
     assert!(head.any(|it| it == format!("kedge-app: {app}")));
 
-    let hello = Hello {
-        nonce: None,
-        need: None,
-        reads_hints: true,
-    };
+    let hello = Hello::new(None, Need::Only);
     let (mut stream, mut ping) = (port.connect(hello.protocols()), Vec::new());
     let (id, epoch, request) = (1, 0, frames::Request::Ping);
     frames::encode(&frames::RequestFrame { id, epoch, request }, &mut ping);

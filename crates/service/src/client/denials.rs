@@ -5,6 +5,7 @@ use kedge_core::{
     audit::Verb,
     derive::DeriveRequest,
     error::{Code, Error},
+    format::Format,
     limits::MAX_PATH_BYTES,
     policy::Right,
     query::Query,
@@ -93,7 +94,10 @@ impl Client {
 
     fn denied(&self, request: &str, name: &str, Error { message: why, .. }: &Error) {
         // A path may be refused before its length is checked, and must not fill the trail.
-        let _name = &name[..name.floor_char_boundary(MAX_PATH_BYTES)];
-        self.record(Event::Denied { request, why });
+        let name = &name[..name.floor_char_boundary(MAX_PATH_BYTES)];
+        // Release 0.4.0 must be able to read the trail until the format is raised.
+        let format = self.gate().standing().view.as_ref().map(|view| view.format);
+        let name = if format >= Some(Format::V5) { name } else { "" };
+        self.record(Event::Denied { request, why, name });
     }
 }

@@ -179,7 +179,8 @@ impl World {
     ) {
         let reply = match &answer {
             Err(error) => Reply::Error(error.clone()),
-            Ok(Served::Lease(leased)) => Reply::Lease {
+            Ok(Served::Lease(leased)) => Reply::Leased {
+                format: self.oracle.view().map_or(Format::V4, |view| view.format),
                 lease: leased.0.clone(),
                 roster: RosterUpdate::Whole((*leased.1).clone()),
             },
@@ -226,7 +227,10 @@ impl World {
             let mut bytes = Vec::new();
             let ahead = reached.map(|version| (0, Reply::Reached(version)));
             for (id, reply) in ahead.into_iter().chain([(id, reply)]) {
-                frames::encode(&ReplyFrame { id, reply }.for_client(Format::V4), &mut bytes);
+                frames::encode(
+                    &ReplyFrame { id, reply }.for_client(Format::NEWEST),
+                    &mut bytes,
+                );
             }
             match is_datagram {
                 true => pipe.datagrams.write(&bytes),

@@ -424,7 +424,12 @@ pub(super) fn describe(
         Event::List { prefix } => ("list", Some(prefix), None, Value::Null),
         Event::Watch { prefix } => ("watch", Some(prefix), None, Value::Null),
         Event::Derives { keys } => ("derive", None, None, json!(keys)),
-        Event::Denied { request, why } => (request, None, Some(Code::Forbidden), json!(why)),
+        Event::Denied { request, why, name } => (
+            request,
+            Some(name).filter(|it| !it.is_empty()),
+            Some(Code::Forbidden),
+            json!(why),
+        ),
         Event::Certified { from, is_renewal } => {
             let event = if is_renewal { "renew" } else { "login" };
             (event, None, None, json!(format!("from {from}")))
