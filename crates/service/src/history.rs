@@ -6,6 +6,7 @@
 use std::{
     cell::LazyCell,
     collections::{HashMap, VecDeque},
+    ops::Range,
 };
 
 use kedge_core::{
@@ -44,6 +45,8 @@ struct Recent {
     /// Whether a write has come since the floor.
     has_write: bool,
     through: u64,
+    /// The versions above the floor that cold starts have leapt over.
+    leaps: Vec<Range<u64>>,
     bytes: usize,
     apps: HashMap<AppId, AppChanges>,
 }
@@ -88,13 +91,18 @@ impl History {
         let written = WriteRecord::all(block.audit()).next();
         let written_s = written.map(|it| (it.time_ms / 1000) as u32);
         let mut recent = self.0.write();
+        let first = block.entries().next().map(|it| it.version());
+        let before = first.map_or(header.version, |first| first.saturating_sub(1));
         // After a state copy the changes in between are unknown, and a recovery may have undone some.
         if recent.head != Some(header.parent)
             || recent.through >> ERA_SHIFT != header.version >> ERA_SHIFT
         {
-            let first = block.entries().map(|it| it.version()).min();
-            recent.floor = first.map_or(header.version, |first| first.saturating_sub(1));
+            recent.floor = before;
             (recent.floor_s, recent.has_write) = ((recent.floor == 0).then_some(0), false);
+            recent.leaps.clear();
+        } else if before > recent.through {
+            let leap = recent.through + 1..before;
+            recent.leaps.push(leap);
         }
         recent.date_floor(written_s, &now_s);
         (recent.head, recent.through) = (Some(block.head().hash), header.version);
@@ -152,6 +160,10 @@ impl History {
         let app = recent.apps.get(&app);
         if after < recent.floor.max(app.map_or(0, |app| app.floor)) {
             let why = "this node no longer has the changes after that version; list the secrets again, and watch from the list's version";
+            return Err(Error::new(Code::TooOld, why));
+        }
+        if recent.leaps.iter().any(|it| it.contains(&after)) {
+            let why = "that version is not of this cluster's history, whose disks may have been rolled back; list the secrets again, and watch from the list's version";
             return Err(Error::new(Code::TooOld, why));
         }
         let Some(app @ AppChanges { changes, .. }) = app else {
@@ -380,6 +392,30 @@ mod tests {
             clock_s: 0,
         };
         history.timeline(app, &period).is_ok()
+    }
+
+    #[test]
+    fn a_watch_goes_on_across_a_leap_but_not_from_within_it() {
+        let (history, kept) = (
+            History::default(),
+            block_after(&Header::genesis(), &[(BUSY, "a")]),
+        );
+        history.apply(&kept, || None);
+        let (key, version) = (Key::secret(BUSY, "b"), 1000);
+        let header = Header {
+            version,
+            ..block_after(kept.header(), &[]).header().clone()
+        };
+        history.apply(
+            &Block::new(header, vec![Effect::Delete { key, version }], Vec::new()),
+            || None,
+        );
+        for after in [1, 999] {
+            assert_eq!(versions(&history, BUSY, "", after), Ok((vec![1000], 1000)));
+        }
+        for lost in [2, 998] {
+            assert_eq!(versions(&history, BUSY, "", lost), Err(Code::TooOld));
+        }
     }
 
     #[test]

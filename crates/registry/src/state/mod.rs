@@ -268,13 +268,13 @@ impl State {
             Command::Adopt(adoption) => self.adopt(adoption),
             Command::Resume(resumption) => {
                 self.stored_version = None;
-                self.resume(resumption)
+                self.with_new_numbers(|it| it.resume(resumption))
             }
             Command::AuditHeads(heads) => self.anchor_audit_heads(heads),
             Command::Shelved(slot, name) => self.note_shelved(slot, name),
             Command::Object(node, seen) => self.object(node, seen),
             _ if !self.is_open() => {}
-            Command::Branch(leap, cause) => self.start_group(leap, cause),
+            Command::Branch(leap, cause) => self.with_new_numbers(|it| it.start_group(leap, cause)),
             Command::Term { after, sequencer } => self.grant(after, sequencer),
             Command::Claim(from, hash) => self.claim(from, hash),
             Command::DropClaim(hash) => self.drop_claim(hash),

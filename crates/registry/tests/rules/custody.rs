@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use kedge_core::{
     attest::{Platform, Role},
     crypto::UnsealKey,
@@ -9,7 +11,11 @@ use kedge_core::{
 };
 use kedge_registry::admin::*;
 
-use crate::{orders::create, world::World};
+use crate::{
+    orders::create,
+    recovery::{disks, restart_from},
+    world::World,
+};
 use kedge_testkit::keys::*;
 
 #[test]
@@ -121,6 +127,20 @@ fn a_generation_is_anchored_only_on_the_word_of_most_members() {
     assert_eq!(anchored(&world), None);
     world.script(3..4, |it| it.seed = Some(seed));
     world.until(5000, |it| anchored(it) == Some(seed.1));
+}
+
+#[test]
+fn each_start_from_the_same_disks_has_numbers_of_its_own() {
+    let mut world = World::serving(5);
+    world.must(Action::Rotate);
+    let snapshot = disks(&world);
+    let (mut versions, mut numbers) = (BTreeSet::from([0]), BTreeSet::from([1]));
+    for _ in 0..3 {
+        restart_from(&mut world, snapshot.clone());
+        let generations = world.view().policy.generations.clone();
+        assert!(versions.insert(generations.leaps.version));
+        assert!(numbers.insert(generations.pending(0).unwrap().number));
+    }
 }
 
 #[test]
