@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use kedge_core::{
     branches::{Cause, Extent, Mark, TermEnd, Version, Weighed},
+    format::Format,
     foundings::Relation,
     ids::NodeId,
     keying::Keying,
@@ -435,6 +436,10 @@ impl Review<'_> {
     ) -> Result<(), Wait> {
         let state = self.cx.state();
         let stored = (state.stored_version).filter(|it| it >> ERA_SHIFT == version >> ERA_SHIFT);
+        // Across a cold start's leap, a difference of versions counts nothing.
+        let leaps = (state.view.branches.0.iter()).filter(|_| state.view.format >= Format::V5);
+        let mut leaps = leaps.map(|it| it.version.least());
+        let stored = stored.filter(|&stored| !leaps.any(|at| (version..stored).contains(&at)));
         let loss = Loss {
             keeps,
             version,
