@@ -40,6 +40,17 @@ The last rule resembles the fixes that were undone. The difference is the way ou
 - **A logbook is a file beside the profile.** 0.4.0 refuses a profile with an unknown setting.
 - **An objection names its branch only to a registry at format 5.** So one that goes back to 0.4.0 still hears it.
 
+The simulator, extended by another model from the promises alone, then found three more in its first 700 seeds.
+
+| Find | Fix |
+|---|---|
+| An upgraded cluster's empty registry has format 4, so it neither put heirs in office nor took their revocations. My first fix had the order carry the logbook's format, which left 8 of 700 seeds failing | A raise sets the founding that admin sets name to at least 1. So any later set shows that the cluster is at format 5 |
+| A recovery by a fast clock never ended, and its group number stayed on one replica's disk. That disk outranked the next recovery at a plain restart | A logbook also notes the group of each recovery that it drafts |
+| The advice to use `--keep` went by the empty registry's format | It goes by the nodes' views too |
+
+**Not built.** The first design had a recovery count the state that a node sets aside before a copy. That node has acknowledged later blocks, so the state must not vouch, and going back to it would need a new message and a crash-safe swap of the store's files.
+It matters only when every other disk is lost during a copy. The recovery says so, and an admin puts the folder back.
+
 ## Ids for branches
 A branch's id is its first epoch, and its parent is the entry before it in the view. So every branch of format 4 has one already. Before, two epochs were taken for one branch if they lay within 2^19.
 Two leaps from the same disks land that close once in 4,096 times, and a founding would then have covered a branch that it never saw. A node's marks now carry the id, which leaves one chance in 2^32.

@@ -8,7 +8,6 @@ use std::{
 use anyhow::{Result, ensure};
 use clap::{Subcommand, value_parser};
 use kedge_core::{
-    format::Format,
     ids::PublicKey,
     trust::{AdminSet, Endorsed},
 };
@@ -76,9 +75,7 @@ impl Command {
             Self::Log { all, from } => {
                 let registry = Registry::connect(operator)?;
                 Ok(log(&match from.or(all.then_some(1)) {
-                    Some(from) => {
-                        actions_from(&registry, from, registry.any_status()?.view.format)?
-                    }
+                    Some(from) => actions_from(&registry, from)?,
                     None => registry.actions(None)?,
                 }))
             }
@@ -116,15 +113,9 @@ fn list(admins: &AdminSet, own: PublicKey) -> Report {
 }
 
 /// Goes back along the chain from the newest, checking each link.
-pub(super) fn actions_from(
-    registry: &Registry,
-    from: u64,
-    format: Format,
-) -> Result<Vec<ActionRecord>> {
+pub(super) fn actions_from(registry: &Registry, from: u64) -> Result<Vec<ActionRecord>> {
     let mut records = VecDeque::from(registry.actions(None)?);
-    while let Some(first) = records.front().filter(|it| it.number > from.max(1))
-        && format > Format::V1
-    {
+    while let Some(first) = records.front().filter(|it| it.number > from.max(1)) {
         let (last, previous) = (first.number - 1, first.previous);
         let earlier = registry.actions(Some(last))?;
         // Format 1 had forgotten them.

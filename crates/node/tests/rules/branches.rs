@@ -509,7 +509,7 @@ fn a_probation_with_a_revocation_or_a_block_of_its_own_does() {
     }
 }
 
-/// A known issue: see docs/recovery.md. Within an era, a process can't take a lower epoch or term.
+/// A known issue: see docs/known-issues.md. Within an era, a process can't take a lower epoch or term.
 #[test]
 #[should_panic(expected = "it objects to the true disks")]
 fn known_issue_a_node_that_has_heard_old_disks_objects_to_the_true_ones_of_that_era() {

@@ -498,7 +498,7 @@ fn a_dropped_historys_revoked_client_stays_out_though_another_was_restored_later
     );
 }
 
-/// A known issue: see docs/recovery.md. To every server it is as if they had never left.
+/// A known issue: see docs/trust-model.md. To every server it is as if they had never left.
 #[test]
 #[should_panic(expected = "former admins have recovered the cluster")]
 fn known_issue_former_admins_rule_again_if_every_server_goes_back_to_their_time() {
@@ -992,7 +992,7 @@ fn a_recovery_under_slow_clocks_outranks_one_that_the_key_nodes_know_of() {
     outranks_an_absent_slot(3_600_000, false, false);
 }
 
-/// A known issue: see docs/recovery.md. Neither a signer nor a server that answers knows of that number.
+/// A known issue: see docs/trust-model.md. Neither a signer nor a server that answers knows of that number.
 #[test]
 #[should_panic(expected = "the absent slot's disk has won")]
 fn known_issue_an_absent_slots_disk_outranks_a_recovery_under_slow_clocks_that_never_heard_of_it() {

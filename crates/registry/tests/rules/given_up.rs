@@ -152,7 +152,7 @@ fn an_admin_set_that_was_given_up_certifies_no_node() {
     );
 }
 
-/// A known issue: see docs/recovery.md. No view is left of the history that those orders are not in.
+/// A known issue: see docs/trust-model.md. No view is left of the history that those orders are not in.
 #[test]
 #[should_panic(expected = "a former admin's order counts")]
 fn known_issue_former_admins_orders_stay_if_only_a_note_is_left_of_their_heirs() {

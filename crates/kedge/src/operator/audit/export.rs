@@ -19,7 +19,6 @@ use kedge_core::{
     audit::Verb,
     branches::Branches,
     error::Code,
-    format::Format,
     ids::{ClusterId, Hash, NodeId, Nonce},
 };
 use kedge_registry::admin::{Member, Members, Trail};
@@ -220,7 +219,7 @@ impl Run {
 
     fn actions(&mut self, registry: &Registry) -> Result<()> {
         let last = self.cursor.actions;
-        let mut records = admins::actions_from(registry, last, Format::OLDEST)?;
+        let mut records = admins::actions_from(registry, last)?;
         if records
             .first()
             .is_some_and(|it| it.hash() == self.cursor.action)
@@ -229,8 +228,7 @@ impl Run {
         } else if last > 0 {
             // A recovery gives the numbers of lost actions to new ones.
             self.gap(json!({"detail": format!("the admin log has lost action {last}, and is shown again from its start")}))?;
-            (records, self.cursor.actions) =
-                (admins::actions_from(registry, 1, Format::OLDEST)?, 0);
+            (records, self.cursor.actions) = (admins::actions_from(registry, 1)?, 0);
         }
         for record in records {
             (self.cursor.actions, self.cursor.action) = (record.number, record.hash());

@@ -64,5 +64,5 @@ fn every_certificate(operator: &Operator, view: &View) -> Option<Vec<ActionRecor
     if view.era > 0 || !own.all(|it| is_the_registrys(&it.der)) {
         return None;
     }
-    actions_from(&Registry::connect(operator).ok()?, 1, view.format).ok()
+    actions_from(&Registry::connect(operator).ok()?, 1).ok()
 }
