@@ -19,7 +19,7 @@ A hung disk must not hold its node's writes. After 100 ms the node also answers 
 **What I rejected.**
 - Waiting for a majority's marks. That is a second round trip across regions for every write. With one mark, the cluster stops when it hears that node, which is what is promised for any rollback of most replicas.
 - Objecting to every unmarked block. Each power loss under load would need an admin.
-- Holding reads for the mark too. Under a load of writes, every read would wait for a sync. So a write that was read, and never acknowledged, can still be undone in this way: `known_issue_a_write_that_was_only_read_is_undone_if_the_registry_goes_back_a_moment`.
+- Holding reads for the mark too. Under a load of writes, every read would wait for a sync. That left a write that was only read open to the same loss, until [only reads of unmarked keys were held](../reads-wait-for-marks.md).
 
 **Cost.** Every write waits for one more sync of the node that took it. `kedge-lab bench --seconds 2 --only put` ran three times on each side of the fix, in turn, on an idle 32-core machine. Writes a second fell by 12%, from 51,100 (50,900 to 52,900)
 to 44,900 (44,400 to 45,300), and the median wait rose from 7.1 to 8.4 ms. A lone write was not timed. No format changes.
