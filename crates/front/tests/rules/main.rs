@@ -1,10 +1,13 @@
 //! The client port's safety rules, in front of a scripted node that confirms only when told to.
 
 mod branches;
+mod denials;
 mod held;
 mod leases;
+mod marks;
 mod memory;
 mod truth;
+mod vetoes;
 
 use std::{
     io::{self, BufRead, BufReader, Read, Write},
@@ -18,8 +21,8 @@ use std::{
 use kedge_core::{
     frames,
     hello::{Hello, Need},
-    ids::Nonce,
-    lease::nonce_leaf,
+    ids::{Hash, Nonce},
+    lease::{Lease, LeaseTerms, Roster, nonce_leaf},
     log::{Block, Effect, Header, Key, Record, ValueRef},
     policy::{ClientCa, PolicyChange, Rates, UriScheme},
     session::ToRegistry,
@@ -364,7 +367,7 @@ struct Port {
     groups: Vec<&'static dyn SupportedKxGroup>,
     /// Of the last block that the port was told of.
     header: Header,
-    _audit: TempDir,
+    audit: TempDir,
 }
 
 impl Port {
@@ -395,7 +398,7 @@ impl Port {
             header: script.header.clone(),
             credential: issue(&ca, 1),
             groups: default_provider().kx_groups,
-            _audit: audit,
+            audit,
             script,
             front,
             requests,
@@ -426,11 +429,48 @@ impl Port {
 
     /// The lines of the answer, on a new connection.
     fn ask(&self, request: &str) -> impl Iterator<Item = String> + use<> {
+        self.ask_with(request, "", "")
+    }
+
+    /// Each of `headers` ends with CRLF.
+    fn ask_with(
+        &self,
+        request: &str,
+        headers: &str,
+        body: &str,
+    ) -> impl Iterator<Item = String> + use<> {
         let mut stream = self.connect(Vec::new());
-        let head = format!("{request} HTTP/1.1\r\nHost: kedge\r\nContent-Length: 0\r\n\r\n");
+        let head = format!(
+            "{request} HTTP/1.1\r\nHost: kedge\r\n{headers}Content-Length: {}\r\n\r\n{body}",
+            body.len()
+        );
         // A refused client may hear so here, or when it reads.
         let _ = stream.write_all(head.as_bytes());
         BufReader::new(stream).lines().map_while(Result::ok)
+    }
+
+    /// The error that the library's request gets under a good lease, if any.
+    fn ask_framed(&mut self, request: frames::Request<'_>) -> Option<kedge_core::error::Error> {
+        let mut stream = self.connect(Hello::new(None, Need::Only).protocols());
+        let (id, epoch, mut bytes) = (1, self.script.view.epoch, Vec::new());
+        frames::encode(&frames::RequestFrame { id, epoch, request }, &mut bytes);
+        stream.write_all(&bytes).unwrap();
+        self.while_confirming(|| {
+            loop {
+                let mut length = [0; 4];
+                stream.read_exact(&mut length).unwrap();
+                let mut body = vec![0; u32::from_le_bytes(length) as usize];
+                stream.read_exact(&mut body).unwrap();
+                let frame = wire::decode::<frames::ReplyFrame>(&body)
+                    .unwrap()
+                    .normalized();
+                match frame.reply {
+                    _ if frame.id != id => {}
+                    frames::Reply::Error(error) => return Some(error),
+                    _ => return None,
+                }
+            }
+        })
     }
 
     /// The kinds of the events after the first heartbeat.
@@ -467,19 +507,42 @@ impl Port {
         let seen = self.script.outputs.len();
         self.script.handle(Event::Request(request));
         // A later round would begin only once this one is overdue, and the port would see a cut.
-        let begun = self.script.outputs[seen..].iter().find_map(|it| match it {
-            Output::Registry {
-                message: ToRegistry::Confirm(confirm),
-                ..
-            } => Some(confirm.id),
-            _ => None,
-        });
-        let id = begun.unwrap_or_else(|| self.script.await_round());
-        self.script.answer(self.script.confirmed(id));
+        let begun = |script: &Script| {
+            script.outputs[seen..].iter().rev().find_map(|it| match it {
+                Output::Registry {
+                    message: ToRegistry::Confirm(confirm),
+                    ..
+                } => Some((confirm.id, confirm.nonces)),
+                _ => None,
+            })
+        };
+        if begun(&self.script).is_none() {
+            self.script.await_round();
+        }
+        let (id, nonces) = begun(&self.script).unwrap();
+        let mut confirmed = self.script.confirmed(id);
+        confirmed.lease = nonces.map(|nonces| self.lease_for(nonces));
+        self.script.answer(confirmed);
         for output in self.script.outputs.drain(..) {
             if let Output::Reply(reply) = output {
                 self.front.reply(reply);
             }
+        }
+    }
+
+    fn lease_for(&self, nonces: Hash) -> Lease {
+        let terms = LeaseTerms {
+            nonces,
+            era: 0,
+            epoch: self.script.view.epoch,
+            height: self.script.stamp.head.height,
+            roster: Roster::of(&self.script.view).hash(),
+        };
+        let registry = kedge_core::crypto::SigningKey::from_seed(&script::key(2));
+        Lease {
+            terms: registry.sign(&root().cluster(), terms),
+            path: Default::default(),
+            later: Vec::new(),
         }
     }
 
@@ -493,6 +556,18 @@ impl Port {
     }
 
     fn store_under(&mut self, keys: impl IntoIterator<Item = Key>, value: &'static str) {
+        let block = self.block_of(keys, value, None);
+        self.script.spread(&block);
+        self.script.anchor(&block);
+        self.script.confirm();
+    }
+
+    fn block_of(
+        &self,
+        keys: impl IntoIterator<Item = Key>,
+        value: &'static str,
+        expires_ms: Option<u64>,
+    ) -> Block {
         let (mut header, digest_key) = (
             child_of(&self.script.header).header().clone(),
             secret().digest_key(),
@@ -504,16 +579,13 @@ impl Port {
                 len: value.len() as u32,
                 hash: digest_key.value_hash(value.as_bytes()),
             };
-            let record = Record::plain(key, current, None, None);
+            let record = Record::plain(key, current, None, expires_ms);
             header.digest ^= digest_key.record(&record);
             let value = value.into();
             Effect::Put { record, value }
         };
         let effects = keys.into_iter().map(put).collect();
-        let block = Block::new(header, effects, Vec::new());
-        self.script.spread(&block);
-        self.script.anchor(&block);
-        self.script.confirm();
+        Block::new(header, effects, Vec::new())
     }
 
     fn apply_a_change(&mut self) {
@@ -539,9 +611,13 @@ fn new_ca(name: &str) -> CertifiedIssuer<'static, KeyPair> {
 
 /// Good for the node and for a client.
 fn issue(ca: &CertifiedIssuer<KeyPair>, uris: usize) -> CertifiedKey {
+    issue_as(ca, "kedge://pay/web/write", uris)
+}
+
+fn issue_as(ca: &CertifiedIssuer<KeyPair>, uri: &str, uris: usize) -> CertifiedKey {
     let key = KeyPair::generate().unwrap();
     let mut params = CertificateParams::new(["localhost".into()]).unwrap();
-    let uri = "kedge://pay/web/write".try_into().unwrap();
+    let uri = uri.try_into().unwrap();
     params
         .subject_alt_names
         .extend(vec![SanType::URI(uri); uris]);

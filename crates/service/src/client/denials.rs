@@ -21,7 +21,7 @@ use crate::account::Rate;
 )]
 impl Client {
     pub(super) fn record_denial(&self, request: &Request<'_>, error: &Error) {
-        // Every denial passes here, whichever check made it.
+        // † Every denial passes here, whichever check made it.
         if error.code != Code::Forbidden {
             return;
         }

@@ -235,7 +235,7 @@ impl Client {
     }
 }
 
-/// Nothing is shown before this node's disk marks it as anchored, or a rollback could undo it unnoticed.
+/// † Nothing is shown before this node's disk marks it as anchored, or a rollback could undo it unnoticed.
 async fn once_marked<T>(permit: &Permit, found: Result<T, Error>) -> Result<T, Error> {
     permit.marked().await.and(found)
 }

@@ -193,6 +193,7 @@ impl Watch {
             let found = self.changes(client)?;
             self.after = found.through;
             if !found.changes.is_empty() || (self.owes_heartbeat && !found.more) {
+                // † A rollback could undo an unmarked change unnoticed.
                 service.gate.marked().await?;
                 self.owes_heartbeat &= found.more;
                 client.touch();
