@@ -67,6 +67,8 @@ paths:
     post:
       operationId: readSecrets
       summary: Read many secrets as of one moment
+      parameters:
+        - {$ref: "#/components/parameters/Date"}
       requestBody:
         required: true
         content:
@@ -110,6 +112,7 @@ paths:
       operationId: listSecrets
       summary: List names in byte order
       parameters:
+        - {$ref: "#/components/parameters/Date"}
         - {$ref: "#/components/parameters/Prefix"}
         - {name: after, in: query, description: The last page's `next`, schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 20000, default: 1000}}
@@ -149,6 +152,7 @@ paths:
       operationId: getSecret
       summary: Read a secret
       parameters:
+        - {$ref: "#/components/parameters/Date"}
         - {name: version, in: query, schema: {type: string, pattern: "^([0-9]+|previous)$"}}
       responses:
         "200":
@@ -171,6 +175,7 @@ paths:
       operationId: putSecret
       summary: Write a secret
       parameters:
+        - {$ref: "#/components/parameters/Date"}
         - {$ref: "#/components/parameters/IdempotencyKey"}
         - {name: ttl, in: query, description: Its lifetime in seconds, schema: {type: integer, minimum: 1, maximum: 4294967295}}
       requestBody:
@@ -197,6 +202,7 @@ paths:
       operationId: deleteSecret
       summary: Erase a secret with all its history
       parameters:
+        - {$ref: "#/components/parameters/Date"}
         - {$ref: "#/components/parameters/IdempotencyKey"}
       responses:
         "200":
@@ -219,6 +225,8 @@ paths:
     get:
       operationId: getHistory
       summary: List a secret's versions, newest first
+      parameters:
+        - {$ref: "#/components/parameters/Date"}
       responses:
         "200":
           description: Times are Unix seconds
@@ -308,6 +316,7 @@ paths:
       operationId: changeKey
       summary: Create, rotate, retire, disable or destroy a named key
       parameters:
+        - {$ref: "#/components/parameters/Date"}
         - {$ref: "#/components/parameters/IdempotencyKey"}
       requestBody:
         required: true
@@ -459,6 +468,13 @@ components:
     certificate: {type: mutualTLS}
   parameters:
     Prefix: {name: prefix, in: query, schema: {type: string}}
+    Date:
+      name: Date
+      in: header
+      description: >-
+        Now, by the client's clock, such as `Fri, 15 Jan 2027 08:00:00 GMT`. A repeated write keeps its first attempt's.
+        If it is far from cluster time, an answer that depends on a lifetime becomes 503. One that can't be read is ignored
+      schema: {type: string}
     KedgeTime:
       name: Kedge-Time
       in: header
@@ -523,6 +539,10 @@ components:
       properties:
         code: {type: string}
         message: {type: string, minLength: 1, description: The cause and the next step}
+        reason:
+          type: string
+          description: What the code alone does not tell. Treat an unknown one as absent
+          examples: [reconnect, past_rate, lost_value, clocks_disagree]
   responses:
     Invalid:
       description: The request is malformed

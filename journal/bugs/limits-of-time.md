@@ -1,5 +1,7 @@
 # What is left under the limits of cluster time, and why
 
+Since [a client's clock vetoes](../a-clients-clock-vetoes.md), the first three rows and the last hold only for requests that tell no time, and for certificates and watches.
+
 A server sees only messages and its own host's clocks. Each limit is a pair of runs that look the same to every server, and need different answers.
 
 | Limit | One run | The other | Expected failure |
@@ -14,7 +16,7 @@ A server sees only messages and its own host's clocks. Each limit is a pair of r
 Until the mistake is mended, the third pair are one run to every party, admins and writers too. An end can so be moved only if it can be moved back. We built the fix without that, and [undid it](lifetimes-outlived-a-correction.md).
 
 In the first two, 503 would be right for both runs. But it would then be the answer after every long outage and every step of the clocks, until the admins came.
-A cluster must restart unattended, so we go by the likelier run, and erase nothing by it. A read tells no time, and one client's clock must not decide for other apps.
+A cluster must restart unattended, so we go by the likelier run, and erase nothing by it. One client's clock must not decide for other apps.
 
 **Thought through, and not built.**
 - Where only the replicas were stopped, the key nodes' monotonic clocks have run on, and could bear out the step of the wall clocks. But all of their hosts may be hostile. With that rule,
