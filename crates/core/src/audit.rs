@@ -23,7 +23,7 @@ pub struct AuditHead {
 }
 
 impl AuditHead {
-    /// From format 4, one head stands for all of a node's that the registry has no room for. It has this chain,
+    /// One head stands for all of a node's that the registry has no room for. It has this chain,
     /// the sum of their records, and their count as its batches.
     pub fn chain_of_sum(node: NodeId) -> Nonce {
         Nonce(node.0)
@@ -47,7 +47,7 @@ impl AuditKey {
     }
 }
 
-/// Who made a write. From format 2 it travels in the write's own block, so that the write cannot be
+/// Who made a write. It travels in the write's own block, so that the write cannot be
 /// acknowledged, or survive, without it.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteRecord<'a> {

@@ -9,18 +9,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     crypto::{Cipher, SecretKey},
-    format::Format,
     ids::Hash,
     log::{Block, Head},
 };
 
 /// The most that the registry holds. Beyond it, blocks are anchored only once they are stored.
-pub fn max_carried_bytes(format: Format) -> usize {
-    match format >= Format::V2 {
-        true => 4 << 20,
-        false => 512 << 10,
-    }
-}
+pub const MAX_CARRIED_BYTES: usize = 4 << 20;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CarriedBlock {

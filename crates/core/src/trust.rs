@@ -161,7 +161,7 @@ impl TrustRoot {
     /// The CA under which the first root may certify clients that log in or renew. Empty if it may not.
     pub fn ca_for_clients(&self) -> &[u8] {
         // † Before format 3 every admin had that root.
-        if self.charter.format >= Format::V3 {
+        if self.charter.format.has_custody() {
             &self.node_ca
         } else {
             &[]

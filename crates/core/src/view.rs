@@ -63,7 +63,7 @@ pub struct Slot {
 pub enum SlotState {
     Joining,
     Member,
-    /// From format 4: a joiner that counts for nothing until an anchor names its ack.
+    /// A joiner that counts for nothing until an anchor names its ack.
     Trial,
 }
 

@@ -128,13 +128,13 @@ impl Memory {
         match self.memo {
             Some(memo) => Genesis::Made(memo.secret),
             // † Its clients' certificates name no secret, and its first log may still be in a backup.
-            None if self.first < Format::V2 => Genesis::Past,
+            None if !self.first.pins_secret() => Genesis::Past,
             None => Genesis::Unknown,
         }
     }
 
     pub fn note(&mut self, view: &View) {
-        let (policy, has_lineup) = (&view.policy, view.format >= Format::V3);
+        let (policy, has_lineup) = (&view.policy, view.format.has_custody());
         let is_news =
             has_lineup && self.note_registry(view.epoch, Lineup::of(policy), &policy.custody.roots);
         if self.note_secret(view) | is_news {

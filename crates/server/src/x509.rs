@@ -42,7 +42,7 @@ pub struct ClientGrant {
     /// In place of `may_write`.
     pub role: Option<RoleName>,
     pub lifetime: Duration,
-    /// The hash of the only master secret from which it gets keys. Release 0.1.0 refuses any that has one.
+    /// The hash of the only master secret from which it gets keys.
     pub secret: Option<Hash>,
     /// Whether its holder may have the registry renew it.
     pub is_renewable: bool,

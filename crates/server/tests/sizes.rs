@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use kedge_core::{
-    carry::max_carried_bytes,
+    carry::MAX_CARRIED_BYTES,
     custody::{CustodyChange, Duty},
     format::Format,
     frames::{self, Listed, Page, Reply, ReplyFrame},
@@ -59,7 +59,7 @@ fn largest_view() -> usize {
 #[test]
 fn the_registrys_state_fits_a_link_while_a_recovery_keeps_its_view_twice() {
     let view = largest_view();
-    let state = 2 * view + max_carried_bytes(Format::NEWEST) + BESIDES_IN_THE_STATE;
+    let state = 2 * view + MAX_CARRIED_BYTES + BESIDES_IN_THE_STATE;
     assert!(state <= kedge_net::MAX_FRAME_BYTES, "{} MiB", view / MIB);
 }
 

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     error::{Code, Error, Reason},
-    format::{Format, since_3},
+    format::since_3,
     ids::{AppName, Hash, PublicKey},
 };
 
@@ -108,14 +108,6 @@ impl Caller {
                 ..Chain::default()
             },
         })
-    }
-
-    /// Without what servers of an older format can't read.
-    pub fn for_format(mut self, format: Format) -> Self {
-        if format < Format::V3 {
-            self.chain = Chain::default();
-        }
-        self
     }
 
     pub fn uri(&self) -> Cow<'_, str> {

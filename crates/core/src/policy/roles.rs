@@ -35,7 +35,7 @@ pub enum Right {
     List,
     Watch,
     Derive,
-    /// These are over [named keys](crate::named), and need format 3. Each includes the first.
+    /// These are over [named keys](crate::named). Each includes the first.
     Describe,
     Encrypt,
     Decrypt,

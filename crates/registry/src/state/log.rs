@@ -1,7 +1,7 @@
 //! Terms and anchors: who may move the head, and what an anchor proves.
 
 use kedge_core::{
-    carry::max_carried_bytes,
+    carry::MAX_CARRIED_BYTES,
     ids::IncarnationId,
     session::Anchor,
     status::Refusal,
@@ -43,7 +43,7 @@ impl State {
             // † The head moves without storers only when the block that it names is kept with it.
             let continues =
                 block.parent == self.head.hash && block.head.height == self.head.height + 1;
-            if continues && bytes + block.sealed.len() <= max_carried_bytes(self.view.format) {
+            if continues && bytes + block.sealed.len() <= MAX_CARRIED_BYTES {
                 bytes += block.sealed.len();
                 (self.head, self.head_term) = (block.head, term);
                 self.note_version(carry.version.filter(|_| last == Some(block.head)));

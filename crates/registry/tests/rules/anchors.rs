@@ -227,7 +227,7 @@ fn only_the_sequencers_next_block_is_carried_and_only_within_the_limit() {
     let head = world.stamp().head;
     let next = carried(term, head, 100);
     let stranded = carried(term, block(99, head.height).head(), 100);
-    let too_large = carried(term, head, max_carried_bytes(Format::NEWEST) + 1);
+    let too_large = carried(term, head, MAX_CARRIED_BYTES + 1);
     let other = (sequencer + 1) % 5;
     for (from, term, block) in [
         (other, term, &next),

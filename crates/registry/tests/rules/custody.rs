@@ -252,3 +252,15 @@ fn a_certifier_cannot_name_another() {
     });
     assert_eq!(is_certified, [false, true]);
 }
+
+#[test]
+fn a_replica_that_has_lost_its_slot_makes_no_root() {
+    let mut world = World::with_replicas(3);
+    // Only the leader is sure to apply the order that shuts it out.
+    let (leader, platform) = (world.leader().unwrap(), NodeId([7; 16]));
+    assert!(world.process(leader).unwrap().keepers().may_make);
+    let slot = leader as u8;
+    world.must(Action::ReplaceReplica { slot, platform });
+    let keepers = world.process(leader).unwrap().keepers();
+    assert!(!keepers.may_make && keepers.present.is_empty());
+}

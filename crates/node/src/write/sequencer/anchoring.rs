@@ -4,7 +4,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use kedge_core::{
-    carry::{CarryKey, max_carried_bytes},
+    carry::{CarryKey, MAX_CARRIED_BYTES},
     log::{Block, Head},
     session::{Anchor, Stamp, ToRegistry},
 };
@@ -138,7 +138,7 @@ impl Anchoring {
         // Half, since the registry lets go of blocks a little after this node does.
         let bytes: usize = above(self.stored).map(|block| block.bytes().len()).sum();
         let limit = if is_far(tally, cx) {
-            max_carried_bytes(cx.view.format) / 2
+            MAX_CARRIED_BYTES / 2
         } else {
             MAX_NEAR_BYTES
         };
