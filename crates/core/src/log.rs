@@ -16,7 +16,7 @@ use bytes::Bytes;
 pub use entries::{Entries, Entry};
 pub use key::{Key, Space};
 pub use puts::{NOTHING_MORE, Puts, PutsAt, PutsRecord};
-pub use record::{Details, Record, Revision, Revisions, Settings, ValueRef};
+pub use record::{Details, Record, Revision, Revisions, Settings, ValueKind, ValueRef};
 use serde::{Deserialize, Serialize};
 pub use steps::{Steps, push_number};
 

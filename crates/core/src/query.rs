@@ -134,6 +134,7 @@ pub struct Kept {
     #[serde(with = "since_3")]
     pub writer: Option<String>,
     /// Whether it is a JSON object, for the newest if [`Values::KIND`] was asked for, even if it is deleted.
+    /// A destroyed one always has it, if that was [noted](crate::revise::Revise::NoteKind).
     #[serde(with = "since_4")]
     pub is_object: Option<bool>,
 }

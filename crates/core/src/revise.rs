@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     error::{Code, Error},
     limits,
+    log::ValueKind,
 };
 
 /// How many revisions a secret keeps by default: one that was only ever put, and one that has been revised.
@@ -14,7 +15,7 @@ pub const KEPT_BY_REVISE: u32 = 10;
 /// Each write of a secret carries about 35 bytes for each revision that is kept.
 pub const MAX_KEPT: u32 = 1000;
 
-/// Labels this short are never refused. They hold the agent's mark, which must precede a delete.
+/// Labels this short are never refused. At format 4 they hold the agent's mark, in place of [`Revise::NoteKind`].
 pub const FREE_LABEL_BYTES: usize = 5;
 
 /// Where the agent of release 0.1.0 keeps what it deletes.
@@ -58,6 +59,11 @@ pub enum Revise {
     Adopt {
         version: u64,
         value: Bytes,
+    },
+    /// Stores the kind of the newest value, so that it can be destroyed. It needs format 5.
+    NoteKind {
+        kind: ValueKind,
+        unchanged_since: u64,
     },
 }
 

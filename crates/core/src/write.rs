@@ -62,6 +62,11 @@ impl Condition {
 }
 
 impl Action {
+    /// Release 0.4.0 can't decode it.
+    pub fn needs_format_5(&self) -> bool {
+        matches!(self, Self::Revise(Revise::NoteKind { .. }))
+    }
+
     /// A put with no lifetime.
     pub fn put(value: impl Into<Bytes>) -> Self {
         Self::Put {

@@ -9,7 +9,7 @@ use kedge_core::{
     frames::{self, Listed},
     ids::AppId,
     limits::{self, MAX_ANSWER_BYTES},
-    log::{Key, Record, Revision, Settings, Space, ValueRef},
+    log::{Key, Record, Revision, Settings, Space, ValueKind, ValueRef},
     policy::Sight,
     query::{History, Kept, Named, Secrets, Values},
 };
@@ -324,13 +324,17 @@ impl Reader {
                 read => read?,
             };
             let writer = writer.filter(|_| for_writers);
+            let noted = record
+                .kind_of(revision)
+                .filter(|_| revision.value.is_none());
+            let is_object = value.as_deref().filter(|_| for_kind).map(json::is_object);
             Ok(Kept {
                 number: revision.number,
                 version: revision.version,
                 created_s: revision.created_s,
                 deleted_s: revision.deleted_s,
                 is_destroyed: revision.value.is_none(),
-                is_object: value.as_deref().filter(|_| for_kind).map(json::is_object),
+                is_object: is_object.or(noted.map(|it| it == ValueKind::JsonObject)),
                 // † Deleted values were read too, for their writers' names or their kind.
                 value: value.filter(|_| !for_writers && !for_kind),
                 writer: writer.map(|name| String::from_utf8_lossy(&name).into()),

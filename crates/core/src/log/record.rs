@@ -53,12 +53,62 @@ pub struct ValueRef {
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredDetails", into = "StoredDetails")]
 pub struct Details {
     pub settings: Settings,
     /// Bytes that the app keeps about the secret, apart from its values.
     pub labels: Option<ValueRef>,
+    /// From format 5: a revision's number and its value's kind, which outlasts that value's destruction.
+    pub kind: Option<(u64, ValueKind)>,
     pub created_s: u32,
     pub updated_s: u32,
+}
+
+/// Vault's interface takes only JSON objects. It writes other bytes back as they were, if it knows that they were plain.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ValueKind {
+    Plain,
+    JsonObject,
+}
+
+/// An index stores details with no format's number, so a new field must be a variant.
+#[derive(Serialize, Deserialize)]
+struct StoredDetails(Settings, Extras, u32, u32);
+
+/// The first two variants have the bytes of the labels' `Option`, which is all that formats before 5 have here.
+#[derive(Serialize, Deserialize)]
+enum Extras {
+    None,
+    Labels(ValueRef),
+    Kind(Option<ValueRef>, (u64, ValueKind)),
+}
+
+impl From<Details> for StoredDetails {
+    fn from(it: Details) -> Self {
+        let extras = match (it.labels, it.kind) {
+            (None, None) => Extras::None,
+            (Some(labels), None) => Extras::Labels(labels),
+            (labels, Some(kind)) => Extras::Kind(labels, kind),
+        };
+        Self(it.settings, extras, it.created_s, it.updated_s)
+    }
+}
+
+impl From<StoredDetails> for Details {
+    fn from(StoredDetails(settings, extras, created_s, updated_s): StoredDetails) -> Self {
+        let (labels, kind) = match extras {
+            Extras::None => (None, None),
+            Extras::Labels(labels) => (Some(labels), None),
+            Extras::Kind(labels, kind) => (labels, Some(kind)),
+        };
+        Self {
+            settings,
+            labels,
+            kind,
+            created_s,
+            updated_s,
+        }
+    }
 }
 
 /// Of one secret, or of all of an app's. The stricter or larger of the two holds.
@@ -150,6 +200,12 @@ impl<K> Record<K> {
         let was_put_at = |it: &Revision| it.value.is_some_and(|value| value.version == version);
         let mut kept = self.revisions.iter().filter(|_| !self.expired);
         kept.rfind(|it| it.version == version || was_put_at(it))
+    }
+
+    /// What has been noted of this revision's value.
+    pub fn kind_of(&self, revision: &Revision) -> Option<ValueKind> {
+        let (number, kind) = self.details.as_ref()?.kind?;
+        (number == revision.number).then_some(kind)
     }
 
     /// Every value that a store must hold for this record.
@@ -277,5 +333,27 @@ impl Revision {
     pub fn readable(&self) -> Option<ValueRef> {
         // † No read gives a deleted value, whoever asks.
         self.value.filter(|_| self.deleted_s.is_none())
+    }
+}
+
+#[test]
+fn details_without_a_kind_keep_the_bytes_of_format_4() {
+    let value = ValueRef {
+        version: 7,
+        len: 9,
+        hash: [3; 16],
+    };
+    for labels in [None, Some(value)] {
+        let settings = Settings {
+            keep: 5,
+            must_follow: true,
+        };
+        let old = postcard::to_stdvec(&(settings, labels, 1u32, 2u32)).unwrap();
+        let mut details: Details = postcard::from_bytes(&old).unwrap();
+        assert_eq!((details.labels, details.kind), (labels, None));
+        assert_eq!(postcard::to_stdvec(&details).unwrap(), old);
+        details.kind = Some((4, ValueKind::Plain));
+        let new = postcard::to_stdvec(&details).unwrap();
+        assert_eq!(postcard::from_bytes(&new), Ok(details));
     }
 }

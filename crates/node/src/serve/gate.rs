@@ -20,6 +20,7 @@ use kedge_core::{
     clock::{Span, in_doubt},
     derive::{DeriveRequest, Deriver},
     error::{Code, Error},
+    format::Format,
     generations::NEWEST,
     ids::{AppId, AppName, NodeId},
     lease::{Lease, Roster},
@@ -313,7 +314,12 @@ impl Gate {
     /// Makes a write ready for [`crate::Request::Write`], which also judges its caller.
     pub fn take_write(&self, write: Write) -> Result<TakenWrite, Error> {
         let standing = self.standing();
-        TakenWrite::new(write, &standing.reading()?.0.digest_key)
+        let (keys, view, ..) = standing.reading()?;
+        if write.action.needs_format_5() && view.format < Format::V5 {
+            let why = "this write needs format 5; try again, or run `kedge format raise`";
+            return Err(Error::new(Code::Unavailable, why));
+        }
+        TakenWrite::new(write, &keys.digest_key)
     }
 
     /// Oldest first, and none until the node is admitted.

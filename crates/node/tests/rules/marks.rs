@@ -1,6 +1,7 @@
-//! The agent marks a secret's kind before it deletes, so no quota may refuse that.
+//! The agent stores a secret's kind before it destroys a value, so no quota may refuse that.
 
 use kedge_core::{
+    log::ValueKind,
     policy::{PolicyChange, Quota},
     revise::{Revise, SettingsChange},
     write::{Action, Condition, Outcome, Write},
@@ -36,4 +37,29 @@ fn a_full_app_can_mark_its_labels_once() {
         assert_eq!(label(&mut scene, more, version), Outcome::QuotaExceeded);
     }
     assert!(label(&mut scene, "value\n", version).into_result().is_ok());
+}
+
+#[test]
+fn a_full_app_can_note_the_kind_of_the_value_that_it_has_read() {
+    let mut scene = Scene::new();
+    let mut put = || {
+        let put = Write::new("a", Action::put("value"), Condition::Always);
+        scene.write(put).into_result().unwrap()
+    };
+    let (former, newest) = (put(), put());
+    let quota = Quota {
+        bytes: 1,
+        ..Quota::default()
+    };
+    (scene.script).change_policy(PolicyChange::App(caller().app, quota));
+    scene.script.confirm();
+    let mut note = |unchanged_since| {
+        let note = Revise::NoteKind {
+            kind: ValueKind::Plain,
+            unchanged_since,
+        };
+        scene.write(Write::new("a", Action::Revise(note), Condition::Always))
+    };
+    assert!(matches!(note(former), Outcome::VersionMismatch { .. }));
+    assert!(note(newest).into_result().is_ok());
 }

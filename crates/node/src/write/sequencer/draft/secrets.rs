@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use kedge_core::{
+    format::Format,
     ids::AppId,
     log::{Effect, Key, Record, Revision, Settings, ValueRef},
     policy::Quota,
@@ -42,6 +43,10 @@ impl Draft {
         let HashedWrite {
             write, value_hash, ..
         } = &*job.hashed;
+        // Its node knew of the raise before this sequencer did.
+        if write.action.needs_format_5() && facts.format < Format::V5 {
+            return None;
+        }
         let key = match write.action {
             Action::Key(change) => return self.change_key((app, quota), change, job, facts),
             Action::Revise(Revise::ConfigureApp(_)) => Key::settings(app),
@@ -194,6 +199,16 @@ impl Draft {
                 if let Some(labels) = labels {
                     details.labels = (!labels.is_empty()).then_some(value);
                 }
+                true
+            }
+            Revise::NoteKind {
+                kind,
+                unchanged_since,
+            } => {
+                if old.map(|old| old.version) != Some(*unchanged_since) {
+                    return mismatch;
+                }
+                edit.configure(Default::default()).kind = Some((newest, *kind));
                 true
             }
             Revise::ConfigureApp(change) => {
