@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use super::{
     answer::{self, Answer, Failure, PATCH_ATTEMPTS, invalid, missing, time, unsupported},
     fields::Fields,
-    plain,
+    marks,
 };
 use crate::backend::Backend;
 use crate::document::Document;
@@ -70,11 +70,11 @@ pub(super) async fn write(backend: &Backend, name: &str, mut fields: Fields) -> 
             Some(turn) => turn.share(backend.client.history(name, Values::None).await)?,
             None => None,
         };
-        let marked = (labels.as_ref().zip(history.as_ref())).map(|it| plain::keep_mark(it.0, it.1));
+        let marked = (labels.as_ref().zip(history.as_ref())).map(|it| marks::keep(it.0, it.1));
         let configure = Revise::Configure {
             change,
             labels: marked.or(labels.clone()),
-            // A delete may mark the labels meanwhile. But a secret that is written without pause must get them too.
+            // At format 4 a destroy may mark the labels meanwhile. But a secret that is written without pause must get them too.
             unchanged_since: (history.map(|it| it.version)).filter(|_| attempt < PATCH_ATTEMPTS),
         };
         match backend.revise(name, configure).await {
@@ -100,7 +100,7 @@ pub(super) async fn patch(backend: &Backend, name: &str, mut fields: Fields) -> 
         };
         let configure = Revise::Configure {
             change,
-            labels: labels.map(|it| plain::keep_mark(&it, &history)),
+            labels: labels.map(|it| marks::keep(&it, &history)),
             unchanged_since: Some(history.version),
         };
         match backend.revise(name, configure).await {

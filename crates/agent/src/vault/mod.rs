@@ -4,6 +4,7 @@ mod answer;
 mod auth;
 mod data;
 mod fields;
+mod marks;
 mod metadata;
 mod plain;
 mod system;

@@ -3,26 +3,26 @@
 //! Vault's clients roll back and patch by writing what they have read. Stored as JSON, that would
 //! hand Kedge's own clients `{"value":"hunter2"}` where they had `hunter2`.
 //!
-//! No client can read a value that is deleted or destroyed, and only this release's nodes tell a deleted one's kind.
-//! So that is first marked, if the history would no longer tell it, by white space after the labels' JSON, which every
-//! release passes over.
+//! No client can read a value that is deleted, but a node tells its kind. A destroyed value's is stored first.
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use kedge_client::{Code, Error};
 use kedge_core::{
+    format::Format,
+    log::ValueKind,
     query::{History, Kept, Values},
-    revise::{Revise, SettingsChange},
+    revise::Revise,
 };
 
-use super::answer::{Failure, PATCH_ATTEMPTS, contended, give_way, invalid};
+use super::{
+    answer::{Failure, PATCH_ATTEMPTS, contended, give_way, invalid},
+    marks,
+};
 use crate::{
     backend::Backend,
     document::{self, BINARY_FIELD, Document, TEXT_FIELD},
 };
-
-const WAS_PLAIN: u8 = b'\n';
-const WAS_JSON: u8 = b'\t';
 
 /// Whether the document looks like a plain value.
 pub(super) fn is_like(document: &Document) -> bool {
@@ -49,7 +49,7 @@ pub(super) fn bytes_for(
 ) -> Result<Bytes, Failure> {
     let mut kept = (history.revisions.iter().rev()).filter_map(|it| it.value.as_ref());
     let newest = history.revisions.last().and_then(|it| it.value.as_deref());
-    let is_plain = has_plain_readers(history);
+    let is_plain = kind(history) == ValueKind::Plain;
     // It may also be a rollback to JSON of that one field. The two look the same, and the present readers want bytes.
     if is_plain
         && is_like(document)
@@ -80,75 +80,56 @@ fn may_be_edit(newest: Option<&[u8]>, kept: &[u8]) -> bool {
     is_plain(kept) && newest.is_none_or(|it| fields(it).eq(fields(kept)))
 }
 
-/// Call it before a write that may take values out of reach.
+/// Call it before a write that may destroy the newest value, or hide those by which a destroyed one is judged.
 pub(super) async fn remember(
     backend: &Backend,
     name: &str,
     revise: &Revise,
 ) -> Result<(), Failure> {
-    if !matches!(revise, Revise::Delete(_) | Revise::Destroy(_)) {
-        return Ok(());
-    }
+    let destroyed = match revise {
+        Revise::Destroy(numbers) => &numbers[..],
+        Revise::Delete(Some(_)) => &[],
+        _ => return Ok(()),
+    };
+    let needs_note = |newest: &Kept| match newest.is_destroyed {
+        true => newest.is_object.is_none(),
+        false => destroyed.contains(&newest.number),
+    };
     for attempt in 1..=PATCH_ATTEMPTS {
-        let Some(mut history) = history(backend, name).await? else {
+        let history = history(backend, name).await?;
+        let Some(history) = history.filter(|it| it.revisions.last().is_some_and(needs_note)) else {
             return Ok(());
         };
-        let (is_plain, newest) = (
-            has_plain_readers(&history),
-            history.revisions.last().map(|it| it.number),
-        );
-        for kept in &mut history.revisions {
-            let is_meant = *revise == Revise::Delete(None) && Some(kept.number) == newest;
-            if is_meant || revise.numbers().contains(&kept.number) {
-                (kept.value, kept.is_object) = (None, None);
-            }
-        }
-        if has_plain_readers(&history) == is_plain {
-            return Ok(());
-        }
-        let configure = Revise::Configure {
-            change: SettingsChange::default(),
-            labels: Some(marked(
-                &history.labels,
-                if is_plain { WAS_PLAIN } else { WAS_JSON },
-            )),
-            unchanged_since: Some(history.version),
+        let (kind, unchanged_since) = (kind(&history), history.version);
+        let note = match backend.client.format() >= Some(Format::V5) {
+            true => Revise::NoteKind {
+                kind,
+                unchanged_since,
+            },
+            false if marks::read(&history) == Some(kind) => return Ok(()),
+            false => marks::write(&history, kind),
         };
-        match backend.revise(name, configure).await {
+        match backend.revise(name, note).await {
             Err(error) if error.code == Code::VersionMismatch => give_way(attempt).await,
-            // No client sees the mark, and the delete itself was not sent.
+            // No client sees the note, and the delete itself was not sent.
             Err(error) if error.code == Code::OutcomeUnknown => {
                 return Err(Error::new(Code::Unavailable, "no node answered in time").into());
             }
-            marked => return Ok(marked.map(drop)?),
+            noted => return Ok(noted.map(drop)?),
         }
     }
     Err(contended())
 }
 
-/// New labels, with the mark that the old ones had.
-pub(super) fn keep_mark(labels: &Bytes, history: &History) -> Bytes {
-    mark_of(history).map_or_else(|| labels.clone(), |mark| marked(labels, mark))
-}
-
-fn mark_of(history: &History) -> Option<u8> {
-    (history.labels.last().copied()).filter(|it| [WAS_PLAIN, WAS_JSON].contains(it))
-}
-
-fn marked(labels: &[u8], mark: u8) -> Bytes {
-    match labels.trim_ascii_end() {
-        b"" => [b"null", &[mark][..]].concat().into(),
-        json => [json, &[mark]].concat().into(),
-    }
-}
-
-/// By the newest value, or else by its mark, or else by the newest that can be read.
-fn has_plain_readers(history: &History) -> bool {
-    let kind = |it: &Kept| (it.value.as_deref().map(is_plain)).or(it.is_object.map(|it| !it));
+/// What the secret's readers expect: by the newest value, or else by its mark, or else by the newest that can be read.
+fn kind(history: &History) -> ValueKind {
+    let kind = |it: &Kept| match (it.value.as_deref().map(|it| !is_plain(it))).or(it.is_object)? {
+        true => Some(ValueKind::JsonObject),
+        false => Some(ValueKind::Plain),
+    };
     let mut kinds = history.revisions.iter().rev().map(kind);
-    let newest = kinds.next().flatten();
-    let marked = mark_of(history).map(|it| it == WAS_PLAIN);
-    newest.or(marked).or_else(|| kinds.flatten().next()) == Some(true)
+    let known = kinds.next().flatten().or(marks::read(history));
+    (known.or_else(|| kinds.flatten().next())).unwrap_or(ValueKind::JsonObject)
 }
 
 pub(super) fn is_plain(value: &[u8]) -> bool {

@@ -1,0 +1,104 @@
+//! The agent keeps a secret's kind, and passes on its callers' time.
+
+mod common;
+
+use std::time::{Duration, SystemTime};
+
+use common::{Cluster, Curl, Running, archive, wait_until};
+use kedge_client::{Client, Profile, Values};
+use serde_json::{Value, json};
+
+fn agent(cluster: &Cluster, options: &[&str]) -> (Running, Curl) {
+    let (mut command, socket) = (cluster.kedge("demo"), cluster.path("agent.sock"));
+    command
+        .args(["agent", "--socket"])
+        .arg(&socket)
+        .args(options);
+    let running = Running::start(&mut command, &cluster.path("agent.log"));
+    let curl = Curl::through(&socket);
+    wait_until("the agent", || curl.put("up", "yes").status == 200);
+    (running, curl)
+}
+
+#[track_caller]
+fn vault(agent: &Curl, path: &str, body: Value) {
+    let (path, body) = (format!("/v1/secret/{path}"), body.to_string());
+    let status = agent.request("POST", &path, &[], body.as_bytes()).status;
+    assert!([200, 204].contains(&status), "{path}: {status}");
+}
+
+#[test]
+fn a_destroyed_secret_keeps_its_kind_by_a_mark_at_format_4_and_without_one_after() {
+    let mut cluster = archive::open(&archive::archives().join("0.4.0.tar.gz"));
+    let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
+    let labels = |name| {
+        let read = async {
+            Client::from_profile(&profile)
+                .unwrap()
+                .history(name, Values::None)
+                .await
+        };
+        let history = tokio::runtime::Runtime::new().unwrap().block_on(read);
+        history.unwrap().unwrap().labels
+    };
+    let destroy = |agent: &Curl, name: &str, value, number: u64| {
+        agent.put(name, value).ok();
+        vault(
+            agent,
+            &format!("destroy/{name}"),
+            json!({"versions": [number]}),
+        );
+    };
+    let (running, before) = agent(&cluster, &[]);
+    for name in ["marked", "json-since"] {
+        destroy(&before, name, "plain", 1);
+        assert_eq!(
+            labels(name),
+            "null\n",
+            "an agent of release 0.4.0 reads this"
+        );
+    }
+    drop(running);
+
+    cluster.admin(&["format", "raise"]).ok();
+    let (running, after) = agent(&cluster, &[]);
+    destroy(&after, "noted", "plain", 1);
+    assert_eq!(labels("noted"), "");
+    destroy(&after, "json-since", "{}", 2);
+    drop(running);
+
+    cluster.dev.stop(rustix::process::Signal::TERM);
+    cluster.run_again(common::KEDGE);
+    let (_running, agent) = agent(&cluster, &[]);
+    let json = r#"{"value":"new"}"#;
+    for (name, stored) in [("marked", "new"), ("noted", "new"), ("json-since", json)] {
+        vault(
+            &agent,
+            &format!("metadata/{name}"),
+            json!({"custom_metadata": {"a": "b"}}),
+        );
+        vault(
+            &agent,
+            &format!("data/{name}"),
+            json!({"data": {"value": "new"}}),
+        );
+        assert_eq!(agent.get(name).ok(), stored, "{name}");
+    }
+}
+
+#[test]
+fn a_callers_date_vetoes_through_the_agent_and_its_caches() {
+    let cluster = Cluster::start();
+    let (_running, agent) = agent(&cluster, &["--cache-secrets", "600"]);
+    agent.put("hour?ttl=3600", "value").ok();
+    let date = |time| format!("Date: {}", httpdate::fmt_http_date(time));
+    let (now, hours) = (SystemTime::now(), Duration::from_secs(2 * 3600));
+    for path in ["/v1/secrets/hour", "/v1/secret/data/hour", "/v1/secrets"] {
+        agent.request("GET", path, &[], b"").ok();
+        let ahead = agent.request("GET", path, &[&date(now + hours)], b"");
+        assert_eq!(ahead.status, 503, "{path}");
+    }
+    let stale = agent.request("PUT", "/v1/secrets/late?ttl=5", &[&date(now - hours)], b"x");
+    let refusal: Value = serde_json::from_slice(&stale.body).unwrap();
+    assert_eq!(refusal["reason"], "clocks_disagree");
+}
