@@ -16,3 +16,5 @@
 
 **The fix made a worse bug,** as the next model tester showed. Those nodes take no mark past the quota, so a bad deploy that had filled it could not be hidden. Such a secret is now hidden
 with no mark, as before. `a_rollback_at_older_nodes_hides_what_has_filled_the_quota` shows it.
+
+**Since then,** release 0.5.0 has deleted this workaround and its tests, as its clients need nodes of 0.4.0 or later.

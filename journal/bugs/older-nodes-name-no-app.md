@@ -22,3 +22,5 @@ derives, and a key can't be compared with the name that a newer node gives. Endi
 
 **Tests.** `a_new_agent_follows_its_certificate_into_another_app_at_older_nodes`, `a_certificate_that_comes_and_goes_at_older_nodes_leaves_nothing_in_the_caches` and `known_issue_before_0_3_0_nothing_names_the_app_of_your_own_cas_client` in `crates/kedge/tests/upgrade.rs`.
 `test_a_watch_works_at_a_server_that_names_no_app_at_all`, `test_a_watch_asks_for_its_app_on_no_connection_of_the_former_apps` and `test_it_takes_up_a_replaced_file_but_no_broken_one`.
+
+**Since then,** release 0.5.0 has deleted this workaround and its tests, as its clients need nodes of 0.4.0 or later.

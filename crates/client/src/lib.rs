@@ -41,7 +41,7 @@ pub use kedge_core::{
     error::{Code, Reason},
     frames::{Change, Listed, Page, Which},
     generations::NEWEST,
-    log::Settings,
+    log::{Settings, ValueKind},
     named::{KeyChange, KeyInfo, KeyOp, KeyState, KeyUse, KeyVersion, Kind, Used},
     query::{History, Kept, Named, Secrets, Selection, Values},
     revise::{Added, Revise, SettingsChange},

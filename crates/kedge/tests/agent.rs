@@ -4,7 +4,7 @@ mod common;
 
 use std::time::{Duration, SystemTime};
 
-use common::{Cluster, Curl, Running, archive, wait_until};
+use common::{Cluster, Curl, Running, archive, wait_for, wait_until};
 use kedge_client::{Client, Profile, Values};
 use serde_json::{Value, json};
 
@@ -101,4 +101,30 @@ fn a_callers_date_vetoes_through_the_agent_and_its_caches() {
     let stale = agent.request("PUT", "/v1/secrets/late?ttl=5", &[&date(now - hours)], b"x");
     let refusal: Value = serde_json::from_slice(&stale.body).unwrap();
     assert_eq!(refusal["reason"], "clocks_disagree");
+}
+
+#[test]
+fn an_agent_with_a_role_is_denied_nothing_that_it_was_not_asked_for() {
+    let mut cluster = Cluster::start();
+    for order in [
+        "app role demo api --read up --write up",
+        "app issue demo --instance pod --role api --out pod.toml",
+    ] {
+        cluster.admin(&Vec::from_iter(order.split(' '))).ok();
+    }
+    cluster.manifest.apps.get_mut("demo").unwrap().profile = cluster.path("pod.toml");
+    let (_running, agent) = agent(&cluster, &[]);
+    for change in ["delete", "undelete", "destroy"] {
+        vault(&agent, &format!("{change}/up"), json!({"versions": [1]}));
+    }
+    agent.request("GET", "/v1/sys/seal-status", &[], b"").ok();
+    assert_eq!(agent.get("asked").status, 403);
+    let denied = wait_for("that denial's record", || {
+        let trail = cluster.admin(&["audit", "export"]).ok();
+        let records = trail.lines().flat_map(serde_json::from_str::<Value>);
+        let denials = records.filter(|it| it["instance"] == "pod" && it["result"] == "forbidden");
+        let events = Vec::from_iter(denials.map(|it| it["event"].clone()));
+        events.contains(&json!("get")).then_some(events)
+    });
+    assert!(denied.iter().all(|it| it == "get"), "{denied:?}");
 }

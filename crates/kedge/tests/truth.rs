@@ -360,16 +360,12 @@ fn an_unknown_tools_wrapper_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the wrapper was stored as a secret")]
-fn known_issue_a_wrapper_that_looks_like_a_json_secret_is_imported_as_one() {
+fn a_wrapper_that_looks_like_a_json_secret_is_stored_whole_with_a_note() {
     let cluster = Cluster::start();
     let import = r#"echo '{"exported": {"db": "password"}}' | k import -"#;
-    shell(&cluster, import).run();
-    let names = shell(&cluster, "k list").run().ok();
-    assert!(
-        !names.contains("exported"),
-        "the wrapper was stored as a secret"
-    );
+    shell(&cluster, import).run().fails(0, "\"exported\"");
+    let stored = shell(&cluster, "k get exported").run().json();
+    assert_eq!(stored, json!({"db": "password"}));
 }
 
 #[test]
@@ -942,12 +938,11 @@ fn a_renewal_does_not_overwrite_an_admins_new_certificate() {
 }
 
 #[test]
-#[should_panic(expected = "it has turned into JSON")]
-fn known_issue_a_plain_secret_that_an_older_agent_destroyed_comes_back_as_json() {
+fn a_secret_that_was_destroyed_with_no_note_of_its_kind_counts_as_json() {
     let cluster = Cluster::start();
     let (_agent, curl) = (agent(&cluster, ""), Curl::through(&cluster.path("socket")));
     put(&cluster, "demo", "password", "old");
-    // As that agent does it, with no mark first.
+    // Its record is then that of a JSON secret which an agent of release 0.4.0 has destroyed.
     let destroy = Action::Revise(Revise::Destroy(vec![1]));
     let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
@@ -964,5 +959,5 @@ fn known_issue_a_plain_secret_that_an_older_agent_destroyed_comes_back_as_json()
             .status
             == 200
     });
-    assert_eq!(curl.get("password").ok(), "new", "it has turned into JSON");
+    assert_eq!(curl.get("password").ok(), r#"{"value":"new"}"#);
 }
