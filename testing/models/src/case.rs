@@ -91,11 +91,12 @@ impl Case {
         build: impl FnOnce(Rules<R>) -> M,
     ) -> Self {
         let name = format!("{family}/without-{rule:?}");
-        Self::new(
-            name,
-            build(Rules::all().without(rule)),
-            Expected::Breaks(invariant),
-        )
+        Self::breaks(&name, build(Rules::all().without(rule)), invariant)
+    }
+
+    /// The checker must find a counterexample to `invariant`.
+    pub(crate) fn breaks(name: &str, model: impl Explore, invariant: &'static str) -> Self {
+        Self::new(name.to_owned(), model, Expected::Breaks(invariant))
     }
 
     pub(crate) fn large(self) -> Self {

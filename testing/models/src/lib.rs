@@ -6,6 +6,7 @@
 
 pub mod anchor;
 pub mod early;
+pub mod foundings;
 pub mod genesis;
 pub mod membership;
 pub mod registry;
@@ -27,6 +28,7 @@ pub fn cases() -> Vec<Case> {
         registry::confirm_cases,
         early::cases,
         rotation::cases,
+        foundings::cases,
     ];
     models.into_iter().flat_map(|cases| cases()).collect()
 }

@@ -1,6 +1,6 @@
 //! Every model is safe with all its rules on, and has a counterexample with any one of them off.
 
-use kedge_models::{Case, anchor, early, genesis, membership, registry, rotation};
+use kedge_models::{Case, anchor, early, foundings, genesis, membership, registry, rotation};
 
 #[test]
 fn anchoring_is_safe_and_needs_each_rule() {
@@ -36,6 +36,11 @@ fn early_commits_are_safe_and_need_each_rule() {
 #[test]
 fn rotations_are_safe_and_need_each_rule() {
     check(rotation::cases());
+}
+
+#[test]
+fn foundings_are_safe_and_need_each_rule() {
+    check(foundings::cases());
 }
 
 fn check(cases: Vec<Case>) {
