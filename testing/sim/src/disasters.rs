@@ -3,7 +3,6 @@
 
 use std::{ops::Range, time::Duration};
 
-use kedge_core::ids::Nonce;
 use kedge_registry::admin::{Action, Recover};
 use kedge_testkit::MemDisk;
 use rand::{
@@ -224,15 +223,7 @@ pub(crate) fn restart_from(world: &mut World, machine: MachineId, disk: &MemDisk
 }
 
 pub(crate) fn recovery(edit: impl FnOnce(&mut Recover)) -> Recover {
-    let mut recover = Recover {
-        challenge: Nonce::default(),
-        clock_ms: 0,
-        dead: Vec::new(),
-        accept_empty: false,
-        accept_loss: false,
-        secret: None,
-        told: None,
-    };
+    let mut recover = Recover::default();
     edit(&mut recover);
     recover
 }

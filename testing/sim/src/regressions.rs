@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kedge_core::{ids::Nonce, status::Refusal};
+use kedge_core::status::Refusal;
 use kedge_registry::admin::{Action, Recover, Revocation};
 use kedge_store::{Disk, Tuning};
 use kedge_testkit::MemDisk;
@@ -118,13 +118,8 @@ fn a_loss_breaks_a_promise_even_if_the_admin_has_accepted_it() -> Checked {
         restart_from(&mut world, machine, &disk);
     }
     world.order(Action::Recover(Recover {
-        challenge: Nonce::default(),
-        clock_ms: 0,
-        dead: Vec::new(),
-        accept_empty: false,
         accept_loss: true,
-        secret: None,
-        told: None,
+        ..Recover::default()
     }));
     let violation = world.demand_progress(PATIENCE).unwrap_err();
     assert_eq!(violation.promise, Promise::P2Saved, "{violation}");

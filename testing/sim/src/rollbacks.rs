@@ -1,25 +1,30 @@
 //! One seed's rounds of disasters that no majority masks. In each, any disks go back to any earlier
 //! moment, are damaged or emptied, or stay off, and the admins then do only what `status` says.
 
-mod admins;
+mod calls;
+mod chores;
 mod hosts;
 mod office;
+mod recovering;
 mod remedies;
+mod rivals;
 #[cfg(test)]
 mod scripts;
 mod stage;
+mod tending;
 
 use std::hash::Hasher;
 
-use kedge_core::format::Format;
-use kedge_registry::admin::Action;
+use kedge_core::{format::Format, named::KeyChange};
+use kedge_registry::admin::{Action, Recover};
 use kedge_store::Tuning;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use stage::{FOUNDERS, SECOND, Stage};
+use stage::{FOUNDERS, SECOND, Stage, change_the_key};
 
 use crate::{
     Report,
+    clients::PROBE_CLIENT,
     oracle::require,
     progress::PATIENCE,
     scenario::violation_in,
@@ -58,20 +63,34 @@ pub fn run(seed: u64) -> Report {
 fn play(stage: &mut Stage) -> Checked {
     let nodes = [3, 3, 4, 5][stage.world.rng.random_range(0..4)];
     found(stage, nodes)?;
+    stage.is_hostile = true;
     for round in 0..stage.world.rng.random_range(3..=5) {
         tracing::info!("round {round}");
         for _ in 0..stage.world.rng.random_range(1..=3) {
             stage.work(2 * SECOND)?;
             stage.chore()?;
         }
+        if stage.world.one_in(3) {
+            stage.trespass()?;
+        }
         stage.work(2 * SECOND)?;
-        let lots = stage.draw_lots();
+        let (mut lots, is_site_lost) = (stage.draw_lots(), stage.world.one_in(4));
+        if is_site_lost {
+            stage.lose_a_site(&mut lots);
+        }
         stage.strike(&lots);
+        stage.plan_returns();
+        stage.set_a_clock_wrong();
+        if is_site_lost {
+            go_on_without_the_site(stage)?;
+            continue;
+        }
         // Until an admin looks, a second history may grow.
         for _ in 0..stage.world.rng.random_range(0..=2) {
             stage.work(4 * SECOND)?;
-            match stage.world.rng.random_range(0..3) {
+            match stage.world.rng.random_range(0..4) {
                 0 => stage.chore()?,
+                1 => stage.revoke_a_client()?,
                 _ => stage.trespass()?,
             }
         }
@@ -93,6 +112,26 @@ fn play(stage: &mut Stage) -> Checked {
     }
     stage.demand_recovery()?;
     stage.world.no_term_has_two_chains()
+}
+
+/// The admins wait for nobody, so the next round has strangers.
+fn go_on_without_the_site(stage: &mut Stage) -> Checked {
+    stage.office.incident.is_hasty = true;
+    stage.pass(SECOND)?;
+    if let Some(status) = stage.status(stage.office.present)? {
+        let (accept_loss, accept_empty) = (true, true);
+        let terms = Recover {
+            accept_loss,
+            accept_empty,
+            ..Recover::default()
+        };
+        stage.recover(stage.office.present, terms, &status);
+    }
+    let deadline = stage.world.now + PATIENCE;
+    while stage.office.incident.order.is_some() && stage.world.now < deadline {
+        stage.follow_status(SECOND)?;
+    }
+    stage.remove_silent_nodes()
 }
 
 /// Ends with the first snapshot.
@@ -118,6 +157,11 @@ fn found(stage: &mut Stage, nodes: usize) -> Checked {
         world.machines[machine].genesis.learn(world.oracle.secret);
         world.has_started(machine);
     }
+    world.begin(
+        PROBE_CLIENT,
+        change_the_key(KeyChange::Create(Default::default())),
+        None,
+    );
     world.run_for(SECOND)?;
     stage.take_snapshot();
     Ok(())

@@ -4,21 +4,30 @@
 //! Such a fact may be missing only where no design could know better, or the admins gave it up.
 
 mod facts;
+mod foundings;
+mod lines;
 mod memory;
 mod numbers;
 mod recoveries;
 mod serving;
 mod tree;
+mod verdict;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
     time::Duration,
 };
 
-use kedge_core::{guard::Guard, ids::IncarnationId, view::View};
+use kedge_core::{
+    guard::Guard,
+    ids::{Hash, IncarnationId},
+    view::View,
+};
 
 pub(crate) use facts::{Effect, Fact};
+pub(crate) use lines::Line;
 pub(crate) use memory::Past;
+pub(crate) use recoveries::Ordered;
 pub(crate) use tree::name_of;
 
 use crate::world::MachineId;
@@ -33,8 +42,17 @@ pub(crate) struct Forks {
     pub(super) guards: Vec<Vec<Guard>>,
     /// Every process that has had a slot, in any history.
     pub(super) registered: BTreeSet<IncarnationId>,
-    /// What former admins' orders did, each with the generation of those admins.
-    trespasses: Vec<(Effect, u32)>,
+    /// What the orders of admins out of office did.
+    trespasses: Vec<(Effect, Line)>,
+    /// By number.
+    foundings: BTreeMap<u64, foundings::Founding>,
+    /// The founding under which each `admin set` was signed.
+    named_under: HashMap<Hash, u64>,
+    /// What each recovery must not have brought back, by the first epoch after it.
+    banished: HashMap<u64, BTreeSet<Fact>>,
+    look: Option<foundings::Look>,
+    /// Found while a machine was stopped, and reported at the next look.
+    broken: Option<crate::Violation>,
     tree: tree::Tree,
     facts: BTreeMap<Fact, facts::Standing>,
     nodes: BTreeMap<MachineId, memory::Memory>,
@@ -50,6 +68,7 @@ pub(crate) struct Forks {
 impl Forks {
     pub(super) fn note_view(&mut self, view: &View) {
         (self.registered).extend(view.incarnations().map(|it| it.2.id));
+        self.see_foundings(view);
         let guards = &view.policy.custody.guards;
         if !self.guards.contains(guards) {
             self.guards.push(guards.clone());
@@ -64,5 +83,9 @@ impl Forks {
 impl crate::world::World {
     pub(crate) fn forks(&mut self) -> &mut Forks {
         self.oracle.forks.as_mut().expect("the run began with it")
+    }
+
+    pub(crate) fn known_forks(&self) -> &Forks {
+        self.oracle.forks.as_ref().expect("the run began with it")
     }
 }

@@ -124,7 +124,6 @@ impl World {
         );
         if let Some(forks) = &mut self.oracle.forks {
             forks.note_view(view);
-            forks.generations_have_one_meaning(view, self.now)?;
             self.oracle.secret = self.oracle.secret.or(anchored);
             return self.watch_the_recovery();
         }
@@ -171,6 +170,10 @@ impl World {
     }
 
     pub(crate) fn see_letter(&mut self, from: Pid, to: Pid, envelope: &Envelope) {
+        if let (Some(forks), Message::Spread(spread)) = (&mut self.oracle.forks, &envelope.message)
+        {
+            spread.block.iter().for_each(|it| forks.block_is_sent(it));
+        }
         if let Message::Spread(spread) = &envelope.message
             && (spread.block.iter().flat_map(Block::effects))
                 .any(|it| it.key().app == kedge_core::generations::OWNER)

@@ -2,7 +2,7 @@
 
 use kedge_store::Disk;
 use kedge_testkit::MemDisk;
-use rand::RngExt;
+use rand::{RngExt, seq::IteratorRandom};
 
 use super::stage::{FOUNDERS, SECOND, Stage};
 use crate::{faults::corrupt, world::MachineId};
@@ -55,7 +55,33 @@ impl Stage {
         lots
     }
 
+    /// Most key nodes are off, so the admins can go on only with a founding.
+    pub fn lose_a_site(&mut self, lots: &mut [Lot]) {
+        let nodes = self.world.nodes();
+        let count = self
+            .world
+            .rng
+            .random_range(nodes.len().div_ceil(2)..nodes.len());
+        for machine in nodes.sample(&mut self.world.rng, count) {
+            lots[machine] = Lot {
+                stays_off: true,
+                ..Lot::default()
+            };
+        }
+    }
+
+    /// Some of the machines that are off return by themselves, at any time.
+    pub fn plan_returns(&mut self) {
+        for machine in self.world.nodes() {
+            if self.world.machines[machine].running.is_empty() && self.world.one_in(3) {
+                let at = self.world.now + self.world.up_to(60 * SECOND);
+                self.returns.push((at, machine));
+            }
+        }
+    }
+
     pub fn strike(&mut self, lots: &[Lot]) {
+        self.returns.clear();
         for (machine, lot) in lots.iter().enumerate() {
             self.befall(machine, *lot);
         }

@@ -2,31 +2,71 @@
 
 use std::time::Duration;
 
-use kedge_core::{ids::Nonce, trust::Endorsed};
-use kedge_registry::admin::{Action, Order, Recover, Revocation, Status};
+use kedge_core::trust::Endorsed;
+use kedge_registry::admin::{Logbook, Order, Recover, Revocation};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    oracle::forks::Effect,
-    world::keys::{Admins, Keys},
+    oracle::forks::{Effect, Line},
+    world::{
+        MachineId,
+        keys::{Admins, Keys},
+    },
 };
 
 /// Above the ids of the world's own errands.
 pub(super) const FIRST_CALL: u64 = 1 << 32;
 
+/// A place in [`Office::teams`].
+pub(super) type TeamId = usize;
+
 pub(super) struct Office {
-    /// Oldest first. The last are the true admins.
-    pub admins: Vec<Admins>,
+    /// All that were ever named, in any history. Nobody destroys a key.
+    pub teams: Vec<Team>,
+    /// Those who look after the cluster.
+    pub present: TeamId,
     pub incident: Incident,
     pub calls: u64,
     pub revoked: Vec<(Revocation, Effect)>,
 }
 
+/// The admins of one `admin set`, and their profile.
+pub(super) struct Team {
+    pub admins: Admins,
+    pub logbook: Logbook,
+    /// The highest of each that a status has shown them.
+    pub founding_seen: u64,
+    pub era_seen: u32,
+    pub clock_skew_ms: i64,
+    /// The highest with which they have signed a recovery.
+    used_skew_ms: Option<i64>,
+}
+
+impl Team {
+    pub fn new(admins: Admins) -> Self {
+        let mut logbook = Logbook::default();
+        logbook.note_line(&admins.successions, 0);
+        Self {
+            admins,
+            logbook,
+            founding_seen: 0,
+            era_seen: 0,
+            clock_skew_ms: 0,
+            used_skew_ms: None,
+        }
+    }
+
+    pub fn line(&self) -> Line {
+        Line::of(&self.admins.successions)
+    }
+}
+
 impl Office {
     pub fn new(keys: &Keys) -> Self {
         Self {
-            admins: vec![keys.admins.clone()],
+            teams: vec![Team::new(keys.admins.clone())],
+            present: 0,
             incident: Incident::default(),
             calls: FIRST_CALL,
             revoked: Vec::new(),
@@ -37,20 +77,33 @@ impl Office {
         self.incident = Incident::new(rng.random());
     }
 
-    /// Where no trace of a change of admins is left, the true admins must borrow the former ones' keys.
-    pub fn in_office(&self, status: &Status) -> usize {
-        let present = status.view.policy.admins.generation;
-        let found = self.admins.iter().position(|it| generation(it) == present);
-        found.expect("no others were made")
+    /// Limit A: only a clock can put a recovery after one that no server and no signer remembers. So a team's clock
+    /// is never behind one that has dated what its profile may not know.
+    pub fn skew_for_a_recovery(&mut self, id: TeamId, last_founding: u64) -> i64 {
+        let knows_its_own = self.teams[id].founding_seen == last_founding;
+        let unknown = (0..self.teams.len()).filter(|it| *it != id || !knows_its_own);
+        let least = unknown.filter_map(|it| self.teams[it].used_skew_ms);
+        let skew_ms = least.fold(self.teams[id].clock_skew_ms, i64::max);
+        let used = &mut self.teams[id].used_skew_ms;
+        *used = (*used).max(Some(skew_ms));
+        skew_ms
     }
 
-    pub fn true_admins(&self) -> Admins {
-        self.admins[self.admins.len() - 1].clone()
+    pub fn team_of(&self, line: &Line) -> TeamId {
+        let found = self.teams.iter().position(|it| it.line() == *line);
+        found.expect("no others were named")
     }
 }
 
-pub(super) fn generation(admins: &Admins) -> u32 {
-    (admins.successions.last()).map_or(0, |it| it.admins.generation)
+/// A signed order to recover.
+#[derive(Clone)]
+pub(super) struct Given {
+    pub team: TeamId,
+    /// Only its flags.
+    pub terms: Recover,
+    /// The replica whose challenge it carries.
+    pub slot: usize,
+    pub order: Box<Endorsed<Order>>,
 }
 
 /// What the admin has done about the last disaster.
@@ -58,14 +111,17 @@ pub(super) fn generation(admins: &Admins) -> u32 {
 pub(super) struct Incident {
     /// Whether to accept a loss rather than wait for the machines that are off.
     pub is_hasty: bool,
-    /// With the replica whose challenge it carries.
-    pub order: Option<(usize, Box<Endorsed<Order>>)>,
+    pub order: Option<Given>,
     pub ordered_at: Duration,
     pub advice: Option<(Recover, Duration)>,
     pub last_status: String,
     pub has_gone_back: bool,
     /// Since when a node has refused an open registry.
     pub unheard_since: Option<Duration>,
+    /// Since when the status has told of other admins.
+    pub rivalled_since: Option<Duration>,
+    /// The nodes that the admin has stopped until the recovery ends.
+    pub sidelined: Vec<MachineId>,
 }
 
 impl Incident {
@@ -77,13 +133,6 @@ impl Incident {
     }
 
     pub fn terms(&self) -> Option<Recover> {
-        match &self.order.as_ref()?.1.statement.action {
-            Action::Recover(it) => Some(Recover {
-                challenge: Nonce::default(),
-                clock_ms: 0,
-                ..it.clone()
-            }),
-            _ => None,
-        }
+        self.order.as_ref().map(|it| it.terms.clone())
     }
 }

@@ -2,18 +2,21 @@
 
 use std::time::Duration;
 
-use kedge_core::{branches::Mark, ids::Nonce, status::Refusal, write::Outcome};
-use kedge_registry::admin::{Action, Answer, Call, Order, Recover, Revocation, Status};
+use kedge_core::{foundings::Relation, ids::NodeId, status::Refusal, write::Outcome};
+use kedge_registry::admin::{Recover, Status};
 use kedge_server::overview::{Health, Overview};
 use kedge_store::Disk;
+use rand::seq::IndexedRandom;
 
-use super::stage::{SECOND, Stage};
+use super::{
+    stage::{SECOND, Stage},
+    tending::is_banned,
+};
 use crate::{
     clients::{Kind, PROBE_CLIENT, Served},
-    disasters::recovery,
-    oracle::require,
+    oracle::{forks::Line, require},
     violation::Checked,
-    world::{MachineId, World, clock::true_wall_ms},
+    world::MachineId,
 };
 
 /// With every machine running. It allows for a plain recovery, then one that names a loss, then the last.
@@ -36,12 +39,18 @@ impl Stage {
         let began = self.world.now;
         let mut deadline = began + RECOVERS_WITHIN;
         loop {
+            let rivalries = self.world.forks().counts.get("rivalries settled").copied();
             if let Some(status) = self.follow_status(deadline.saturating_sub(self.world.now))?
                 && self.serves_everywhere(&status)?
             {
                 self.world.all_agree(&status.view);
                 self.unharmed_since = Some(self.world.forks().partings());
                 return Ok(());
+            }
+            let has_begun_anew =
+                self.world.forks().counts.get("rivalries settled") != rivalries.as_ref();
+            if has_begun_anew {
+                deadline = deadline.max(began + 2 * RECOVERS_WITHIN);
             }
             if self.world.now >= deadline && self.go_back_to_a_state_set_aside()? {
                 deadline = self.world.now + RECOVERS_WITHIN;
@@ -54,7 +63,7 @@ impl Stage {
                 Progress,
                 self.world.now < deadline,
                 "a recovery does not end: {}",
-                self.office.incident.last_status
+                self.office.incident.last_status.replace('\n', "; ")
             );
         }
     }
@@ -92,8 +101,14 @@ impl Stage {
         self.world.forks().node_is_damaged(machine, false);
         self.world.has_stopped(machine);
         self.start(machine);
-        if let Some(status) = self.status(&self.office.true_admins())? {
-            self.recover(recovery(|it| it.accept_loss = true), &status);
+        if let Some(status) = self.status(self.office.present)? {
+            let (accept_loss, keep) = (true, Some(self.world.machines[machine].node));
+            let terms = Recover {
+                accept_loss,
+                keep,
+                ..Recover::default()
+            };
+            self.recover(self.office.present, terms, &status);
         }
         self.follow_status(RECOVERS_WITHIN / 2)?;
         self.world.nodes().for_each(|it| self.start(it));
@@ -109,7 +124,8 @@ impl Stage {
         while self.world.now < deadline {
             self.pass(SECOND / 2)?;
             self.pursue_recovery()?;
-            let Some(status) = self.status(&self.office.true_admins())? else {
+            let Some(status) = self.status(self.office.present)? else {
+                self.yield_to_the_registry();
                 continue;
             };
             let overview = Overview::of(&status);
@@ -118,7 +134,7 @@ impl Stage {
                 .iter()
                 .filter(|it| it.health < Health::Safe);
             let lines = findings.map(|it| format!("{}: {}", it.problem, it.remedy));
-            let text = Vec::from_iter(lines).join("; ");
+            let text = Vec::from_iter(lines).join("\n");
             if text != self.office.incident.last_status {
                 tracing::info!("status: {text}");
             }
@@ -126,6 +142,7 @@ impl Stage {
             self.no_node_refuses_without_ground(&status)?;
             self.tend_nodes(&status)?;
             self.take_advice(&status, &text)?;
+            self.settle_a_rivalry()?;
             let is_over = self.office.incident.order.is_none() && !text.contains("kedge recover");
             if is_over && overview.health > Health::Down && !self.repeat_a_succession(&status)? {
                 return Ok(Some(status));
@@ -135,19 +152,24 @@ impl Stage {
     }
 
     fn take_advice(&mut self, status: &Status, text: &str) -> Checked {
+        let keep = self.node_to_keep(text);
         let (world, incident) = (&self.world, &mut self.office.incident);
         let is_off = |machine: &MachineId| world.machines[*machine].running.is_empty();
         let are_all_on = !(0..world.machines.len()).any(|it| is_off(&it));
         let given = incident.terms();
-        let mut advice = given.clone().unwrap_or_else(|| recovery(|_| {}));
+        let mut advice = given.clone().unwrap_or_default();
         advice.secret = world.oracle.secret;
         advice.accept_empty |= text.contains("--accept-empty");
         advice.accept_loss |= text.contains("--accept-loss") && (incident.is_hasty || are_all_on);
+        let is_misnamed = text.contains("name another");
+        advice.keep =
+            (keep.filter(|_| advice.accept_loss)).or(advice.keep.filter(|_| !is_misnamed));
         if text.contains("--dead") {
             advice.dead = world.replicas().filter(is_off).map(|it| it as u8).collect();
         }
-        let is_called_for = (text.contains("kedge recover") || text.contains("have more sign"))
-            && !(text.contains("--dead") && advice.dead.is_empty());
+        let is_called_for =
+            (text.contains("kedge recover") || text.contains("sign") || is_misnamed)
+                && !(text.contains("--dead") && advice.dead.is_empty());
         // A recovery that is under way needs a new order only for new terms, or new signers.
         // An earlier order, at another replica, may have taken this one's place. Only that one is shown the loss.
         let is_under_way = status.recovery.is_some()
@@ -182,51 +204,22 @@ impl Stage {
                 || self.unharmed_since != Some(self.world.forks().partings()),
             "a loss is asked for without need: every key node runs and has lost nothing, yet {text}"
         );
-        self.recover(advice, status);
+        self.recover_or_stumble(advice, status);
         Ok(())
     }
 
-    fn recover(&mut self, terms: Recover, status: &Status) {
-        let world = &mut self.world;
-        let recover = Recover {
-            challenge: status.challenge,
-            clock_ms: true_wall_ms(world.now),
-            ..terms
-        };
-        let nonce = Nonce::random(&mut world.rng);
-        let order = Order::new(Action::Recover(recover.clone()), status, nonce);
-        tracing::info!("the admins order: {}", order.action);
-        for slot in &recover.dead {
-            world.replica_is_harmed((*slot).into(), false);
-        }
-        world.forks().recovery_is_ordered(nonce, recover);
-        let incident = &mut self.office.incident;
-        incident.order = Some((status.replica.into(), Box::new(world.keys.endorse(order))));
-        (incident.ordered_at, incident.advice) = (world.now, None);
-    }
-
-    /// As the command does, which also shows a loss and asks.
-    fn pursue_recovery(&mut self) -> Checked {
-        let Some((slot, order)) = self.office.incident.order.clone() else {
-            return Ok(());
-        };
-        let admins = self.office.true_admins();
-        match self.call(&admins, slot, Call::Order(order))? {
-            Some(answer @ (Answer::Done { .. } | Answer::Refused(_))) => {
-                tracing::info!("the recovery is answered: {answer:?}");
-                self.office.incident.order = None;
-            }
-            Some(Answer::WouldLose(loss)) => {
-                if let (Some(terms), Some(status)) =
-                    (self.office.incident.terms(), self.status(&admins)?)
-                {
-                    let told = Some(loss);
-                    self.recover(Recover { told, ..terms }, &status);
-                }
-            }
-            _ => {}
-        }
-        Ok(())
+    /// Any of those that the status offers. The admin stays with a choice while it is offered.
+    fn node_to_keep(&mut self, text: &str) -> Option<NodeId> {
+        let offer = text.lines().find(|it| it.contains("--keep NODE"))?;
+        let nodes = self.world.nodes().map(|it| self.world.machines[it].node);
+        let offered = Vec::from_iter(nodes.filter(|it| offer.contains(&it.to_string())));
+        let incident = &self.office.incident;
+        let tried = incident.terms().and_then(|it| it.keep);
+        let planned = incident.advice.as_ref().and_then(|it| it.0.keep);
+        // The status still asks for one, so the one that was named will not do.
+        let others = Vec::from_iter(offered.into_iter().filter(|it| Some(*it) != tried));
+        let planned = planned.filter(|it| others.contains(it));
+        planned.or_else(|| others.choose(&mut self.world.rng).copied())
     }
 
     /// A restart or one more recovery would hide these.
@@ -243,8 +236,8 @@ impl Stage {
             let mut outsiders = status.outsiders.iter();
             let view = (world.processes[*pid].gate()).and_then(|it| it.standing().view.clone());
             let knows_more = view.is_some_and(|it| {
-                let seen = it.date(Mark::of_epoch(it.era, it.epoch));
-                it.epoch > status.view.epoch || status.view.is_refuted_by(&node, &seen)
+                it.epoch > status.view.epoch
+                    || status.view.relate(&node, &it.mark()) != Relation::Kept
             });
             !knows_more && outsiders.any(|it| it.node == node && it.refusal == Refusal::Waiting)
         };
@@ -266,46 +259,15 @@ impl Stage {
         Ok(())
     }
 
-    /// What `status` says to do for a node that is turned away.
-    fn tend_nodes(&mut self, status: &Status) -> Checked {
-        for machine in self.world.nodes() {
-            let world = &mut self.world;
-            let pid = world.machines[machine].running.first();
-            let Some(refusal) = pid.and_then(|pid| world.processes[*pid].refusal()) else {
-                continue;
-            };
-            let node = world.machines[machine].node;
-            let listed = status
-                .outsiders
-                .iter()
-                .find(|it| it.node == node && it.age_ms < 500)
-                // That is its last boot, whose link the registry has yet to miss.
-                .filter(|it| it.refusal != Refusal::Replaced);
-            let refusal = listed.map_or(refusal, |it| it.refusal.clone());
-            if is_banned(world, machine, status) {
-                if !world.forks().outcasts.contains(&machine) {
-                    let restore = Action::Restore(Revocation::Node(node));
-                    let admins = self.office.admins[self.office.in_office(status)].clone();
-                    self.order(&admins, restore)?;
-                }
-            } else if (refusal.is_final() || refusal.remedy().contains("restart it"))
-                && status.confirmed
-            {
-                tracing::info!("machine {machine} is restarted, since {refusal}");
-                world.reissue(machine);
-                self.stop(machine);
-                self.start(machine);
-            }
-        }
-        Ok(())
-    }
-
-    /// Where no trace of a change of admins was left, it is made again. Returns whether one was.
+    /// Where no trace of a change of admins was left, those in office sign another. Returns whether they did.
     fn repeat_a_succession(&mut self, status: &Status) -> Checked<bool> {
-        let from = self.office.in_office(status);
-        let is_former = from + 1 < self.office.admins.len();
+        let in_office = self.office.team_of(&Line::in_office(&status.view));
+        let is_former = in_office != self.office.present;
         if is_former {
-            self.hand_over(from)?;
+            self.hand_the_cluster_to(in_office);
+            if !self.is_hostile || self.world.one_in(2) {
+                self.replace_admins()?;
+            }
         }
         Ok(is_former)
     }
@@ -337,8 +299,4 @@ impl Stage {
             )
         }))
     }
-}
-
-fn is_banned(world: &World, machine: MachineId, status: &Status) -> bool {
-    (status.view.policy.banned_platforms).contains(&world.machines[machine].node)
 }

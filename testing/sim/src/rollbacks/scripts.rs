@@ -1,5 +1,7 @@
 //! Set disasters, under the same oracle and admin. Unlike a seed, each stays what it is when the protocol changes.
 
+mod foundings;
+
 use kedge_core::status::Refusal;
 use kedge_store::{Disk, Tuning};
 use rand::SeedableRng;
@@ -188,7 +190,7 @@ fn former_admins_orders_do_not_outlast_the_recovery() -> Checked {
         stage.pass(2 * SECOND)?;
         stage.strike_as(before, "bbb ooo");
         stage.pass(SECOND)?;
-        (0..8).try_for_each(|_| stage.trespass())
+        (0..8).try_for_each(|_| stage.give_an_order_as(0))
     })
 }
 
@@ -271,10 +273,8 @@ fn the_last_write_outlasts_a_power_loss_in_which_the_registry_goes_back_a_moment
     Ok(())
 }
 
-/// A known issue: see docs/recovery.md. Every disk is then as it was before that block's anchor.
 #[test]
-#[should_panic(expected = "the last write is gone")]
-fn known_issue_a_write_that_was_only_read_is_undone_if_the_registry_goes_back_a_moment() {
+fn a_write_that_was_only_read_outlasts_a_power_loss_in_which_the_registry_goes_back_a_moment() {
     let play = |seed| {
         let mut stage = cluster(3, seed)?;
         stage.are_writing = false;
@@ -353,28 +353,6 @@ fn a_loss_accepted_long_ago_does_not_cover_a_history_that_began_since() -> Check
 }
 
 #[test]
-fn a_loss_does_not_cover_what_its_silent_nodes_write_later_elsewhere() -> Checked {
-    for seed in 0..3 {
-        let mut stage = cluster(3, seed)?;
-        stage.strike_as(0, "eee roo");
-        stage.office.incident.is_hasty = true;
-        stage.follow_status(PATIENCE)?;
-        let recovered = stage.mark();
-        let counts = std::mem::take(&mut stage.world.forks().counts);
-        assert!(counts.keys().any(|it| it.starts_with("recoveries with")));
-        stage.strike_as(0, "bbb obb");
-        stage.goes_on()?;
-        stage.strike_as(recovered, "bbb b..");
-        stage.demand_recovery()?;
-        assert!(
-            stage.world.forks().counts.contains_key(SHOWN),
-            "no loss is shown"
-        );
-    }
-    Ok(())
-}
-
-#[test]
 fn nodes_that_have_objected_serve_again_once_the_true_disks_are_back() -> Checked {
     ends_in(ANY, 0, 3, |stage| {
         stage.strike_as(0, "ooo ...");
@@ -382,7 +360,7 @@ fn nodes_that_have_objected_serve_again_once_the_true_disks_are_back() -> Checke
         let present = stage.mark();
         stage.strike_as(0, "bbb ...");
         stage.pass(5 * SECOND)?;
-        let status = stage.status(&stage.office.true_admins())?;
+        let status = stage.status(stage.office.present)?;
         assert!(status.is_some_and(|it| !it.objectors.is_empty()));
         stage.strike_as(present, "bbb ...");
         Ok(())
@@ -441,7 +419,7 @@ fn turn_a_witness_away(stage: &mut Stage) -> Checked<usize> {
 fn known_issue_a_node_that_is_turned_away_for_its_admins_is_not_heard() {
     let mut stage = cluster(3, 0).unwrap();
     turn_a_witness_away(&mut stage).unwrap();
-    let status = stage.status(&stage.office.true_admins()).unwrap().unwrap();
+    let status = stage.status(stage.office.present).unwrap().unwrap();
     assert!(!status.objectors.is_empty(), "it stops nothing");
 }
 
@@ -568,5 +546,45 @@ fn the_oracle_notices_a_rollback_that_it_is_not_told_of() -> Checked {
         violation.what.contains("lacks what is known"),
         "{violation}"
     );
+    Ok(())
+}
+
+/// A block is stored and not yet applied, and its value is then damaged on every disk that has it.
+#[test]
+fn a_recovery_goes_on_from_a_block_that_no_node_has_whole() -> Checked {
+    const LEN: usize = 5000;
+    let places = |world: &World| {
+        let mut found = Vec::new();
+        for machine in world.nodes() {
+            for (name, bytes) in world.machines[machine].disk.after_power_loss().contents() {
+                let field = |at: usize| u32::from_le_bytes(bytes[at..][..4].try_into().unwrap());
+                let mut at = 0;
+                while name.starts_with("log-v1-") && at + 16 < bytes.len() {
+                    let [frame, values] = [8, 12].map(|it| field(at + it) as usize);
+                    at += 16 + frame + values;
+                    found.extend((values >= LEN).then(|| (machine, name.clone(), at - LEN / 2)));
+                }
+            }
+        }
+        found
+    };
+    for seed in 0..3 {
+        let mut stage = cluster(3, seed)?;
+        stage.are_writing = false;
+        stage.pass(SECOND)?;
+        let put = Kind::Write(stage.world.put("large".into(), LEN));
+        stage.world.begin(PROBE_CLIENT, put, None);
+        while places(&stage.world).is_empty() {
+            stage.world.run_for(SECOND / 5000)?;
+        }
+        for machine in stage.world.nodes() {
+            stage.world.end_all(machine, Ending::PowerLoss);
+        }
+        for (machine, name, at) in places(&stage.world) {
+            stage.world.machines[machine].disk.corrupt(&name, at as u64);
+        }
+        stage.strike_as(0, "eee rrr");
+        stage.demand_recovery()?;
+    }
     Ok(())
 }

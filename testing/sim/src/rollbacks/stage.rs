@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+use kedge_core::{
+    named::KeyChange,
+    write::{Action, Condition, Write},
+};
 use kedge_testkit::MemDisk;
 use rand::{RngExt, seq::IndexedRandom};
 
@@ -31,6 +35,10 @@ pub(super) struct Stage {
     /// In some stretches nobody writes, so that two histories differ only in blocks or orders.
     pub are_writing: bool,
     written: Vec<usize>,
+    /// Whether the hosts hold orders back, and admins let things slide. A script does without chance there.
+    pub is_hostile: bool,
+    /// When machines that are off come back unbidden.
+    pub returns: Vec<(Duration, MachineId)>,
 }
 
 pub(super) struct Snapshot {
@@ -50,6 +58,8 @@ impl Stage {
             snapshot_at: Duration::ZERO,
             are_writing: true,
             written: Vec::new(),
+            is_hostile: false,
+            returns: Vec::new(),
         }
     }
 
@@ -71,12 +81,17 @@ impl Stage {
             if self.world.now >= self.snapshot_at {
                 self.take_snapshot();
             }
+            let now = self.world.now;
+            for (_, machine) in Vec::from_iter(self.returns.extract_if(.., |it| it.0 <= now)) {
+                self.start(machine);
+            }
         }
         Ok(())
     }
 
     pub fn take_snapshot(&mut self) {
         let world = &mut self.world;
+        world.look_at_views();
         let serves = (world.running_nodes()).any(|pid| world.processes[pid].refusal().is_none());
         self.snapshot_at = world.now + world.up_to(if serves { 3 } else { 20 } * SECOND);
         self.snapshots.push(Snapshot {
@@ -96,6 +111,7 @@ impl Stage {
     pub fn stop(&mut self, machine: MachineId) {
         let world = &mut self.world;
         let ending = [Ending::Kill, Ending::PowerLoss][world.rng.random_range(0..2)];
+        world.look_at_views();
         world.end_all(machine, ending);
         if world.nodes().contains(&machine) {
             world.has_stopped(machine);
@@ -120,8 +136,21 @@ impl Stage {
                 Kind::Get(name_of(*recent.choose(&mut self.world.rng).unwrap_or(&0)))
             }
             6 => Kind::Derive("path".to_owned()),
+            7 if self.are_writing && !self.world.is_real(client) && self.world.one_in(3) => {
+                change_the_key(KeyChange::Rotate)
+            }
             _ => return,
         };
         self.world.begin(client, kind, None);
     }
+}
+
+/// There is one named key, so that any two histories rotate the same.
+pub(super) fn change_the_key(change: KeyChange) -> Kind {
+    Kind::Write(Write {
+        name: "key".to_owned(),
+        action: Action::Key(change),
+        condition: Condition::Always,
+        idempotency_key: None,
+    })
 }

@@ -55,6 +55,7 @@ impl Keys {
                 generation: 0,
                 keys: vec![admin.public(), second_admin.public(), absent.public()],
                 threshold: 2,
+                founding: 0,
             },
             authority: authority.public(),
             registry: root.signing_key().public(),

@@ -8,7 +8,7 @@ use kedge_core::{
     view::View,
 };
 
-use super::Forks;
+use super::{Forks, Line};
 use crate::{clients::app, oracle::require, violation::Checked, world::World};
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,8 +22,8 @@ pub(crate) enum Fact {
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Effect {
     App(AppName),
-    /// At least this generation of them.
-    Admins(u32),
+    /// The hash of an `admin set`.
+    Admins(Hash),
     /// Of the master secret, with its seed's hash.
     Generation(u32, Hash),
     RevokedInstance(String),
@@ -35,18 +35,12 @@ pub(super) struct Standing {
     pub done_at: Duration,
     /// Of a write.
     pub version: u64,
-    /// The generation of the admins who gave an order.
-    pub by: u32,
+    /// The admins who gave an order.
+    pub by: Line,
     /// A majority of the replicas' disks are sure to know of it, or a recovery has just had to keep it.
     pub is_in_registry: bool,
-    /// When a recovery last had the right to give it up. A later write on top of it ends that.
-    pub waived_at: Option<Duration>,
-    /// The era that this recovery began.
-    pub waived_in: u32,
-    /// The write that last ended it. To a disk from before that one, the waiver still holds.
-    pub revived_by: Option<usize>,
-    /// The generation of the former admins who have undone it. That holds only in a view of their time.
-    pub undone_by: Option<u32>,
+    /// The admins out of office who have tried to undo it. That holds only where they rule.
+    pub undone_by: Vec<Line>,
 }
 
 impl Effect {
@@ -61,7 +55,7 @@ impl Effect {
         let policy = &view.policy;
         match self {
             Self::App(name) => policy.apps.get(name).is_some(),
-            Self::Admins(generation) => policy.admins.generation >= *generation,
+            Self::Admins(set) => policy.successions.iter().any(|it| it.admins.hash() == *set),
             Self::Generation(number, hash) => {
                 (policy.generations.anchored.get(number)).is_some_and(|it| it.hash == *hash)
             }
@@ -92,41 +86,39 @@ impl Standing {
         Self {
             done_at,
             version,
-            by: 0,
+            by: Line::default(),
             is_in_registry: true,
-            waived_at: None,
-            waived_in: 0,
-            revived_by: None,
-            undone_by: None,
+            undone_by: Vec::new(),
         }
     }
 
     /// Whether the view has the order, or is of the admins who undid it.
     pub fn is_met(&self, effect: &Effect, view: &View) -> bool {
-        effect.is_in(view) || self.undone_by >= Some(view.policy.admins.generation)
+        effect.is_in(view) || self.undone_by.contains(&Line::in_office(view))
     }
 }
 
 impl Forks {
     /// The registry has said "Done".
-    pub fn order_is_done(&mut self, effect: Effect, by: u32, now: Duration) {
+    pub fn order_is_done(&mut self, effect: Effect, by: Line, now: Duration) {
         let standing = Standing::new(now, 0);
         (self.facts).insert(Fact::Order(effect), Standing { by, ..standing });
     }
 
-    /// Former admins order a new effect, or undo a known one. Only a registry of their time may obey.
-    pub fn former_admins_try(&mut self, effect: Effect, generation: u32) {
+    /// Admins out of office order a new effect, or undo a known one. Only a registry of their time may obey.
+    pub fn other_admins_try(&mut self, effect: Effect, by: Line) {
         match self.facts.get_mut(&Fact::Order(effect.clone())) {
-            Some(standing) => standing.undone_by = standing.undone_by.max(Some(generation)),
+            Some(standing) => standing.undone_by.push(by),
             None if effect.is_revocation() => {}
-            None => self.trespasses.push((effect, generation)),
+            None => self.trespasses.push((effect, by)),
         }
     }
 
-    /// These admins are back for want of a witness, and hand over anew. So their orders stand.
-    pub fn former_admins_are_back(&mut self, generation: u32) {
-        self.trespasses.retain(|(_, by)| *by < generation);
-        self.facts.retain(|_, it| it.undone_by < Some(generation));
+    /// What these admins have ordered out of office may stand from now on.
+    pub fn forgive_trespasses(&mut self, are_forgiven: impl Fn(&Line) -> bool) {
+        self.trespasses.retain(|(_, by)| !are_forgiven(by));
+        self.facts
+            .retain(|_, it| !it.undone_by.iter().any(&are_forgiven));
     }
 }
 
@@ -135,9 +127,8 @@ impl World {
         for (effect, by) in &self.forks().trespasses {
             require!(
                 P3Sealed,
-                view.policy.admins.generation <= *by || !effect.is_in(view),
-                "a former admin's order counts: {effect:?} of admins {by}, under admins {}",
-                view.policy.admins.generation
+                !Line::in_office(view).succeeds(by) || !effect.is_in(view),
+                "a former admin's order counts: {effect:?} of {by:?}, under their heirs"
             );
         }
         Ok(())

@@ -9,8 +9,11 @@ use std::{
 use kedge_core::view::View;
 use kedge_testkit::MemDisk;
 
-use super::{Effect, Fact, Forks, tree::Writes};
-use crate::world::{MachineId, World};
+use super::{Effect, Fact, Forks, Line, tree::Writes};
+use crate::{
+    Promise, Violation,
+    world::{MachineId, World},
+};
 
 /// A node that has served with a view for this long must have saved it.
 const SAVED_AFTER: Duration = Duration::from_secs(1);
@@ -30,18 +33,28 @@ pub(super) struct Memory {
     /// What it knows only since it was given another disk, with how many branches had a block by then.
     pub swapped_in: BTreeMap<Fact, usize>,
     pub running_since: Option<Duration>,
+    /// The admins who signed the release that it runs.
+    pub release_signers: Line,
     serving_since: Option<Duration>,
     /// The last that gave its disk keys.
     view: Option<Arc<View>>,
+    /// The last view that it has surely saved, and can show.
+    pub saved: Option<Arc<View>>,
+    /// That view and each that it has had since, of which its disk may have any.
+    pub newest: Vec<Arc<View>>,
+    /// A view that it serves with, and since when.
+    saving: Option<(Arc<View>, Duration)>,
+    /// The writes that it has acknowledged or shown to a client, and has not left behind since.
+    pub answered: BTreeSet<usize>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Seen {
     pub at: Duration,
     pub serving_since: Option<Duration>,
     pub is_saved: bool,
-    /// The generation of the admins in that view.
-    pub admins: u32,
+    /// Those of that view.
+    pub admins: Line,
 }
 
 #[derive(Clone, Default)]
@@ -66,6 +79,19 @@ impl Memory {
         self.view
             .as_ref()
             .is_some_and(|own| has_more_keys(own, view))
+    }
+
+    fn note_view(&mut self, view: &Arc<View>, serves: bool, now: Duration) {
+        if !self.newest.iter().any(|it| it.epoch == view.epoch) {
+            self.newest.push(view.clone());
+        }
+        self.saving.take_if(|_| !serves);
+        if let Some((saved, _)) = self.saving.take_if(|it| it.1 + SAVED_AFTER <= now) {
+            (self.saved, self.newest) = (Some(saved.clone()), vec![saved, view.clone()]);
+        }
+        if serves {
+            self.saving.get_or_insert((view.clone(), now));
+        }
     }
 
     pub fn has(&self, fact: &Fact) -> bool {
@@ -114,6 +140,7 @@ impl Forks {
         let memory = self.nodes.entry(machine).or_default();
         memory.is_blank |= is_emptied;
         memory.is_damaged = true;
+        memory.newest.retain(|_| !is_emptied);
     }
 
     pub fn node_loses_files(&mut self, machine: MachineId, lost: [bool; 2]) {
@@ -132,7 +159,8 @@ impl Forks {
     }
 
     pub fn node_has_no_view(&mut self, machine: MachineId) {
-        self.nodes.entry(machine).or_default().orders.clear();
+        let memory = self.nodes.entry(machine).or_default();
+        (memory.orders, memory.saved) = Default::default();
     }
 
     /// Every replica has been given its undamaged disk of that time.
@@ -147,9 +175,12 @@ impl Forks {
 impl World {
     pub(crate) fn has_started(&mut self, machine: MachineId) {
         let (now, is_replica) = (self.now, self.replicas().contains(&machine));
-        match is_replica {
-            true => self.forks().registry.restarted_at = now,
-            false => self.forks().nodes.entry(machine).or_default().running_since = Some(now),
+        let signers = Line::of(&self.keys.admins.successions);
+        if is_replica {
+            self.forks().registry.restarted_at = now;
+        } else {
+            let memory = self.forks().nodes.entry(machine).or_default();
+            (memory.running_since, memory.release_signers) = (Some(now), signers);
         }
     }
 
@@ -163,13 +194,31 @@ impl World {
         memory.writes = writes.unwrap_or_default();
         if memory.running_since.take().is_some() {
             forks.stopped_at.insert(machine, now);
+            let forgotten = memory
+                .answered
+                .iter()
+                .find(|it| !memory.writes.contains_key(it));
+            if let Some(write) = forgotten.filter(|_| !memory.is_damaged) {
+                forks.broken.get_or_insert(Violation {
+                    promise: Promise::P2Saved,
+                    what: format!("a value that was read can be undone: machine {machine} has shown write {write}, and its disk does not say that it was anchored"),
+                });
+            }
         }
-        memory.serving_since = None;
+        (memory.serving_since, memory.saving, memory.answered) = Default::default();
         memory.orders.retain(|_, it| it.is_saved);
     }
 
-    pub(crate) fn has_sound_disk(&mut self, machine: MachineId) -> bool {
-        !self.forks().nodes[&machine].is_damaged
+    /// Those who can go on with this node alone, if its disk leaves no doubt of that.
+    pub(crate) fn admins_on_sound_disk(&self, machine: MachineId) -> Option<Line> {
+        let forks = self.known_forks();
+        let last = forks.nodes[&machine].newest.last()?;
+        let is_fit = self.has_a_say(machine, last) && self.has_sound_disk(machine);
+        is_fit.then(|| Line::in_office(last))
+    }
+
+    pub(crate) fn has_sound_disk(&self, machine: MachineId) -> bool {
+        !self.known_forks().nodes[&machine].is_damaged
             && self.has_whole_state(machine, &self.machines[machine].disk)
     }
 
@@ -240,6 +289,8 @@ impl World {
             {
                 memory.view = Some(view.clone());
             }
+            memory.note_view(view, serves, now);
+            let (line, founding) = (Line::in_office(view), forks.foundings.get(&view.founding()));
             let orders = forks.facts.iter().rev();
             for (fact, standing) in orders.take_while(|it| matches!(it.0, Fact::Order(_))) {
                 let Fact::Order(effect) = fact else { continue };
@@ -251,12 +302,13 @@ impl World {
                         at: now,
                         serving_since: None,
                         is_saved: false,
-                        admins: 0,
+                        admins: Line::default(),
                     });
-                    seen.admins = view.policy.admins.generation;
+                    seen.admins.clone_from(&line);
                     seen.serving_since = serves.then(|| seen.serving_since.unwrap_or(now));
                     seen.is_saved |= seen.serving_since.is_some_and(|it| now >= it + SAVED_AFTER);
-                } else if standing.waived_at.is_some() || (serves && standing.is_met(effect, view))
+                } else if founding.is_some_and(|it| it.gave_up.contains(fact))
+                    || (serves && standing.is_met(effect, view))
                 {
                     memory.orders.remove(effect);
                 }

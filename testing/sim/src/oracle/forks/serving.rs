@@ -3,13 +3,12 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use kedge_core::{
-    attest::PlatformCertificate,
     status::Refusal,
     view::{SlotState, View},
     write::Outcome,
 };
 
-use super::{Effect, Fact, facts::Standing, tree::write_of};
+use super::{Effect, Fact, Line, facts::Standing, tree::write_of};
 use crate::{
     clients::{Kind, Served},
     oracle::require,
@@ -71,7 +70,7 @@ impl World {
         let (Some(shown), Some(view)) = (Shown::of(&operation.kind, served), view) else {
             return Ok(());
         };
-        self.seed_gives_one_key(pid, &view)?;
+        self.generation_gives_one_key(pid)?;
         self.no_former_admins_order_counts(&view)?;
 
         let applied = self
@@ -87,21 +86,30 @@ impl World {
                 applied.get(write) == Some(version),
                 "an answer fits no history: {name} shows write {write} as version {version}"
             );
+            let banished = self
+                .known_forks()
+                .banished
+                .get(&view.branches.since_epoch());
+            require!(
+                P2Saved,
+                banished.is_none_or(|it| !it.contains(&Fact::Write(*write))),
+                "a history that was given up wins a recovery: {name} shows write {write}"
+            );
         }
         let lacks = |fact: &Fact, standing: &Standing| match fact {
             Fact::Write(write) if is_write => !applied.contains_key(write),
             Fact::Write(write) => shown.lacks(*write),
             Fact::Order(effect) => !standing.is_met(effect, &view),
         };
-        let facts = self.forks().facts.iter();
-        let due = facts.filter(|(_, it)| it.done_at < began && it.waived_at.is_none());
+        let forks = self.known_forks();
+        let due = forks.facts.iter().filter(|(_, it)| it.done_at < began);
         // The sequencer judges a write. The node that answers it has made no confirm for it.
         let is_news = |(fact, it): &(&Fact, &Standing)| {
             is_write && matches!(fact, Fact::Order(_)) && began < it.done_at + ORDERS_ARRIVE_WITHIN
         };
         let due = due.filter(|it| !is_news(it));
         let lacking = due.filter(|it| lacks(it.0, it.1)).map(|it| it.0.clone());
-        let lacking: Vec<_> = lacking.collect();
+        let lacking = Vec::from_iter(lacking.filter(|it| !forks.has_given_up(view.founding(), it)));
         for fact in &lacking {
             let telling = self.who_could_tell(fact, &view, began);
             require!(
@@ -115,26 +123,36 @@ impl World {
             self.forks().count("answers behind what none could know");
         }
 
-        let now = self.now;
-        if let (true, [(write, version)]) = (is_write, &shown.versions[..]) {
-            let forks = self.forks();
-            // The registry may have gone back while its anchor was on the way to this node.
-            let is_in_registry = forks.registry.setbacks.last() < Some(&began);
-            let new = |version| Standing {
-                is_in_registry,
-                ..Standing::new(now, version)
-            };
-            let facts = &mut forks.facts;
-            for (fact, standing) in facts.iter_mut() {
-                if standing.waived_at.is_some_and(|at| at < began) && !lacks(fact, standing) {
-                    (standing.waived_at, standing.revived_by) = (None, Some(*write));
-                }
+        let (now, forks) = (self.now, self.forks());
+        // The registry may have gone back while its anchor was on the way to this node.
+        let is_in_registry = forks.registry.setbacks.last() < Some(&began);
+        let new = |version| Standing {
+            is_in_registry,
+            ..Standing::new(now, version)
+        };
+        // A write that a read has shown counts as one that was acknowledged.
+        for (write, version) in &shown.versions {
+            forks
+                .facts
+                .entry(Fact::Write(*write))
+                .or_insert_with(|| new(*version));
+        }
+        forks
+            .nodes
+            .entry(machine)
+            .or_default()
+            .answered
+            .extend(&shown.found);
+        if is_write {
+            // What a founding has kept after all, it must go on keeping.
+            if let Some(founding) = forks.foundings.get_mut(&view.founding()) {
+                (founding.gave_up)
+                    .retain(|it| !matches!(it, Fact::Write(it) if applied.contains_key(it)));
             }
-            facts.insert(Fact::Write(*write), new(*version));
             // Clients may use a generation as soon as it is in a view.
             for (number, it) in &view.policy.generations.anchored {
                 let fact = Fact::Order(Effect::Generation(*number, it.hash));
-                facts.entry(fact).or_insert(new(0));
+                forks.facts.entry(fact).or_insert_with(|| new(0));
             }
         }
         Ok(())
@@ -148,15 +166,18 @@ impl World {
             return Some("the registry has not lost it".to_owned());
         }
         let knowing = forks.nodes.iter().filter(|(machine, memory)| {
-            memory.has(fact) && self.has_a_say(**machine, view) && {
-                let Fact::Order(effect) = fact else {
-                    return true;
-                };
-                // It may have been ordered again just now, or by admins who have been replaced since.
-                let seen = memory.orders[effect];
-                seen.at < began
-                    && (!effect.is_revocation() || seen.admins >= view.policy.admins.generation)
-            }
+            memory.has(fact)
+                && self.has_a_say(**machine, view)
+                && !forks.may_be_stranger(**machine, view)
+                && {
+                    let Fact::Order(effect) = fact else {
+                        return true;
+                    };
+                    // It may have been ordered again just now, or by admins who have been replaced since.
+                    let seen = &memory.orders[effect];
+                    seen.at < began
+                        && (!effect.is_revocation() || seen.admins.includes(&Line::in_office(view)))
+                }
         });
         // A process that was told of its revocation stays out until its restart.
         let is_over = |machine: MachineId| {
@@ -185,18 +206,6 @@ impl World {
             .then(|| format!("every majority has one of {knowing:?}, which remember it"))
     }
 
-    /// Whoever certified it may be a former admin, and could make up any objection.
-    pub(super) fn is_turned_away(&self, machine: MachineId, view: &View) -> bool {
-        let (host, admins) = (&self.machines[machine], &view.policy.admins);
-        let successions = match &host.credential.certificate {
-            PlatformCertificate::ByAdmins(platform) => &platform.successions,
-            PlatformCertificate::ByIssuer { issuer, .. } => &issuer.successions,
-        };
-        admins.generation > 0
-            && !successions.iter().any(|it| it.admins == *admins)
-            && view.seat_of_node(&host.node).is_none()
-    }
-
     pub(super) fn has_a_say(&self, machine: MachineId, view: &View) -> bool {
         let is_outcast = (self.oracle.forks.iter()).any(|it| it.outcasts.contains(&machine));
         !is_outcast && !Effect::RevokedNode(self.machines[machine].node).is_in(view)
@@ -218,7 +227,7 @@ impl World {
             return Ok(());
         };
         let forks = self.forks();
-        let accepted_at = forks.recoveries.losses_accepted_at.last().copied();
+        let accepted_at = forks.recoveries.loss_accepted_at;
         for (write, at) in &forks.library_saw {
             require!(
                 P2Saved,

@@ -3,15 +3,18 @@
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     rc::Rc,
+    time::Duration,
 };
 
 use kedge_core::{
     branches::are_near,
     ids::Hash,
-    log::{Block, ERA_SHIFT, Header},
+    log::{Block, Header},
 };
 
-use super::{Fact, facts::Standing};
+use kedge_store::Disk;
+
+use super::{Fact, Forks};
 use crate::{
     oracle::require,
     violation::Checked,
@@ -20,6 +23,8 @@ use crate::{
 
 /// Each write has a name of its own, so a list shows just which writes a history has.
 const NAMES: &str = "write/";
+
+const SETS_ASIDE_WITHIN: Duration = Duration::from_secs(1);
 
 pub(crate) fn name_of(write: usize) -> String {
     format!("{NAMES}{write:06}")
@@ -34,6 +39,8 @@ pub(super) type Writes = Rc<BTreeMap<usize, u64>>;
 
 pub(super) struct Tree {
     writes: HashMap<Hash, Writes>,
+    /// Those that were sent, and that no node has been seen to apply.
+    unapplied: HashMap<Hash, Block>,
     /// By parent.
     children: HashMap<Hash, Hash>,
     /// By term and height.
@@ -42,6 +49,8 @@ pub(super) struct Tree {
     pub branches: Vec<u64>,
     /// Where each process has stood.
     visited: HashSet<(Pid, Hash)>,
+    /// Processes that have left a write behind, and by when they must have a copy of it.
+    setting_aside: Vec<(Pid, Duration)>,
     /// How many blocks have got a sibling.
     pub partings: u64,
     /// A term that has two chains, and a height at which they differ.
@@ -52,10 +61,12 @@ impl Default for Tree {
     fn default() -> Self {
         Self {
             writes: HashMap::from([(Header::genesis().head().hash, Writes::default())]),
+            unapplied: HashMap::new(),
             children: HashMap::new(),
             places: HashMap::new(),
             branches: Vec::new(),
             visited: HashSet::new(),
+            setting_aside: Vec::new(),
             partings: 0,
             split_term: None,
         }
@@ -74,9 +85,6 @@ impl Tree {
 
     fn add(&mut self, block: &Block) -> Checked {
         let (header, hash) = (block.header(), block.head().hash);
-        if self.writes.contains_key(&hash) {
-            return Ok(());
-        }
         let before = self.writes_through(&header.parent);
         require!(P2Saved, before.is_some(), "{block:?} follows no block");
         let mut writes = before.unwrap_or_default();
@@ -106,15 +114,36 @@ impl Tree {
     }
 }
 
+impl Forks {
+    pub(in crate::oracle) fn block_is_sent(&mut self, block: &Block) {
+        let hash = block.head().hash;
+        if !self.tree.writes.contains_key(&hash) {
+            self.tree
+                .unapplied
+                .entry(hash)
+                .or_insert_with(|| block.clone());
+        }
+    }
+
+    fn add_block(&mut self, block: &Block) -> Checked {
+        if self.tree.writes.contains_key(&block.head().hash) {
+            return Ok(());
+        }
+        self.add_unapplied(&block.header().parent)?;
+        self.tree.unapplied.remove(&block.head().hash);
+        self.tree.add(block)
+    }
+
+    /// A node tells only the header of a block that it applies with a damaged value.
+    fn add_unapplied(&mut self, hash: &Hash) -> Checked {
+        let block = self.tree.unapplied.remove(hash);
+        block.map_or(Ok(()), |it| self.add_block(&it))
+    }
+}
+
 impl World {
     pub(crate) fn grow_the_tree(&mut self, pid: Pid, block: &Block) -> Checked {
-        self.forks().tree.add(block)?;
-        for effect in block.effects() {
-            if let Some(write) = write_of(&effect.key().name) {
-                let between = (self.clients.operations[write].started_at, self.now);
-                (self.forks()).version_has_one_meaning(effect.version(), write, between)?;
-            }
-        }
+        self.forks().add_block(block)?;
         self.see_position(pid, block.header())
     }
 
@@ -125,6 +154,9 @@ impl World {
         let Some(forks) = &mut self.oracle.forks else {
             return Ok(());
         };
+        forks.add_unapplied(&header.head().hash)?;
+        let gate = self.processes[pid].gate();
+        let founding = gate.and_then(|it| Some(it.standing().view.as_ref()?.founding()));
         let Some(writes) = forks.tree.writes_through(&header.head().hash) else {
             return Ok(());
         };
@@ -135,25 +167,56 @@ impl World {
         if Rc::ptr_eq(&before, &writes) || forks.outcasts.contains(&machine) {
             return Ok(());
         }
+        memory.answered.retain(|it| writes.contains_key(it));
         // Until it has caught up, it may be on its way to them.
-        let mut left = before.iter().filter(|it| !writes.contains_key(it.0));
-        let dropped = left.find(|&(write, version)| {
-            let standing = forks.facts.get(&Fact::Write(*write));
-            let is_due = |it: &Standing| {
-                let is_elsewhere = header.version >> ERA_SHIFT != u64::from(it.waived_in);
-                let is_revived = |by| is_elsewhere || before.contains_key(&by);
-                it.waived_at.is_none() && it.revived_by.is_none_or(is_revived)
-            };
-            *version <= header.version && standing.is_some_and(is_due)
+        let mut left = before.iter().filter(|&(write, version)| {
+            !writes.contains_key(write)
+                && *version <= header.version
+                && forks.facts.contains_key(&Fact::Write(*write))
         });
+        let is_given_up =
+            |write| founding.is_some_and(|it| forks.has_given_up(it, &Fact::Write(write)));
+        let dropped = left.clone().find(|it| !is_given_up(*it.0));
+        if left.next().is_none() {
+            return Ok(());
+        }
         // One that opens its store again is back where a restart would have left it. A saved copy is no such place.
-        let on_disk = || self.open(machine, &self.machines[machine].disk);
+        let disk = &self.machines[machine].disk;
+        if is_back
+            && self
+                .open(machine, disk)
+                .is_some_and(|it| it.applied() == header)
+        {
+            return Ok(());
+        }
         require!(
             NothingLost,
-            dropped.is_none() || (is_back && on_disk().is_some_and(|it| it.applied() == header)),
+            dropped.is_none(),
             "a node drops a write: {name} had applied {dropped:?}, and goes on from {:?}",
             header.head()
         );
+        let due_at = self.now + SETS_ASIDE_WITHIN;
+        self.forks().tree.setting_aside.push((pid, due_at));
+        Ok(())
+    }
+
+    pub(super) fn nodes_keep_what_was_given_up(&mut self) -> Checked {
+        let now = self.now;
+        let due = (self.forks().tree.setting_aside).extract_if(.., |it| it.1 <= now);
+        for (pid, _) in Vec::from_iter(due) {
+            let process = &self.processes[pid];
+            require!(
+                NothingLost,
+                process.gate().is_none()
+                    || process
+                        .mount
+                        .disk
+                        .list_aside()
+                        .is_ok_and(|it| !it.is_empty()),
+                "a node keeps no copy of what was given up: {}",
+                process.name
+            );
+        }
         Ok(())
     }
 

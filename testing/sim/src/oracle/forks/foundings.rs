@@ -1,0 +1,146 @@
+//! What each `--accept-loss`, a *founding*, really gave up. A node that it did without is a *stranger*.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use kedge_core::{ids::NodeId, view::View};
+
+use super::{Fact, Forks, Line, memory::Memory};
+use crate::{
+    oracle::require,
+    violation::Checked,
+    world::{MachineId, Pid, World},
+};
+
+/// A node that started or stopped during the recovery is in neither set.
+#[derive(Default)]
+pub(super) struct Founding {
+    pub heard: BTreeSet<MachineId>,
+    pub absent: BTreeSet<MachineId>,
+    /// What it had the right to give up, and has not been seen to keep.
+    pub gave_up: BTreeSet<Fact>,
+}
+
+/// The leader's state, when the oracle last looked.
+pub(super) struct Look {
+    leader: Pid,
+    view: Arc<View>,
+    objectors: Vec<NodeId>,
+}
+
+/// The numbers of those in its history.
+pub(super) fn foundings_of(view: &View) -> impl Iterator<Item = u64> {
+    view.branches.foundings().map(|it| it.weighed.founding)
+}
+
+impl Forks {
+    pub fn last_founding(&self) -> u64 {
+        self.foundings.last_key_value().map_or(0, |it| *it.0)
+    }
+
+    pub(super) fn has_given_up(&self, founding: u64, fact: &Fact) -> bool {
+        (self.foundings.get(&founding)).is_some_and(|it| it.gave_up.contains(fact))
+    }
+
+    /// A founding may be stored just as a disaster takes its leader, and show only afterwards.
+    pub(super) fn see_foundings(&mut self, view: &View) {
+        for weighed in view.branches.foundings().map(|it| &it.weighed) {
+            let is_lost = |(fact, it): &(&Fact, &super::facts::Standing)| match fact {
+                Fact::Write(_) => it.version > weighed.sure_version,
+                Fact::Order(effect) => !effect.is_in(view),
+            };
+            self.foundings
+                .entry(weighed.founding)
+                .or_insert_with(|| Founding {
+                    gave_up: (self.facts.iter().filter(is_lost))
+                        .map(|it| it.0.clone())
+                        .collect(),
+                    ..Founding::default()
+                });
+        }
+    }
+
+    /// Limit B: the admins may have done without this node, so what it remembers need stop nothing.
+    pub(super) fn may_be_stranger(&self, machine: MachineId, view: &View) -> bool {
+        let Memory { saved, newest, .. } = &self.nodes[&machine];
+        let own = saved.as_ref().map_or(0, |it| it.founding());
+        let has_other_admins =
+            |it: &Arc<View>| !Line::in_office(view).includes(&Line::in_office(it));
+        foundings_of(view).filter(|it| own < *it).any(|number| {
+            self.foundings
+                .get(&number)
+                .is_none_or(|it| !it.heard.contains(&machine))
+                || newest.iter().any(has_other_admins)
+        })
+    }
+
+    /// The admins did without this node, and its disk has been through no founding since.
+    pub(super) fn was_done_without(&self, machine: MachineId, view: &View) -> bool {
+        let own = self.nodes[&machine]
+            .newest
+            .iter()
+            .map(|it| it.founding())
+            .max();
+        let later = foundings_of(view).filter(|it| own < Some(*it));
+        (later.filter_map(|it| self.foundings.get(&it))).any(|it| it.absent.contains(&machine))
+    }
+}
+
+impl World {
+    /// No key node may be running to show what it does.
+    pub(crate) fn look_at_the_registry(&mut self) -> Checked {
+        self.forks().broken.take().map_or(Ok(()), Err)?;
+        self.nodes_keep_what_was_given_up()?;
+        self.watch_the_recovery()?;
+        let before = self.forks().look.take();
+        let Some((leader, registry)) = self.leader().zip(self.ready_leader()) else {
+            return Ok(());
+        };
+        let (view, status) = (registry.view().clone(), registry.status());
+        self.forks().note_view(&view);
+        if status.recovery.is_some() {
+            return Ok(());
+        }
+        let objectors = status.objectors;
+        if let Some(before) = before.filter(|it| it.leader == leader && it.view.era == view.era) {
+            self.only_admins_add_nodes(&before.view, &view)?;
+            for machine in self.nodes() {
+                let node = &self.machines[machine].node;
+                require!(
+                    Progress,
+                    !objectors.contains(node)
+                        || before.objectors.contains(node)
+                        || !self.known_forks().was_done_without(machine, &view),
+                    "a node that was given up stops the cluster: machine {machine}"
+                );
+            }
+        }
+        self.forks().look = Some(Look {
+            leader,
+            view,
+            objectors,
+        });
+        Ok(())
+    }
+
+    /// The status tells the admins to take this node's data away.
+    pub(crate) fn is_rightly_a_stranger(&self, machine: MachineId, view: &View) -> Checked {
+        require!(
+            NothingLost,
+            self.known_forks().may_be_stranger(machine, view),
+            "a node that no admin gave up is taken for a stranger: machine {machine}"
+        );
+        let (memory, disk) = (
+            &self.known_forks().nodes[&machine],
+            &self.machines[machine].disk,
+        );
+        require!(
+            NothingLost,
+            memory.writes.is_empty()
+                || self
+                    .open(machine, disk)
+                    .is_some_and(|it| it.applied().height > 0),
+            "a stranger has not kept its disk: machine {machine}"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,185 @@
+//! The steps on machines that `kedge status` and `docs/recovery.md` ask of an admin.
+
+use std::time::Duration;
+
+use kedge_core::status::Refusal;
+use kedge_registry::admin::{Action, Revocation, Status};
+use rand::seq::SliceRandom;
+
+use super::{
+    hosts::Lot,
+    office::TeamId,
+    stage::{SECOND, Stage},
+};
+use crate::{
+    oracle::forks::Line,
+    violation::Checked,
+    world::{MachineId, World},
+};
+
+/// As long as it takes to be sure that no other node's answer settles it.
+const RIVALRY_STANDS: Duration = Duration::from_secs(6);
+
+const EMPTIED: Lot = Lot {
+    back_to: None,
+    is_emptied: true,
+    is_damaged: false,
+    restarts: false,
+    stays_off: false,
+};
+
+impl Stage {
+    /// What `status` says to do for a node that is turned away.
+    pub fn tend_nodes(&mut self, status: &Status) -> Checked {
+        for machine in self.world.nodes() {
+            let world = &mut self.world;
+            let pid = world.machines[machine].running.first();
+            let Some(own) = pid.and_then(|pid| world.processes[*pid].refusal()) else {
+                continue;
+            };
+            let node = world.machines[machine].node;
+            let listed = status
+                .outsiders
+                .iter()
+                .find(|it| it.node == node && it.age_ms < 500)
+                // That is its last boot, whose link the registry has yet to miss.
+                .filter(|it| it.refusal != Refusal::Replaced);
+            let refusal = listed.map_or(own.clone(), |it| it.refusal.clone());
+            if is_banned(world, machine, status) {
+                let team = self.office.team_of(&Line::in_office(&status.view));
+                let lacks_majority = self
+                    .office
+                    .incident
+                    .last_status
+                    .contains("a majority needs");
+                if !world.forks().outcasts.contains(&machine) {
+                    self.order(team, Action::Restore(Revocation::Node(node)))?;
+                } else if lacks_majority && status.view.seat_of_node(&node).is_some() {
+                    self.order(team, Action::Remove(vec![node]))?;
+                }
+            } else if own == Refusal::Stranger && refusal == own {
+                self.tend_a_stranger(machine, status)?;
+            } else if (refusal.is_final() || refusal.remedy().contains("restart it"))
+                && status.confirmed
+            {
+                tracing::info!("machine {machine} is restarted, since {refusal}");
+                self.certify_and_restart(machine);
+            } else if self
+                .office
+                .incident
+                .last_status
+                .contains("no member that answers")
+                && world.is_turned_away(machine, &status.view)
+            {
+                self.certify_and_restart(machine);
+            }
+        }
+        Ok(())
+    }
+
+    fn certify_and_restart(&mut self, machine: MachineId) {
+        self.world.reissue(machine);
+        self.stop(machine);
+        self.start(machine);
+    }
+
+    /// Its `data/` is moved away, if one finding names both the node and that step.
+    fn tend_a_stranger(&mut self, machine: MachineId, status: &Status) -> Checked {
+        let node = format!("{:.8}", self.world.machines[machine].node);
+        let mut findings = self.office.incident.last_status.lines();
+        let is_advised = findings.any(|it| it.contains(&node) && it.contains("move its `data/`"));
+        let is_open = status.confirmed && status.recovery.is_none() && status.objectors.is_empty();
+        let has_company = self.world.nodes().any(|it| {
+            let pid = self.world.machines[it].running.first();
+            let refusal = pid.map(|pid| self.world.processes[*pid].refusal());
+            refusal.is_some_and(|it| it != Some(Refusal::Stranger))
+                && self
+                    .world
+                    .has_whole_state(it, &self.world.machines[it].disk)
+        });
+        if is_advised && is_open && has_company {
+            self.world.is_rightly_a_stranger(machine, &status.view)?;
+            self.world.forks().count("strangers' data moved away");
+            self.befall(machine, EMPTIED);
+            self.start(machine);
+        }
+        Ok(())
+    }
+
+    /// Where the registry is in other admins' hands, those look after the cluster from now on.
+    pub fn yield_to_the_registry(&mut self) {
+        let Some(view) = self.world.ready_leader().map(|it| it.view().clone()) else {
+            let running = self.world.running_replicas();
+            let slots = Vec::from_iter(running.iter().map(|it| self.world.processes[*it].machine));
+            if !slots
+                .iter()
+                .any(|it| self.must_obey(*it, self.office.present))
+                && let Some(registry) = running
+                    .first()
+                    .and_then(|it| self.world.processes[*it].registry())
+            {
+                self.hand_the_cluster_to(self.office.team_of(&Line::in_office(registry.view())));
+            }
+            return;
+        };
+        if !self
+            .world
+            .known_forks()
+            .must_obey(&view, &self.office.teams[self.office.present].line())
+        {
+            self.hand_the_cluster_to(self.office.team_of(&Line::in_office(&view)));
+        }
+    }
+
+    pub fn hand_the_cluster_to(&mut self, team: TeamId) {
+        tracing::info!("admins {team} look after the cluster");
+        (self.office.present, self.office.incident.order) = (team, None);
+        self.world.keys.admins = self.office.teams[team].admins.clone();
+        let line = self.office.teams[team].line();
+        self.world.forks().forgive_trespasses(|by| *by == line);
+    }
+
+    /// "Rival admins" in `docs/recovery.md`: the admins of one node go on with it alone, and with empty replicas.
+    pub fn settle_a_rivalry(&mut self) -> Checked {
+        let (now, incident) = (self.world.now, &mut self.office.incident);
+        let is_rivalled = incident.order.is_some()
+            && ["other admins", "newer admins"]
+                .iter()
+                .any(|it| incident.last_status.contains(it));
+        let since = &mut incident.rivalled_since;
+        *since = is_rivalled.then(|| since.unwrap_or(now).max(incident.ordered_at));
+        if since.is_none_or(|it| now < it + RIVALRY_STANDS) {
+            return Ok(());
+        }
+        let mut nodes = Vec::from_iter(
+            self.world
+                .running_nodes()
+                .map(|it| self.world.processes[it].machine),
+        );
+        nodes.shuffle(&mut self.world.rng);
+        let side =
+            |machine: &MachineId| Some((*machine, self.world.admins_on_sound_disk(*machine)?));
+        let Some((kept, line)) = nodes.iter().find_map(side) else {
+            return Ok(());
+        };
+        tracing::info!("the admins of machine {kept} go on without the others");
+        self.hand_the_cluster_to(self.office.team_of(&line));
+        nodes.retain(|it| *it != kept);
+        nodes.iter().for_each(|it| self.stop(*it));
+        self.world
+            .replicas()
+            .for_each(|it| self.befall(it, EMPTIED));
+        self.world.forks().recoveries_lapse();
+        self.certify_and_restart(kept);
+        self.world.replicas().for_each(|it| self.start(it));
+        self.world.forks().count("rivalries settled");
+        let incident = &mut self.office.incident;
+        incident.sidelined.extend(nodes);
+        (incident.is_hasty, self.unharmed_since) = (true, None);
+        self.pass(SECOND)
+    }
+}
+
+pub(super) fn is_banned(world: &World, machine: MachineId, status: &Status) -> bool {
+    (status.view.policy.banned_platforms).contains(&world.machines[machine].node)
+}
