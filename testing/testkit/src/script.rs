@@ -235,7 +235,7 @@ impl Script {
         self.tell(ToNode::Admitted(Admission {
             audit_head: None,
             guards: self.view.policy.custody.guards.clone(),
-            is_format_4: self.view.format >= Format::V4,
+            is_format_4: true,
             later: Vec::new(),
             node_keys: (6..6 + keys).map(key).collect(),
             certificate: Vec::new(),
