@@ -353,10 +353,16 @@ fn a_history_with_orders_of_its_own_is_not_dropped_unasked() {
 
 #[test]
 fn a_history_that_shows_only_after_the_adoption_is_not_dropped_unasked() {
+    shows_after_the_adoption(|it| it.must(create(&["later"])));
+    // This one has nothing of its own, but a node that is silent may.
+    shows_after_the_adoption(|it| drop(it.reboot(2)));
+}
+
+fn shows_after_the_adoption(change: fn(&mut World)) {
     let mut world = with_app(3);
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
-    world.must(create(&["later"]));
+    change(&mut world);
     world.run(1000);
     go_back(&mut world, &old, 0..2);
     write_up_to(&mut world, 20);
@@ -1060,10 +1066,7 @@ fn most_nodes_do_not_outvote_the_loss_that_gave_them_up() {
     world.stop_nodes([0]);
     world.submit(&order, 3);
     (0..3).for_each(|node| drop(world.reboot(node)));
-    if let Answer::WouldLose(told) = world.submit(&order, 40) {
-        let order = world.recovery(|it| (it.accept_loss, it.told) = (true, Some(told)));
-        await_done(&mut world, &order);
-    }
+    await_done(&mut world, &order);
     let is_kept = world.view().branches.0.contains(&loss);
     assert!(is_kept, "the given-up history has won");
 }

@@ -534,6 +534,26 @@ fn a_longer_chain_from_an_earlier_era_does_not_hide_the_loss_of_this_ones() {
 }
 
 #[test]
+fn unanchored_blocks_of_an_earlier_era_do_not_compete_whatever_their_term() {
+    let (mut world, base) = at_rest();
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+    world.script(0..5, |it| it.anchors = true);
+    world.await_anchors(5000);
+    world.script(0..5, |it| it.anchors = false);
+    world.run(1000);
+    let head = highest_tip(&world);
+    let mut left_out = block(head.term + 1, head.height + 1000);
+    left_out.version = base.version + 4;
+    for node in &mut world.nodes[1..] {
+        (node.applied, node.tip) = (Some(base.head()), Some(left_out.clone()));
+    }
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+    assert_eq!(world.stamp().head, head.head());
+}
+
+#[test]
 fn a_shown_loss_covers_the_versions_that_a_later_term_gave_out_again() {
     let (mut world, base) = at_rest();
     let order = world.recovery(|_| {});
