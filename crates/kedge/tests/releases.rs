@@ -7,7 +7,7 @@ mod common;
 use std::{collections::BTreeMap, fs};
 
 use common::{
-    Cluster, Curl, Run, Running,
+    Cluster, Run,
     archive::{archives, open, tar},
     kedge, wait_until,
 };
@@ -36,36 +36,6 @@ fn facts(cluster: &Cluster, node: usize) -> Value {
 }
 
 #[test]
-fn below_format_3_a_refused_key_leaves_a_record_that_its_release_reads() {
-    let cluster = open(&archives().join("0.2.0.tar.gz"));
-    let using = br#"{"op": "encrypt", "key": "tenant", "data": ""}"#;
-    assert_eq!(
-        cluster
-            .curl("demo", 0)
-            .request("POST", "/v1/use", &[], using)
-            .status,
-        404
-    );
-    let node = &cluster.manifest.nodes[0];
-    let find = [
-        "audit",
-        "find",
-        "--app",
-        "demo",
-        "--node",
-        &node.id,
-        node.data.to_str().unwrap(),
-    ];
-    // That is a denial's reason, and a use's own record has none.
-    wait_until("the record", || {
-        cluster
-            .admin(&find)
-            .text()
-            .contains("named keys need format 3")
-    });
-}
-
-#[test]
 fn the_cluster_of_every_release_opens_whole() {
     let archives: Vec<_> = fs::read_dir(archives())
         .unwrap()
@@ -74,6 +44,9 @@ fn the_cluster_of_every_release_opens_whole() {
     assert!(!archives.is_empty());
     for archive in archives {
         let cluster = open(&archive);
+        // `kedge dev` raises the format only where it must migrate, since that ends the way back.
+        let format = if archive.ends_with("0.4.0.tar.gz") { 4 } else { 5 };
+        assert_eq!(cluster.status()["format"], format);
         let known: Value =
             serde_json::from_slice(&fs::read(cluster.path("known.json")).unwrap()).unwrap();
         for node in 0..3 {
@@ -125,45 +98,6 @@ fn the_cluster_of_every_release_opens_whole() {
                 > versions.max().unwrap()
         );
     }
-}
-
-#[test]
-fn vaults_clients_keep_their_numbers_and_deleted_values_through_the_raise() {
-    let cluster = open(&archives().join("0.1.0.tar.gz"));
-    let (socket, direct) = (cluster.path("agent"), cluster.curl("demo", 0));
-    let mut agent = cluster.kedge("demo");
-    agent.args(["agent", "--socket"]).arg(&socket);
-    let _agent = Running::start(&mut agent, &cluster.path("agent.log"));
-    wait_until("the agent listens", || socket.exists());
-    let vault = |method, path: &str, body: Value| {
-        let (path, body) = (format!("/v1/secret/{path}"), body.to_string());
-        Curl::through(&socket).request(method, &path, &[], body.as_bytes())
-    };
-    let read = |path: &str| vault("GET", path, json!({})).json()["data"].take();
-    let write = |value: &str, cas: u64| {
-        let body = json!({"data": {"value": value}, "options": {"cas": cas}});
-        vault("POST", "data/db/password", body).json()["data"]["version"].as_u64()
-    };
-
-    let second = read("data/db/password")["metadata"]["version"].as_u64();
-    let third = write("third", second.unwrap()).unwrap();
-    let refused = vault("DELETE", "data/db/password", json!({}));
-    assert!(String::from_utf8_lossy(&refused.body).contains("format raise"));
-    // What the agent of 0.1.0 does for a delete.
-    let gone = direct.put("gone", "kept").json()["version"].take();
-    let copy = format!(".vault-deleted/gone/{gone}");
-    direct.put(&format!("{copy}?ttl=2592000"), "kept").ok();
-    direct.request("DELETE", "/v1/secrets/gone", &[], b"").ok();
-
-    cluster.admin(&["format", "raise"]).ok();
-    let undelete = || vault("POST", "undelete/gone", json!({"versions": [gone]}));
-    wait_until("the node knows of the raise", || undelete().status == 204);
-    assert_eq!(direct.get("gone").ok(), "kept");
-    assert_eq!(direct.get(&copy).status, 404);
-    assert_eq!(write("fourth", third), Some(third + 1));
-    let oldest = read(&format!("data/db/password?version={}", second.unwrap()));
-    assert_eq!(oldest["data"], json!({"value": "second\n"}));
-    assert_eq!(direct.get("db/password?version=previous").ok(), "third");
 }
 
 #[test]

@@ -5,6 +5,7 @@ pub mod archive;
 mod cluster;
 mod http;
 mod load;
+pub mod old;
 mod process;
 pub mod settings;
 
