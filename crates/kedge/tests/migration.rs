@@ -60,17 +60,32 @@ fn raise(cluster: &Cluster) {
 
 fn data_files(cluster: &Cluster) -> BTreeMap<PathBuf, Vec<u8>> {
     let folders = servers(cluster).into_iter().map(|it| it.data);
-    let found = Command::new("find").args(folders).args(["-type", "f"]).run();
+    let found = Command::new("find")
+        .args(folders)
+        .args(["-type", "f"])
+        .run();
     let files = Vec::from_iter(found.ok().lines().map(PathBuf::from));
     // Release 0.1.0 did not mark a folder with its cluster's id, and ignores the mark.
-    let is_data = |it: &PathBuf| !it.file_name().unwrap().to_str().unwrap().starts_with("cluster-");
+    let is_data = |it: &PathBuf| {
+        !it.file_name()
+            .unwrap()
+            .to_str()
+            .unwrap()
+            .starts_with("cluster-")
+    };
     let files = files.into_iter().filter(is_data);
-    files.map(|it| (it.clone(), fs::read(it).unwrap())).collect()
+    files
+        .map(|it| (it.clone(), fs::read(it).unwrap()))
+        .collect()
 }
 
 fn copy_data(server: &Server) {
     let copy = server.data.with_extension("old");
-    Command::new("cp").arg("-a").args([&server.data, &copy]).run().ok();
+    Command::new("cp")
+        .arg("-a")
+        .args([&server.data, &copy])
+        .run()
+        .ok();
 }
 
 fn put_data_back(server: &Server) {
@@ -80,7 +95,10 @@ fn put_data_back(server: &Server) {
 
 fn waits_for_the_order_and_then_opens_whole(old: &Old, mut cluster: Cluster) {
     let (facts, format) = (Facts::write(&cluster), cluster.status()["format"].clone());
-    hand_out(&cluster, &cluster.admin(&["release", "allow", KEDGE, "--json"]));
+    hand_out(
+        &cluster,
+        &cluster.admin(&["release", "allow", KEDGE, "--json"]),
+    );
     cluster.admin(&["format", "raise"]).fails(1, "migrate");
     kill_all(&mut cluster);
     let before = data_files(&cluster);
@@ -93,7 +111,12 @@ fn waits_for_the_order_and_then_opens_whole(old: &Old, mut cluster: Cluster) {
     let status = cluster.admin(&["status"]);
     assert!(status.code != Some(0) && status.text().contains(HELD));
     assert_eq!(cluster.status()["format"], format);
-    assert!(cluster.admin(&["app", "create", "new"]).stderr.contains(HELD));
+    assert!(
+        cluster
+            .admin(&["app", "create", "new"])
+            .stderr
+            .contains(HELD)
+    );
     assert_ne!(cluster.curl("demo", 0).derive("db/main").status, 200);
     kill_all(&mut cluster);
     let after = data_files(&cluster);
@@ -110,7 +133,10 @@ fn waits_for_the_order_and_then_opens_whole(old: &Old, mut cluster: Cluster) {
     start_all(&mut cluster, KEDGE);
     raise(&cluster);
     facts.check(&cluster);
-    assert_eq!(cluster.kedge("demo").args(["get", "last"]).run().ok(), "write");
+    assert_eq!(
+        cluster.kedge("demo").args(["get", "last"]).run().ok(),
+        "write"
+    );
     let log = cluster.admin(&["admin", "log"]).ok();
     assert!(log.contains("create app last") && log.contains("raise the format to 5"));
     let profile = fs::read_to_string(&cluster.manifest.admin).unwrap();
@@ -121,8 +147,11 @@ fn waits_for_the_order_and_then_opens_whole(old: &Old, mut cluster: Cluster) {
 
     cluster.run_again(KEDGE);
     facts.check(&cluster);
-    let trails = Vec::from_iter((cluster.manifest.nodes.iter()).map(|it| it.data.to_str().unwrap()));
-    cluster.admin(&[&["audit", "verify"], &trails[..]].concat()).ok();
+    let trails =
+        Vec::from_iter((cluster.manifest.nodes.iter()).map(|it| it.data.to_str().unwrap()));
+    cluster
+        .admin(&[&["audit", "verify"], &trails[..]].concat())
+        .ok();
 }
 
 fn migrates_from(format: u8) {
@@ -147,7 +176,10 @@ fn a_cluster_of_0_3_0_waits_for_the_order_and_then_opens_whole() {
 
 #[test]
 fn so_does_a_cluster_that_ran_0_4_0_and_was_never_raised() {
-    let (mut cluster, last) = (Cluster::of_release(&Old::of_format(2).executable), Old::of_format(4));
+    let (mut cluster, last) = (
+        Cluster::of_release(&Old::of_format(2).executable),
+        Old::of_format(4),
+    );
     cluster.run_again(&last.executable);
     waits_for_the_order_and_then_opens_whole(&last, cluster);
 }
@@ -170,7 +202,10 @@ fn no_acknowledged_write_is_lost_to_crashes_before_and_during_the_migration() {
             replicas.all(|it| page(it, "/metrics").contains("kedge"))
         });
         let mut command = kedge(&cluster.manifest.admin);
-        let raising = Running::start(command.args(["format", "raise"]), &cluster.path("raise.log"));
+        let raising = Running::start(
+            command.args(["format", "raise"]),
+            &cluster.path("raise.log"),
+        );
         let pause = Duration::from_millis(rand::random_range(most_ms / 2..most_ms));
         eprintln!("crashing after {pause:?}");
         thread::sleep(pause);
@@ -191,14 +226,23 @@ fn it_takes_the_admins_threshold_and_no_file_that_a_host_can_write() {
     let mut cluster = Cluster::of_release(&old.executable);
     let facts = Facts::write(&cluster);
     let second = cluster.manifest.admin.with_file_name("second.toml");
-    let made = old.admin(&cluster, &["admin", "new", "--json", "--out", second.to_str().unwrap()]);
+    let made = old.admin(
+        &cluster,
+        &["admin", "new", "--json", "--out", second.to_str().unwrap()],
+    );
     let listed = old.admin(&cluster, &["admin", "list", "--json"]).json();
     let keys = [listed["keys"][0].clone(), made.json()["key"].clone()];
     let [first_key, second_key] = keys.each_ref().map(|it| it.as_str().unwrap());
-    (old.admin(&cluster, &["admin", "set", first_key, second_key, "--threshold", "2"])).ok();
+    (old.admin(
+        &cluster,
+        &["admin", "set", first_key, second_key, "--threshold", "2"],
+    ))
+    .ok();
     let sign = |proposed: Value| {
         let file = proposed["proposal"].as_str().unwrap();
-        kedge(&second).args(["proposal", "sign", file, "--json"]).run()
+        kedge(&second)
+            .args(["proposal", "sign", file, "--json"])
+            .run()
     };
 
     kill_all(&mut cluster);
@@ -215,7 +259,9 @@ fn it_takes_the_admins_threshold_and_no_file_that_a_host_can_write() {
             basis: None,
         };
         let path = MigrationOrder::path(replica.data.parent().unwrap(), &trust);
-        MigrationOrder(Endorsed::unsigned(order, Vec::new())).write(&path).unwrap();
+        MigrationOrder(Endorsed::unsigned(order, Vec::new()))
+            .write(&path)
+            .unwrap();
     }
     start_all(&mut cluster, KEDGE);
     let proposed = cluster.admin(&["format", "raise", "--json"]).json();
@@ -235,7 +281,9 @@ fn it_is_refused_while_a_replica_is_old_or_silent_unless_that_is_dead() {
     let all = servers(&cluster);
     let (last, others) = all.split_last().unwrap();
     others.iter().for_each(|it| cluster.kill(it));
-    others.iter().for_each(|it| start_as(&mut cluster, it, KEDGE));
+    others
+        .iter()
+        .for_each(|it| start_as(&mut cluster, it, KEDGE));
     (cluster.admin(&["format", "raise"])).fails(1, "registry slot 2 runs another release");
     cluster.kill(last);
     (cluster.admin(&["format", "raise"])).fails(1, "registry slot 2 is silent");
@@ -290,14 +338,19 @@ fn vaults_clients_keep_their_numbers_and_deleted_values() {
     let old = Old::of_format(1);
     let mut cluster = Cluster::of_release(&old.executable);
     let (socket, direct) = (cluster.path("agent"), cluster.curl("demo", 0));
-    let (profile, log) = (cluster.manifest.apps["demo"].profile.clone(), cluster.path("agent.log"));
+    let (profile, log) = (
+        cluster.manifest.apps["demo"].profile.clone(),
+        cluster.path("agent.log"),
+    );
     let vault = |method, path: &str, body: Value| {
         let (path, body) = (format!("/v1/secret/{path}"), body.to_string());
         Curl::through(&socket).request(method, &path, &[], body.as_bytes())
     };
     let start_agent = |mut command: Command| {
         let agent = Running::start(command.args(["agent", "--socket"]).arg(&socket), &log);
-        wait_until("the agent", || Curl::through(&socket).derive("key").status == 200);
+        wait_until("the agent", || {
+            Curl::through(&socket).derive("key").status == 200
+        });
         agent
     };
     let read = |path: &str| vault("GET", path, json!({})).json()["data"]["data"].take();
@@ -306,7 +359,11 @@ fn vaults_clients_keep_their_numbers_and_deleted_values() {
         let written = vault("POST", &format!("data/{name}"), body).json();
         written["data"]["version"].as_u64().unwrap()
     };
-    let copies = || direct.request("GET", "/v1/secrets?prefix=.vault-deleted/", &[], b"").json();
+    let copies = || {
+        direct
+            .request("GET", "/v1/secrets?prefix=.vault-deleted/", &[], b"")
+            .json()
+    };
 
     let agent = start_agent(old.command(&profile));
     let first = write("db", "first", 0);
@@ -320,10 +377,16 @@ fn vaults_clients_keep_their_numbers_and_deleted_values() {
     let _agent = start_agent(kedge(&profile));
     wait_until("the copies to move", || copies()["secrets"] == json!([]));
     assert_eq!(vault("GET", "data/gone", json!({})).status, 404);
-    assert_eq!(vault("POST", "undelete/gone", json!({"versions": [gone]})).status, 204);
+    assert_eq!(
+        vault("POST", "undelete/gone", json!({"versions": [gone]})).status,
+        204
+    );
     assert_eq!(read("data/gone"), json!({"field": "kept"}));
     assert_eq!(write("db", "third", second), second + 1);
-    assert_eq!(read(&format!("data/db?version={first}")), json!({"field": "first"}));
+    assert_eq!(
+        read(&format!("data/db?version={first}")),
+        json!({"field": "first"})
+    );
 }
 
 #[test]

@@ -45,7 +45,11 @@ fn the_cluster_of_every_release_opens_whole() {
     for archive in archives {
         let cluster = open(&archive);
         // `kedge dev` raises the format only where it must migrate, since that ends the way back.
-        let format = if archive.ends_with("0.4.0.tar.gz") { 4 } else { 5 };
+        let format = if archive.ends_with("0.4.0.tar.gz") {
+            4
+        } else {
+            5
+        };
         assert_eq!(cluster.status()["format"], format);
         let known: Value =
             serde_json::from_slice(&fs::read(cluster.path("known.json")).unwrap()).unwrap();

@@ -10,7 +10,11 @@ use std::{
     thread,
 };
 
-use common::{Cluster, Curl, KEDGE, Run, Running, Server, old::{Facts, Old, await_log, hand_out, servers, start_as}, wait_for, wait_until};
+use common::{
+    Cluster, Curl, KEDGE, Run, Running, Server,
+    old::{Facts, Old, await_log, hand_out, servers, start_as},
+    wait_for, wait_until,
+};
 use rustix::process::Signal;
 
 /// The old library, in a process that outlives every server.
@@ -132,7 +136,10 @@ fn so_does_a_cluster_that_each_earlier_release_has_raised() {
         });
         old.admin(&cluster, &["status", "--wait", "2m"]).ok();
         let format = old.format.to_string();
-        (cluster.curl("demo", 0).put(&format!("of-format/{format}"), &format)).ok();
+        (cluster
+            .curl("demo", 0)
+            .put(&format!("of-format/{format}"), &format))
+        .ok();
     }
     let cluster = roll_back_and_forth_and_raise(&Old::of_format(4), cluster);
     for format in ["1", "2", "3", "4"] {
@@ -143,7 +150,10 @@ fn so_does_a_cluster_that_each_earlier_release_has_raised() {
 
 fn roll_back_and_forth_and_raise(old: &Old, mut cluster: Cluster) -> Cluster {
     let (new, facts) = (Path::new(KEDGE), Facts::write(&cluster));
-    hand_out(&cluster, &old.admin(&cluster, &["release", "allow", KEDGE, "--json"]));
+    hand_out(
+        &cluster,
+        &old.admin(&cluster, &["release", "allow", KEDGE, "--json"]),
+    );
 
     under_load(old, &mut cluster, |cluster, await_progress| {
         let mut orders = 0;

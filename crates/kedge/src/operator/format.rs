@@ -9,7 +9,7 @@ use kedge_core::{
 use kedge_registry::admin::Action;
 
 use super::{
-    Operator, Registry,
+    Operator, Registry, migration,
     proposal::{self, Change},
 };
 use crate::report::Report;
@@ -17,15 +17,21 @@ use crate::report::Report;
 #[derive(Subcommand)]
 pub enum Command {
     /// Turn on this release's format, once every server runs it. Older releases can't run after that
-    Raise,
+    Raise {
+        /// In a migration from before 0.4.0: a registry slot that is gone for good
+        #[arg(long, value_name = "SLOT")]
+        dead: Vec<u8>,
+    },
 }
 
 impl Command {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
-        let (action, status) = (
-            Action::RaiseFormat(Format::NEWEST),
-            Registry::connect(operator)?.status(operator)?,
-        );
+        let Self::Raise { dead } = self;
+        let status = match migration::held_status(operator, &dead)? {
+            Some(status) => status,
+            None => Registry::connect(operator)?.status(operator)?,
+        };
+        let action = Action::RaiseFormat(Format::NEWEST);
         operator.check_genesis(&status.view)?;
         let (order, policy) = (proposal::draft(action, &status), &status.view.policy);
         let change = match operator.trust().revives_papers(&policy.successions) {

@@ -83,7 +83,10 @@ impl Facts {
             let listed = curl.request("GET", "/v1/secrets?prefix=kept", &[], b"");
             let version = listed.json()["secrets"][0]["version"].as_u64().unwrap();
             [
-                curl.derive("db/main").json()["key"].as_str().unwrap().into(),
+                curl.derive("db/main").json()["key"]
+                    .as_str()
+                    .unwrap()
+                    .into(),
                 curl.get("kept").ok(),
                 curl.get("kept?version=previous").ok(),
                 version.to_string(),

@@ -21,6 +21,9 @@ const LAGGING_BLOCKS: u64 = 2_000;
 
 /// The worst first. Those of [`Health::Safe`] are only notes.
 pub fn all(status: &Status, nodes: &[Node]) -> Vec<Finding> {
+    if let Some(held) = super::raise::of_held(status) {
+        return vec![held];
+    }
     let mut findings = of_registry(status);
     findings.extend(of_authorities(status));
     if status.confirmed {

@@ -18,6 +18,8 @@ pub(super) struct Health {
     pub leading: Gauge,
     /// Not shown: see [`Registry::is_needed`].
     pub needed: Gauge,
+    /// Not shown: 1 while it waits for the order to migrate.
+    pub held: Gauge,
     pub log_writes: Counter,
     pub petitions: Counts,
     pub status: Newest,
@@ -58,6 +60,7 @@ impl Health {
         let health = self.clone();
         let monitor = Monitor::new(metrics, move || match health.network.get() {
             None => Err("no authority has attested it".into()),
+            Some(_) if health.held.get() == 1 => Err(kedge_legacy::HELD.into()),
             Some(_) if health.ready.get() == 0 => Err("it reaches no quorum of replicas".into()),
             Some(_)
                 if health
