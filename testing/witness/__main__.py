@@ -28,7 +28,7 @@ from .check import EXPIRY_PATIENCE, check
 from .cluster import NEWEST_FORMAT, NODE_REGIONS, ROOT, Cluster, Stuck
 from .crowd import grow
 from .custody import Custody
-from .faults import FAULTS, IN_CUSTODY, SINCE, Hosts
+from .faults import FAULTS, IN_CUSTODY, Hosts
 from .kept import Keeper
 from .load import LONGEST_TTL, MARK, Load
 from .record import Record
@@ -97,7 +97,7 @@ def main() -> int:
         "--upgrade-from",
         type=Path,
         metavar="KEDGE",
-        help="begin with this executable of an earlier release, and cause the faults first while half upgraded",
+        help="begin with this executable of release 0.4.0, and cause the faults first while half upgraded",
     )
     add("--one-region", action="store_true", help="no distance between the servers")
     add("--out", type=Path, help="use and keep this new folder")
@@ -166,24 +166,17 @@ async def run(cluster: Cluster, record: Record, options: argparse.Namespace) -> 
             calm = asyncio.sleep(hosts.rng.uniform(0.5, 2))
             await asyncio.gather(archive.collect(), calm)
 
-    async def begin_format_2() -> float:
-        """Starts the clients that need it, and returns that time, or else 0."""
-        if cluster.format < 2:
-            return 0
-        await Keeper(load).start()
-        await rights.start(load)
-        return monotonic()
-
     try:
         await cluster.start()
         await load.start()
         await datagrams.start(load)
-        audited = await begin_format_2()
+        await Keeper(load).start()
+        await rights.start(load)
+        audited = monotonic()
         if upgrade:
             await upgrade.begin()
-            await deal([n for n in options.faults if SINCE.get(n, 1) <= cluster.format])
+            await deal(options.faults)
             await upgrade.finish()
-        audited = audited or await begin_format_2()
         await asyncio.sleep(2)
         end = monotonic() + options.seconds
         while options.faults:

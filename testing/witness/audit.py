@@ -27,8 +27,7 @@ class Archive:
         for node in self.cluster.nodes:
             for path in node.data.glob("audit/*.audit"):
                 await asyncio.to_thread(self._keep, path)
-        if self.cluster.format >= 3:
-            await self._export()
+        await self._export()
 
     async def search(self, since: float) -> list[Trail]:
         await self.collect()
@@ -43,7 +42,7 @@ class Archive:
         lines = (json.loads(line) for run in self.exported for line in run.splitlines())
         return [
             _trail("find", since, json.loads(done.stdout)["found"]),
-            _trail("export", max(since, cluster.record.raised), lines),
+            _trail("export", since, lines),
         ]
 
     async def _export(self) -> None:

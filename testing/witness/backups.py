@@ -8,7 +8,7 @@ from time import monotonic
 from urllib.parse import urlsplit
 
 from .cluster import PATIENCE, Stuck
-from .faults import Hosts, since_3
+from .faults import Hosts, fault
 from .host import start_tied
 from .load import APPS
 from .record import Call, Record
@@ -20,7 +20,7 @@ from .wire import Route
 PREFIXES = ("hot/", "cold/", "chase/", "light/")
 
 
-@since_3
+@fault
 async def back_up_while_nodes_die_and_restore(hosts: Hosts) -> None:
     cluster, load, rng = hosts.cluster, hosts.load, hosts.rng
     copy = cluster.folder / f"restored-{next(load.numbers)}"

@@ -35,8 +35,8 @@ FEW_SEALS = 6
 STALLS_A_CALL = 4
 # Routes and acks carry a few bits a node. Anything sent to each node would at least double.
 MOST_GROWTH = 1.5
-# The versions that an app keeps, if it was made at format 3 and if before.
-KEPT, KEPT_BEFORE = 10, 2
+# The versions that an app keeps.
+KEPT = 10
 # Requests that must get the version or generation that they name, and by which promise.
 NAMING = {"derive": "P1", "numbered": "rotation", "version": "history"}
 CODES = {
@@ -158,12 +158,11 @@ def _versions_kept(
     record: Record, history: History, gaps: list[Gap], verdict: Verdict
 ) -> None:
     """A history is the last puts since a delete, each with the client that made it."""
-    most = KEPT_BEFORE if record.raised and record.raised_from < 3 else KEPT
     for call in (call for call in record.calls if call.writers):
         changes = history.secrets[call.app, call.name].changes
         earlier = sorted((v for v in changes if v <= call.version), reverse=True)
         erased = max((v for v in earlier if changes[v].deleted), default=0)
-        due = [version for version in earlier if version > erased][:most]
+        due = [version for version in earlier if version > erased][:KEPT]
         shown = [version for version, _ in call.writers]
         # Where no watch looked, a delete may have ended it sooner.
         before = max((v for v in earlier if v < shown[-1]), default=0)
@@ -176,8 +175,6 @@ def _versions_kept(
         for version, writer in call.writers:
             if write := changes[version].write:
                 due_writers = {attempt.client for attempt in write.attempts}
-                if write.asked.sent < record.raised and record.raised_from < 3:
-                    due_writers.add("")
                 named = writer in due_writers
                 verdict.require("history", named, call, version, "is not by", writer)
 
@@ -299,8 +296,7 @@ def _trails(record: Record, history: History, verdict: Verdict) -> None:
                 verdict.require("audit", shown in due, *has, "the record", shown)
                 # An agent may repeat a write unseen, and each node records what it told.
                 is_plain = not any(c.via.startswith("agent") for c in write.attempts)
-                # After a crash, 0.2.0 records its last blocks' writes again.
-                if is_plain and write.asked.sent >= record.old_until:
+                if is_plain:
                     verdict.require("audit", count <= len(due), *has, count, "records")
 
 

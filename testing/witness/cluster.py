@@ -23,7 +23,7 @@ REPLICA_REGIONS = (0, 0, 1, 1, 2)
 NODE_REGIONS = (0, 1, 2, 0, 1, 2, 0)
 FIRST_NODE_IP, LAST_IP = 10, 250
 PATIENCE = 90
-NEWEST_FORMAT = 4
+NEWEST_FORMAT = 5
 # The address that agents and commands call from.
 AGENTS = Host("agents", Path("agents"), "127.0.0.1", 0)
 
@@ -82,7 +82,7 @@ class Cluster:
         for node in [await self.add_node(region) for region in NODE_REGIONS]:
             node.start()
         await self.wait_safe()
-        self.format = (await self.status()).get("format", 1)
+        self.format = (await self.status())["format"]
 
     async def init(self, options: list[str]) -> None:
         await run_command(self.kedge, "init", self.folder, *options)

@@ -6,7 +6,7 @@ from math import inf
 from time import monotonic
 
 from .cluster import AGENTS, REGIONS
-from .faults import REVOCATION, Hosts, fault, since_2, since_3
+from .faults import REVOCATION, Hosts, fault
 from .load import APPS, MARK, Load
 from .record import Bar, Call, Silence
 from .recorder import send
@@ -62,22 +62,18 @@ async def refused(hosts: Hosts) -> int:
 async def lose_replay_and_alter_datagrams(hosts: Hosts) -> None:
     """Then a node restarts, and gets copies from before. Then UDP is blocked."""
     cluster, vias = hosts.cluster, [route.via for route in hosts.load.light]
-    counts = cluster.format >= 3
     # After a fault they may be on TLS for a while.
     first, deadline = await cluster.set_weather(), monotonic() + 40
-    while (
-        counts and await cluster.set_weather() < first + 50 and monotonic() < deadline
-    ):
+    while await cluster.set_weather() < first + 50 and monotonic() < deadline:
         await sleep(0.5)
-    before, start = await refused(hosts) if counts else 0, monotonic()
+    before, start = await refused(hosts), monotonic()
     first = await cluster.set_weather(replayed=1, altered=0.2)
     await sleep(3)
     last = await cluster.set_weather(replayed=0.5, altered=0.1, lost=0.1, late=0.1)
-    if counts:
-        hosts.measured("datagrams", "datagrams replayed", last - first, least=1)
-        hosts.measured(
-            "datagrams", "datagrams refused", await refused(hosts) - before, least=1
-        )
+    hosts.measured("datagrams", "datagrams replayed", last - first, least=1)
+    hosts.measured(
+        "datagrams", "datagrams refused", await refused(hosts) - before, least=1
+    )
     await sleep(3)
     node = hosts.rng.choice(cluster.nodes)
     node.kill()
@@ -91,7 +87,7 @@ async def lose_replay_and_alter_datagrams(hosts: Hosts) -> None:
         )
 
 
-@since_2
+@fault
 async def revoke_a_client_and_replay_its_datagrams(hosts: Hosts) -> None:
     cluster, load = hosts.cluster, hosts.load
     route = await light_agent(
@@ -118,7 +114,7 @@ async def revoke_a_client_and_replay_its_datagrams(hosts: Hosts) -> None:
     load.forget([route.client])
 
 
-@since_3
+@fault
 async def revoke_the_only_node_that_agents_reach(hosts: Hosts) -> None:
     """It has no clock and hears no news, so it answers every datagram. Only the agents' leases can end that."""
     cluster = hosts.cluster

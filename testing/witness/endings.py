@@ -8,7 +8,7 @@ from math import inf
 from time import monotonic
 
 from .cluster import PATIENCE, Stuck, attempt
-from .faults import REVOCATION, Hosts, since_2, since_3
+from .faults import REVOCATION, Hosts, fault
 from .host import Host
 from .load import MARK
 from .record import Call, Silence
@@ -21,7 +21,7 @@ from .wire import Route
 ED25519 = bytes.fromhex("302a300506032b6570032100")
 
 
-@since_2
+@fault
 async def lose_most_nodes_and_remove_them(hosts: Hosts) -> None:
     """In mid-write, so the rest may lack an acknowledged write. The removal must then wait until the lost return."""
     cluster, load, rng = hosts.cluster, hosts.load, hosts.rng
@@ -74,7 +74,7 @@ async def roll_back_to_before(hosts: Hosts, nodes: list[Host]) -> None:
         node.start()
 
 
-@since_3
+@fault
 async def destroy_a_key_and_an_app_and_roll_back(hosts: Hosts) -> None:
     """Most nodes then get their disks from before."""
     cluster, load, rng = hosts.cluster, hosts.load, hosts.rng

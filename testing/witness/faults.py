@@ -21,8 +21,6 @@ FRAIL = [f"frail/{MARK}{number}" for number in range(6)]
 
 Fault = Callable[["Hosts"], Awaitable[None]]
 FAULTS: dict[str, Fault] = {}
-# For those that hold a cluster to what only a later format promises: that format.
-SINCE: dict[str, int] = {}
 # Those that need several admins.
 IN_CUSTODY: set[str] = set()
 
@@ -32,19 +30,9 @@ def fault(strike: Fault) -> Fault:
     return strike
 
 
-def since_2(strike: Fault) -> Fault:
-    SINCE[strike.__name__] = 2
-    return fault(strike)
-
-
-def since_3(strike: Fault) -> Fault:
-    SINCE[strike.__name__] = 3
-    return fault(strike)
-
-
 def in_custody(strike: Fault) -> Fault:
     IN_CUSTODY.add(strike.__name__)
-    return since_3(strike)
+    return fault(strike)
 
 
 class Hosts:

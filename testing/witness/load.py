@@ -44,8 +44,6 @@ class Load:
         self.plain: dict[str, tuple[str, list[ssl.SSLContext]]] = {}
         self.routes: list[Route] = []
         self.writers: set[str] = set()
-        # The cluster's format when each agent started. Older releases lack some requests.
-        self.formats: dict[str, int] = {}
         # Agents that ask so little that they use datagrams, and clients with roles. They have sidelines of their own.
         self.light: list[Route] = []
         self.guests: list[Route] = []
@@ -117,7 +115,6 @@ class Load:
         else:
             path = await self.cluster.start_agent(profile, agent_in, list(seeds))
             routes = [Route(app, client, f"agent-{client}", path)]
-            self.formats[routes[0].via] = self.cluster.format
         self.routes += routes
         return routes
 
@@ -255,14 +252,13 @@ class Load:
             if rng.random() < 0.6
             else f"cold/{MARK}{rng.randrange(300)}"
         )
-        known = self.formats.get(route.via, self.cluster.format)
         kinds = {
             "derive": 20,
             "get": 35,
             "previous": 6,
             "list": 4,
-            "batch": 5 * (known > 1),
-            "history": 5 * (known > 2),
+            "batch": 5,
+            "history": 5,
             "put": 25,
             "delete": 6,
             "ttl": 2,

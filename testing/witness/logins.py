@@ -11,7 +11,7 @@ from time import monotonic
 
 from .cluster import attempt, run_command
 from .datagrams import APP, NAMES, RATE_EACH, ask
-from .faults import Hosts, since_3
+from .faults import Hosts, fault
 from .record import Login
 from .rights import withdraw
 from .wire import Route
@@ -51,7 +51,7 @@ def write_token(path: Path, key: Path, subject: str, **wrong: object) -> None:
     path.chmod(0o600)
 
 
-@since_3
+@fault
 async def log_in_and_renew_while_leaders_die(hosts: Hosts) -> None:
     cluster, load = hosts.cluster, hosts.load
     name = f"issuer-{next(load.numbers)}"

@@ -240,12 +240,6 @@ class Record:
     bars: list[Bar] = field(default_factory=list)
     logins: list[Login] = field(default_factory=list)
     undone: list[Undone] = field(default_factory=list)
-    # When an upgraded cluster got the newest format.
-    raised: float = 0
-    # When its last key node of the earlier release stopped.
-    old_until: float = 0
-    # The format that an upgrade began with.
-    raised_from: int = 1
 
     def save(self, path: Path) -> None:
         path.write_text(json.dumps({"format": 6, **asdict(self)}))
@@ -271,7 +265,4 @@ class Record:
             bars=[Bar(**each) for each in saved["bars"]],
             logins=[Login(**each) for each in saved["logins"]],
             undone=[Undone(**each) for each in saved["undone"]],
-            raised=saved["raised"],
-            old_until=saved["old_until"],
-            raised_from=saved["raised_from"],
         )

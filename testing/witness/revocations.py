@@ -1,10 +1,10 @@
-"""Revocations at format 2: in bulk and without a new term, undone, and against the beacon."""
+"""Revocations: in bulk and without a new term, undone, and against the beacon."""
 
 from asyncio import gather, sleep
 from math import inf
 from time import monotonic
 
-from .faults import REVOCATION, Hosts, since_2
+from .faults import REVOCATION, Hosts, fault
 from .host import Host
 from .load import APPS, MARK
 from .record import Bar, Silence
@@ -62,7 +62,7 @@ async def revoke_and_restore(
     )
 
 
-@since_2
+@fault
 async def revoke_clients_in_bulk_and_restore_them(hosts: Hosts) -> None:
     cluster, load = hosts.cluster, hosts.load
     round_ = next(load.numbers)
@@ -76,13 +76,13 @@ async def revoke_clients_in_bulk_and_restore_them(hosts: Hosts) -> None:
     load.forget(clients)
 
 
-@since_2
+@fault
 async def revoke_an_app_and_restore_it(hosts: Hosts) -> None:
     clients = {route.client for route in hosts.load.routes if route.app == APPS[1]}
     await revoke_and_restore(hosts, sorted(clients), [APPS[1]])
 
 
-@since_2
+@fault
 async def revoke_a_node_behind_old_replicas_and_restore_it(hosts: Hosts) -> None:
     """Two replicas still vouch for it, and it is all that some new agents know. The beacon must lead them elsewhere."""
     cluster, load, rng = hosts.cluster, hosts.load, hosts.rng

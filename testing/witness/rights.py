@@ -8,7 +8,7 @@ from math import inf
 from time import monotonic
 
 from .cluster import AGENTS
-from .faults import REVOCATION, Hosts, since_2
+from .faults import REVOCATION, Hosts, fault
 from .load import APPS, HOT, MARK, Ask, Load
 from .record import Call, Silence
 from .recorder import send
@@ -120,7 +120,7 @@ async def withdraw(
     return silence
 
 
-@since_2
+@fault
 async def stop_a_share_or_delete_a_role(hosts: Hosts) -> None:
     load, admin = hosts.load, hosts.cluster.admin
     why, order, undo = hosts.rng.choice(

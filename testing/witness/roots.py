@@ -5,10 +5,10 @@ from functools import partial
 from time import monotonic
 
 from .datagrams import APP, RATE_EACH, ask
-from .faults import Hosts, since_3
+from .faults import Hosts, fault
 
 
-@since_3
+@fault
 async def replace_the_root_while_leaders_die(hosts: Hosts) -> None:
     """The clients go on as they are. One moves to the new root, which must then outlast a power loss."""
     cluster, load, rng = hosts.cluster, hosts.load, hosts.rng

@@ -14,7 +14,7 @@ from typing import Any
 
 from .cluster import PATIENCE, Stuck
 from .datagrams import RATE_EACH
-from .faults import REVOCATION, Hosts, since_3
+from .faults import REVOCATION, Hosts, fault
 from .load import MARK
 from .record import Call, Silence
 from .recorder import send
@@ -55,7 +55,7 @@ def outdates(
         hosts.record.silences.append(silence)
 
 
-@since_3
+@fault
 async def rotate_the_secret_while_leaders_die(hosts: Hosts) -> None:
     cluster, load, rng = hosts.cluster, hosts.load, hosts.rng
     app, plain, agent = await new_app(hosts)
@@ -132,7 +132,7 @@ async def post(
     raise Stuck(f"no node answered {target}")
 
 
-@since_3
+@fault
 async def rotate_and_disable_a_named_key(hosts: Hosts) -> None:
     """Another client makes the changes, since the users' own would bite at once."""
     cluster, load, rng = hosts.cluster, hosts.load, hosts.rng

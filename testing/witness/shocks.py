@@ -5,7 +5,7 @@ import signal
 from asyncio import sleep
 from time import monotonic
 
-from .faults import BIG_VALUE, WITHOUT_ANCHORS, Hosts, fault, since_2
+from .faults import BIG_VALUE, WITHOUT_ANCHORS, Hosts, fault
 from .host import Host
 from .load import APPS, MARK
 from .record import WRITES, Silence
@@ -92,7 +92,7 @@ async def lose_the_writers_region_in_mid_write(hosts: Hosts) -> None:
     await sleep(3)
 
 
-@since_2
+@fault
 async def cut_a_minority_from_its_peers(hosts: Hosts) -> None:
     """Every node still reaches the registry."""
     cluster, rng = hosts.cluster, hosts.rng
@@ -105,7 +105,7 @@ async def cut_a_minority_from_its_peers(hosts: Hosts) -> None:
     hosts.goes_on(why, start, names(most), NO_LONG_GAP)
 
 
-@since_2
+@fault
 async def roll_back_most_nodes(hosts: Hosts) -> None:
     """The current nodes go on, and the others are asked while they copy."""
     nodes, rng = hosts.cluster.nodes, hosts.rng
@@ -122,7 +122,7 @@ async def roll_back_most_nodes(hosts: Hosts) -> None:
     hosts.goes_on(why, start, names(current), {"derive": 2, "get": 5})
 
 
-@since_2
+@fault
 async def fill_most_disks(hosts: Hosts) -> None:
     """For longer than a node serves without proof of a majority."""
     nodes = hosts.cluster.nodes
@@ -238,7 +238,7 @@ async def lose_two_replicas(hosts: Hosts) -> tuple[list[Host], list[Host]]:
     return lost, [each for each in cluster.replicas if each not in side]
 
 
-@since_2
+@fault
 async def lose_a_region_and_then_restart_replicas(hosts: Hosts) -> None:
     cluster, rng = hosts.cluster, hosts.rng
     lost, left = await lose_two_replicas(hosts)
@@ -260,7 +260,7 @@ async def lose_a_region_and_then_restart_replicas(hosts: Hosts) -> None:
         await lost[0].restore_disk("old")
 
 
-@since_2
+@fault
 async def roll_back_the_last_voters(hosts: Hosts) -> None:
     """After a region's loss, the power fails and two of the three voters go back. One disk has the last commits."""
     cluster, rng = hosts.cluster, hosts.rng
@@ -280,7 +280,7 @@ async def roll_back_the_last_voters(hosts: Hosts) -> None:
     await asyncio.gather(*(host.restore_disk("old") for host in victims))
 
 
-@since_2
+@fault
 async def set_every_clock_a_month_ahead(hosts: Hosts) -> None:
     await hosts.load.begin_lifetimes()
     await sleep(0.5)
@@ -328,7 +328,7 @@ async def do_everything_at_once(hosts: Hosts) -> None:
         await sleep(rng.choice((0.05, 0.3, 0.6, 1.5)))
 
 
-@since_2
+@fault
 async def roll_back_the_registry_and_recover(hosts: Hosts) -> None:
     """In mid-write, so that some writes are acknowledged whose blocks only the key nodes still have."""
     cluster, rng = hosts.cluster, hosts.rng

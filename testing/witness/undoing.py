@@ -11,8 +11,8 @@ from time import monotonic
 from typing import Any
 
 from .check import KEPT
-from .cluster import NEWEST_FORMAT, PATIENCE, Stuck, attempt
-from .faults import Hosts, since_3
+from .cluster import PATIENCE, Stuck, attempt
+from .faults import Hosts, fault
 from .load import MARK
 from .record import INFORMATIVE, Call, Record, Undone
 from .recorder import digest, send
@@ -89,7 +89,7 @@ async def confirmed_after(
     return dict(json.loads(reports[plan_ends:]))
 
 
-@since_3
+@fault
 async def undo_a_deploy_while_leaders_die(hosts: Hosts) -> None:
     cluster, rng = hosts.cluster, hosts.rng
     app, plain, agent = await new_app(hosts)
@@ -119,8 +119,6 @@ async def undo_a_deploy_while_leaders_die(hosts: Hosts) -> None:
         hosts.load.spawn(harm(), hosts.load.requests)
 
     lost = {"too old", "erased"}
-    # Most nodes run throughout, so one remembers every change. But until the raise the command is the old one.
-    is_old = cluster.format < NEWEST_FORMAT
 
     async def note(by: str, report: dict[str, Any] | None, was: dict[str, str]) -> None:
         await sleep(0.3)
@@ -134,9 +132,8 @@ async def undo_a_deploy_while_leaders_die(hosts: Hosts) -> None:
             entry = Undone(by, name, due, before, latest, shown, listed.get(name, ""))
             if report:
                 entry.is_lost = kinds[name] in lost
-                entry.must_say = (
-                    kinds[name] != "erased" or not is_old or report["shows_all_erased"]
-                )
+                # Most nodes run throughout, so one remembers every change.
+                entry.must_say = True
             hosts.record.undone.append(entry)
             secrets.values[name] = shown[0]
 
@@ -153,9 +150,7 @@ async def undo_a_deploy_while_leaders_die(hosts: Hosts) -> None:
     if not again.stdout:
         raise Stuck(f"a second rollback failed: {again.stderr}")
     report = json.loads(again.stdout)
-    # Its own write has pushed that version out, so only the nodes' memory of the changes can vouch for it.
-    if is_old:
-        lost.add("oldest kept")
+    # Its own write has pushed the oldest version out, so only the nodes' memory of the changes can vouch for it.
     await note("a second rollback", report, dict(secrets.values))
     await secrets.put(f"{PREFIX}new0")
     which = "--app", app, "--prefix", PREFIX, "--prune", *await cluster.shares(backup)

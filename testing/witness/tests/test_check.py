@@ -598,13 +598,10 @@ def test_repeats_that_are_spread_over_the_holders_are_allowed():
     assert judged(calls, record).exit_code() == 0
 
 
-def test_a_repeated_record_is_excused_only_while_an_old_node_runs():
-    for old_until, is_broken in ((1000, False), (0, True)):
-        calls, record = right()
-        record.raised, record.old_until = 2000, old_until
-        record.trails[1].records.append(record.trails[1].records[0])
-        broken = judged(calls, record).broken
-        assert any("audit" in each for each in broken) == is_broken
+def test_a_repeated_record_breaks_the_audit_promise():
+    calls, record = right()
+    record.trails[1].records.append(record.trails[1].records[0])
+    assert any("audit" in each for each in judged(calls, record).broken)
 
 
 def test_a_long_stall_of_the_recorder_explains_a_gap_but_many_short_ones_do_not():
