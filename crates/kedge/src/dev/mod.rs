@@ -1,5 +1,6 @@
 //! `kedge dev`: a whole cluster on loopback, from the same steps as in production.
 
+mod migration;
 mod plan;
 mod processes;
 mod setup;
@@ -23,6 +24,7 @@ use serde_json::{Value, json};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use self::{
+    migration::Migration,
     plan::{PAUSE, Plan},
     processes::Processes,
     setup::{APPS, Layout},
@@ -146,9 +148,14 @@ fn await_service(
 ) -> Result<Status> {
     let mut operator = Operator::load(&layout.admin)?;
     let registry = Registry::connect(&operator)?;
+    let mut migration = Migration::of(layout, &operator);
     let deadline = Instant::now() + PATIENCE;
     loop {
         let obstacle = match registry.any_status() {
+            Ok(status) if migration.is_due(&status) => {
+                migration.run(&mut operator);
+                continue;
+            }
             Ok(status) => {
                 let mut missing = APPS
                     .map(|name| name.parse().expect("a valid name"))
