@@ -13,6 +13,7 @@ use kedge_core::{
 };
 use kedge_legacy::is_held;
 use kedge_registry::admin::{Answer, Call, Order, Status};
+use kedge_server::overview::Overview;
 
 use super::{Operator, Registry, registry::is_serving};
 
@@ -54,7 +55,8 @@ pub fn carry_out(operator: &Operator, order: &Endorsed<Order>) -> Result<()> {
     if !statuses.iter().any(is_held) {
         return Ok(());
     }
-    while start.elapsed() < PATIENCE {
+    let needs_recovery = |it: &Status| !is_held(it) && !it.objectors.is_empty();
+    while start.elapsed() < PATIENCE && !statuses.iter().any(needs_recovery) {
         check_releases(&statuses)?;
         for slot in statuses
             .iter()
@@ -72,12 +74,14 @@ pub fn carry_out(operator: &Operator, order: &Endorsed<Order>) -> Result<()> {
             return Ok(());
         }
     }
-    let obstacle = match statuses.iter().find_map(|it| it.blocked.as_deref()) {
-        _ if statuses.iter().any(is_serving) => {
-            eprintln!("kedge: the data is migrated, and the cluster serves.");
-            return Ok(());
-        }
-        blocked => blocked.unwrap_or("`kedge status` says why"),
+    if statuses.iter().any(is_serving) {
+        eprintln!("kedge: the data is migrated, and the cluster serves.");
+        return Ok(());
+    }
+    let findings = statuses.iter().flat_map(|it| Overview::of(it).findings);
+    let obstacle = match findings.min_by_key(|it| it.health) {
+        Some(worst) => format!("{}; {}", worst.problem, worst.remedy),
+        None => "no replica answers".into(),
     };
     let why = format!(
         "the migration has begun, but the cluster does not serve yet: {obstacle}. Once it does, run `kedge format raise` again"
