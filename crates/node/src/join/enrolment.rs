@@ -32,6 +32,9 @@ pub(crate) struct Enrolment {
     admitted_at: Duration,
     /// The cluster time that it knew then, or else the first that it heard.
     admitted_ms: u64,
+    pub certificate_ends_ms: Option<u64>,
+    /// After a long outage, its first certificate is dated by the time at which the cluster stopped.
+    is_expired: bool,
     /// The newest root that has certified it.
     certified_by: u32,
     disk_keys: DiskKeys,
@@ -49,6 +52,8 @@ impl Enrolment {
             next_try: Duration::ZERO,
             admitted_at: Duration::ZERO,
             admitted_ms: 0,
+            certificate_ends_ms: None,
+            is_expired: false,
             certified_by: 0,
             disk_keys: DiskKeys::default(),
             key_note: KeyNote::new(setup),
@@ -57,7 +62,7 @@ impl Enrolment {
     }
 
     pub fn refusal(&self) -> Option<&Refusal> {
-        self.refusal.as_ref()
+        (self.refusal.as_ref()).or(self.is_expired.then_some(&Refusal::Registering))
     }
 
     /// Whether this process can never have a slot again.
@@ -110,7 +115,7 @@ impl Enrolment {
 
     pub fn on_admitted(&mut self, admission: Admission, setup: &Setup, cx: &mut Context) {
         (self.refusal, self.admitted_at, self.is_wanted) = (None, cx.now, false);
-        self.admitted_ms = cx.gate.time_ms();
+        (self.admitted_ms, self.certificate_ends_ms) = (cx.gate.time_ms(), None);
         (self.disk_keys).add(&setup.sealing_key, &admission.node_keys, &admission.guards);
         let audit_keys = AuditKey::all(&admission.node_keys).collect();
         cx.gate.audit_keys.store(Arc::new(audit_keys));
@@ -143,7 +148,8 @@ impl Enrolment {
         // Its certificate was dated by a time that the admins may since have corrected.
         let moved = Duration::from_millis(cx.gate.time_ms().abs_diff(self.admitted_ms));
         let age = moved.max(cx.now.saturating_sub(self.admitted_at));
-        let is_stale = age >= RENEWAL;
+        self.is_expired = (self.certificate_ends_ms).is_some_and(|it| it <= cx.gate.time_ms());
+        let is_stale = age >= RENEWAL || self.is_expired;
         let is_certified = self.certified_by >= cx.view.policy.custody.roots.newest();
         if self.refusal.is_none() && has_keys && is_certified && !is_stale {
             self.replica = None;

@@ -15,7 +15,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Expiry {
-    ends_ms: Option<u64>,
+    pub ends_ms: Option<u64>,
     next_try: Duration,
     near_since: Option<Duration>,
 }
