@@ -4,7 +4,8 @@ use anyhow::Result;
 use clap::Subcommand;
 use kedge_core::{
     format::Format,
-    trust::{AdminSet, Endorsed},
+    trust::Endorsed,
+    view::{self, View},
 };
 use kedge_registry::admin::Action;
 
@@ -36,10 +37,10 @@ impl Command {
         let (order, policy) = (proposal::draft(action, &status), &status.view.policy);
         let change = match operator.trust().revives_papers(&policy.successions) {
             true => {
-                let admins = AdminSet {
-                    generation: policy.admins.next_generation(Format::NEWEST),
-                    ..policy.admins.clone()
-                };
+                let mut raised = View::clone(&status.view);
+                raised.apply(view::Change::Format(Format::NEWEST));
+                let admins =
+                    raised.next_admins(policy.admins.keys.clone(), policy.admins.threshold);
                 Change::Raise(
                     order,
                     Endorsed::unsigned(admins, policy.successions.clone()),

@@ -19,6 +19,7 @@ use kedge_core::{
     roots::Roots,
     trust::{Endorsed, Succession, TrustRoot},
 };
+use kedge_legacy::{HELD, is_held};
 use kedge_registry::admin::{
     Action, ActionRecord, Answer, Call, FOR_NOW, Member, Members, NOT_TAKEN_UP, Order, Outlook,
     Status, Trail,
@@ -131,7 +132,11 @@ impl Registry {
 
     /// The best status at hand, which may be stale if the registry has no quorum.
     pub fn any_status(&self) -> Result<Status> {
-        match self.call(None, Call::Status)? {
+        self.status_from(None)
+    }
+
+    pub(super) fn status_from(&self, slot: Option<u8>) -> Result<Status> {
+        match self.call(slot, Call::Status)? {
             Answer::Status(mut status) => {
                 // A succession from before format 4 may be padded with strangers' signatures.
                 let policy = Arc::make_mut(&mut Arc::make_mut(&mut status.view).policy);
@@ -163,6 +168,7 @@ impl Registry {
                     operator.learn_view(&status.view)?;
                     return Ok(status);
                 }
+                Ok(status) if is_held(&status) => return Err(unavailable(HELD)),
                 Ok(_) => unavailable("the registry has no quorum; `kedge status` says what to do"),
                 Err(error) if is_unavailable(&error) => error,
                 Err(error) => return Err(error),
@@ -375,7 +381,7 @@ impl Registry {
         slots.find(gave_it).ok_or_else(|| unavailable(gone))
     }
 
-    fn call(&self, slot: Option<u8>, call: Call) -> Result<Answer, Error> {
+    pub(super) fn call(&self, slot: Option<u8>, call: Call) -> Result<Answer, Error> {
         let answer = match slot {
             Some(slot) => self.runtime.block_on(self.admin.call_replica(slot, call)),
             None => self.runtime.block_on(self.admin.call(call)),

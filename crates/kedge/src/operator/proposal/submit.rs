@@ -22,7 +22,7 @@ use serde_json::json;
 
 use super::{propose, saved::await_saved};
 use crate::{
-    operator::{Operator, Registry, proposal::Change},
+    operator::{Operator, Registry, migration, proposal::Change},
     report::Report,
 };
 
@@ -33,6 +33,9 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
     let action = &order.statement.action;
     if let Action::Recover(recover) = action {
         return submit_recovery(operator, order, recover);
+    }
+    if let Action::RaiseFormat(_) = action {
+        migration::carry_out(operator, order)?;
     }
     let registry = Registry::connect(operator)?;
     let status = registry.status(operator)?;
