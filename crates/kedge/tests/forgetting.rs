@@ -364,7 +364,7 @@ fn known_issue_a_plain_client_of_your_own_ca_gets_keys_of_a_second_secret() {
 }
 
 #[test]
-fn before_the_raise_a_replaced_replica_joins_a_recovery_from_empty_disks() {
+fn in_a_migrated_cluster_a_replaced_replica_joins_a_recovery_from_empty_disks() {
     let mut cluster = archive::open(&archive::archives().join("0.2.0.tar.gz"));
     cluster.curl("demo", 0).put("kept", "value").ok();
     let (old, new) = (cluster.manifest.registry.remove(1), cluster.path("new"));

@@ -29,7 +29,8 @@ impl Old {
     }
 
     pub fn admin(&self, cluster: &Cluster, arguments: &[&str]) -> Ran {
-        self.command(&cluster.manifest.admin).args(arguments).run()
+        let mut command = self.command(&cluster.manifest.admin);
+        command.current_dir(cluster.path("")).args(arguments).run()
     }
 }
 
