@@ -142,23 +142,11 @@ impl Memory {
         }
     }
 
-    /// For a replica. Until format 3 it keeps who the registry is under a name that does not stand for that format.
-    pub(crate) fn before_format_3(&self) -> Result<Self> {
-        let registry_name = format!("early-{}", self.registry_name);
-        let early = Self {
-            registry: read_if_there(&self.folder.join(&registry_name))?.map(Arc::new),
-            registry_name,
-            // It must not write an old copy of that.
-            memo: None,
-            ..self.clone()
-        };
-        early.saving_aside()
-    }
-
-    /// For the result of [`Self::before_format_3`].
-    pub(crate) fn note_early(&mut self, view: &View) {
-        if view.format < Format::V3 {
-            self.note_lineup(view.epoch, Lineup::of(&view.policy), &Roots::default());
+    /// For a replica. Release 0.4.0 kept this under another name while the admins still had the registry's root.
+    pub(crate) fn registry_or_early(&self) -> Result<Option<RegistryMemo>> {
+        match self.registry.as_deref() {
+            Some(memo) => Ok(Some(memo.clone())),
+            None => read_if_there(&self.folder.join(format!("early-{}", self.registry_name))),
         }
     }
 

@@ -241,7 +241,8 @@ impl Operator {
     /// Notes what the registry's view says of the admins and the master secret.
     pub fn learn_view(&mut self, view: &View) -> Result<()> {
         self.memory()?.note(view);
-        if self.key_with_root()?.is_some() {
+        // Until the migration, the earlier release must still read the profile.
+        if view.format.has_custody() && self.key_with_root()?.is_some() {
             let text = self.key()?.to_text();
             self.rewrite("key", &text, "take the registry's root out of");
             self.settings.key = Some(text);

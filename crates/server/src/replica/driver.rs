@@ -90,7 +90,7 @@ impl Driver {
     pub(super) async fn run(
         mut self,
         mut queue: mpsc::Receiver<Input>,
-        [mut memory, mut early]: [Memory; 2],
+        mut memory: Memory,
         vetting: Arc<Vetting>,
     ) -> anyhow::Error {
         let (mut timer, mut batch) = (Timer::new(), Vec::new());
@@ -114,7 +114,6 @@ impl Driver {
             let view = self.registry.view();
             if noted.replace(view.epoch) != Some(view.epoch) {
                 memory.note(view);
-                early.note_early(view);
                 vetting.note(&memory);
             }
             if clock.since_boot >= roots_due {
