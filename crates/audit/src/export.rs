@@ -194,10 +194,8 @@ mod tests {
         kept::{Draft, Remnant},
     };
 
-    /// A known issue: see journal/bugs/export-skipped-what-was-kept.md.
     #[test]
-    #[should_panic(expected = "its cursor has passed a record that the node has")]
-    fn known_issue_a_trail_that_turns_over_during_a_fetch_can_leave_a_file_behind() {
+    fn a_trail_that_turns_over_during_a_fetch_leaves_no_file_behind() {
         let (id, chain, key) = (
             NodeId([1; 16]),
             Nonce([3; 16]),
@@ -235,13 +233,23 @@ mod tests {
         draft.add(thinned).and_then(|()| draft.finish()).unwrap();
         pieces.for_each(|it| _ = spool(copy.path(), &it.unwrap()).unwrap());
 
-        let (mut files, mut shown) = (crate::Folder::default(), Vec::new());
-        files.add(copy.path()).unwrap();
-        let chains = files.read(id, &[key], &[], |it| shown.push(it.number));
-        let is_due = chains.unwrap()[0].end.records < 2;
-        assert!(
-            is_due || shown.contains(&2),
-            "its cursor has passed a record that the node has"
-        );
+        let (mut shown, keys) = (Vec::new(), [key]);
+        let mut read = |copy: &Path, from: Option<AuditHead>, began_with| {
+            let mut files = crate::Folder::default();
+            files.add(copy).unwrap();
+            files.limit(chain, began_with);
+            let chains = files.read_after(from, id, &keys, &[], |it| shown.push(it.number));
+            chains.unwrap().remove(0)
+        };
+        let first = read(copy.path(), None, 1);
+        assert_eq!((first.problems, first.unfinished.len()), (vec![], 1));
+
+        let (mut seen, copy) = (Seen::default(), tempfile::tempdir().unwrap());
+        seen.chains.insert(chain, first.end);
+        let pieces = Unseen::new(&place, seen).unwrap();
+        pieces.for_each(|it| _ = spool(copy.path(), &it.unwrap()).unwrap());
+        let second = read(copy.path(), Some(first.end), 3);
+        assert_eq!(second.problems, [crate::Problem::Removed { records: 1 }]);
+        assert_eq!(shown, [1, 2]);
     }
 }

@@ -73,6 +73,17 @@ impl<'a> Remnant<'a> {
         })
     }
 
+    /// Returns whether it went beyond the record `last`.
+    pub fn cut_after(&mut self, last: u64) -> bool {
+        let end = last.saturating_add(1);
+        let goes_beyond = self.numbers.end > end;
+        if goes_beyond {
+            (self.numbers.end, self.closes) = (end, false);
+            self.records.retain(|(number, _)| *number <= last);
+        }
+        goes_beyond
+    }
+
     /// From a batch of either kind of file.
     pub fn of_any(name: &Name, batch: &'a Batch) -> Option<Self> {
         if name.is_kept {

@@ -24,6 +24,8 @@ use crate::{
 #[derive(Default)]
 pub struct Folder {
     files: BTreeSet<(Name, PathBuf)>,
+    /// For each chain of which newer files may be absent, the last record that none of those can have.
+    complete_through: BTreeMap<Nonce, u64>,
 }
 
 /// One boot's chain, as found.
@@ -43,6 +45,9 @@ pub struct Chain {
     /// How far it was read.
     #[serde(skip)]
     pub end: AuditHead,
+    /// The kept files that go on beyond that end, so that the next read needs them again.
+    #[serde(skip)]
+    pub unfinished: BTreeSet<Nonce>,
 }
 
 /// Records count from 1 in each chain.
@@ -85,6 +90,12 @@ impl Folder {
         let named = |it: &String| Some((Name::parse(it.as_ref())?, folder.join(it)));
         self.files.extend(names.iter().filter_map(named));
         Ok(())
+    }
+
+    /// For a copy from a running node, which lacks the files that were begun after it. The chain had this many `records`
+    /// before the copy began. Kept files are read no further, or the absent files would count as gaps.
+    pub fn limit(&mut self, chain: Nonce, records: u64) {
+        self.complete_through.insert(chain, records);
     }
 
     pub fn nodes(&self) -> BTreeSet<NodeId> {
@@ -139,7 +150,15 @@ impl Folder {
             for batch in batches {
                 let (offset, batch) = batch?;
                 let read = batch.and_then(|batch| match name.is_kept {
-                    true => Remnant::of(&batch).map(|it| readers.of(it.chain).fill(it, &mut each)),
+                    true => Remnant::of(&batch).map(|mut remnant| {
+                        let reader = readers.of(remnant.chain);
+                        if let Some(&last) = self.complete_through.get(&remnant.chain)
+                            && remnant.cut_after(last.max(reader.at.records))
+                        {
+                            reader.found.unfinished.insert(name.chain);
+                        }
+                        reader.fill(remnant, &mut each)
+                    }),
                     false => readers.of(name.chain).follow(&batch, &mut each),
                 });
                 if read.is_none() {
@@ -220,6 +239,7 @@ impl Reader {
                 summed: 0,
                 problems: Vec::new(),
                 end: at,
+                unfinished: BTreeSet::new(),
             },
         }
     }
@@ -256,6 +276,9 @@ impl Reader {
     }
 
     fn fill(&mut self, remnant: Remnant<'_>, each: &mut impl FnMut(Entry<'_>)) {
+        if remnant.numbers.is_empty() && !remnant.closes {
+            return;
+        }
         self.thinned.extend(self.accounted.gaps(&remnant.numbers));
         if remnant.numbers.end > self.at.records {
             self.at.records = remnant.numbers.end - 1;

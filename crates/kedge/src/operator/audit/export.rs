@@ -126,7 +126,8 @@ impl Export {
                     silent += 1;
                     break;
                 }
-                if run.trail(&trail, spool.path(), may_wait)? {
+                let files = fetched(&registry, &trail, seen, spool.path())?;
+                if run.trail(&trail, &files, may_wait)? {
                     break;
                 }
                 thread::sleep(DISK_PAUSE);
@@ -181,6 +182,20 @@ fn fetch(
     fetched.map_err(|why| format!("{why:#}"))??;
     seen.kept = kept;
     Ok(())
+}
+
+/// The files in `spool`, to be read as far as the heads with which the export began.
+fn fetched(registry: &Registry, trail: &Trail, seen: &Seen, spool: &Path) -> Result<Folder> {
+    let mut files = Folder::default();
+    files.add(spool)?;
+    if !seen.kept.is_empty() {
+        // A chain that has begun since had no records then.
+        let now = registry.audit(Vec::new())?;
+        let own = now.iter().filter(|it| it.node == trail.node);
+        (own.flat_map(|it| &it.heads)).for_each(|head| files.limit(head.chain, 0));
+        (trail.heads.iter()).for_each(|head| files.limit(head.chain, head.records));
+    }
+    Ok(files)
 }
 
 /// Whether standard output is a file that a full disk or a kill has left in mid-line.
@@ -250,12 +265,10 @@ impl Run {
     fn trail(
         &mut self,
         Trail { node, keys, heads }: &Trail,
-        spool: &Path,
+        files: &Folder,
         may_wait: bool,
     ) -> Result<bool> {
-        let mut is_settled = true;
-        let (mut files, mut written) = (Folder::default(), Ok(()));
-        files.add(spool)?;
+        let (mut is_settled, mut written) = (true, Ok(()));
         let from = self.cursor.trails[node].chains.clone();
         let chains = files.read_after(from.into_values(), *node, keys, heads, |entry| {
             if self.is_new(&entry) && entry.record.time_ms >= self.since_ms && written.is_ok() {
@@ -267,11 +280,13 @@ impl Run {
             chain,
             end,
             problems,
+            unfinished,
             ..
         } in chains
         {
             let seen = self.cursor.trails.entry(*node).or_default();
             seen.chains.insert(chain, end);
+            seen.kept.retain(|it| !unfinished.contains(it));
             let torn = self.cursor.torn.get(&chain).copied();
             for problem in problems {
                 // It may yet be found, so the chain's place stays before it.
