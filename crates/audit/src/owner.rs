@@ -15,6 +15,8 @@ pub trait Owner: Send + Sync + 'static {
     fn keys(&self) -> Vec<AuditKey>;
     /// For the registry.
     fn report(&self, head: AuditHead);
+    /// This node's last head in the registry when the newest keys came. `None` below format 5.
+    fn predecessor(&self) -> Option<AuditHead>;
     fn time_ms(&self) -> u64;
     fn app_names(&self) -> HashMap<AppId, AppName>;
     /// Given once, when the store has been opened: the applied blocks that it has, newest first.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use kedge_core::{
-    audit::Verb,
+    audit::{AuditHead, Verb},
     error::Code,
     named::{KeyChange, KeyOp},
 };
@@ -89,6 +89,8 @@ pub enum Event<'a> {
         from: IpAddr,
         why: &'a str,
     },
+    /// From format 5, a chain's first record: the end of the node's previous chain, as the registry knew it.
+    Follows(AuditHead),
 }
 
 /// Whose room a record takes. An app's reads and refusals never displace its own writes.

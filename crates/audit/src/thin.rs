@@ -8,7 +8,7 @@ use kedge_core::{audit::AuditKey, ids::NodeId, wire};
 use kedge_folder::Folder;
 
 use crate::{
-    Record,
+    Event, Record,
     files::{self, Batches, Name},
     kept::{Draft, Remnant},
     record::Account,
@@ -110,6 +110,10 @@ impl Thinner {
             };
             each_remnant(folder, name, keys, |mut remnant| {
                 remnant.records.retain(|(_, record)| {
+                    // † A flood must not take the only word of where an earlier chain ended.
+                    if matches!(record.event, Event::Follows(_)) {
+                        return true;
+                    }
                     let account = record.account();
                     let Some(left) = excess.get_mut(&account) else {
                         return true;

@@ -15,7 +15,7 @@ use rangemap::RangeSet;
 use serde::Serialize;
 
 use crate::{
-    Record,
+    Event, Record,
     files::{Batch, Batches, Name},
     kept::Remnant,
 };
@@ -123,6 +123,11 @@ impl Folder {
         heads: &[AuditHead],
         mut each: impl FnMut(Entry<'_>),
     ) -> io::Result<Vec<Chain>> {
+        let mut predecessors = Vec::new();
+        let mut each = |entry: Entry<'_>| match entry.record.event {
+            Event::Follows(head) => predecessors.push(head),
+            _ => each(entry),
+        };
         let mut readers = Readers {
             node,
             places: BTreeMap::new(),
@@ -171,6 +176,10 @@ impl Folder {
                 }
             }
         }
+        for head in predecessors {
+            let reader = readers.of(head.chain);
+            reader.followed_at = reader.followed_at.max(head.records);
+        }
         let sum = heads.iter().find(is_sum).map(|it| readers.check_sum(it));
         let chains = readers.readers.into_iter().map(Reader::finish);
         Ok(chains.chain(sum).collect())
@@ -186,6 +195,8 @@ struct Readers {
 
 struct Reader {
     anchor: Option<AuditHead>,
+    /// How many records a later chain says that it has.
+    followed_at: u64,
     at: AuditHead,
     /// The numbers of the records that were read, or that the node said it dropped.
     accounted: RangeSet<u64>,
@@ -227,6 +238,7 @@ impl Reader {
         };
         Self {
             anchor: None,
+            followed_at: 0,
             at,
             accounted: RangeSet::new(),
             thinned: RangeSet::new(),
@@ -315,6 +327,11 @@ impl Reader {
             let (first, last) = (start, end - 1);
             Problem::Missing { first, last }
         }));
+        // † The registry may have only a sum for this chain, which records that it never heard of can make up.
+        if self.anchor.is_none() && self.followed_at > self.at.records {
+            let (first, last) = (self.at.records + 1, self.followed_at);
+            problems.push(Problem::Missing { first, last });
+        }
         self.found.end = self.at;
         self.found.anchored = self.anchor.map_or(0, |anchor| anchor.records);
         if self.found.anchored > self.at.records {
@@ -334,7 +351,7 @@ mod tests {
     use kedge_core::{crypto::SecretKey, wire};
 
     use super::*;
-    use crate::{Event, batch::Sealer, files::Name};
+    use crate::{batch::Sealer, files::Name};
 
     const NODE: NodeId = NodeId([1; 16]);
 
@@ -438,10 +455,8 @@ mod tests {
         assert_eq!(problems(0, None), [Problem::Short { found: 0, last: 6 }]);
     }
 
-    /// A known issue: see journal/bugs/one-host-evicts-audit-heads.md.
     #[test]
-    #[should_panic(expected = "the chain is gone unseen")]
-    fn known_issue_records_that_the_registry_never_heard_of_make_up_for_a_summed_chain() {
+    fn records_that_the_registry_never_heard_of_make_up_for_no_summed_chain() {
         let (unreported, batches, head) = chain("junk", 0);
         let sum_of_a_removed_chain = AuditHead {
             chain: AuditHead::chain_of_sum(NODE),
@@ -450,10 +465,23 @@ mod tests {
         };
         let (scratch, mut folder) = (tempfile::tempdir().unwrap(), Folder::default());
         fs::write(scratch.path().join(unreported), batches.concat()).unwrap();
+        let link = wire::encode(&Record {
+            time_ms: 5,
+            app: "",
+            instance: "",
+            event: Event::Follows(AuditHead {
+                chain: Nonce([4; 16]),
+                ..head
+            }),
+        });
+        let mut newest = Sealer::new(NODE, &key(), Nonce([5; 16]));
+        let (header, batch) = newest.seal(&link, 1, 0);
+        fs::write(scratch.path().join(Name::of(&header).to_string()), batch).unwrap();
         folder.add(scratch.path()).unwrap();
-        let chains = folder.read(NODE, &[key()], &[sum_of_a_removed_chain], |_| {});
-        let shows = chains.unwrap().iter().any(|it| !it.problems.is_empty());
-        assert!(shows, "the chain is gone unseen");
+        let heads = [sum_of_a_removed_chain, newest.head()];
+        let chains = folder.read(NODE, &[key()], &heads, |_| {}).unwrap();
+        let problems = Vec::from_iter(chains.into_iter().flat_map(|it| it.problems));
+        assert_eq!(problems, [Problem::Missing { first: 1, last: 6 }]);
     }
 
     #[test]

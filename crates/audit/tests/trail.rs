@@ -26,6 +26,7 @@ const ROOM: Room = Room {
 
 #[derive(Default)]
 struct Node {
+    predecessor: Option<AuditHead>,
     past: Mutex<Option<Vec<Block>>>,
     head: Arc<Mutex<Option<AuditHead>>>,
 }
@@ -41,6 +42,10 @@ impl Owner for Node {
 
     fn report(&self, head: AuditHead) {
         *self.head.lock().unwrap() = Some(head);
+    }
+
+    fn predecessor(&self) -> Option<AuditHead> {
+        self.predecessor
     }
 
     fn time_ms(&self) -> u64 {
@@ -198,6 +203,43 @@ fn a_flood_displaces_only_its_own_oldest_reads() {
     }
     let problems = read(&[folder.path()], &heads, |_| {}).remove(0).problems;
     assert!(matches!(problems[..], [Problem::Missing { first: 1, .. }]));
+}
+
+#[test]
+fn a_chain_names_its_predecessor_even_after_a_flood_of_records_without_an_app() {
+    let predecessor = AuditHead {
+        chain: Default::default(),
+        batches: 2,
+        records: 7,
+        hash: Default::default(),
+    };
+    let node = Node {
+        predecessor: Some(predecessor),
+        ..Node::default()
+    };
+    let folder = TempDir::new().unwrap();
+    let (trail, why) = (start(&folder, node), "n".repeat(500));
+    let refusal = Record {
+        time_ms: 1,
+        app: "",
+        instance: "",
+        event: Event::CertificateRefused {
+            from: [127, 0, 0, 1].into(),
+            why: &why,
+        },
+    };
+    for _ in 0..8 {
+        (0..600).for_each(|_| trail.log(0).record(&refusal));
+        until(|| trail.unwritten_bytes() == 0);
+    }
+    close(&trail, 8 * 600);
+    until(|| bytes_in(folder.path()) <= ROOM.folder_bytes);
+    let chains = read(&[folder.path()], &[], |_| {});
+    let earlier = chains.iter().find(|it| it.chain == predecessor.chain);
+    assert_eq!(
+        earlier.unwrap().problems,
+        [Problem::Missing { first: 1, last: 7 }]
+    );
 }
 
 #[test]

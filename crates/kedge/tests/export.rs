@@ -159,3 +159,42 @@ fn a_torn_end_of_an_audit_file_is_reported_once() {
         assert_eq!(told(export(&cluster, name)), (Some(0), 0));
     }
 }
+
+#[test]
+fn a_removed_chain_shows_although_the_registry_has_no_head_for_it() {
+    let mut cluster = Cluster::start();
+    let node = cluster.manifest.nodes[0].clone();
+    let verify = |cluster: &Cluster| {
+        let data = node.data.to_str().unwrap();
+        cluster.admin(&["audit", "verify", "--json", "--node", &node.id, data])
+    };
+    let anchor_more_than = |cluster: &Cluster, before: u64| {
+        cluster.curl("demo", 0).get("name");
+        common::wait_for("an anchored record", || {
+            let verdict: Value = serde_json::from_slice(&verify(cluster).stdout).ok()?;
+            let anchored = verdict["anchored"].as_u64();
+            anchored.filter(|&it| it > before && verdict["records"] == it)
+        })
+    };
+    let first_boot = anchor_more_than(&cluster, 0);
+    let files = fs::read_dir(node.data.join("audit")).unwrap();
+    let files = Vec::from_iter(files.map(|it| it.unwrap().path()));
+    cluster.kill(&node);
+    cluster.restart(&node);
+    wait_until("it serves", || common::page(&node, "/readyz") == "ready\n");
+    anchor_more_than(&cluster, first_boot);
+
+    let replicas = cluster.manifest.registry.clone();
+    replicas.iter().for_each(|it| cluster.kill(it));
+    for replica in &replicas {
+        fs::remove_dir_all(&replica.data).unwrap();
+        cluster.restart(replica);
+    }
+    wait_until("the advice", || {
+        cluster.admin(&["status"]).text().contains("--accept-empty")
+    });
+    cluster.admin(&["recover", "--accept-empty"]).ok();
+    verify(&cluster).ok();
+    files.iter().for_each(|it| fs::remove_file(it).unwrap());
+    verify(&cluster).fails(1, "missing");
+}

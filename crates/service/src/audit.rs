@@ -67,6 +67,10 @@ impl Owner for Audited {
         self.0.set_audit_head(head);
     }
 
+    fn predecessor(&self) -> Option<AuditHead> {
+        self.0.audit_predecessor.load().as_deref().copied()
+    }
+
     fn time_ms(&self) -> u64 {
         self.0.time_ms()
     }

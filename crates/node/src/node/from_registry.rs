@@ -73,6 +73,8 @@ impl Node {
                 self.replicas.on_pong(slot, id, nonce, ready, self.cx.now)
             }
             ToNode::Admitted(admission) => {
+                // Before the keys, with which a new audit chain begins.
+                (self.cx.gate.audit_predecessor).store(admission.audit_head.map(Into::into));
                 self.enrolment
                     .on_admitted(admission, &self.setup, &mut self.cx);
                 if let Role::Fenced(fence) = &mut self.role {

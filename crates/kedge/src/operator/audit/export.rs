@@ -434,6 +434,7 @@ pub(super) fn describe(
             version.err(),
             json!({"version": version.ok(), "count": count}),
         ),
+        Event::Follows(head) => ("follows", None, None, json!(head.chain)),
         Event::List { prefix } => ("list", Some(prefix), None, Value::Null),
         Event::Watch { prefix } => ("watch", Some(prefix), None, Value::Null),
         Event::Derives { keys } => ("derive", None, None, json!(keys)),
