@@ -41,6 +41,9 @@ pub struct Custody {
     /// The [founding](crate::foundings) that the next admin set must name. Sets of format 4 name none.
     #[serde(with = "crate::format::since_5")]
     pub founding: u64,
+    /// It was restored as a rehearsal, beside the cluster that its backup is of.
+    #[serde(with = "crate::format::since_5")]
+    pub is_drill: bool,
 }
 
 /// How long a certificate can outlast its certifier: the default lifetime, so that the usual ones run their course.

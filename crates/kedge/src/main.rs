@@ -12,6 +12,7 @@ macro_rules! eprintln {
 mod dev;
 mod exit;
 mod operator;
+mod outputs;
 mod report;
 mod serve;
 mod service;
@@ -19,7 +20,7 @@ mod service;
 use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result};
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use kedge_client::Profile;
 
 use exit::required;
@@ -57,7 +58,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let cli = match Cli::try_parse() {
+    let given = outputs::refuse_dash(Cli::command()).try_get_matches();
+    let cli = match given.and_then(|it| Cli::from_arg_matches(&it)) {
         Ok(cli) => cli,
         Err(error) => return exit::usage(&error),
     };

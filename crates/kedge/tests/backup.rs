@@ -4,7 +4,7 @@ mod common;
 
 use std::{fs, path::Path, process::Command};
 
-use common::{Cluster, KEDGE, Load, Ran, Run, Running, kedge, own_ip, wait_for, wait_until};
+use common::{Cluster, Curl, KEDGE, Load, Ran, Run, Running, kedge, own_ip, wait_for, wait_until};
 use rustix::process::Signal;
 
 /// `kedge` in `folder`, with this profile if any.
@@ -114,7 +114,7 @@ fn every_machine_is_lost_and_two_of_three_holders_bring_the_cluster_back() {
     }
     let ip = own_ip();
     let shape = format!(
-        "--out new --authority {ip}:7400 --registry a={ip}:7410 --registry b={ip}:7420 \
+        "--out new --old-is-dead --authority {ip}:7400 --registry a={ip}:7410 --registry b={ip}:7420 \
          --registry c={ip}:7430 --node a={ip}:7440 --node b={ip}:7450"
     );
     let restore = |files: &str| alone(&format!("restore {files} {shape}"));
@@ -233,6 +233,8 @@ fn a_development_clusters_admin_undoes_a_bad_deploy_and_clones_the_cluster() {
     });
     let clone = |line| run(&cluster.path(""), Some("clone/apps/demo.toml"), line).ok();
     assert_eq!(clone("get web/changed"), "good");
+    let repoint = "repoint dev/apps/demo.toml";
+    run(&cluster.path(""), Some("clone/cluster/admin.toml"), repoint).fails(1, "is a drill");
     let ip = own_ip();
     let shape = format!("--authority {ip}:7400 --registry a={ip}:7410 --node a={ip}:7443");
     let again = format!("restore file --out again --old-is-dead --share share {shape}");
@@ -259,15 +261,62 @@ fn a_script_cannot_declare_a_cluster_dead_until_it_is_stopped() {
     assert_ne!(written.code, Some(0));
 }
 
-/// The same command is a drill, which must not stop it, and a script can't be asked.
 #[test]
-#[should_panic(expected = "the old cluster takes a write")]
-fn known_issue_a_restore_from_a_script_leaves_the_old_cluster_taking_writes() {
+fn a_script_must_declare_a_drill_and_no_client_moves_to_it_by_mistake() {
     let (old, ip) = (Cluster::start(), own_ip());
+    put(&old, "demo", "name", "value");
     admin(&old, "backup --out b").ok();
     let shape = format!("--authority {ip}:7400 --registry a={ip}:7410 --node a={ip}:7443");
-    let restored = admin(&old, &format!("restore b --out new --json {shape}"));
-    assert_eq!(restored.json()["old_cluster_serves"], true);
-    let written = old.kedge("demo").args(["put", "late"]).feed(b"lost");
-    assert!(written.code != Some(0), "the old cluster takes a write");
+    let restore = format!("restore b --out new --min-nodes 1 {shape}");
+    for undeclared in [&restore, &format!("{restore} --yes")] {
+        admin(&old, undeclared).fails(1, "Add --drill");
+    }
+    assert!(!old.path("new").exists());
+    admin(&old, &format!("{restore} --drill")).ok();
+    let _servers = ["authority", "registry", "node"]
+        .map(|role| Running::serve(role, &old.path(&format!("new/{role}-0"))));
+    let by = |profile, line: &str| run(&old.path(""), Some(profile), line);
+    let drill = |line: &str| by("new/admin.toml", line);
+    drill("app issue demo --out checker.toml").ok();
+    wait_until("the drill to serve", || {
+        by("checker.toml", "get name").text() == "value"
+    });
+    assert!(drill("status").text().contains("restored as a drill"));
+
+    let profile = || fs::read(old.path("dev/apps/demo.toml")).unwrap();
+    let before = profile();
+    drill("repoint checker.toml dev/apps/demo.toml").fails(1, "is a drill");
+    assert!(profile() == before);
+    let (pem, url) = (&old.manifest.apps["demo"].pem, format!("https://{ip}:7443"));
+    let moved_by_hand = Curl::new(&old.path("new/ca.pem"), pem, &url);
+    assert!([0, 403].contains(&moved_by_hand.put("name", "lost").status));
+    assert_eq!(by("checker.toml", "get name").ok(), "value");
+    put(&old, "demo", "name", "goes on");
+
+    // Both refusals can be lifted on purpose.
+    let ca = admin(&old, "ca list --json").json()["cas"][0]["id"].take();
+    drill(&format!("ca restore {}", ca.as_str().unwrap())).ok();
+    drill("repoint --to-drill dev/apps/demo.toml").ok();
+    assert_eq!(get(&old, "demo", "name").unwrap(), "value");
+    assert_eq!(moved_by_hand.get("name").ok(), "value");
+}
+
+#[test]
+fn nothing_is_written_to_a_file_named_like_standard_output() {
+    let cluster = Cluster::start();
+    for line in [
+        "backup --out -",
+        "backup share b --out -",
+        "app issue demo --out -",
+        "delegate new --out -",
+        "audit export --cursor -",
+    ] {
+        admin(&cluster, line).fails(2, "standard output");
+    }
+    assert!(!cluster.path("-").exists());
+    assert!(
+        admin(&cluster, "status")
+            .text()
+            .contains("there is no backup")
+    );
 }

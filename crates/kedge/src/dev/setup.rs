@@ -136,10 +136,20 @@ impl Layout {
 }
 
 /// The cluster of a new development folder, from a backup.
-pub fn restore(folder: &Path, plan: &Plan, opened: Opened<'_>) -> Result<Report> {
+pub fn restore(
+    folder: &Path,
+    plan: &Plan,
+    opened: Opened<'_>,
+    purpose: restore::Purpose,
+) -> Result<Report> {
     let nodes = (0..plan.nodes).map(|index| plan.node(index));
     let nodes = nodes.map(|(region, address)| (region, node_options(address, plan.nodes), None));
-    restore::cluster::restore(&init(&folder.join(CLUSTER), plan), nodes.collect(), opened)
+    restore::cluster::restore(
+        &init(&folder.join(CLUSTER), plan),
+        nodes.collect(),
+        opened,
+        purpose,
+    )
 }
 
 pub fn has_cluster(folder: &Path) -> Result<bool> {

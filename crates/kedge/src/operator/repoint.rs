@@ -17,6 +17,11 @@ pub struct Repoint {
     /// Each gets this cluster's trust root, CAs and replicas, and keeps its credential. Its other seeds stay unless the cluster is new to it
     #[arg(required = true, value_name = "PROFILE")]
     profiles: Vec<PathBuf>,
+    // Lets a drill rehearse this step. Off, since a drill's writes are thrown away. Use it only on copies of
+    // profiles. See journal/bugs/old-cluster-after-a-restore.md.
+    /// Move them to a cluster that was restored as a drill. Give only copies of profiles
+    #[arg(long)]
+    to_drill: bool,
 }
 
 impl Repoint {
@@ -32,6 +37,14 @@ impl Repoint {
             profiles.push((path.canonicalize()?, profile));
         }
         let roots = Registry::roots(operator)?;
+        let is_new_to = |(_, it): &(_, Profile)| it.trust_root != operator.profile.trust_root;
+        if !self.to_drill && profiles.iter().any(is_new_to) {
+            // † What a client writes to a drill is lost with it.
+            ensure!(
+                !Registry::connect(operator)?.members()?.is_drill,
+                "no profile was moved, since this cluster is a drill. To replace the old cluster, restore again with --old-is-dead. To rehearse on copies of profiles, add --to-drill"
+            );
+        }
         let (new, cas) = (
             issue::blank_profile(operator)?,
             issue::later_cas(operator, &roots),

@@ -36,6 +36,8 @@ pub struct Members {
     /// Those that may come back to a slot that has no process, as after their release was revoked.
     #[serde(with = "kedge_core::format::since_4")]
     pub absent: Vec<NodeId>,
+    #[serde(with = "kedge_core::format::since_5")]
+    pub is_drill: bool,
 }
 
 /// What it takes to tell the present replicas from former ones.

@@ -102,6 +102,7 @@ impl Registry {
             time_ms: stamp.time_ms,
             actions: status.actions,
             generation: view.policy.generations.newest(),
+            is_drill: view.policy.custody.is_drill,
             roots: view.policy.custody.roots.clone(),
             nodes: nodes.collect(),
             branches: view.branches.clone(),

@@ -27,6 +27,12 @@ pub fn findings(status: &Status) -> Vec<Finding> {
         return findings;
     }
     let mut note = |problem: &str, remedy| findings.push(finding(Health::Safe, problem, remedy));
+    if custody.is_drill {
+        note(
+            "this cluster was restored as a drill, so no client may move to it",
+            "to replace the old cluster, run `kedge restore` again with --old-is-dead",
+        );
+    }
     if (custody.escrow.as_ref()).is_some_and(|it| it.successions.len() < policy.successions.len()) {
         note(
             "former admins named the escrow holders, who may have left with them",

@@ -11,12 +11,13 @@ use kedge_backup::Saved;
 use kedge_core::{
     attest::{Role, sealing_key},
     log::{ERA_SHIFT, Header},
-    policy::{Policy, UriScheme},
+    policy::{Moment, Policy, PolicyChange, Standing, Subject, UriScheme},
     view::{SecretState, Slot, SlotState, View},
 };
 use kedge_registry::Beginning;
 use kedge_store::{FsDisk, Store};
 
+use super::Purpose;
 use crate::{
     operator::{
         backup::open::{Opened, describe, is_secret},
@@ -46,18 +47,29 @@ pub fn node_folder(index: usize) -> String {
     format!("node-{index}")
 }
 
-pub fn restore(init: &Init, nodes: Vec<FirstNode>, mut opened: Opened<'_>) -> Result<Report> {
+pub fn restore(
+    init: &Init,
+    nodes: Vec<FirstNode>,
+    mut opened: Opened<'_>,
+    purpose: Purpose,
+) -> Result<Report> {
     let mut secrets = 0;
     let made = init.found(|founding, beginning| {
-        secrets = begin(founding, beginning, &nodes, &mut opened)?;
+        secrets = begin(founding, beginning, &nodes, &mut opened, purpose)?;
         Ok(())
     })?;
     let (backup, backup_json) = describe(&opened.contents.label);
     let folder = std::path::absolute(&init.folder)?;
     let folders = Vec::from_iter((0..nodes.len()).map(|it| folder.join(node_folder(it))));
+    let next = match purpose {
+        Purpose::Replacement => "Then move the clients with `kedge repoint`, and take a backup",
+        Purpose::Drill | Purpose::LocalCopy => {
+            "This is a drill, so check it with a new client from `kedge app issue`"
+        }
+    };
     let text = format!(
         "{backup}\nRestored {} to {}. Start each on its machine:\n  kedge serve node {}\n{}\n\
-         Then move the clients with `kedge repoint`, and take a backup: see docs/backup.md.",
+         {next}: see docs/backup.md.",
         count(secrets, "secret"),
         count(nodes.len(), "node-N folder"),
         quoted(Path::new("node-N").join(machine::CONFIG)),
@@ -76,6 +88,7 @@ fn begin(
     beginning: &mut Beginning,
     nodes: &[FirstNode],
     opened: &mut Opened<'_>,
+    purpose: Purpose,
 ) -> Result<usize> {
     let (label, view) = (opened.contents.label.clone(), &mut beginning.view);
     inherit(
@@ -84,6 +97,18 @@ fn begin(
         &founding.operator.trust().node_ca,
         label.time_ms,
     );
+    let policy = Arc::make_mut(&mut view.policy);
+    policy.custody.edit().is_drill = purpose != Purpose::Replacement;
+    // † A plain HTTP client is moved by hand, where `repoint` can't refuse.
+    if purpose == Purpose::Drill {
+        let (at, revoked) = (Moment::default(), true);
+        for &ca in opened.contents.policy.client_cas.keys() {
+            policy.apply(PolicyChange::Standing(
+                Subject::ClientCa(ca),
+                Standing { at, revoked },
+            ));
+        }
+    }
     let version = first_version(label.era, label.time_ms, clock_ms()?);
     view.era = (version >> ERA_SHIFT) as u32;
     view.secret = SecretState::Anchored {
@@ -231,7 +256,7 @@ mod tests {
         custody::{CustodyChange, Duty},
         format::Format,
         ids::{AppName, Hash, PublicKey},
-        policy::{ClientCa, PolicyChange},
+        policy::ClientCa,
         roots::{Root, RootChange},
         trust::TrustRoot,
     };

@@ -10,10 +10,11 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{ArgGroup, Args};
 use kedge_client::Profile;
 use kedge_core::ids::AppName;
+pub use old::Purpose;
 
 use super::{
     backup::open::Files,
@@ -35,8 +36,8 @@ use crate::{dev, report::Report};
 pub struct Restore {
     #[command(flatten)]
     files: Files,
-    // Lets a script run under a terminal. Off, since both questions guard against a loss. See journal/switches-that-stay-off.md.
-    /// Don't ask at a terminal whether this is a drill, or before --prune erases
+    // Lets a script run under a terminal. Off, since the question guards against a loss. See journal/switches-that-stay-off.md.
+    /// Don't ask at a terminal before --prune erases
     #[arg(long)]
     yes: bool,
     /// Make a development cluster in this new folder, for `kedge dev --dir`
@@ -57,12 +58,12 @@ pub struct Restore {
     #[arg(long = "node", value_name = "REGION=HOST:PORT", requires = "out")]
     #[arg(value_parser = init::parse_placed, help_heading = "On new machines")]
     nodes: Vec<(String, Address)>,
-    // Keeps a real restore from going on beside an old cluster that still takes writes. Off, since a drill is the same
-    // command and must leave that one running. Use it whenever clients are to move. See
-    // journal/bugs/old-cluster-after-a-restore.md.
-    /// Declare that the old cluster can never serve again. Refused if the profile finds it serving
-    #[arg(long, requires = "out", help_heading = "On new machines")]
+    /// Replace the old cluster, which must never serve again. Refused if the profile finds it serving
+    #[arg(long, conflicts_with_all = ["app", "drill"], help_heading = "On new machines")]
     old_is_dead: bool,
+    /// Rehearse, while the old cluster goes on. The new one refuses its clients
+    #[arg(long, requires = "out", help_heading = "On new machines")]
+    drill: bool,
     /// With --admin: for each --node, the file on this machine that has its key
     #[arg(
         long = "node-key",
@@ -85,8 +86,13 @@ impl Restore {
                 .selection
                 .restore(app, opened, crate::exit::required(profile)?);
         }
+        let serves = || old::serves(profile, &opened.contents.label);
         if let Some(folder) = &self.dev {
-            return dev::restore(folder, opened);
+            let purpose = match self.old_is_dead {
+                true => Purpose::Replacement.check(serves())?,
+                false => Purpose::LocalCopy,
+            };
+            return dev::restore(folder, opened, purpose);
         }
         let addresses = self.nodes.iter().map(|(_, address)| address.to_string());
         ensure!(
@@ -116,18 +122,16 @@ impl Restore {
             folder: self.out.expect("clap requires one target"),
             shape: self.shape,
         };
-        let serves = old::serves(profile, &opened.contents.label);
-        if self.old_is_dead {
-            old::check_dead(serves)?;
-        } else if asks {
-            old::declare(serves, stdin().lock())?;
-        }
+        let purpose = match (self.old_is_dead, self.drill) {
+            (true, _) => Purpose::Replacement,
+            (_, true) => Purpose::Drill,
+            _ if asks => Purpose::ask(stdin().lock())?,
+            _ => bail!(old::UNDECLARED),
+        };
+        let serves = serves();
         let nodes = self.nodes.into_iter().map(options).collect();
-        let mut report = cluster::restore(&init, nodes, opened)?;
+        let mut report = cluster::restore(&init, nodes, opened, purpose.check(serves)?)?;
         report.json["old_cluster_serves"] = serves.into();
-        if serves == Some(true) {
-            report.text += &format!("\nThe old cluster still serves. {}", old::FENCE);
-        }
         Ok(report)
     }
 }

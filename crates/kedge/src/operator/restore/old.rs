@@ -8,7 +8,8 @@ use kedge_client::Profile;
 
 use crate::operator::{Operator, Registry};
 
-pub const FENCE: &str = "Writes that it takes are not in the new one: before any client moves, stop it with `kedge release revoke EXECUTABLE` and its admin's profile.";
+pub const UNDECLARED: &str = "nothing was restored. Add --old-is-dead if this cluster replaces the old one, which must never serve again. Add --drill if the old one goes on";
+const FENCE: &str = "Writes that it takes are not in the new one: before any client moves, stop it with `kedge release revoke EXECUTABLE` and its admin's profile.";
 
 /// `None` without a profile of its own, or a quorum that answers.
 pub fn serves(profile: Option<Profile>, label: &Label) -> Option<bool> {
@@ -20,26 +21,37 @@ pub fn serves(profile: Option<Profile>, label: &Label) -> Option<bool> {
     (is_its_own && status.confirmed).then(|| status.nodes.iter().any(|it| it.live))
 }
 
-/// A drill must not stop it, and only the admin knows whether this is one.
-pub fn declare(serves: Option<bool>, mut input: impl BufRead) -> Result<()> {
-    eprint!(
-        "If the old cluster can never serve again, type `dead`. If no client will move to this one, type `drill` (--yes skips this): "
-    );
-    let mut typed = String::new();
-    input.read_line(&mut typed)?;
-    match typed.trim() {
-        "dead" => check_dead(serves),
-        "drill" => Ok(()),
-        _ => bail!("nothing was restored. If the old cluster still runs: {FENCE}"),
-    }
+/// Only the admin knows this, and at most one of the two clusters may take the clients' writes.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Purpose {
+    Replacement,
+    /// On real machines, so it must refuse the old cluster's clients.
+    Drill,
+    /// A drill that listens only on loopback, where their certificates may be tried.
+    LocalCopy,
 }
 
-pub fn check_dead(serves: Option<bool>) -> Result<()> {
-    ensure!(
-        serves != Some(true),
-        "nothing was restored, since the old cluster still serves. {FENCE}"
-    );
-    Ok(())
+impl Purpose {
+    pub(super) fn ask(mut input: impl BufRead) -> Result<Self> {
+        eprint!(
+            "If the old cluster can never serve again, type `dead`. If no client will move to this one, type `drill`: "
+        );
+        let mut typed = String::new();
+        input.read_line(&mut typed)?;
+        match typed.trim() {
+            "dead" => Ok(Self::Replacement),
+            "drill" => Ok(Self::Drill),
+            _ => bail!(UNDECLARED),
+        }
+    }
+
+    pub(super) fn check(self, old_serves: Option<bool>) -> Result<Self> {
+        ensure!(
+            self != Self::Replacement || old_serves != Some(true),
+            "nothing was restored, since the old cluster still serves. {FENCE}"
+        );
+        Ok(self)
+    }
 }
 
 #[cfg(test)]
@@ -49,7 +61,8 @@ mod tests {
     #[test]
     fn a_cluster_that_serves_cannot_be_declared_dead() {
         let passes = |typed: &str| {
-            [Some(true), Some(false), None].map(|it| declare(it, typed.as_bytes()).is_ok())
+            let declare = |serves| Purpose::ask(typed.as_bytes())?.check(serves);
+            [Some(true), Some(false), None].map(|it| declare(it).is_ok())
         };
         assert_eq!(passes("dead\n"), [false, true, true]);
         assert_eq!(passes("drill\r\n"), [true; 3]);
