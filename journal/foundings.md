@@ -40,13 +40,18 @@ The last rule resembles the fixes that were undone. The difference is the way ou
 - **A logbook is a file beside the profile.** 0.4.0 refuses a profile with an unknown setting.
 - **An objection names its branch only to a registry at format 5.** So one that goes back to 0.4.0 still hears it.
 
-The simulator, extended by another model from the promises alone, then found three more in its first 700 seeds.
+The simulator, extended by another model from the promises alone, then found these in its first thousand seeds.
 
 | Find | Fix |
 |---|---|
 | An upgraded cluster's empty registry has format 4, so it neither put heirs in office nor took their revocations. My first fix had the order carry the logbook's format, which left 8 of 700 seeds failing | A raise sets the founding that admin sets name to at least 1. So any later set shows that the cluster is at format 5 |
 | A recovery by a fast clock never ended, and its group number stayed on one replica's disk. That disk outranked the next recovery at a plain restart | A logbook also notes the group of each recovery that it drafts |
 | The advice to use `--keep` went by the empty registry's format | It goes by the nodes' views too |
+| That number 1 locked out heirs who had been named at format 4 | It gives nobody up |
+| A stranger without a slot vanished from `status`. Only the replica that had heard its report knew what it was, and as a joiner that was sent back it stopped asking | Every replica notes it from the gossip, and it goes on asking |
+| Heirs whom no server knew took office, and a revocation by their predecessors, which had said "Done", was dropped as a former admin's | The adoption names those predecessors |
+| A node objected after every recovery, each of which took it for a stranger. It had given its note of disk keys the founding of the view that it was refusing | A note keeps its own founding |
+| With given-up data left out, empty stores remained, and the admins were offered the loss of everything | It offers `--keep` instead |
 
 **Not built.** The first design had a recovery count the state that a node sets aside before a copy. That node has acknowledged later blocks, so the state must not vouch, and going back to it would need a new message and a crash-safe swap of the store's files.
 It matters only when every other disk is lost during a copy. The recovery says so, and an admin puts the folder back.

@@ -117,6 +117,8 @@ pub fn leads_to_heirs<'a>(
     line: impl IntoIterator<Item = &'a AdminSet>,
 ) -> bool {
     let mut line = line.into_iter();
+    // A raise gives the number 1 without giving anyone up.
+    let founding = if founding == 1 { 0 } else { founding };
     // † Only the first unknown set's number counts: admins who were given up can sign any later one.
     sets(present).all(|it| line.next() == Some(it))
         && line.next().is_none_or(|it| it.founding >= founding)

@@ -285,7 +285,7 @@ impl Knowledge {
         let lacked = (known.keying.as_ref()).filter(|it| !it.is_in(view));
         let is_forgotten = |it: &Mark| it.epoch > view.epoch || view.has_dropped(it);
         if let Some(seen) = lacked.map(|it| it.given_at).filter(is_forgotten) {
-            self.object(view.era, self.place(seen), Vec::new());
+            self.object(view.era, seen, Vec::new());
         }
         !self.is_rolled_back()
     }

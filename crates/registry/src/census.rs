@@ -32,6 +32,9 @@ pub(crate) struct Census {
     /// The last process of each platform to ask for a slot, and when.
     pub waiting: BTreeMap<NodeId, (Candidate, Duration)>,
     pub outsiders: BTreeMap<NodeId, (Outsider, Duration)>,
+    /// The processes that have said in this era that they are strangers. A recovery may go back to their history.
+    strangers: BTreeMap<NodeId, IncarnationId>,
+    era: u32,
     /// When this replica last saw the head move.
     pub anchored_at: Option<Duration>,
     pub graph: Graph,
@@ -53,6 +56,9 @@ pub(crate) struct Seated {
 impl Census {
     /// Takes in a new view, and returns the processes that came or went.
     pub fn follow(&mut self, view: &View, now: Duration) -> Vec<IncarnationId> {
+        if std::mem::replace(&mut self.era, view.era) != view.era {
+            self.strangers.clear();
+        }
         let mut before = std::mem::take(&mut self.seated);
         let mut changed = Vec::new();
         for (seat, _, current) in view.incarnations() {
@@ -83,8 +89,20 @@ impl Census {
 
     /// Returns whether the process has a slot.
     pub fn record_report(&mut self, id: &IncarnationId, report: Report, now: Duration) -> bool {
-        let seated = self.seated.get_mut(id);
-        seated.map(|it| it.report = Some((report, now))).is_some()
+        let Some(seated) = self.seated.get_mut(id) else {
+            return false;
+        };
+        match report.refusal.as_ref().is_some_and(Refusal::is_stranger) {
+            true => self.strangers.insert(seated.slot.node, *id),
+            false => self.strangers.remove(&seated.slot.node),
+        };
+        seated.report = Some((report, now));
+        true
+    }
+
+    /// It would only take a slot, and lose it again.
+    pub fn is_stranger(&self, candidate: &Candidate) -> bool {
+        self.strangers.get(&candidate.node) == Some(&candidate.incarnation.id)
     }
 
     pub fn record_links(&mut self, id: &IncarnationId, links: Links, now: Duration) {

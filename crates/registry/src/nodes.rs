@@ -12,7 +12,7 @@ use kedge_core::{
         Confirm, Confirmed, FOLLOW_FOR, Fenced, Links, Registration, Stamp, ToNode, ToRegistry,
     },
     status::Refusal,
-    view::{View, ViewUpdate},
+    view::ViewUpdate,
 };
 
 use crate::{
@@ -59,16 +59,9 @@ struct Applicant {
     is_fresh: bool,
     /// The newest format that it reads.
     reads: Format,
-    /// The era in which it has said that it is a stranger. A recovery may go back to its history.
-    stranger_in: Option<u32>,
 }
 
 impl Applicant {
-    /// It would only take a slot, and lose it again.
-    fn is_stranger_to(&self, view: &View) -> bool {
-        self.stranger_in == Some(view.era)
-    }
-
     fn candidate(&self, format: Format) -> Candidate {
         let mut candidate = self.candidate.clone();
         candidate.reads = self.reads.min(format);
@@ -197,11 +190,6 @@ impl Registry {
 
     fn confirm(&mut self, from: IncarnationId, is_seated: bool, confirm: Confirm) {
         if let Some(report) = confirm.report.filter(|_| is_seated) {
-            let era = self.state().view.era;
-            if let Some(applicant) = self.nodes.applicants.get_mut(&from) {
-                let is_stranger = report.refusal.as_ref().is_some_and(Refusal::is_stranger);
-                applicant.stranger_in = is_stranger.then_some(era);
-            }
             self.timer.witness(from, report.clock_ms);
             self.census.record_report(&from, report.clone(), self.now());
             if self.news.reports.len() < MAX_SLOTS {
@@ -262,13 +250,12 @@ impl Registry {
                 registration,
                 is_fresh: reads.is_some(),
                 reads: reads.unwrap_or(Format::NEWEST),
-                stranger_in: known.and_then(|it| it.stranger_in),
             };
             self.nodes.applicants.insert(from, applicant);
         }
         let applicant = &self.nodes.applicants[&from];
         let wants_slot =
-            !is_seated && applicant.is_fresh && !applicant.is_stranger_to(&self.state().view);
+            !is_seated && applicant.is_fresh && !self.census.is_stranger(&applicant.candidate);
         if wants_slot && self.state().departure(&from).is_none() {
             let candidate = applicant.candidate(self.state().view.format);
             self.census.record_candidate(candidate.clone(), self.now());
@@ -478,7 +465,7 @@ impl Registry {
         // What a recovery has yet to replace is no ground to stop a node for good.
         let refusal = match verdict.filter(|_| state.is_open()) {
             Some(refusal) => refusal,
-            None if applicant.is_some_and(|it| it.is_stranger_to(&state.view)) => {
+            None if applicant.is_some_and(|it| self.census.is_stranger(&it.candidate)) => {
                 Refusal::Stranger.at(state.view.format)
             }
             None if applicant.is_some_and(|it| it.is_fresh) => Refusal::Waiting,

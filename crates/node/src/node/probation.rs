@@ -69,7 +69,10 @@ impl Node {
 
     /// Why a joiner that was sent back does not ask again yet. Its disk is tried meanwhile.
     pub(super) fn reason_to_stay_out(&self) -> Option<Refusal> {
-        let is_sent_back = self.probation.is_on && self.enrolment.refusal().is_some();
+        // One that refuses the registry writes nothing, and must go on asking so that it is heard.
+        let is_sent_back = self.probation.is_on
+            && self.enrolment.refusal().is_some()
+            && !self.knowledge.is_rolled_back();
         let secret = (self.secret.as_ref()).filter(|_| is_sent_back && !self.role.is_fenced())?;
         let failed = |error: &kedge_store::DiskError| Refusal::Disk(error.to_string());
         let Some(ledger) = &self.ledger else {

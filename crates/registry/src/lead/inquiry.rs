@@ -183,6 +183,7 @@ impl Review<'_> {
         Ok(Adoption {
             attempt: self.inquiry.attempt,
             source: source.clone(),
+            predecessors: self.predecessors(&view, choice),
             view,
         })
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kedge_core::{
     branches::{Branch, Cause, LEAPS, Mark, Version, Weighed},
     format::Format,
-    ids::{Hash, Nonce},
+    ids::{Hash, Nonce, PublicKey},
     log::{ERA_SHIFT, Head, Header},
     policy::PolicyChange,
     seats::Seat,
@@ -43,6 +43,9 @@ pub(crate) struct Adoption {
     pub source: ViewSeal,
     /// That view, with the revocations of all the others.
     pub view: View,
+    /// Former admins whose revocations are repeated too.
+    #[serde(with = "kedge_core::format::since_5")]
+    pub predecessors: Vec<PublicKey>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -213,7 +216,7 @@ impl State {
         recovery.adopted = Some(adoption.source);
         let mut view = adoption.view;
         let own_view = recovery.own_view.clone();
-        let newest = self.weigh_words(&mut view, &own_view);
+        let newest = self.weigh_words(&mut view, &own_view, &adoption.predecessors);
         let is_banned_leaver = |it: &(&Seat, &Arc<Slot>)| it.1.leaving && view.is_banned(it.1);
         let leavers = Vec::from_iter(view.slots.iter().filter(is_banned_leaver).map(|it| *it.0));
         // † Cluster time stands still meanwhile, so by their times alone these could seem older.
@@ -239,11 +242,16 @@ impl State {
     }
 
     /// Returns what the admins have said meanwhile, and gives `view` what an earlier adoption had found.
-    fn weigh_words(&mut self, view: &mut View, own_view: &View) -> Vec<PolicyChange> {
+    fn weigh_words(
+        &mut self,
+        view: &mut View,
+        own_view: &View,
+        predecessors: &[PublicKey],
+    ) -> Vec<PolicyChange> {
         if std::mem::replace(&mut self.descent.has_adopted, true) {
             keep_foreign_revocations(view, &self.view);
         }
-        let words = self.words_for(view, own_view);
+        let words = self.words_for(view, own_view, predecessors);
         // The generation that this registry made for it may be one that the release had in the true history.
         let rotations = u32::from(words.iter().any(revokes_release));
         view.key_generation = (view.key_generation + rotations).max(self.view.key_generation);

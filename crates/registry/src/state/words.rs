@@ -82,7 +82,12 @@ impl State {
     }
 
     /// Those that the admins of `view` stand behind, oldest first. `judges` took the ones from before format 4.
-    pub(super) fn words_for(&self, view: &View, judges: &View) -> Vec<PolicyChange> {
+    pub(super) fn words_for(
+        &self,
+        view: &View,
+        judges: &View,
+        predecessors: &[PublicKey],
+    ) -> Vec<PolicyChange> {
         let policy = &view.policy;
         let unsigned = self.said_meanwhile.iter();
         let unsigned = unsigned.filter(|it| revokes(it) || judges.policy.admins == policy.admins);
@@ -94,6 +99,7 @@ impl State {
                 policy.admins.threshold
             };
             enough(&word.signers, needed, policy, "").is_ok()
+                || (word.needs_one_admin && word.signers.iter().any(|it| predecessors.contains(it)))
         });
         // † Old disks bring back old words, and the admins may have said otherwise since.
         let signed = signed.filter(|word| !word.is_past_in(view));

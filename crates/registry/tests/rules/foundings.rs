@@ -7,7 +7,7 @@ use crate::{
     branches::{accept_loss, bring_back, forked, go_back, parted_by, snapshot, write_up_to},
     orders::{create, replace_admins},
     recovery::{accept_named_loss, await_done, disks, highest_tip, restart_from, stays_pending},
-    revocations::with_app,
+    revocations::{admits, instance, with_app},
     world::World,
 };
 
@@ -305,6 +305,42 @@ fn heirs_revoke_and_take_office_on_an_empty_registry_that_has_forgotten_the_rais
     let policy = world.view().policy.clone();
     assert_eq!(policy.successions, world.keys.successions);
     assert!(policy.banned_platforms.contains(&thief));
+}
+
+#[test]
+fn heirs_whom_no_server_knew_keep_what_their_predecessors_revoked_meanwhile() {
+    let mut world = World::at_format(5, Format::V4).with_members(3);
+    world.must(create(&["pay"]));
+    write_up_to(&mut world, 10);
+    let (old, former) = (snapshot(&world), world.keys.admins.clone());
+    replace_admins(&mut world);
+    let heirs = (world.keys.admins.clone(), world.keys.successions.clone());
+    (world.keys.admins, world.keys.successions) = (former, Vec::new());
+    go_back(&mut world, &old, 0..3);
+    write_up_to(&mut world, 10);
+    // Nor does a raise give them up.
+    world.must(Action::RaiseFormat(Format::V5));
+    write_up_to(&mut world, 10);
+    let raised = snapshot(&world);
+    go_back(&mut world, &raised, 0..0);
+    world.must(Action::Revoke(instance("thief")));
+    (world.keys.admins, world.keys.successions) = heirs;
+    let order = world.recovery(|_| {});
+    world.submit(&order, 3);
+    (0..3).for_each(|node| drop(world.reboot(node)));
+    await_done(&mut world, &order);
+    assert_eq!(world.view().policy.successions, world.keys.successions);
+    assert!(!admits(&world, "thief") && admits(&world, "web"));
+}
+
+#[test]
+fn nobody_is_asked_to_lose_everything_beside_a_node_with_given_up_data() {
+    let mut world = founds_again(true);
+    for node in &mut world.nodes[..2] {
+        let empty = kedge_core::log::Header::genesis();
+        (node.applied, node.tip) = (Some(empty.head()), Some(empty));
+    }
+    waits_for_a_name(&mut world);
 }
 
 #[test]

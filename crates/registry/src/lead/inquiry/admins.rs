@@ -3,6 +3,7 @@
 use kedge_core::{
     format::Format,
     foundings::{extends, sets},
+    ids::PublicKey,
     keying::put_in_office,
     view::View,
 };
@@ -11,13 +12,29 @@ use super::{Review, histories::Choice, witnesses::Witness};
 
 impl Review<'_> {
     /// † The signers' `admin set` may be on no disk, and a founding would end it.
-    pub(super) fn with_heirs(&self, mut view: View, choice: &Choice) -> View {
-        let signers = (view.format >= Format::V5).then_some(&self.recovery.order.line);
-        let others = choice.rivals.iter().chain(&self.panel.revoked_views);
-        for line in others.map(|it| &it.policy.successions).chain(signers) {
-            put_in_office(&mut view, line, self.cx.trust);
+    pub(super) fn with_heirs(&self, view: View, choice: &Choice) -> View {
+        let mut view = self.with_known_heirs(view, choice);
+        if view.format >= Format::V5 {
+            put_in_office(&mut view, &self.recovery.order.line, self.cx.trust);
         }
         view
+    }
+
+    fn with_known_heirs(&self, mut view: View, choice: &Choice) -> View {
+        for other in choice.rivals.iter().chain(&self.panel.revoked_views) {
+            put_in_office(&mut view, &other.policy.successions, self.cx.trust);
+        }
+        view
+    }
+
+    /// † The admins whom only the signers know to have left `adopted`. What they revoked has said "Done".
+    pub(super) fn predecessors(&self, adopted: &View, choice: &Choice) -> Vec<PublicKey> {
+        let known = (self.with_known_heirs(self.with_keys(choice.view.clone()), choice)).policy;
+        let unknown = sets(&adopted.policy.successions).skip(known.successions.len());
+        let sets = [&known.admins].into_iter().chain(unknown);
+        (sets.filter(|it| **it != adopted.policy.admins))
+            .flat_map(|it| it.keys.clone())
+            .collect()
     }
 
     /// † Those who rule afterwards must have signed, and be the admins or their heirs in every state that counts.

@@ -315,7 +315,10 @@ impl Review<'_> {
     fn require_survivor(&self, chains: &Chains, choice: &Choice) -> Result<(), String> {
         let view = &self.cx.state().view;
         let has_member = (chains.members.iter()).any(|it| !matches!(it, Member::Silent));
-        if !view.secret.is_anchored() || (has_member && !chains.shown.is_empty()) {
+        let given_up = self.node_with_given_up_data(choice);
+        // Nobody should be asked to lose everything while a node has data to go back to.
+        let has_chain = (chains.shown.iter()).any(|it| it.tip.height > 0 || given_up.is_none());
+        if !view.secret.is_anchored() || (has_member && has_chain) {
             return Ok(());
         }
         let runs = |slot: &Slot| slot.state == SlotState::Member && slot.incarnation.is_some();
@@ -327,17 +330,7 @@ impl Review<'_> {
             );
         }
         self.require_disks()?;
-        let is_given_up = |it: &&&Witness| {
-            self.loses_its_keys(it)
-                || it
-                    .applied()
-                    .is_some_and(|it| choice.view.has_given_up_block(it))
-        };
-        let given_up = self.panel.witnesses.values().filter(is_given_up);
-        let mut given_up = given_up
-            .map(|it| &it.node)
-            .chain(self.panel.strangers.keys());
-        if let Some(node) = given_up.find(|it| self.inquiry.keep != Some(**it)) {
+        if let Some(node) = given_up {
             return Err(format!(
                 "no member that answers has this history's data: bring one back. Node {node} has a history \
                  that was given up. To go back to that, {}",
@@ -361,6 +354,21 @@ impl Review<'_> {
              that one has set aside (see docs/recovery.md)"
                 .into(),
         )
+    }
+
+    fn node_with_given_up_data(&self, choice: &Choice) -> Option<NodeId> {
+        let is_given_up = |it: &&&Witness| {
+            self.loses_its_keys(it)
+                || (it.applied()).is_some_and(|it| choice.view.has_given_up_block(it))
+        };
+        let heard = self
+            .panel
+            .witnesses
+            .values()
+            .filter(is_given_up)
+            .map(|it| it.node);
+        let mut nodes = heard.chain(self.panel.strangers.keys().copied());
+        nodes.find(|it| self.inquiry.keep != Some(*it))
     }
 
     /// The likeliest chain, unless it lacks an anchored block and another way loses less. With why it

@@ -233,13 +233,10 @@ impl Witness {
     fn is_stranger(&self, own: Option<&View>, judge: &View) -> bool {
         let saved = own.map(|it| (it.mark(), &it.policy.successions[..]));
         let noted = (self.keying.as_ref()).map(|it| (it.given_at, &it.successions[..]));
-        let applied = self.applied().map(|it| (Mark::of_block(it), &[][..]));
-        [saved, noted, applied]
-            .into_iter()
-            .flatten()
-            .any(|(seen, line)| {
-                judge.is_stranger(&self.node, &own.map_or(seen, |it| it.place(seen)), line)
-            })
+        let applied = self.applied().map(Mark::of_block);
+        let applied = applied.map(|seen| (own.map_or(seen, |it| it.place(seen)), &[][..]));
+        let mut marks = [saved, noted, applied].into_iter().flatten();
+        marks.any(|(seen, line)| judge.is_stranger(&self.node, &seen, line))
     }
 
     pub fn applied(&self) -> Option<&Header> {
