@@ -254,8 +254,9 @@ impl Registry {
             self.nodes.applicants.insert(from, applicant);
         }
         let applicant = &self.nodes.applicants[&from];
-        let wants_slot =
-            !is_seated && applicant.is_fresh && !self.census.is_stranger(&applicant.candidate);
+        // A recovery may go back to its history, in which it has a slot.
+        let stays_out = self.census.is_stranger(&applicant.candidate) && self.state().is_open();
+        let wants_slot = !is_seated && applicant.is_fresh && !stays_out;
         if wants_slot && self.state().departure(&from).is_none() {
             let candidate = applicant.candidate(self.state().view.format);
             self.census.record_candidate(candidate.clone(), self.now());

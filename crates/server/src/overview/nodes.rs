@@ -18,7 +18,7 @@ pub struct Node {
     pub id: NodeId,
     pub region: String,
     pub address: String,
-    /// `member`, `joining`, `leaving`, or without a slot, `waiting` or `rejected`.
+    /// `member`, `joining`, `leaving`, or without a slot, `waiting`, `stranger` or `rejected`.
     pub state: &'static str,
     pub live: bool,
     pub serving: bool,
@@ -90,6 +90,7 @@ pub fn all(status: &Status) -> Vec<Node> {
             address: outsider.address.clone(),
             state: match outsider.refusal {
                 Refusal::Waiting => "waiting",
+                _ if outsider.refusal.is_stranger() => "stranger",
                 _ => REJECTED,
             },
             live: true,
