@@ -52,6 +52,8 @@ The simulator, extended by another model from the promises alone, then found the
 | Heirs whom no server knew took office, and a revocation by their predecessors, which had said "Done", was dropped as a former admin's | The adoption names those predecessors |
 | A node objected after every recovery, each of which took it for a stranger. It had given its note of disk keys the founding of the view that it was refusing | A note keeps its own founding |
 | With given-up data left out, empty stores remained, and the admins were offered the loss of everything | It offers `--keep` instead |
+| A recovery that went back to a stranger's history waited for ever for its disk, since strangers got no slot | They get one during a recovery |
+| Former admins revoked and restored a node on old disks. The registry's note that it had been a member outlived the adoption, so their papers let it in. 0.4.0 has the same code | An adoption that changes the admins drops those notes |
 
 **Not built.** The first design had a recovery count the state that a node sets aside before a copy. That node has acknowledged later blocks, so the state must not vouch, and going back to it would need a new message and a crash-safe swap of the store's files.
 It matters only when every other disk is lost during a copy. The recovery says so, and an admin puts the folder back.

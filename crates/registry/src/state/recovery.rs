@@ -227,6 +227,10 @@ impl State {
         view.epoch = view.epoch.max(self.view.epoch);
         // † That ends each proposal to restore, which the registry may have forgotten to be withdrawn.
         view.epoch += LEAPS.start;
+        // † Former admins on old disks can revoke and restore any node that they have certified.
+        if view.format >= Format::V5 && view.policy.admins != self.view.policy.admins {
+            self.cut_off_members.clear();
+        }
         self.view = Arc::new(view);
         // A process that a lost history replaced may be the one that runs.
         self.departed.clear();

@@ -234,3 +234,29 @@ fn an_admin_set_that_was_repeated_after_the_loss_recovers_by_the_nodes_word() {
     await_done(&mut world, &order);
     assert_eq!(world.view().policy.admins, admins);
 }
+
+#[test]
+fn former_admins_get_no_node_in_by_revoking_and_restoring_it_on_old_disks() {
+    let mut world = with_app(4);
+    write_up_to(&mut world, 10);
+    let (old, former) = (disks(&world), world.keys.admins.clone());
+    let theirs = world.nodes[3].id();
+    world.stop_nodes([3]);
+    world.must(Action::Remove(vec![theirs]));
+    replace_admins(&mut world);
+    write_up_to(&mut world, 20);
+    let heirs = sign_as(&mut world, (former, Vec::new()));
+    world.stop_nodes(0..3);
+    restart_from(&mut world, old);
+    world.must(Action::Revoke(Revocation::Node(theirs)));
+    world.must(Action::Restore(Revocation::Node(theirs)));
+
+    sign_as(&mut world, heirs);
+    (0..3).for_each(|node| drop(world.reboot(node)));
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+    world.reboot(3);
+    write_up_to(&mut world, 5);
+    world.run(5000);
+    assert!(world.slot(3).is_none());
+}
