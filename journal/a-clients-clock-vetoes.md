@@ -41,7 +41,8 @@ The study missed three things. The servers' clocks alone could free an idempoten
 And a keyed write can't veto a time that is under 15 minutes ahead, since it has the same bytes as a timely repeat:
 `known_issue_a_keyed_write_vetoes_no_time_that_is_under_fifteen_minutes_ahead`.
 
-**A wrong guess.** The first version let a condition through if it failed whether or not the secret had expired. But the 412 says which version is current, so that answer rests on the lifetime too.
+**Wrong guesses.** The confirmation of a key's destruction at first got 503 if its wait ended between the clocks. But a wait is defined to need both clocks, so 412 was already right, and an existing test said so.
+The first version let a condition through if it failed whether or not the secret had expired. But the 412 says which version is current, so that answer rests on the lifetime too.
 
 **Cost.** One small allocation for each dated read. A client whose clock is over a minute slow can't set lifetimes, or list a prefix in which secrets keep expiring.
 

@@ -13,7 +13,6 @@ use crate::{
 
 const NEED_PREFIX: &[u8] = b"kedge/1 need ";
 const FORMAT_PREFIX: &[u8] = b"kedge/1 format ";
-/// Without this, a node of release 0.4.0 sends no version, app or directions ahead of a reply.
 const HINTS: &[u8] = b"kedge/1 hints";
 const PIN_PREFIX: &[u8] = b"kedge/1 secret ";
 
@@ -33,6 +32,8 @@ pub struct Hello {
     pub need: Need,
     /// The newest whose replies it reads. Release 0.4.0 states none.
     pub format: Format,
+    /// Whether it asks for the frames that can come ahead of a reply: its app, the queue, a version and directions.
+    pub wants_hints: bool,
 }
 
 /// How much a client needs a connection. A node that is short of something turns the last away first.
@@ -84,6 +85,7 @@ impl Hello {
             nonce,
             need,
             format,
+            wants_hints: true,
         }
     }
 
@@ -91,14 +93,17 @@ impl Hello {
         let mut offers = vec![frames::ALPN.to_vec()];
         offers.extend((self.nonce).map(|nonce| [frames::NONCE_ALPN_PREFIX, &nonce.0].concat()));
         offers.push([NEED_PREFIX, self.need.word()].concat());
-        offers.extend([HINTS.to_vec(), [FORMAT_PREFIX, &[self.format.0]].concat()]);
+        offers.extend(self.wants_hints.then(|| HINTS.to_vec()));
+        offers.push([FORMAT_PREFIX, &[self.format.0]].concat());
         offers
     }
 
     /// `None` if the caller is not the library.
     pub fn read<'a>(protocols: impl Iterator<Item = &'a [u8]>) -> Option<Self> {
         let (mut is_library, mut nonce, mut need, mut format) = (false, None, None, Format::V4);
+        let mut wants_hints = false;
         for offer in protocols {
+            wants_hints |= offer == HINTS;
             is_library |= offer == frames::ALPN;
             if let Some(bytes) = offer.strip_prefix(frames::NONCE_ALPN_PREFIX) {
                 nonce = nonce.or(bytes.try_into().ok().map(Nonce));
@@ -113,6 +118,7 @@ impl Hello {
             nonce,
             need,
             format,
+            wants_hints,
         })
     }
 

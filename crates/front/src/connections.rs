@@ -177,7 +177,9 @@ impl Connections {
             let _held = (listed, offer);
             // Each protocol's state is boxed, so that a connection pays only for its own.
             match stream.get_ref().1.alpn_protocol() {
-                Some(frames::ALPN) => Box::pin(framed::serve(stream, served, leasing, used)).await,
+                Some(frames::ALPN) => {
+                    Box::pin(framed::serve(stream, served, hello, leasing, used)).await
+                }
                 Some(http2::ALPN) => Box::pin(http2::serve(stream, served)).await,
                 _ => Box::pin(http1::serve(stream, served)).await,
             }

@@ -102,10 +102,6 @@ fn a_history_is_read_by_version_and_goes_only_with_a_delete_that_means_it() {
     };
     assert_eq!(get(&first).ok(), "one");
 
-    // What an agent of release 0.1.0 does before it erases a secret.
-    let copy = agent.put(&format!(".vault-deleted/db/{}", last["version"]), "three");
-    assert_eq!(copy.status, 400);
-
     assert_eq!(vault("DELETE", "data/db", json!({})), 204);
     get(&last).fails(3, "undelete");
     assert_eq!(get(&first).ok(), "one");

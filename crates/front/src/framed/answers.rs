@@ -35,6 +35,7 @@ pub struct Answers<'a> {
     /// Set by anything but a ping.
     pub was_used: bool,
     pub stated_ms: u16,
+    pub(super) wants_hints: bool,
     /// Whether such requests have had to wait. Leases are neither.
     pub has_read: bool,
     pub has_write: bool,
@@ -88,6 +89,7 @@ impl<'a> Answers<'a> {
             pending: FuturesUnordered::new(),
             was_used: false,
             stated_ms: 0,
+            wants_hints: true,
             has_read: false,
             has_write: false,
             takes_watches: true,
@@ -116,7 +118,7 @@ impl<'a> Answers<'a> {
         let ms = u16::try_from(waited.as_millis()).unwrap_or(u16::MAX);
         self.stated_ms = ms.max(self.stated_ms / 2);
         if self.stated_ms >= LEAST_STATED_MS {
-            self.reply(0, Reply::Queue { ms });
+            self.hint(0, Reply::Queue { ms });
         }
     }
 
@@ -226,17 +228,23 @@ impl<'a> Answers<'a> {
         frames::encode(&frame, &mut self.out);
     }
 
+    pub(super) fn hint(&mut self, id: u64, hint: Reply<'_>) {
+        if self.wants_hints {
+            self.reply(id, hint);
+        }
+    }
+
     pub fn fail(&mut self, Asked { id, op, call }: Asked, error: Error) {
         self.client.count(op, call, Some(error.code));
         if error.code == Code::TooOld {
-            self.reply(id, Reply::Directions(self.client.elders()));
+            self.hint(id, Reply::Directions(self.client.elders()));
         }
         self.reply(id, Reply::Error(error));
     }
 
     fn send(&mut self, asked: Asked, answered: Answered, watch: Option<Box<Watch>>) {
         if let Some(version) = answered.reached {
-            self.reply(0, Reply::Reached(version));
+            self.hint(0, Reply::Reached(version));
         }
         let refusal = match answered.result {
             Ok(Answer::Written(outcome)) => outcome.into_result().err().map(|it| it.code),

@@ -8,7 +8,7 @@ use std::{io, pin::pin, sync::Arc};
 
 use futures_util::{FutureExt as _, StreamExt as _};
 use kedge_api::listen;
-use kedge_core::{frames::Reply, wire};
+use kedge_core::{frames::Reply, hello::Hello, wire};
 use kedge_service::{Call, Client, Held, Leasing, Op, Order, turns};
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _},
@@ -27,6 +27,7 @@ const PREFIX_BYTES: usize = size_of::<u32>();
 pub async fn serve(
     stream: Box<Stream>,
     client: Arc<Client>,
+    hello: Option<Hello>,
     leasing: Option<Leasing>,
     usage: Arc<Usage>,
 ) {
@@ -39,7 +40,8 @@ pub async fn serve(
         usage,
     };
     let app = Reply::Status(client.caller.app.as_str());
-    connection.answers.reply(0, app);
+    connection.answers.wants_hints = hello.is_some_and(|it| it.wants_hints);
+    connection.answers.hint(0, app);
     if connection.run().await.is_ok() {
         listen::linger(connection.stream).await;
     }

@@ -162,16 +162,9 @@ fn nothing_begins_to_last_under_a_date_that_is_older_than_its_retries_may_be() {
 }
 
 #[test]
-fn a_keys_wait_is_not_called_unfinished_if_it_ends_between_the_clocks() {
-    for (time_ms, clock_ms, expected) in [
-        (END + HOUR, START, Outcome::TimeInDoubt),
-        (START + MINUTE, END + HOUR, Outcome::TimeInDoubt),
-        (
-            START + MINUTE,
-            END - MINUTE,
-            Outcome::KeyRefused(KeyRefusal::TooEarly),
-        ),
-    ] {
+fn neither_clock_alone_ends_a_keys_wait() {
+    let expected = Outcome::KeyRefused(KeyRefusal::TooEarly);
+    for (time_ms, clock_ms) in [(END + HOUR, START), (START + MINUTE, END + HOUR)] {
         let mut scene = Scene::new();
         let change = |it| Write::new("key", Action::Key(it), Condition::Always);
         scene.write(change(KeyChange::Create(Default::default())));

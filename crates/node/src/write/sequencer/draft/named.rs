@@ -11,7 +11,7 @@ use kedge_core::{
     write::Outcome,
 };
 
-use super::{Draft, Facts, lifetimes::writers_clock};
+use super::{Draft, Facts};
 use crate::message::ClientWrite;
 
 impl Draft {
@@ -44,18 +44,11 @@ impl Draft {
             self.lifetimes.begin_wait();
         }
         let mut record = old.clone().unwrap_or_else(|| Record::empty(key.clone()));
-        let is_vetoed = match (change, KeyState::of(&record).doomed_from_s) {
-            (KeyChange::Destroy(_), None) => old.is_some() && self.lifetimes.would_begin_late(job),
-            (KeyChange::Confirm, Some(from_s)) => writers_clock(job).is_some_and(|clock| {
-                clock.disputes(1000 * u64::from(from_s), now_s >= from_s, facts.time_ms)
-            }),
-            _ => false,
-        };
-        if is_vetoed {
-            return Some(Outcome::TimeInDoubt);
-        }
         if let Err(refusal) = edit(&mut record, change, [now_s, clock_s]) {
             return Some(Outcome::KeyRefused(refusal));
+        }
+        if matches!(change, KeyChange::Destroy(_)) && self.lifetimes.would_begin_late(job) {
+            return Some(Outcome::TimeInDoubt);
         }
         let mut value = Bytes::new();
         if matches!(change, KeyChange::Create(_) | KeyChange::Rotate) {
