@@ -320,3 +320,17 @@ fn nothing_is_written_to_a_file_named_like_standard_output() {
             .contains("there is no backup")
     );
 }
+
+/// A limit: see docs/trust-model.md. Without a profile of the old cluster, `restore` can't reach it.
+#[test]
+#[should_panic(expected = "the old cluster takes a write")]
+fn known_issue_an_old_cluster_that_is_out_of_reach_outlives_being_declared_dead() {
+    let (old, ip) = (Cluster::start(), own_ip());
+    admin(&old, "backup --out b").ok();
+    admin(&old, "backup share b --out share").ok();
+    let shape = format!("--authority {ip}:7400 --registry a={ip}:7410 --node a={ip}:7443");
+    let restore = format!("restore b --share share --out new --old-is-dead {shape}");
+    run(&old.path(""), None, &restore).ok();
+    let written = old.kedge("demo").args(["put", "late"]).feed(b"lost");
+    assert!(written.code != Some(0), "the old cluster takes a write");
+}
