@@ -1,7 +1,7 @@
 //! Rotations of the master secret, in the middle of every kind of fault and disaster.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     time::Duration,
 };
 
@@ -32,7 +32,13 @@ impl Keys {
     /// Asks every node for the newest, and for every number that an order could have got.
     fn look(&mut self, world: &World) -> Checked {
         let numbers = (0..3).flat_map(|era| (0..6).map(move |it| 1000 * era + it));
-        for generation in numbers.chain([NEWEST]) {
+        // A cold start makes them leap.
+        let ordered = world
+            .oracle
+            .view()
+            .and_then(|it| it.policy.generations.ordered);
+        let leapt = self.0.keys().copied().chain(ordered.map(|it| it.number));
+        for generation in BTreeSet::from_iter(numbers.chain(leapt).chain([NEWEST])) {
             for (number, key) in world
                 .running_nodes()
                 .filter_map(|pid| world.derive_at(pid, generation))
