@@ -111,11 +111,9 @@ impl Thinner {
             each_remnant(folder, name, keys, |mut remnant| {
                 remnant.records.retain(|(_, record)| {
                     // † A flood must not take the only word of where an earlier chain ended.
-                    if matches!(record.event, Event::Follows(_)) {
-                        return true;
-                    }
+                    let may_go = !matches!(record.event, Event::Follows(_));
                     let account = record.account();
-                    let Some(left) = excess.get_mut(&account) else {
+                    let Some(left) = excess.get_mut(&account).filter(|_| may_go) else {
                         return true;
                     };
                     *left -= weight(record) * survey.bytes_per_record_byte;

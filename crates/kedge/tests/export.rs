@@ -196,5 +196,7 @@ fn a_removed_chain_shows_although_the_registry_has_no_head_for_it() {
     cluster.admin(&["recover", "--accept-empty"]).ok();
     verify(&cluster).ok();
     files.iter().for_each(|it| fs::remove_file(it).unwrap());
-    verify(&cluster).fails(1, "missing");
+    let verdict = verify(&cluster);
+    assert_eq!(verdict.code, Some(1));
+    assert!(verdict.text().contains("missing"));
 }
