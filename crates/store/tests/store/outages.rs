@@ -315,7 +315,7 @@ fn a_disk_of_the_documented_size_is_mended_when_all_its_values_are_damaged() {
     }
 }
 
-/// A known issue: see the README.
+/// A known issue: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "it is never mended")]
 fn known_issue_damage_that_is_found_late_leaves_no_room_to_mend_it() {

@@ -187,7 +187,7 @@ fn a_copy_asks_for_no_more_at_once_than_its_disk_has_room_for() {
     node.assert_holds(&truth);
 }
 
-/// A known issue: see the README. No file may go until the log is durable.
+/// A known issue: see docs/known-issues.md. No file may go until the log is durable.
 #[test]
 #[should_panic(expected = "it stays full")]
 fn known_issue_a_copy_that_has_filled_its_disk_makes_no_room() {

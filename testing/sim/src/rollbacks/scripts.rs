@@ -514,7 +514,7 @@ fn a_replica_with_a_disk_from_an_abandoned_recovery_votes_again() -> Checked {
     })
 }
 
-/// A known issue: see the README. Its `status` tells of its own history meanwhile.
+/// A limit of the design: see docs/trust-model.md. Its `status` tells of its own history meanwhile.
 #[test]
 #[should_panic(expected = "it does not vote")]
 fn known_issue_a_replica_of_an_abandoned_recovery_stays_out_while_no_block_is_stored() {
