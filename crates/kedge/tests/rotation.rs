@@ -5,6 +5,7 @@ mod common;
 use std::{fs, process::Command};
 
 use common::{Cluster, Curl, KEDGE, Load, Ran, Run, Running, kedge, wait_for, wait_until};
+use kedge_core::generations::{CHOICES, PER_ERA};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -138,7 +139,15 @@ fn a_rotation_changes_no_key_and_its_own_last_through_restarts_joins_and_restore
         dev.stop(Signal::TERM);
         numbers
     });
-    assert_eq!(go_on("dev"), [2, 2, 1]);
+    // It has had a cold start, so its numbers leap too. A key's go on from the generations'.
+    let (own, leap) = (go_on("dev"), u64::from(PER_ERA) + CHOICES);
+    for (place, number) in own.into_iter().enumerate() {
+        assert!((u64::from(PER_ERA)..=2 * leap).contains(&number), "{own:?}");
+        assert!(
+            restored.iter().all(|it| it[place] != number),
+            "{restored:?}"
+        );
+    }
     for (one, two) in restored[0].into_iter().zip(restored[1]) {
         assert!(one != two && one.min(two) > 64_000, "{restored:?}");
     }
