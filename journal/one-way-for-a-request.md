@@ -1,0 +1,44 @@
+# One function answers a request
+
+**The problem.** A review found the client port's rules in three places. HTTP and frames each called the service's methods in their own order. The frames' code held the rollback check, and HTTP's the confirm
+before a body is read. The simulator judged a third copy, of 202 lines, so no simulated fault ever met the real rules. [Four kinds of denial](bugs/denials-without-a-record.md) had fallen between them.
+
+**The design.** `Client::answer(request, call)` serves a request, records its denial, and ties the answer to the lease's branch. A transport builds the `Request`, and renders the `Answer`.
+A body that must not be read before the confirm is passed as a future, which the service awaits when it may. A cache miss has its own reason, and no longer passes for overload.
+
+| Stays outside | Why |
+|---|---|
+| `derive_leased` and `derive_batch_leased` | They are `answer`'s first step, for a frame that lies in the connection's buffer. Going through `answer` would copy the frame and box a future for each. They share its checks and its denial's record |
+| Counting for the metrics, and the memory of buffers | Only the transport sees a malformed request, a caller who gives up, or the size of its own JSON |
+| The agent's native port | It serves from the client library, and has no gate to ask |
+
+A trait with one type for each request would give typed answers and exact future sizes. It was not built: an enum lets `record_denial` list every kind in one match.
+
+## In the simulator
+Each simulated node runs the whole service, with its shared rounds, time-outs and allowances, on a paused Tokio runtime. The world moves that runtime's clock to the host's, and runs it until it parks.
+The wall clock and the threads for disk reads come through the `Host` trait, and the audit trail's threads are left out. A seed's trace is the same from run to run.
+The alternative was a service without I/O, like the node's. That would have rewritten every `async fn` as a state machine.
+
+Tokio does not tell when its next timer is due, so a service with open requests is also run after 3 to 48 ms. Its timers can so be that late.
+
+**What the copy had hidden.** 173 of the first 200 seeds failed the check of idle traffic, at 8 to 13 KB a second against a limit of 5. A node that has had a plain client pings every replica each 40 ms,
+for up to 75 s, so that it can refuse at once in a cut. That is documented, but the copy never asked the gate whether it was cut off. The limit stays, and the simulator leaves out only the pings beyond the usual one in 2 s, within that time.
+
+The copy also sent no version ahead of a miss, had no allowance of keys, and did not wait for a block's mark.
+
+The new draws made `writes_pause_for_under_a_second_however_the_leaders_region_goes` fail once, with two terms ended instead of one. It passed again after later changes, with no fix aimed at it.
+Of 120 seeds, where the test runs 12, one then took over a second. The cause is not known, nor the rate before this change.
+
+## Cost
+The simulator takes about 0.43 s of CPU a seed (300 seeds), against 0.36 s (200 seeds).
+
+Requests for each second of CPU, from `kedge-lab bench --seconds 2 --client-threads 2 --server-threads 1`, with development builds run alternately on a busy machine. The new build also has the clock's veto, the wait for marks and that day's other changes.
+
+| | 0.4.0 | New |
+|---|---|---|
+| Leased derive | 504,000 and 452,000 | 483,000 and 442,000 |
+| Plain derive | 18,400 and 18,700 | 18,500 and 18,600 |
+| Get | 79,600 and 78,300, and under a profiler 45,700 | 74,500 and 74,800, and 46,700 |
+| Put | 6,790 and 7,040 | 7,160 and 7,100 |
+
+Runs differ by more than the builds do, but gets may be 5% dearer. `Permit::read` rose from 1.6% to 5.4% of the client thread. It now notes lifetimes' ends for a dated read, and looks for unmarked blocks.
