@@ -268,8 +268,10 @@ impl Driver {
 
     fn renewal_failed(&mut self, error: Error, now: Instant) {
         self.lease.renewal_failed(now);
-        if error.code == Code::Forbidden && !self.lease.is_good() {
-            for id in self.calls.keys().copied().collect::<Vec<_>>() {
+        if error.code == Code::Forbidden {
+            let waiting =
+                (self.calls.iter()).filter(|it| !it.1.operation.may_go_under(&self.lease));
+            for id in Vec::from_iter(waiting.map(|it| *it.0)) {
                 self.finish(id, Err(error.clone()), now);
             }
         }
