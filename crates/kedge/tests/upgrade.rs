@@ -199,7 +199,8 @@ fn roll_back_and_forth_and_raise(old: &Old, mut cluster: Cluster) -> Cluster {
         await_progress();
         facts.check(cluster);
 
-        for (index, saying) in [(0, "format version 5 is not known"), (1, "has format 5")] {
+        let saying = "format version 5 is not known";
+        for index in [0, 1] {
             await_log(&restart_as(cluster, index, &old.executable), saying);
             await_progress();
             restart_as(cluster, index, new);
