@@ -58,6 +58,9 @@ pub fn run(seed: u64) -> Report {
         _ => Format::NEWEST,
     };
     let mut world = World::at_format(layout, format, rng);
+    for replica in world.replicas() {
+        world.machines[replica].note = seed.is_multiple_of(3).then(Default::default);
+    }
     let mut nemesis = Nemesis::new(&mut world);
     let mut counts = BTreeMap::new();
     let violation = violation_in(|| play(&mut world, &mut nemesis, &mut counts));

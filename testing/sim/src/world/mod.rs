@@ -93,6 +93,8 @@ pub(crate) struct Machine {
     pub revoked: bool,
     /// What its folder remembers, outside the data directory.
     pub genesis: Genesis,
+    /// A replica's note of its log's rank. `None` if its host removes that before each start.
+    pub note: Option<kedge_registry::Rank>,
     pub credential: PlatformCredential,
     boots: usize,
 }
@@ -222,6 +224,7 @@ impl World {
             open_delay: Duration::ZERO,
             running: Vec::new(),
             tampered_at: None,
+            note: None,
             forges: false,
             retired: false,
             revoked: false,

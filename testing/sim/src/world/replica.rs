@@ -90,6 +90,8 @@ impl World {
             Err(StartError::Format(_)) => Registry::new(config(), &[]),
             started => started,
         };
+        let note = self.machines[self.processes[pid].machine].note;
+        let registry = registry.map(|it| it.having_reached(Some(note.unwrap_or_default())));
         for other in self.running_replicas() {
             if self.processes[other].machine != self.processes[pid].machine {
                 for (at, peer) in [(pid, other), (other, pid)] {
@@ -138,6 +140,9 @@ impl World {
                 let store = replica.storing.take().expect("one was started");
                 registry.stored(store.ticket);
                 write(&process.mount.disk, store);
+                if let Some(note) = &mut self.machines[process.machine].note {
+                    *note = registry.reached();
+                }
             }
             _ => {}
         }
