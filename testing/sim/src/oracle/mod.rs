@@ -124,6 +124,7 @@ impl World {
         );
         if let Some(forks) = &mut self.oracle.forks {
             forks.note_view(view);
+            forks.generations_have_one_meaning(view, self.now)?;
             self.oracle.secret = self.oracle.secret.or(anchored);
             return self.watch_the_recovery();
         }

@@ -91,12 +91,13 @@ impl World {
         self.forks().broken.take().map_or(Ok(()), Err)?;
         self.nodes_keep_what_was_given_up()?;
         self.watch_the_recovery()?;
-        let before = self.forks().look.take();
+        let (now, before) = (self.now, self.forks().look.take());
         let Some((leader, registry)) = self.leader().zip(self.ready_leader()) else {
             return Ok(());
         };
         let (view, status) = (registry.view().clone(), registry.status());
         self.forks().note_view(&view);
+        self.forks().generations_have_one_meaning(&view, now)?;
         if status.recovery.is_some() {
             return Ok(());
         }

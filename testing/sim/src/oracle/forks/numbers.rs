@@ -1,18 +1,82 @@
-//! A generation's seed always gives the same keys.
+//! No version, generation or named key's version ever gets a second meaning, whatever has gone back.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, time::Duration};
 
-use kedge_core::{generations::NEWEST, ids::Hash};
+use kedge_core::{
+    generations::NEWEST,
+    ids::Hash,
+    log::{Effect, Key, Space},
+    view::View,
+};
 
+use super::Forks;
 use crate::{
     oracle::require,
     violation::Checked,
     world::{Pid, World},
 };
 
+/// Each number's first meaning, with the time at which it showed.
 #[derive(Default)]
 pub(super) struct Numbers {
-    derived: HashMap<(u32, Option<Hash>), Vec<u8>>,
+    versions: HashMap<u64, (Key, Duration)>,
+    key_versions: HashMap<(Key, u64), (Hash, Duration)>,
+    generations: HashMap<u32, (Hash, Duration)>,
+    derived: HashMap<u32, Vec<u8>>,
+}
+
+impl Forks {
+    /// A node applies the effect.
+    pub(super) fn versions_have_one_meaning(&mut self, effect: &Effect, now: Duration) -> Checked {
+        let (version, key) = (effect.version(), effect.key());
+        let (first, at) = self
+            .numbers
+            .versions
+            .entry(version)
+            .or_insert((key.clone(), now));
+        require!(
+            P2Saved,
+            first == key,
+            "a version has two meanings: {version} is of {key:?}, and was of {first:?} at {at:?}"
+        );
+        if let Effect::Put { record, value } = effect
+            && let Some(newest) = record.revisions.last()
+            && key.space == Space::Key
+            && !value.is_empty()
+        {
+            let (number, seed) = (newest.number, Hash::of_bytes(value));
+            let known = self.numbers.key_versions.entry((key.clone(), number));
+            let (first, at) = *known.or_insert((seed, now));
+            require!(
+                P1SameKey,
+                first == seed,
+                "a key's version has two meanings: {number} of {key:?} has another seed than at {at:?}"
+            );
+            self.count("named keys' versions");
+        }
+        Ok(())
+    }
+
+    /// A registry or a node has this view.
+    pub(in crate::oracle) fn generations_have_one_meaning(
+        &mut self,
+        view: &View,
+        now: Duration,
+    ) -> Checked {
+        for (&number, it) in &view.policy.generations.anchored {
+            let (first, at) = *self
+                .numbers
+                .generations
+                .entry(number)
+                .or_insert((it.hash, now));
+            require!(
+                P1SameKey,
+                first == it.hash,
+                "a generation has two meanings: {number} has another seed than at {at:?}"
+            );
+        }
+        Ok(())
+    }
 }
 
 impl World {
@@ -20,13 +84,16 @@ impl World {
         let Some((number, key)) = self.derive_at(pid, NEWEST) else {
             return Ok(());
         };
-        let view = (self.processes[pid].gate()).and_then(|it| it.standing().view.clone());
-        let seed = view.and_then(|it| Some(it.policy.generations.anchored.get(&number)?.hash));
-        let known = self.forks().numbers.derived.entry((number, seed));
         require!(
             P1SameKey,
-            *known.or_insert(key.clone()) == key,
-            "a generation has two meanings: one seed of {number} gives two keys"
+            *self
+                .forks()
+                .numbers
+                .derived
+                .entry(number)
+                .or_insert(key.clone())
+                == key,
+            "a generation has two meanings: {number} gives two keys"
         );
         Ok(())
     }

@@ -125,25 +125,27 @@ impl Forks {
         }
     }
 
-    fn add_block(&mut self, block: &Block) -> Checked {
+    fn add_block(&mut self, block: &Block, now: Duration) -> Checked {
         if self.tree.writes.contains_key(&block.head().hash) {
             return Ok(());
         }
-        self.add_unapplied(&block.header().parent)?;
+        self.add_unapplied(&block.header().parent, now)?;
         self.tree.unapplied.remove(&block.head().hash);
-        self.tree.add(block)
+        self.tree.add(block)?;
+        (block.effects().iter()).try_for_each(|it| self.versions_have_one_meaning(it, now))
     }
 
     /// A node tells only the header of a block that it applies with a damaged value.
-    fn add_unapplied(&mut self, hash: &Hash) -> Checked {
+    fn add_unapplied(&mut self, hash: &Hash, now: Duration) -> Checked {
         let block = self.tree.unapplied.remove(hash);
-        block.map_or(Ok(()), |it| self.add_block(&it))
+        block.map_or(Ok(()), |it| self.add_block(&it, now))
     }
 }
 
 impl World {
     pub(crate) fn grow_the_tree(&mut self, pid: Pid, block: &Block) -> Checked {
-        self.forks().add_block(block)?;
+        let now = self.now;
+        self.forks().add_block(block, now)?;
         self.see_position(pid, block.header())
     }
 
@@ -154,7 +156,7 @@ impl World {
         let Some(forks) = &mut self.oracle.forks else {
             return Ok(());
         };
-        forks.add_unapplied(&header.head().hash)?;
+        forks.add_unapplied(&header.head().hash, self.now)?;
         let gate = self.processes[pid].gate();
         let founding = gate.and_then(|it| Some(it.standing().view.as_ref()?.founding()));
         let Some(writes) = forks.tree.writes_through(&header.head().hash) else {

@@ -1,14 +1,15 @@
 //! What must hold after an accepted loss, and the two limits that no design can lift.
 
-use kedge_core::status::Refusal;
-use kedge_registry::admin::Recover;
+use kedge_core::{named::KeyChange, status::Refusal};
+use kedge_registry::admin::{Action, Recover};
 
-use super::{cluster, ends_in};
+use super::{ANY, cluster, ends_in};
 use crate::{
+    clients::PROBE_CLIENT,
     progress::PATIENCE,
     rollbacks::{
         go_on_without_the_site,
-        stage::{SECOND, Stage},
+        stage::{SECOND, Stage, change_the_key},
     },
     violation::Checked,
 };
@@ -25,6 +26,38 @@ impl Stage {
         let host = &self.world.machines[self.world.nodes().start + node];
         self.world.processes[host.running[0]].refusal()
     }
+
+    fn count(&mut self, what: &str) -> u64 {
+        self.world.forks().counts.get(what).copied().unwrap_or(0)
+    }
+}
+
+#[test]
+fn a_node_of_an_earlier_try_stops_nothing_even_if_the_admins_clock_went_back() -> Checked {
+    ends_in(ANY, 2, 3, |stage| {
+        stage.found_as(0, "bbb obb")?;
+        stage.office.teams[0].clock_skew_ms = -3_600_000;
+        stage.found_as(0, "bbb bbo")?;
+        stage.strike_as(0, "... ..r");
+        stage.pass(5 * SECOND)?;
+        assert_eq!(stage.refusal_of(2), Some(Refusal::Stranger));
+        assert_eq!(stage.refusal_of(0), None);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_majority_that_was_given_up_does_not_win_the_next_recovery() -> Checked {
+    ends_in("histories named", 0, 3, |stage| {
+        stage.strike_as(0, "rrr orr");
+        stage.goes_on()?;
+        stage.found_as(0, "eee roo")?;
+        let write = stage.write()?;
+        stage.strike_as(0, "eee rrr");
+        go_on_without_the_site(stage)?;
+        stage.demand_recovery()?;
+        stage.reads_back(write)
+    })
 }
 
 #[test]
@@ -32,6 +65,26 @@ fn the_admins_must_name_one_of_two_histories() -> Checked {
     ends_in("histories named", 1, 3, |stage| {
         stage.strike_as(0, "bbb bbo");
         stage.goes_on()
+    })
+}
+
+#[test]
+fn admins_that_were_given_up_have_no_power_and_those_in_office_have_it_all() -> Checked {
+    ends_in(ANY, 2, 3, |stage| {
+        stage.replace_admins()?;
+        stage.pass(2 * SECOND)?;
+        stage.hand_the_cluster_to(0);
+        stage.found_as(0, "bbb bbo")?;
+        stage.smuggle_a_node(1)?;
+        assert!(matches!(stage.refusal_of(3), Some(Refusal::Rejected(_))));
+        stage.usurp(1)?;
+        let done = stage.count("orders done");
+        stage.revoke_a_client()?;
+        assert_eq!(stage.count("orders done"), done + 1);
+        stage.strike_as(0, "eee rrrr");
+        stage.demand_recovery()?;
+        assert_eq!(stage.office.present, 0);
+        Ok(())
     })
 }
 
@@ -56,6 +109,25 @@ fn a_held_order_to_accept_a_loss_lapses_at_the_next_recovery() -> Checked {
         stage.recover(0, Recover::default(), &second);
         stage.pursue_recovery()?;
         stage.pass(PATIENCE)
+    })
+}
+
+#[test]
+fn no_number_repeats_after_a_rollback_that_nobody_can_notice() -> Checked {
+    ends_in(ANY, 0, 3, |stage| {
+        for _ in 0..2 {
+            assert!(stage.order(0, Action::Rotate)?);
+            let before = stage.count("named keys' versions");
+            stage
+                .world
+                .begin(PROBE_CLIENT, change_the_key(KeyChange::Rotate), None);
+            stage.write()?;
+            stage.pass(2 * SECOND)?;
+            assert!(stage.count("named keys' versions") > before);
+            stage.strike_as(0, "bbb bbb");
+            stage.goes_on()?;
+        }
+        Ok(())
     })
 }
 
