@@ -100,11 +100,11 @@ fn play(stage: &mut Stage) -> Checked {
                 let span = stage.world.up_to(8 * SECOND);
                 stage.follow_status(span)?;
             }
-            1 | 2 => drop(stage.follow_status(PATIENCE)?),
+            1 | 2 => stage.follow_while_it_moves(PATIENCE, |_| true)?,
             choice => {
                 if choice == 3 {
                     let span = stage.world.up_to(PATIENCE);
-                    stage.follow_status(span)?;
+                    stage.follow_while_it_moves(span, |_| true)?;
                 }
                 stage.demand_recovery()?;
             }
@@ -127,10 +127,7 @@ fn go_on_without_the_site(stage: &mut Stage) -> Checked {
         };
         stage.recover(stage.office.present, terms, &status);
     }
-    let deadline = stage.world.now + PATIENCE;
-    while stage.office.incident.order.is_some() && stage.world.now < deadline {
-        stage.follow_status(SECOND)?;
-    }
+    stage.follow_while_it_moves(PATIENCE, |it| it.office.incident.order.is_some())?;
     stage.remove_silent_nodes()
 }
 

@@ -25,6 +25,11 @@ fn no_rounds_of_rollbacks_break_a_promise() {
         "recoveries with a shown loss",
         "admins replaced",
         "nodes added",
+        "histories named by the admins",
+        "named keys' versions",
+        "orders held",
+        "other admins' recoveries tried",
+        "nodes that other admins certified",
     ] {
         assert!(counts.get(kind) > Some(&0), "{counts:#?}");
     }

@@ -115,6 +115,8 @@ pub(super) struct Incident {
     pub ordered_at: Duration,
     pub advice: Option<(Recover, Duration)>,
     pub last_status: String,
+    /// When that last changed.
+    pub news_at: Duration,
     pub has_gone_back: bool,
     /// Since when a node has refused an open registry.
     pub unheard_since: Option<Duration>,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kedge_core::ids::Nonce;
 use kedge_registry::admin::{Answer, Call, Recover, Status};
+use rand::RngExt;
 
 use super::{
     office::{Given, TeamId},
@@ -20,7 +21,7 @@ const HELD_FOR: Duration = Duration::from_secs(30);
 
 impl Stage {
     pub fn recover(&mut self, team: TeamId, terms: Recover, status: &Status) {
-        let given = self.sign_recovery(team, terms, status);
+        let given = self.sign_recovery(team, terms, status, Duration::ZERO);
         let incident = &mut self.office.incident;
         (incident.order, incident.ordered_at, incident.advice) =
             (Some(given), self.world.now, None);
@@ -30,7 +31,7 @@ impl Stage {
     pub fn recover_late(&mut self, terms: Recover, status: &Status, delay: Duration) {
         let Given {
             team, slot, order, ..
-        } = self.sign_recovery(self.office.present, terms, status);
+        } = self.sign_recovery(self.office.present, terms, status, delay);
         tracing::info!("a host holds that order for {delay:?}");
         self.send(team, slot, Call::Order(order), delay);
         self.world.forks().count("orders held");
@@ -97,11 +98,17 @@ impl Stage {
     /// The present admins' machine is then right, or off by up to an hour.
     pub fn set_a_clock_wrong(&mut self) {
         let minutes = [0, 0, -60, -5, 5, 60];
-        let index = rand::RngExt::random_range(&mut self.world.rng, 0..minutes.len());
+        let index = self.world.rng.random_range(0..minutes.len());
         self.office.teams[self.office.present].clock_skew_ms = minutes[index] * 60_000;
     }
 
-    fn sign_recovery(&mut self, id: TeamId, terms: Recover, status: &Status) -> Given {
+    fn sign_recovery(
+        &mut self,
+        id: TeamId,
+        terms: Recover,
+        status: &Status,
+        delay: Duration,
+    ) -> Given {
         let last_founding = self.world.forks().last_founding();
         let skew_ms = self.office.skew_for_a_recovery(id, last_founding);
         let (world, team) = (&mut self.world, &mut self.office.teams[id]);
@@ -128,6 +135,8 @@ impl Stage {
             terms: terms.clone(),
             signers: team.line(),
             at: world.now,
+            arrives_at: world.now + delay,
+            saw_recovery: status.recovery.is_some(),
             era_seen: team.era_seen,
             last_founding,
         };

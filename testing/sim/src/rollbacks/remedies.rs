@@ -118,6 +118,25 @@ impl Stage {
         Ok(true)
     }
 
+    /// As [`Self::follow_status`], but it gives up once only another machine could help. That saves simulated time.
+    pub fn follow_while_it_moves(&mut self, span: Duration, goes_on: fn(&Self) -> bool) -> Checked {
+        let began = self.world.now;
+        loop {
+            let incident = &self.office.incident;
+            let moved_at = began.max(incident.news_at).max(incident.ordered_at);
+            let is_timed = incident.last_status.contains("in a moment");
+            let is_stuck =
+                !is_timed && self.world.now >= moved_at + LOSS_ADVICE_STANDS + ADVICE_STANDS;
+            if is_stuck
+                || self.world.now >= began + span
+                || !goes_on(self)
+                || self.follow_status(SECOND / 2)?.is_some()
+            {
+                return Ok(());
+            }
+        }
+    }
+
     /// Returns a status once it says that the cluster serves.
     pub fn follow_status(&mut self, span: Duration) -> Checked<Option<Status>> {
         let deadline = self.world.now + span;
@@ -137,6 +156,7 @@ impl Stage {
             let text = Vec::from_iter(lines).join("\n");
             if text != self.office.incident.last_status {
                 tracing::info!("status: {text}");
+                self.office.incident.news_at = self.world.now;
             }
             self.office.incident.last_status.clone_from(&text);
             self.no_node_refuses_without_ground(&status)?;

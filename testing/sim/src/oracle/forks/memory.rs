@@ -189,6 +189,12 @@ impl World {
         let store = self.open(machine, &self.machines[machine].disk);
         let now = self.now;
         let forks = self.forks();
+        // The only member sends its blocks to nobody.
+        if let Some(store) = &store {
+            let headers = store.stored_headers().into_iter();
+            (headers.filter_map(|it| store.block(&it.head().hash)))
+                .for_each(|it| forks.note_block(&it));
+        }
         let writes = store.and_then(|it| forks.tree.writes_through(&it.applied().head().hash));
         let memory = forks.nodes.entry(machine).or_default();
         memory.writes = writes.unwrap_or_default();

@@ -21,8 +21,11 @@ use crate::{
 pub(crate) struct Ordered {
     pub terms: Recover,
     pub signers: Line,
-    /// When they asked for the status that it was made from.
     pub at: Duration,
+    /// Later, if a host holds it.
+    pub arrives_at: Duration,
+    /// Whether the status that it was made from showed a recovery under way.
+    pub saw_recovery: bool,
     /// The highest that a status had shown them.
     pub era_seen: u32,
     /// The highest that had ended anywhere.
@@ -60,8 +63,13 @@ impl Recoveries {
 
     /// Whether another recovery began after this one was signed, and before it arrived.
     fn was_overtaken(&self, attempt: Nonce) -> bool {
-        let held = Some(self.orders[&attempt].at)..self.first_began(attempt);
-        (self.orders.keys()).any(|other| held.contains(&self.first_began(*other)))
+        let own = &self.orders[&attempt];
+        let held = Some(own.at)..self.first_began(attempt);
+        let mut unseen = self
+            .orders
+            .iter()
+            .filter(|it| own.at < it.1.arrives_at || !own.saw_recovery);
+        unseen.any(|(other, _)| held.contains(&self.first_began(*other)))
     }
 }
 

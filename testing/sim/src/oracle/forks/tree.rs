@@ -39,7 +39,7 @@ pub(super) type Writes = Rc<BTreeMap<usize, u64>>;
 
 pub(super) struct Tree {
     writes: HashMap<Hash, Writes>,
-    /// Those that were sent, and that no node has been seen to apply.
+    /// Those that were sent or stored, and that no node has been seen to apply.
     unapplied: HashMap<Hash, Block>,
     /// By parent.
     children: HashMap<Hash, Hash>,
@@ -115,7 +115,7 @@ impl Tree {
 }
 
 impl Forks {
-    pub(in crate::oracle) fn block_is_sent(&mut self, block: &Block) {
+    pub(in crate::oracle) fn note_block(&mut self, block: &Block) {
         let hash = block.head().hash;
         if !self.tree.writes.contains_key(&hash) {
             self.tree
