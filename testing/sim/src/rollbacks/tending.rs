@@ -89,13 +89,15 @@ impl Stage {
         let mut findings = self.office.incident.last_status.lines();
         let is_advised = findings.any(|it| it.contains(&node) && it.contains("move its `data/`"));
         let is_open = status.confirmed && status.recovery.is_none() && status.objectors.is_empty();
+        // No admin moves the last data away.
         let has_company = self.world.nodes().any(|it| {
             let pid = self.world.machines[it].running.first();
             let refusal = pid.map(|pid| self.world.processes[*pid].refusal());
-            refusal.is_some_and(|it| it != Some(Refusal::Stranger))
-                && self
-                    .world
+            let is_whole = || {
+                self.world
                     .has_whole_state(it, &self.world.machines[it].disk)
+            };
+            refusal.is_some_and(|it| it.is_none_or(|it| it != Refusal::Stranger && is_whole()))
         });
         if is_advised && is_open && has_company {
             self.world.is_rightly_a_stranger(machine, &status.view)?;

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_core::{ids::Nonce, view::View};
+use kedge_core::{branches::Cause, ids::Nonce, view::View};
 use kedge_registry::{Registry, admin::Recover};
 
 use super::{Forks, Line};
@@ -49,6 +49,12 @@ pub(super) struct Fence {
     pub since: Duration,
     /// Those that the leader has had since, the last one last.
     pub views: Vec<Arc<View>>,
+}
+
+impl Ordered {
+    fn lapse(&mut self) {
+        (self.terms.accept_loss, self.terms.told, self.terms.keep) = (false, None, None);
+    }
 }
 
 impl Recoveries {
@@ -96,9 +102,7 @@ impl Forks {
 
     /// Every replica has stopped. An order that their disks bring back accepts no loss.
     pub fn recoveries_lapse(&mut self) {
-        for Ordered { terms, .. } in self.recoveries.orders.values_mut() {
-            (terms.accept_loss, terms.told, terms.keep) = (false, None, None);
-        }
+        self.recoveries.orders.values_mut().for_each(Ordered::lapse);
     }
 }
 
@@ -144,7 +148,11 @@ impl World {
             (recoveries.fence.iter_mut()).for_each(|it| it.views.push(view.clone()));
             return Ok(());
         };
-        let order = recoveries.orders[&fence.attempt].clone();
+        let mut order = recoveries.orders[&fence.attempt].clone();
+        // It may have needed no leave in the end, and is then held to the stricter rules.
+        if (view.branches.last()).is_none_or(|it| it.cause != Cause::Loss) {
+            order.lapse();
+        }
         tracing::info!(
             "a recovery ends in era {}, founding {}: {order:?}",
             view.era,

@@ -265,7 +265,9 @@ impl Forks {
             }
             // No two sets of admins here share a key. To the adopted history, its signers may be former admins on old disks.
             Fact::Order(effect) if effect.is_revocation() => {
-                terms.accept_loss && witness.is_none() && standing.by != line
+                let were_given_up =
+                    !line.includes(&standing.by) && !self.must_obey(view, &standing.by);
+                witness.is_none() && (were_given_up || (terms.accept_loss && standing.by != line))
             }
             Fact::Order(_) => false,
         };
