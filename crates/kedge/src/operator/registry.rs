@@ -21,8 +21,8 @@ use kedge_core::{
 };
 use kedge_legacy::{HELD, is_held};
 use kedge_registry::admin::{
-    Action, ActionRecord, Answer, Call, FOR_NOW, Member, Members, NOT_TAKEN_UP, Order, Outlook,
-    Status, Trail,
+    Action, ActionRecord, Answer, Call, FOR_NOW, Member, Members, NO_ADMIN, NOT_TAKEN_UP, Order,
+    Outlook, Status, Trail,
 };
 use kedge_server::{
     admin::Admin,
@@ -392,6 +392,10 @@ impl Registry {
 
 fn unexpected(answer: Answer) -> anyhow::Error {
     match answer {
+        Answer::Refused(why) if why == NO_ADMIN => anyhow::anyhow!(
+            "the registry refuses: {why}. If this key is a present admin's, the replicas have another \
+             history's disks: see \"Rival admins\" in docs/recovery.md"
+        ),
         Answer::Refused(why) => anyhow::anyhow!("the registry refuses: {why}"),
         Answer::Pending(why) => unavailable(&why),
         _ => {
