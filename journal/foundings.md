@@ -53,6 +53,7 @@ The simulator, extended by another model from the promises alone, then found the
 | A node objected after every recovery, each of which took it for a stranger. It had given its note of disk keys the founding of the view that it was refusing | A note keeps its own founding |
 | With given-up data left out, empty stores remained, and the admins were offered the loss of everything | It offers `--keep` instead |
 | A recovery that went back to a stranger's history waited for ever for its disk, since strangers got no slot | They get one during a recovery |
+| A recovery had kept one history's view and another's writes. The next took those writes for given up, since no branch of the view had them, and showed a needless loss | A block also counts as held if a recovery's chain led through it |
 | Former admins revoked and restored a node on old disks. The registry's note that it had been a member outlived the adoption, so their papers let it in. 0.4.0 has the same code | An adoption that changes the admins drops those notes |
 
 **Not built.** The first design had a recovery count the state that a node sets aside before a copy. That node has acknowledged later blocks, so the state must not vouch, and going back to it would need a new message and a crash-safe swap of the store's files.

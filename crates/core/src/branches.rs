@@ -193,6 +193,13 @@ impl Branch {
         !self.after.is_behind(seen) && is_comparable
     }
 
+    /// Whether this is a recovery whose chain leads through a block that was anchored by the end of `term`.
+    fn has_kept_block(&self, term: u64, head: Head) -> bool {
+        // A term's chain has every block that its branch anchored before.
+        (self.weighed.chain.iter())
+            .any(|end| are_near(end.term, term) && term <= end.term && head.height <= end.height)
+    }
+
     /// Whether this is a later recovery that knew of `seen`, or that was allowed to lose it. `end` is the
     /// last epoch of its branch, if that is in this history.
     fn has_weighed(&self, seen: &Mark, end: Option<u64>) -> bool {
@@ -201,13 +208,9 @@ impl Branch {
             ..Extent::of(seen)
         };
         let mut extents = (self.weighed.extents.iter()).filter(|it| it.is_on_branch_of(&own));
-        // A term's chain has every block that its branch anchored before.
-        let leads_through = |end: &TermEnd| {
-            are_near(end.term, seen.term) && seen.term <= end.term && seen.head.height <= end.height
-        };
         self.era > seen.era
             && match self.cause {
-                _ if !seen.is_of_view() && self.weighed.chain.iter().any(leads_through) => true,
+                _ if !seen.is_of_view() && self.has_kept_block(seen.term, seen.head) => true,
                 // † A branch that it never heard of may have begun after it, from older disks.
                 Cause::Loss => end.is_some() || extents.next().is_some(),
                 _ if seen.is_of_view() => extents.any(|it| seen.epoch <= it.epoch),
@@ -355,6 +358,12 @@ impl Branches {
     /// Whether this history has a block that was anchored by the end of `term`.
     pub fn holds(&self, term: u64, head: Head) -> bool {
         holds(&self.0, term, head)
+    }
+
+    /// As [`Self::holds`], or a recovery has taken the block over from another history.
+    pub fn has_block(&self, block: &Header) -> bool {
+        let (term, head) = (block.term, block.head());
+        self.holds(term, head) || self.0.iter().any(|it| it.has_kept_block(term, head))
     }
 
     /// Whether every chain of the `later` term goes through that block, as far as this history tells.

@@ -81,7 +81,7 @@ impl View {
     /// Whether this anchored block may have writes that a founding has given up.
     pub fn has_given_up_block(&self, block: &Header) -> bool {
         let seen = Mark::of_block(block);
-        let is_held = self.branches.holds(block.term, seen.head);
+        let is_held = self.branches.has_block(block);
         let mut later = (self.branches.0.iter()).filter(|it| it.era > seen.era);
         self.has_left(&seen)
             && block.height > 0

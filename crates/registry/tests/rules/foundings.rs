@@ -128,6 +128,19 @@ fn no_recovery_goes_on_from_a_disk_whose_keys_it_gives_up() {
     stays_pending(&mut world, &order, "was given up");
 }
 
+#[test]
+fn writes_that_a_founding_kept_under_another_historys_view_are_not_given_up() {
+    let (mut world, [kept, _]) = forked(20, 10);
+    bring_back(&mut world, 2);
+    accept_loss(&mut world);
+    world.stop_nodes(0..2);
+    let node = &mut world.nodes[2];
+    let before = node.blocks.iter().find(|it| it.height + 1 == kept.height);
+    node.applied = Some(before.unwrap().head());
+    accept_loss(&mut world);
+    assert_eq!(world.stamp().head, kept.head());
+}
+
 /// Nodes 1 and 2 accept a loss. Nodes 0 and 1 then do so from the same copies, by a clock that is an hour slow.
 fn founds_again(is_noted: bool) -> World {
     let mut world = with_app(3);

@@ -93,9 +93,7 @@ impl<'a> Histories<'a> {
             )
         })?;
         let goes_on = |view: &View| {
-            let has = |it: &Header| {
-                view.branches.holds(it.term, it.head()) && !view.has_given_up_block(it)
-            };
+            let has = |it: &Header| view.branches.has_block(it) && !view.has_given_up_block(it);
             view.has_been_through(own.1.epoch) && witness.applied().is_none_or(has)
         };
         Ok((all.iter().copied())
