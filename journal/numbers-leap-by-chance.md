@@ -45,6 +45,6 @@ A key that is *created* on a branch leaps too, since the lost history may have m
 | Vault's KV versions | Left alone. Its clients compute them, and they already repeat after an erasure |
 | A rollback without a cold start | There is none: a replica that restarts is a new member, and takes the running group's state |
 
-A failover reuses the versions of blocks that were never anchored. Leaping there would let one host, by killing its sequencer, make every key and version leap. It stays a [limit](../docs/numbers.md#limits).
+At first a failover reused the numbers of blocks that were never anchored, since leaping there would let one host make every key leap. [A later design](numbers-across-failovers.md) closed that without such leaps.
 
 **Tests.** `core/tests/leaps.rs` has the odds and the room, `node/tests/rules/leaps.rs` the sequencer and both ends, and `each_start_from_the_same_disks_has_numbers_of_its_own` the registry.

@@ -9,7 +9,7 @@ mod leaps;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use leaps::{CHOICES, Leaps, PER_ERA, last_client_version};
+pub use leaps::{CHOICES, Leaps, PER_ERA, TERM_GAP, last_client_version, term_start};
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +58,8 @@ pub enum GenerationChange {
     Anchor(u32, Generation),
     /// With whether it is retired from now on.
     Retire(AppName, u32, bool),
+    /// From format 5, with the era.
+    Leap(Leaps, u32),
 }
 
 impl Rotation {
@@ -95,10 +97,15 @@ impl Generations {
             / PER_ERA
     }
 
-    /// For a branch that has just begun. A rotation that is under way goes on under a new number.
+    /// For a branch that has just begun.
     pub fn leap(&mut self, branches: &Branches, era: u32) {
+        self.leap_by(Leaps::draw(branches).unwrap_or_default(), era);
+    }
+
+    /// A rotation that is under way goes on under a new number.
+    fn leap_by(&mut self, leaps: Leaps, era: u32) {
         let pending = self.pending(era);
-        self.leaps = Leaps::draw(branches).unwrap_or_default();
+        self.leaps = leaps;
         // † A history that the disks have lost may have given the old number another seed.
         self.ordered
             .take_if(|it| !self.anchored.contains_key(&it.number));
@@ -176,6 +183,7 @@ impl Generations {
                 let leap = std::mem::take(&mut self.leaps.generations);
                 self.offset = self.offset.saturating_add(leap);
             }
+            GenerationChange::Leap(leaps, era) => self.leap_by(leaps, era),
             GenerationChange::Retire(app, number, is_retired) => {
                 let mut retired = self.retired.remove(&app).unwrap_or_default();
                 retired.remove(&number);

@@ -45,7 +45,7 @@ struct Recent {
     /// Whether a write has come since the floor.
     has_write: bool,
     through: u64,
-    /// The versions above the floor that cold starts have leapt over.
+    /// The versions above the floor that cold starts and failovers have leapt over, in order.
     leaps: Vec<Range<u64>>,
     bytes: usize,
     apps: HashMap<AppId, AppChanges>,
@@ -162,7 +162,8 @@ impl History {
             let why = "this node no longer has the changes after that version; list the secrets again, and watch from the list's version";
             return Err(Error::new(Code::TooOld, why));
         }
-        if recent.leaps.iter().any(|it| it.contains(&after)) {
+        let leap = recent.leaps.partition_point(|it| it.end <= after);
+        if recent.leaps.get(leap).is_some_and(|it| it.contains(&after)) {
             let why = "that version is not of this cluster's history, whose disks may have been rolled back; list the secrets again, and watch from the list's version";
             return Err(Error::new(Code::TooOld, why));
         }

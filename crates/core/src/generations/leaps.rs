@@ -1,4 +1,4 @@
-//! How far numbers leap on a new [branch](crate::branches), from format 5.
+//! How far numbers leap on a new [branch](crate::branches), and versions in a new term, from format 5.
 //!
 //! A cluster that starts cold can't know whether its disks went back, and so which numbers it has already given
 //! out. Only chance can part the new numbers from those. Each leap is taken when the branch first gives out a number
@@ -16,6 +16,8 @@ use crate::{
 pub const PER_ERA: u32 = 1000;
 /// No leap has fewer lengths to choose from, so two agree less than once in a million.
 pub const CHOICES: u64 = 1 << 20;
+/// A term never has this many versions in blocks that are not anchored.
+pub const TERM_GAP: u64 = 1 << 20;
 /// The versions' first leap in an era has this many, and the Nth an Nth of them. Their sum then grows only as log N.
 const FIRST_CHOICES: u64 = 1 << 33;
 /// The last of each era's versions are kept for expiries and erasures, which no client asks for.
@@ -34,19 +36,41 @@ impl Leaps {
     /// For the last of these branches, whose epoch and term were drawn by chance.
     pub fn draw(branches: &Branches) -> Option<Self> {
         let branch = branches.last()?;
-        let chance =
-            |label| u64::from_le_bytes(Hash::of(label, &(branch.epoch, branch.term)).truncated());
+        let chance = |label| chance(label, (branch.epoch, branch.term));
         let of_era = Vec::from_iter(branches.0.iter().filter(|it| it.era == branch.era));
         let ends = of_era
             .iter()
             .map(|it| it.first_version.max(it.version.least()));
         let last = ends.fold(u64::from(branch.era) << ERA_SHIFT, u64::max);
-        let leapt = last + version_leap(&of_era, chance("kedge version leap"));
+        let leap = version_leap(&of_era, chance("kedge version leap"));
         Some(Self {
-            version: leapt.min(last_client_version(last)).max(last),
+            version: within_era(last, leap),
             generations: seed_leap(chance("kedge generation leap")),
         })
     }
+
+    /// For a cold start before the master secret is anchored, which begins no branch. `drawn` is random.
+    pub fn before_genesis(first_version: u64, drawn: (u64, u64)) -> Self {
+        let leap = FIRST_CHOICES + chance("kedge version leap", drawn) % FIRST_CHOICES;
+        Self {
+            version: first_version + leap,
+            generations: seed_leap(chance("kedge generation leap", drawn)),
+        }
+    }
+}
+
+fn chance(label: &'static str, drawn: (u64, u64)) -> u64 {
+    u64::from_le_bytes(Hash::of(label, &drawn).truncated())
+}
+
+/// A term's writes have higher versions than this. The fixed part passes all that the term which wrote `last` went on
+/// to number. Chance parts it from the terms since, which began from `last` too.
+pub fn term_start(last: u64, chance: u64) -> u64 {
+    within_era(last, TERM_GAP + chance % CHOICES)
+}
+
+fn within_era(last: u64, leap: u64) -> u64 {
+    (last + leap).min(last_client_version(last)).max(last)
 }
 
 fn version_leap(of_era: &[&Branch], chance: u64) -> u64 {

@@ -19,7 +19,7 @@ pub enum Space {
     Secret,
     /// What a write with an `Idempotency-Key` answered, under that key.
     Idempotency,
-    /// An app's own [`Settings`], under the empty name, and its [mounts](Key::mount).
+    /// An app's own [`Settings`], under the empty name, its [mounts](Key::mount) and its [reservations](Key::reservation).
     Settings,
     /// [Named keys](crate::named).
     Key,
@@ -57,6 +57,14 @@ impl Key {
         Self {
             name: format!("@{owner}/").into(),
             ..Self::settings(app)
+        }
+    }
+
+    /// From format 5. Its record has the highest number that is reserved for this named key's next seeds.
+    pub fn reservation(&self) -> Self {
+        Self {
+            name: format!("#{}", self.name).into(),
+            ..Self::settings(self.app)
         }
     }
 }

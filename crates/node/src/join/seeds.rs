@@ -91,7 +91,9 @@ impl Seeds {
 
     /// Keeps what the store has. Returns whether it could read all of them.
     fn read(&mut self, store: &Store, view: &View) -> bool {
-        let records = store.records_of(generations::OWNER, usize::MAX);
+        let mut records = store.records_of(generations::OWNER, usize::MAX);
+        // A seed is hidden until a sequencer has seen its block anchored.
+        records.retain(|it| it.current().is_some());
         self.held.retain(|seed| records.contains(&seed.record));
         self.era = Some(view.era);
         let mut is_read = true;

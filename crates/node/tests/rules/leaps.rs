@@ -1,11 +1,14 @@
-//! The numbers that a sequencer gives out after a cold start.
+//! The numbers that a sequencer gives out after a cold start or a failover.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use kedge_core::{
     error::Code,
-    generations::{Generations, last_client_version},
+    generations::{CHOICES, Generations, TERM_GAP, last_client_version},
+    limits::MAX_NAME_BYTES,
+    log::Block,
     named::{KeyChange, KeyRefusal, Kind},
+    revise::Revise,
     write::{Action, Condition, Outcome, Write},
 };
 use kedge_testkit::script::*;
@@ -34,31 +37,117 @@ fn next_term(scene: &mut Scene) {
 }
 
 fn put(scene: &mut Scene) -> Outcome {
-    let (value, ttl_seconds) = ("value".into(), None);
-    scene.write(Write::new(
-        "a",
-        Action::Put { value, ttl_seconds },
-        Condition::Always,
-    ))
+    scene.write(write("a", Action::put("value")))
+}
+
+fn write(name: &str, action: Action) -> Write {
+    Write::new(name, action, Condition::Always)
+}
+
+/// The next block with a receipt. Only those before it are anchored.
+pub fn await_decision(script: &mut Script) -> Block {
+    for _ in 0..3 {
+        script.pass(MOMENT);
+        let block = script.last_block().unwrap();
+        if !block.receipts().is_empty() {
+            return block;
+        }
+        script.anchor(&block);
+        script.confirm();
+    }
+    panic!("it is not decided")
+}
+
+/// The write's outcome in a block that a failover then drops.
+fn dropped(scene: &mut Scene, write: Write) -> Outcome {
+    scene.forward([write]);
+    let block = await_decision(&mut scene.script);
+    next_term(scene);
+    block.receipts()[0].outcome
 }
 
 fn change_key(scene: &mut Scene, name: &str, change: KeyChange) -> Result<u64, Outcome> {
-    let outcome = scene.write(Write::new(name, Action::Key(change), Condition::Always));
+    let outcome = scene.write(write(name, Action::Key(change)));
     outcome.added().map(|it| it.number).ok_or(outcome)
 }
 
 #[test]
 fn versions_leap_once_and_only_with_a_write() {
     let mut scene = Scene::new();
-    assert_eq!(put(&mut scene), Outcome::Done { version: 1 });
+    let before = put(&mut scene).into_result().unwrap();
     restart(&mut scene, |_| {});
-    assert_eq!(scene.script.header.version, 1);
+    assert_eq!(scene.script.header.version, before);
     let start = scene.script.view.policy.generations.leaps.version;
     assert!(start > 1 << 33);
-    for version in [start + 1, start + 2] {
-        next_term(&mut scene);
-        assert_eq!(put(&mut scene), Outcome::Done { version });
+    (0..3).for_each(|_| next_term(&mut scene));
+    let first = put(&mut scene).into_result().unwrap();
+    assert!((start + 1..=start + TERM_GAP + CHOICES).contains(&first));
+    assert_eq!(put(&mut scene), Outcome::Done { version: first + 1 });
+}
+
+#[test]
+fn no_term_reuses_the_version_of_a_dropped_block() {
+    let mut scene = Scene::new();
+    put(&mut scene);
+    let versions = [(); 4].map(|()| {
+        let outcome = dropped(&mut scene, write("a", Action::put("value")));
+        outcome.into_result().unwrap()
+    });
+    assert!(versions[1..].iter().all(|it| *it >= versions[0] + TERM_GAP));
+    assert_eq!(BTreeSet::from(versions).len(), 4);
+}
+
+#[test]
+fn a_failover_skips_only_the_numbers_of_the_seeds_that_it_drops() {
+    let (mut scene, create) = (Scene::new(), KeyChange::Create(Kind::Aes256));
+    for (change, number) in [(create, 1), (KeyChange::Rotate, 3)] {
+        let outcome = dropped(&mut scene, write("k", Action::Key(change)));
+        assert_eq!(outcome.added().unwrap().number, number);
+        assert_eq!(change_key(&mut scene, "k", change), Ok(number + 1));
     }
+    next_term(&mut scene);
+    assert_eq!(change_key(&mut scene, "k", KeyChange::Rotate), Ok(5));
+    assert_eq!(change_key(&mut scene, "new", create), Ok(1));
+}
+
+#[test]
+fn no_seed_is_made_before_its_reservation_is_anchored() {
+    let mut scene = Scene::new();
+    let create = || write("k", Action::Key(KeyChange::Create(Kind::Aes256)));
+    scene.forward([create(), create()]);
+    scene.script.pass(MOMENT);
+    let block = scene.script.last_block().unwrap();
+    assert!(!block.is_empty() && block.receipts().is_empty());
+}
+
+#[test]
+fn changes_at_once_share_a_wait_and_leave_no_gap() {
+    let (mut scene, name) = (Scene::new(), "k".repeat(MAX_NAME_BYTES));
+    let mut numbers = |change| {
+        scene.forward(vec![write(&name, Action::Key(change)); 3]);
+        let blocks = scene.run();
+        let block = blocks.iter().find(|it| !it.receipts().is_empty()).unwrap();
+        let added = block.receipts().iter().filter_map(|it| it.outcome.added());
+        Vec::from_iter(added.map(|it| it.number))
+    };
+    assert_eq!(numbers(KeyChange::Create(Kind::Aes256)), [1]);
+    assert_eq!(numbers(KeyChange::Rotate), [2, 3, 4]);
+}
+
+/// A known issue: see docs/numbers.md. Vault's clients compute these numbers, so they can't leap.
+#[test]
+#[should_panic(expected = "one number for two values")]
+fn known_issue_vaults_kv_numbers_repeat_after_an_unnoticed_rollback() {
+    let add = |scene: &mut Scene, value: &'static str| {
+        let (value, follows) = (value.into(), None);
+        let outcome = scene.write(write("a", Action::Revise(Revise::Add { value, follows })));
+        outcome.added().unwrap().number
+    };
+    let [mut lost, mut restored] = [Scene::new(), Scene::new()];
+    assert_eq!([add(&mut lost, "old"), add(&mut restored, "old")], [1; 2]);
+    restart(&mut restored, |_| {});
+    let numbers = [add(&mut lost, "lost"), add(&mut restored, "new")];
+    assert!(numbers[0] != numbers[1], "one number for two values");
 }
 
 #[test]
@@ -78,9 +167,12 @@ fn an_old_key_and_a_new_one_each_leap_once() {
 
 #[test]
 fn at_the_end_of_an_era_writes_are_refused_with_the_way_on() {
-    let (mut scene, version) = (Scene::new(), last_client_version(0));
-    restart(&mut scene, |it| it.leaps.version = version - 1);
-    assert_eq!(put(&mut scene), Outcome::Done { version });
+    let (mut scene, last) = (Scene::new(), last_client_version(0));
+    restart(&mut scene, |it| {
+        it.leaps.version = last - TERM_GAP - CHOICES
+    });
+    assert!(put(&mut scene).into_result().unwrap() <= last);
+    next_term(&mut scene);
     let error = put(&mut scene).into_result().unwrap_err();
     assert!(error.code == Code::QuotaExceeded && error.message.contains("kedge recover"));
 
@@ -88,12 +180,8 @@ fn at_the_end_of_an_era_writes_are_refused_with_the_way_on() {
     scene.script.stamp.era += 1;
     scene.script.replace(OTHER);
     next_term(&mut scene);
-    assert_eq!(
-        put(&mut scene),
-        Outcome::Done {
-            version: (1 << 40) + 1
-        }
-    );
+    let skipped = put(&mut scene).into_result().unwrap() - (1 << 40);
+    assert!((1..=TERM_GAP + CHOICES).contains(&skipped));
 }
 
 #[test]

@@ -61,7 +61,7 @@ impl Scene {
         self.script.answer(Confirmed { now, ..confirmed });
     }
 
-    fn forward(&mut self, writes: impl IntoIterator<Item = Write>) {
+    pub fn forward(&mut self, writes: impl IntoIterator<Item = Write>) {
         let (birth, term) = (self.script.stamp.head.height, self.script.stamp.term);
         let hash = |bytes: &[u8]| secret().digest_key().value_hash(bytes);
         let forward = |write: Write| Forwarded {

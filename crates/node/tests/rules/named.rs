@@ -14,10 +14,8 @@ use rand::SeedableRng;
 fn a_node_behind_a_clients_lease_unlocks_no_key() {
     let (mut scene, create) = (Scene::new(), Action::Key(KeyChange::Create(Kind::Aes256)));
     let created = scene.write(Write::new("k", create, Condition::Always));
-    let (version, height) = (
-        created.into_result().unwrap(),
-        scene.script.stamp.head.height,
-    );
+    created.into_result().unwrap();
+    let (version, height) = (scene.script.header.version, scene.script.stamp.head.height);
     let (gate, caller) = (scene.script.node.gate(), caller());
     let unlocks = |seen| {
         let keys = gate.leased(&caller, 1, 1, 0).unwrap().unwrap();
@@ -68,8 +66,7 @@ fn a_version_is_used_only_once_a_majority_has_stored_its_seed() {
             .take_write(change(KeyChange::Rotate))
             .unwrap(),
     }));
-    script.pass(MOMENT);
-    let block = script.last_block().unwrap();
+    let block = crate::leaps::await_decision(script);
     script.carry(&block);
     ask(script);
     assert!(script.has_applied(&block) && permit(script).is_none());

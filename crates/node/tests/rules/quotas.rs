@@ -137,9 +137,15 @@ fn a_put_that_leaves_its_record_encoded_heeds_its_condition_the_quota_and_the_di
     };
     script.change_policy(PolicyChange::App(caller().app, quota));
     let put = |name, len, condition| Write::new(name, Action::put(vec![0; len]), condition);
+    decide(
+        &mut script,
+        caller(),
+        vec![put("first", 1, Condition::Always)],
+    );
+    let start = script.header.version;
     let mut puts = vec![put("a", 100, Condition::Always); 2];
     puts.extend([
-        put("a", 100, Condition::Version(2)),
+        put("a", 100, Condition::Version(start + 2)),
         put("b", 60_000, Condition::Absent),
     ]);
     decide(&mut script, caller(), puts);
@@ -151,10 +157,12 @@ fn a_put_that_leaves_its_record_encoded_heeds_its_condition_the_quota_and_the_di
     drop(entries);
 
     let refused = vec![
-        put("a", 100, Condition::Version(2)),
+        put("a", 100, Condition::Version(start + 2)),
         put("a", 50_000, Condition::Always),
     ];
-    let stale = Outcome::VersionMismatch { current: Some(3) };
+    let stale = Outcome::VersionMismatch {
+        current: Some(start + 3),
+    };
     assert_eq!(
         decide(&mut script, caller(), refused),
         [stale, Outcome::QuotaExceeded]

@@ -11,7 +11,9 @@ use kedge_core::{
 };
 use kedge_node::{Message, Output};
 
-use kedge_testkit::script::{ME, OTHER, SECOND, Script, block, caller, child_of, key, secret};
+use kedge_testkit::script::{
+    ME, OTHER, SECOND, SEQUENCER, Script, block, caller, child_of, key, secret,
+};
 
 const FIRST: Rotation = Rotation {
     number: 1,
@@ -203,4 +205,29 @@ fn a_seed_is_not_reported_before_its_block_is_marked() {
     assert_eq!(reported(&mut script), None);
     script.finish_syncs();
     assert!(reported(&mut script).is_some());
+}
+
+#[test]
+fn a_seed_gives_no_keys_unless_a_sequencer_has_seen_its_block_anchored() {
+    for was_seen in [false, true] {
+        let mut script = Script::serving();
+        change(&mut script, GenerationChange::Order(FIRST));
+        script.begin_term(ME);
+        script.pass(SECOND / 2);
+        if was_seen {
+            script.anchor(&script.last_block().unwrap());
+            script.confirm();
+            script.pass(SECOND / 2);
+        }
+        // As a recovery keeps blocks that another history's failover may have dropped.
+        script.anchor(&script.last_block().unwrap());
+        script.stamp.sequencer = Some(script.process(SEQUENCER));
+        crate::leaps::start_cold(&mut script, |_| {});
+        script.commit_in_term();
+        script.confirm();
+        assert_eq!(
+            derive(&script, 1),
+            was_seen.then_some(1).ok_or(Code::Invalid)
+        );
+    }
 }

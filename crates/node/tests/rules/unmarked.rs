@@ -66,8 +66,7 @@ fn apply(script: &mut Script, write: Write) {
         id: None,
         write: script.node.gate().take_write(write).unwrap(),
     }));
-    script.pass(MOMENT);
-    let block = script.last_block().unwrap();
+    let block = crate::leaps::await_decision(script);
     script.held_syncs = Some(Vec::new());
     script.anchor(&block);
     script.confirm();
@@ -119,9 +118,10 @@ fn only_reads_that_touch_an_unmarked_block_wait() {
             );
             (by_name, by_list, gate.standing().version())
         };
-        assert_eq!(waiting(), ([true, false, false], true, Some(3)));
+        let version = script.header.version;
+        assert_eq!(waiting(), ([true, false, false], true, Some(version - 1)));
         finish_all_syncs(&mut script);
-        assert_eq!(waiting(), ([false; 3], false, Some(4)));
+        assert_eq!(waiting(), ([false; 3], false, Some(version)));
     }
 }
 

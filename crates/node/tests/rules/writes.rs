@@ -329,7 +329,9 @@ fn the_end_of_an_early_refusal_does_not_take_a_later_receipt_along() {
             script.confirm();
         }
     }
-    let done = Outcome::Done { version: 1 };
+    let done = Outcome::Done {
+        version: script.header.version,
+    };
     assert_eq!(outcomes, [Outcome::IdTooOld, done, done]);
 }
 

@@ -107,7 +107,7 @@ impl State {
         // Before the genesis there is nothing to lose, and a second secret shows by its hash.
         if !self.view.secret.is_anchored() {
             self.descent.group = Some(leap.group);
-            return;
+            return self.leap_before_genesis((leap.epochs, leap.terms));
         }
         if cause == Cause::ColdStart && !self.is_on_probation() {
             self.descent.proven = Some((self.view.clone(), self.stamp(0)));

@@ -144,6 +144,20 @@ fn each_start_from_the_same_disks_has_numbers_of_its_own() {
 }
 
 #[test]
+fn each_start_from_disks_with_only_a_claimed_secret_has_numbers_of_its_own() {
+    let mut world = World::with_replicas(5);
+    world.add_nodes(3);
+    world.script(0..3, |it| it.holds = false);
+    world.until(3000, |it| it.view().secret.hash().is_some());
+    assert_eq!(world.view().policy.generations.leaps.version, 0);
+    let (snapshot, mut versions) = (disks(&world), BTreeSet::from([0]));
+    for _ in 0..3 {
+        restart_from(&mut world, snapshot.clone());
+        assert!(versions.insert(world.view().policy.generations.leaps.version));
+    }
+}
+
+#[test]
 fn an_admin_who_leaves_keeps_no_duty() {
     let mut world = World::with_replicas(3);
     let keys = [world.keys.admins[0].public(), key("job", 0).public()];

@@ -8,6 +8,7 @@ mod mounts;
 mod named;
 mod overlay;
 mod purge;
+mod reservations;
 mod revisions;
 mod rotation;
 mod secrets;
@@ -21,7 +22,7 @@ use kedge_core::{
     clock::Span,
     crypto::SecretKey,
     format::Format,
-    generations::last_client_version,
+    generations::{last_client_version, term_start},
     ids::{AppId, AppName, Hash, Nonce},
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
     log::{Block, DigestKey, Effect, Header, Key, Record, Settings, Space, ValueRef},
@@ -34,6 +35,7 @@ use kedge_core::{
 use kedge_store::{Store, Usage};
 use lifetimes::Lifetimes;
 use overlay::Overlay;
+use reservations::Reservations;
 
 use super::{
     batch::{Batch, Decisions},
@@ -74,6 +76,7 @@ pub(super) struct Draft {
     /// The unapplied values of idempotency records, by version.
     answers: VecDeque<(u64, Bytes)>,
     pub recall: Recall,
+    reservations: Reservations,
     usage: HashMap<AppId, Usage>,
     settings: HashMap<AppId, Settings>,
     lifetimes: Lifetimes,
@@ -90,6 +93,7 @@ pub(super) struct Draft {
 impl Draft {
     pub fn new(
         base: &Header,
+        term: u64,
         view: &View,
         digest_key: DigestKey,
         fresh: SecretKey,
@@ -99,7 +103,14 @@ impl Draft {
         lifetimes.date_ms = receipts.last_date_ms();
         let last = base.version.max(view.first_version());
         // † A history that the disks have lost may have given out the next versions.
-        let leap = last..last.max(view.policy.generations.leaps.version);
+        let mut leap = last..last.max(view.policy.generations.leaps.version);
+        // † An earlier term's last blocks may be dropped here, and kept by a recovery from old disks.
+        if term > 1 && view.format >= Format::V5 {
+            leap.end = term_start(
+                leap.end,
+                chance_of(&fresh.subkey("term", &wire::encode(&term))),
+            );
+        }
         Self {
             digest_key,
             fresh,
@@ -115,6 +126,7 @@ impl Draft {
             room: Vec::new(),
             answers: VecDeque::new(),
             recall: Recall::default(),
+            reservations: Reservations::default(),
             usage: HashMap::new(),
             settings: HashMap::new(),
             lifetimes,
@@ -129,6 +141,12 @@ impl Draft {
     /// Of the last batch.
     pub fn height(&self) -> u64 {
         self.header.height
+    }
+
+    /// How many versions it has given out that this node has not applied.
+    pub fn unapplied_versions(&self, facts: &Facts<'_>) -> u64 {
+        let applied = facts.store.applied().version.max(self.leap.end);
+        self.header.version.saturating_sub(applied)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -163,7 +181,7 @@ impl Draft {
                 None if job.id.birth > self.header.height => Outcome::IdTooOld,
                 None => match self.decide(job, app, facts) {
                     Some(outcome) => outcome,
-                    None => return self.recall.keep(forwarded),
+                    None => return self.keep(forwarded),
                 },
             };
         }
@@ -361,6 +379,10 @@ impl Draft {
             .entry(app)
             .or_insert_with(|| facts.store.usage(app))
     }
+}
+
+fn chance_of(fresh: &SecretKey) -> u64 {
+    u64::from_le_bytes(Hash(*fresh.expose()).truncated())
 }
 
 pub(crate) fn write_key(app: AppId, nonce: Nonce) -> WriteKey {

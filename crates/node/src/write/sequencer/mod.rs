@@ -22,6 +22,7 @@ pub(crate) use draft::{Facts, write_key};
 pub(crate) use inbox::Inbox;
 use kedge_core::{
     derive::MasterSecret,
+    generations::TERM_GAP,
     log::{Block, Head, Header},
     seats::{Seat, Seats},
     session::Stamp,
@@ -98,6 +99,7 @@ impl Sequencer {
             term: stamp.term,
             draft: Draft::new(
                 base,
+                stamp.term,
                 &cx.view,
                 secret.digest_key(),
                 cx.fresh.clone(),
@@ -258,6 +260,10 @@ impl Sequencer {
         if underway >= MAX_FLIGHT_BLOCKS || self.window.is_shut() || self.packing.is_full() {
             return;
         }
+        // The next term leaps over twice as many, and no block has the other half.
+        if self.draft.unapplied_versions(facts) >= TERM_GAP / 2 {
+            return;
+        }
         // Empty blocks show that a majority is there. They go on while earlier ones are on their
         // way, but stop when anchors do.
         let period = match self.floor < cx.view.epoch {
@@ -280,7 +286,7 @@ impl Sequencer {
                 || height <= self.settled()
                 || inbox.bytes() >= self.window.block_bytes()
                 || self.made_at.is_none_or(|at| cx.due(at + spacing)));
-        if !is_beat_due && !is_work_due {
+        if !is_beat_due && !is_work_due && !self.draft.has_reserved_write(facts) {
             return;
         }
         self.draft.note_mounts(facts);
@@ -289,6 +295,9 @@ impl Sequencer {
             self.next_sweep = (cx.now + IDLE_BLOCK_PERIOD / 2, facts.time_ms);
             self.draft.sweep(facts);
             self.draft.mint(cx.view.era, facts, &mut cx.rng);
+        }
+        while self.draft.bytes < self.window.block_bytes() && self.draft.has_reserved_write(facts) {
+            self.draft.take_reserved_write(facts);
         }
         while self.draft.bytes < self.window.block_bytes()
             && let Some(write) = inbox.take(self.term, self.window.barred())

@@ -6,6 +6,7 @@ use kedge_core::{
     branches::{Cause, Extent, Mark, TermEnd, Version, Weighed},
     format::Format,
     foundings::Relation,
+    generations::TERM_GAP,
     ids::NodeId,
     keying::Keying,
     log::{ERA_LEAP, ERA_SHIFT, Head, Header, SECOND_SHIFT, SECONDS_AN_ERA},
@@ -444,10 +445,8 @@ impl Review<'_> {
     ) -> Result<(), Wait> {
         let state = self.cx.state();
         let stored = (state.stored_version).filter(|it| it >> ERA_SHIFT == version >> ERA_SHIFT);
-        // Across a cold start's leap, a difference of versions counts nothing.
-        let leaps = (state.view.branches.0.iter()).filter(|_| state.view.format >= Format::V5);
-        let mut leaps = leaps.map(|it| it.version.least());
-        let stored = stored.filter(|&stored| !leaps.any(|at| (version..stored).contains(&at)));
+        // A difference of versions counts nothing if it may include a leap.
+        let stored = stored.filter(|&it| it < version + TERM_GAP || state.view.format < Format::V5);
         let loss = Loss {
             keeps,
             version,

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use kedge_core::{
-    ids::{AppId, Hash},
+    format::Format,
+    ids::AppId,
     log::{Effect, Key, Record, Revision, ValueRef},
     named::{KeyChange, KeyRefusal, KeyState},
     policy::Quota,
@@ -11,7 +12,7 @@ use kedge_core::{
     write::Outcome,
 };
 
-use super::{Draft, Facts};
+use super::{Draft, Facts, chance_of};
 use crate::message::ClientWrite;
 
 impl Draft {
@@ -53,15 +54,13 @@ impl Draft {
         let mut value = Bytes::new();
         if matches!(change, KeyChange::Create(_) | KeyChange::Rotate) {
             let fresh = |purpose| self.fresh.subkey(purpose, &wire::encode(&(&key, version)));
-            let chance = u64::from_le_bytes(Hash(*fresh("leap").expose()).truncated());
-            let Some(number) = facts
-                .policy
-                .generations
-                .next_version(&record, version, chance)
-            else {
+            let (seed, chance) = (fresh("seed"), chance_of(&fresh("leap")));
+            let Some(number) = self.next_number(&record, chance, facts) else {
                 return Some(Outcome::KeyRefused(KeyRefusal::OutOfNumbers));
             };
-            let seed = fresh("seed");
+            if facts.format >= Format::V5 && !self.reserve(&key, number, facts) {
+                return None;
+            }
             value = Bytes::copy_from_slice(seed.expose());
             let (len, hash) = (value.len() as u32, self.digest_key.value_hash(&value));
             record.revisions.push(Revision {

@@ -1,0 +1,119 @@
+//! Reserving a named key's next number in an anchored block, before a later block gives it a seed.
+//!
+//! A failover drops the blocks that were not anchored, and a recovery from old disks may bring them back.
+//! The next sequencer never sees them, but it finds the reservation and skips the number.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use hashbrown::HashMap;
+use kedge_core::log::{Effect, Key, Record, Revision, ValueRef};
+
+use super::{Draft, Facts};
+use crate::message::Forwarded;
+
+/// Those of this term.
+#[derive(Default)]
+pub(super) struct Reservations {
+    open: HashMap<Key, Open>,
+    /// Each with the version that must be applied first.
+    waiting: VecDeque<(u64, Key, Forwarded)>,
+    /// The one that the write being decided has just made.
+    made: Option<Key>,
+}
+
+/// Its record has the highest number.
+struct Open {
+    lowest: u32,
+    /// The version of its first record.
+    since: u64,
+    waiting: usize,
+}
+
+fn newest_number(record: Option<&Record>) -> u64 {
+    (record.and_then(|it| it.revisions.last())).map_or(0, |it| it.number)
+}
+
+impl Draft {
+    /// For the named key's next seed. `None` if no number is left.
+    pub(super) fn next_number(&self, key: &Record, chance: u64, facts: &Facts<'_>) -> Option<u32> {
+        let reservation = key.key.reservation();
+        let reserved = match self.reservations.open.get(&reservation) {
+            Some(open) if newest_number(Some(key)) < open.lowest.into() => {
+                return Some(open.lowest);
+            }
+            Some(_) => None,
+            // † An earlier term may have given a seed to each number that it reserved.
+            None => self.record(&reservation, facts),
+        };
+        let (last, version) = (reserved.as_ref().unwrap_or(key), self.header.version + 1);
+        facts.policy.generations.next_version(last, version, chance)
+    }
+
+    /// Whether the number may get its seed now. If not, the write must wait for the reservation that this makes.
+    pub(super) fn reserve(&mut self, key: &Key, number: u32, facts: &Facts<'_>) -> bool {
+        let key = key.reservation();
+        // † A reservation that is not anchored could be dropped along with the seed.
+        let anchored = facts.store.record(&key);
+        if self.reservations.open.get(&key).is_some_and(|open| {
+            anchored.is_some_and(|it| {
+                it.version >= open.since && newest_number(Some(&it)) >= number.into()
+            })
+        }) {
+            return true;
+        }
+        let (old, version) = (self.record(&key, facts), self.header.version + 1);
+        self.reservations.open.entry(key.clone()).or_insert(Open {
+            lowest: number,
+            since: version,
+            waiting: 0,
+        });
+        self.reservations.made = Some(key.clone());
+        let (len, hash) = (0, self.digest_key.value_hash(&[]));
+        let mut record = Record {
+            version,
+            ..Record::empty(key)
+        };
+        record.revisions.push(Revision {
+            number: (newest_number(old.as_ref()) + 1).max(number.into()),
+            ..Revision::plain(ValueRef { version, len, hash })
+        });
+        let value = Bytes::new();
+        self.push(old, Effect::Put { record, value }, facts);
+        false
+    }
+
+    /// Keeps a write that was left undecided, if it is known what it waits for.
+    pub(super) fn keep(&mut self, write: Forwarded) {
+        let Reservations {
+            open,
+            waiting,
+            made,
+        } = &mut self.reservations;
+        let Some(key) = made.take() else {
+            return self.recall.keep(write);
+        };
+        open.entry(key.clone()).and_modify(|it| it.waiting += 1);
+        waiting.push_back((self.header.version, key, write));
+    }
+
+    pub fn has_reserved_write(&self, facts: &Facts<'_>) -> bool {
+        (self.reservations.waiting.front()).is_some_and(|it| it.0 <= facts.store.applied().version)
+    }
+
+    /// Decides the write that has waited longest. A reservation ends with the last write that waited for it.
+    pub fn take_reserved_write(&mut self, facts: &Facts<'_>) {
+        let Some((_, key, write)) = self.reservations.waiting.pop_front() else {
+            return;
+        };
+        self.take(write, facts);
+        match self.reservations.open.get_mut(&key) {
+            Some(open) if open.waiting > 1 => open.waiting -= 1,
+            _ => {
+                self.reservations.open.remove(&key);
+                let old = self.record(&key, facts);
+                self.delete(key, old, facts);
+            }
+        }
+    }
+}
