@@ -27,6 +27,14 @@ impl Format {
     /// This release reads every format up to this one.
     pub const NEWEST: Self = Self::V5;
 
+    /// The encoding of every value that has no later field. A saved view of this format is hashed in one piece,
+    /// and lists its revocations in the fields that [`View`](crate::view::View) converts at a raise.
+    pub const BASE: Self = Self::V1;
+    /// The seal of a saved view of this format hashes all of its apps as one part.
+    pub const APPS_IN_ONE_PART: Self = Self::V2;
+    /// See [`Self::has_custody`].
+    pub const FIRST_WITH_CUSTODY: Self = Self::V3;
+
     /// Those that this release reads, oldest first.
     pub fn all() -> impl Iterator<Item = Self> {
         (Self::V1.0..=Self::NEWEST.0).map(Self)
@@ -39,7 +47,7 @@ impl Format {
     /// Whether each server proves its platform itself, and no admin has the registry's root.
     /// A trust root never changes, so a cluster that began before this keeps its first CA and attestations.
     pub fn has_custody(self) -> bool {
-        self >= Self::V3
+        self >= Self::FIRST_WITH_CUSTODY
     }
 
     /// Whether client certificates name the master secret.

@@ -179,7 +179,7 @@ impl DigestKey {
     /// The same as [`Self::record`] gives once it is decoded.
     pub fn puts_record(&self, record: PutsRecord<'_>, room: &mut Vec<u8>) -> Digest {
         room.clear();
-        room.push(Format::V1.0);
+        room.push(Format::BASE.0);
         record.write(room);
         Digest(keyed(&self.records, room))
     }

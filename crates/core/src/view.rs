@@ -247,7 +247,7 @@ impl View {
         ViewSeal {
             epoch: self.epoch,
             hash: match self.format {
-                Format::V1 => Hash::of("kedge view", self),
+                Format::BASE => Hash::of("kedge view", self),
                 format => policy::digest(format, "kedge view", self),
             },
         }
@@ -258,7 +258,7 @@ impl View {
         self.raise(other.format);
         self.key_generation = self.key_generation.max(other.key_generation);
         let policy = Arc::make_mut(&mut self.policy);
-        if self.format == Format::V1 {
+        if self.format == Format::BASE {
             return policy.keep_revocations_of_format_1(&other.policy);
         }
         let mut other = other.clone();
@@ -292,7 +292,7 @@ impl View {
     }
 
     fn raise(&mut self, format: Format) {
-        if self.format == Format::V1 && format > Format::V1 {
+        if self.format == Format::BASE && format > Format::BASE {
             Arc::make_mut(&mut self.policy).raise_to_format_2();
         }
         if self.format < Format::V5 && format >= Format::V5 {

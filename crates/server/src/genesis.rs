@@ -121,7 +121,11 @@ impl Memory {
     /// The highest seen.
     pub fn format(&self) -> Format {
         let noted = self.memo.map_or(self.first, |it| it.format);
-        noted.max(self.registry.as_ref().map_or(self.first, |_| Format::V3))
+        noted.max(
+            self.registry
+                .as_ref()
+                .map_or(self.first, |_| Format::FIRST_WITH_CUSTODY),
+        )
     }
 
     pub fn genesis(&self) -> Genesis {
@@ -139,14 +143,6 @@ impl Memory {
             has_lineup && self.note_registry(view.epoch, Lineup::of(policy), &policy.custody.roots);
         if self.note_secret(view) | is_news {
             self.save();
-        }
-    }
-
-    /// For a replica. Release 0.4.0 kept this under another name while the admins still had the registry's root.
-    pub(crate) fn registry_or_early(&self) -> Result<Option<RegistryMemo>> {
-        match self.registry.as_deref() {
-            Some(memo) => Ok(Some(memo.clone())),
-            None => read_if_there(&self.folder.join(format!("early-{}", self.registry_name))),
         }
     }
 

@@ -169,10 +169,10 @@ impl Index<&AppName> for Apps {
 
 impl Serialize for Apps {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let whole = || digest(Format::V2, "kedge part", &AsMap(self));
+        let whole = || digest(Format::APPS_IN_ONE_PART, "kedge part", &AsMap(self));
         match digesting_for() {
             None => AsMap(self).serialize(serializer),
-            Some(Format::V2) => self.whole.0.get_or_init(whole).serialize(serializer),
+            Some(Format::APPS_IN_ONE_PART) => self.whole.0.get_or_init(whole).serialize(serializer),
             Some(_) => self.leaves.serialize(serializer),
         }
     }
