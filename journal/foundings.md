@@ -55,6 +55,15 @@ The simulator, extended by another model from the promises alone, then found the
 | A recovery that went back to a stranger's history waited for ever for its disk, since strangers got no slot | They get one during a recovery |
 | A recovery had kept one history's view and another's writes. The next took those writes for given up, since no branch of the view had them, and showed a needless loss | A block also counts as held if a recovery's chain led through it |
 | Former admins revoked and restored a node on old disks. The registry's note that it had been a member outlived the adoption, so their papers let it in. 0.4.0 has the same code | An adoption that changes the admins drops those notes |
+| An heir's revocation was dropped by her predecessors' recovery | Each keeps its signer's line, and counts if the kept view obeys that |
+
+A model tester's random disasters on real processes found three.
+
+| Find | Fix |
+|---|---|
+| A plain recovery set that number 1 back to 0 | It never falls |
+| Replicas with a given-up history refused even `status` to the admin in office, and named no way out | The refusal names the steps for rival admins |
+| A founding was rolled back unnoticed, and two admins were then named. One admin's logbook still put her old line first, and it refused her colleague's drafts for knowing too little | Once a recovery says that the admins are newer, her next draft takes the longer line |
 
 **Not built.** The first design had a recovery count the state that a node sets aside before a copy. That node has acknowledged later blocks, so the state must not vouch, and going back to it would need a new message and a crash-safe swap of the store's files.
 It matters only when every other disk is lost during a copy. The recovery says so, and an admin puts the folder back.

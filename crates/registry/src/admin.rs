@@ -45,6 +45,9 @@ pub const FOR_NOW: &str = "for now, ";
 /// A replica says so by its own state, which may be behind.
 pub const NO_ADMIN: &str =
     "this key is not one of the cluster's admins, nor a delegate for this: use another profile";
+/// Begins what a recovery waits for when the wrong admins have signed it.
+pub(crate) const NEWER_ADMINS: &str =
+    "the key nodes know of newer admins, or other admins, than those who signed";
 pub(crate) const OVERTAKEN: &str =
     "a later `kedge recover` has taken this one's place: run it again if it is still wanted";
 pub const CHANGED_SINCE: &str = "what this proposal would change has changed since it was made: \

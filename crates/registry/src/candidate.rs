@@ -37,7 +37,7 @@ pub(crate) struct Candidate {
 }
 
 /// The admin sets, after the trust root's, through which an endorsement was verified.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Lineage(Vec<AdminSet>);
 
 impl Lineage {

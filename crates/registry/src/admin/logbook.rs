@@ -9,7 +9,7 @@ use kedge_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Action, Highest, Order, Recover, Status};
+use super::{Action, Highest, NEWER_ADMINS, Order, Recover, Status};
 
 /// The first, and one more at each restart while it waits.
 const GROUPS_OF_A_RECOVERY: u64 = 16;
@@ -146,7 +146,16 @@ impl Logbook {
             .max(recover.group_by_clock().unwrap_or(0));
         self.highest.group = group.saturating_add(GROUPS_OF_A_RECOVERY);
         let order = Order::new(Action::Recover(recover), status, nonce);
-        Endorsed::unsigned(order, self.line_for(trust, key, Some(&status.view)))
+        let mut line = self.line_for(trust, key, Some(&status.view));
+        // The founding that put this line first may itself have been rolled back.
+        if (status.recovery.as_ref()).is_some_and(|it| it.starts_with(NEWER_ADMINS)) {
+            let mut longer = self.lines_of(trust, key).filter(|it| it.len() > line.len());
+            line = longer
+                .find(|it| extends(it, &line))
+                .unwrap_or(&line)
+                .to_vec();
+        }
+        Endorsed::unsigned(order, line)
     }
 }
 

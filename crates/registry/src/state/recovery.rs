@@ -313,7 +313,8 @@ impl State {
         }
         if view.format >= Format::V5 {
             // † That ends every `admin set` that the founding went on without.
-            Arc::make_mut(&mut view.policy).custody.edit().founding = view.founding();
+            let founding = view.founding().max(view.policy.custody.founding);
+            Arc::make_mut(&mut view.policy).custody.edit().founding = founding;
             // The epochs of the recovery itself belong to no branch.
             if view.policy_epoch > after.epoch {
                 view.policy_epoch = view.epoch;

@@ -11,6 +11,7 @@ use kedge_core::{
 use serde::{Deserialize, Serialize};
 
 use super::{State, orders::enough};
+use crate::candidate::Lineage;
 
 /// What one order revoked or restored, while the registry could not know that its admins were the present ones.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -23,6 +24,9 @@ pub(super) struct Word {
     signers: Vec<PublicKey>,
     needs_one_admin: bool,
     changes: Vec<PolicyChange>,
+    /// If an heir of the registry's admins signed it.
+    #[serde(with = "kedge_core::format::since_5")]
+    heirs: Option<Lineage>,
 }
 
 /// † Adds the revocations of a view that may be from another history. Whoever ruled there may be no admin
@@ -47,6 +51,7 @@ impl State {
         known: usize,
         signers: &[PublicKey],
         needs_one_admin: bool,
+        heirs: Option<Lineage>,
     ) {
         if self.said_meanwhile.len() > known {
             self.descent.words.push(Word {
@@ -56,6 +61,7 @@ impl State {
                 signers: signers.into(),
                 needs_one_admin,
                 changes: self.said_meanwhile.split_off(known),
+                heirs,
             });
         }
     }
@@ -99,6 +105,7 @@ impl State {
                 policy.admins.threshold
             };
             enough(&word.signers, needed, policy, "").is_ok()
+                || word.heirs.as_ref().is_some_and(|it| it.is_current(policy))
                 || (word.needs_one_admin && word.signers.iter().any(|it| predecessors.contains(it)))
         });
         // † Old disks bring back old words, and the admins may have said otherwise since.

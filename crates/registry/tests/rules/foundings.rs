@@ -357,6 +357,64 @@ fn nobody_is_asked_to_lose_everything_beside_a_node_with_given_up_data() {
 }
 
 #[test]
+fn a_plain_recovery_does_not_lower_the_founding_that_admin_sets_name() {
+    let mut world = World::at_format(5, Format::V4).with_members(3);
+    world.must(Action::RaiseFormat(Format::V5));
+    let founding = world.view().policy.custody.founding;
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+    assert_eq!(world.view().policy.custody.founding, founding);
+}
+
+#[test]
+fn an_heirs_revocation_outlasts_her_predecessors_recovery() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let (old, former) = (snapshot(&world), world.keys.admins.clone());
+    replace_admins(&mut world);
+    go_back(&mut world, &old, 0..0);
+    world.must(Action::Revoke(instance("thief")));
+    (world.keys.admins, world.keys.successions) = (former, Vec::new());
+    let order = world.recovery(|_| {});
+    world.submit(&order, 3);
+    let mut old = old;
+    old.registry = disks(&world);
+    go_back(&mut world, &old, 0..3);
+    await_done(&mut world, &order);
+    assert!(!admits(&world, "thief"));
+}
+
+#[test]
+fn an_admin_whose_likeliest_line_was_too_old_signs_for_the_longest_next() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let (old, mut logbook) = (disks(&world), Logbook::default());
+    logbook.note_line(&[], u64::MAX);
+    let (key, first) = (world.keys.admins[0].public(), world.keys.admins.clone());
+    let heirs = vec![key, kedge_testkit::keys::key("heir", 0).public()];
+    let admins = world.view().next_admins(heirs, 2);
+    let signatures = world.keys.sign(admins.clone(), &first).signatures;
+    let line = [kedge_core::trust::Succession { admins, signatures }];
+    world.must(Action::ReplaceAdmins(line[0].clone()));
+    write_up_to(&mut world, 20);
+    logbook.note(&world.status());
+    restart_from(&mut world, old);
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "newer admins");
+
+    let (status, trust) = (world.ask_status(), &world.keys.trust);
+    let next = logbook.recovery(
+        Recover::default(),
+        &status,
+        trust,
+        &key,
+        0,
+        status.challenge,
+    );
+    assert_eq!(next.successions, line);
+}
+
+#[test]
 fn a_founding_at_format_4_stores_nothing_that_the_last_release_cannot_read() {
     let mut world = World::at_format(5, Format::V4).with_members(3);
     write_up_to(&mut world, 10);

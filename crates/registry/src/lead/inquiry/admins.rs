@@ -9,6 +9,7 @@ use kedge_core::{
 };
 
 use super::{Review, histories::Choice, witnesses::Witness};
+use crate::admin::NEWER_ADMINS;
 
 impl Review<'_> {
     /// † The signers' `admin set` may be on no disk, and a founding would end it.
@@ -59,11 +60,8 @@ impl Review<'_> {
                 "the registry has other admins than {ours}: {RIVAL_ADMINS}"
             ));
         }
-        (self.recovery.order.check_signers(&policy)).map_err(|why| {
-            format!(
-                "the key nodes know of newer admins, or other admins, than those who signed: {why}"
-            )
-        })
+        (self.recovery.order.check_signers(&policy))
+            .map_err(|why| format!("{NEWER_ADMINS}: {why}, by running `kedge recover` again"))
     }
 
     fn a_node_of(&self, view: &View) -> String {

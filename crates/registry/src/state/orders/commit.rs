@@ -44,7 +44,7 @@ impl State {
             self.next_epoch();
         }
         self.date_dismissals();
-        self.sign_words(said, &signers, terms.needs_one_admin);
+        self.sign_words(said, &signers, terms.needs_one_admin, signed.heirs.clone());
         self.settle_shares(&before, &signers);
         self.close_batch();
         if terms.cuts_clients {

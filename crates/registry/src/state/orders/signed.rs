@@ -26,7 +26,7 @@ pub(crate) struct SignedOrder {
     pub order: Order,
     pub(in crate::state) signers: Vec<PublicKey>,
     /// For a recovery or a revocation that some admin set endorses: the registry may have forgotten that set.
-    heirs: Option<Lineage>,
+    pub(super) heirs: Option<Lineage>,
     /// For a succession or an escrow: who signed the new set.
     pub(in crate::state) appointers: Vec<PublicKey>,
     /// For a raise of the format: the releases that are known to read it.
