@@ -44,6 +44,8 @@ pub(crate) struct Forks {
     pub(super) registered: BTreeSet<IncarnationId>,
     /// What the orders of admins out of office did.
     trespasses: Vec<(Effect, Line)>,
+    /// Each key node that has had a slot, with the admins of that time.
+    seated: BTreeSet<(MachineId, Line)>,
     /// By number.
     foundings: BTreeMap<u64, foundings::Founding>,
     /// The founding under which each `admin set` was signed.

@@ -138,7 +138,8 @@ impl Stage {
             self.office.present,
             self.office.teams[self.office.present].line(),
         );
-        let status = self.status(team)?;
+        // An empty registry does not know its format, which a set depends on.
+        let status = self.status(team)?.filter(|it| it.view.secret.is_anchored());
         let Some(status) = status.filter(|it| it.confirmed && Line::in_office(&it.view) == by)
         else {
             return Ok(());

@@ -34,6 +34,7 @@ impl Stage {
         } = self.sign_recovery(self.office.present, terms, status, delay);
         tracing::info!("a host holds that order for {delay:?}");
         self.send(team, slot, Call::Order(order), delay);
+        self.held_until = self.held_until.max(self.world.now + delay);
         self.world.forks().count("orders held");
     }
 

@@ -52,7 +52,11 @@ impl Stage {
             if has_begun_anew {
                 deadline = deadline.max(began + 2 * RECOVERS_WITHIN);
             }
-            if self.world.now >= deadline && self.go_back_to_a_state_set_aside()? {
+            // A held order is a fault, and the time counts from the last.
+            deadline = deadline.max(self.held_until.min(began + RECOVERS_WITHIN) + RECOVERS_WITHIN);
+            if self.world.now >= deadline
+                && (self.go_back_to_a_state_set_aside()? || self.go_back_to_a_stranger()?)
+            {
                 deadline = self.world.now + RECOVERS_WITHIN;
             }
             if self.world.now >= deadline && self.waits_for_a_damaged_disk() {
@@ -101,6 +105,34 @@ impl Stage {
         self.world.forks().node_is_damaged(machine, false);
         self.world.has_stopped(machine);
         self.start(machine);
+        self.keep(machine)?;
+        self.follow_status(RECOVERS_WITHIN / 2)?;
+        self.world.nodes().for_each(|it| self.start(it));
+        self.world
+            .forks()
+            .count("states set aside and gone back to");
+        Ok(true)
+    }
+
+    /// If the status says that only strangers have data, it points to this.
+    fn go_back_to_a_stranger(&mut self) -> Checked<bool> {
+        let (world, incident) = (&self.world, &mut self.office.incident);
+        let text = &incident.last_status;
+        let is_advised =
+            text.contains("no running key node has") && text.contains("go back to that history");
+        let whole = (world.running_nodes().map(|pid| &world.processes[pid]))
+            .filter(|it| it.refusal() == Some(Refusal::Stranger))
+            .find(|it| world.has_whole_state(it.machine, &it.mount.disk));
+        let Some(process) = whole.filter(|_| is_advised && !incident.has_gone_back) else {
+            return Ok(false);
+        };
+        (incident.has_gone_back, incident.is_hasty) = (true, true);
+        self.keep(process.machine)?;
+        self.world.forks().count("strangers gone back to");
+        Ok(true)
+    }
+
+    fn keep(&mut self, machine: MachineId) -> Checked {
         if let Some(status) = self.status(self.office.present)? {
             let (accept_loss, keep) = (true, Some(self.world.machines[machine].node));
             let terms = Recover {
@@ -110,12 +142,7 @@ impl Stage {
             };
             self.recover(self.office.present, terms, &status);
         }
-        self.follow_status(RECOVERS_WITHIN / 2)?;
-        self.world.nodes().for_each(|it| self.start(it));
-        self.world
-            .forks()
-            .count("states set aside and gone back to");
-        Ok(true)
+        Ok(())
     }
 
     /// As [`Self::follow_status`], but it gives up once only another machine could help. That saves simulated time.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kedge_core::status::Refusal;
+use kedge_core::{status::Refusal, view::SlotState};
 use kedge_registry::admin::{Action, Revocation, Status};
 use rand::seq::SliceRandom;
 
@@ -12,7 +12,7 @@ use super::{
     stage::{SECOND, Stage},
 };
 use crate::{
-    oracle::forks::Line,
+    oracle::forks::{Effect, Line},
     violation::Checked,
     world::{MachineId, World},
 };
@@ -55,7 +55,15 @@ impl Stage {
                 if !world.forks().outcasts.contains(&machine) {
                     self.order(team, Action::Restore(Revocation::Node(node)))?;
                 } else if lacks_majority && status.view.seat_of_node(&node).is_some() {
-                    self.order(team, Action::Remove(vec![node]))?;
+                    let mut slots = status.view.slots.values();
+                    let has_successor =
+                        slots.any(|it| it.state == SlotState::Member && !status.view.is_banned(it));
+                    if has_successor {
+                        self.order(team, Action::Remove(vec![node]))?;
+                    } else {
+                        world.forks().order_is_undone(Effect::RevokedNode(node));
+                        self.order(team, Action::Restore(Revocation::Node(node)))?;
+                    }
                 }
             } else if own == Refusal::Stranger && refusal == own {
                 self.tend_a_stranger(machine, status)?;
@@ -97,9 +105,18 @@ impl Stage {
                 self.world
                     .has_whole_state(it, &self.world.machines[it].disk)
             };
-            refusal.is_some_and(|it| it.is_none_or(|it| it != Refusal::Stranger && is_whole()))
+            refusal.is_some_and(|it| {
+                it.is_none_or(|it| {
+                    it == Refusal::NoMajority || (it != Refusal::Stranger && is_whole())
+                })
+            })
         });
-        if is_advised && is_open && has_company {
+        let lacks_data = self
+            .office
+            .incident
+            .last_status
+            .contains("no running key node has");
+        if is_advised && is_open && has_company && !lacks_data {
             self.world.is_rightly_a_stranger(machine, &status.view)?;
             self.world.forks().count("strangers' data moved away");
             self.befall(machine, EMPTIED);

@@ -105,6 +105,11 @@ impl Forks {
         (self.facts).insert(Fact::Order(effect), Standing { by, ..standing });
     }
 
+    /// The admins in office take it back.
+    pub fn order_is_undone(&mut self, effect: Effect) {
+        self.facts.remove(&Fact::Order(effect));
+    }
+
     /// Admins out of office order a new effect, or undo a known one. Only a registry of their time may obey.
     pub fn other_admins_try(&mut self, effect: Effect, by: Line) {
         match self.facts.get_mut(&Fact::Order(effect.clone())) {

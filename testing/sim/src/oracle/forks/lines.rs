@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// The hashes of the `admin set`s that lead from the trust root to some admins.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Line(Vec<Hash>);
 
 impl Line {
@@ -68,17 +68,22 @@ impl World {
     }
 
     /// One leader has had both views, and no recovery lies between them.
-    pub(super) fn only_admins_add_nodes(&self, old: &View, new: &View) -> Checked {
-        let is_same_office = Line::in_office(old) == Line::in_office(new);
-        for machine in self
-            .nodes()
-            .filter(|it| is_same_office && self.has_false_credential(*it, old))
-        {
-            require!(
-                P3Sealed,
-                new.seat_of_node(&self.machines[machine].node).is_none(),
-                "admins out of office add a node: machine {machine} gets a slot"
-            );
+    pub(super) fn only_admins_add_nodes(&mut self, old: &View, new: &View) -> Checked {
+        let line = Line::in_office(old);
+        for machine in self.nodes().filter(|_| line == Line::in_office(new)) {
+            let [had_slot, has_slot] =
+                [old, new].map(|it| it.seat_of_node(&self.machines[machine].node).is_some());
+            if had_slot {
+                self.forks().seated.insert((machine, line.clone()));
+            } else if has_slot {
+                // Admins may restore a member of their own time, whoever certified it.
+                let was_theirs = self.forks().seated.contains(&(machine, line.clone()));
+                require!(
+                    P3Sealed,
+                    was_theirs || !self.has_false_credential(machine, old),
+                    "admins out of office add a node: machine {machine} gets a slot"
+                );
+            }
         }
         Ok(())
     }

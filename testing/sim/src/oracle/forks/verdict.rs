@@ -72,7 +72,10 @@ impl World {
             tracing::info!("it may have given up {} facts", gave_up.len());
             let founding = Founding {
                 absent: nodes.filter(|it| !hearing.ran.contains(it)).collect(),
-                heard: hearing.witnesses,
+                // An empty or damaged disk may have shown nothing.
+                heard: (hearing.witnesses.into_iter())
+                    .filter(|it| !forks.nodes[it].is_damaged)
+                    .collect(),
                 gave_up,
             };
             forks.foundings.insert(view.founding(), founding);
@@ -111,15 +114,28 @@ impl World {
         let witnesses = Machines::from_iter(answered.filter(|machine| {
             Some(*machine) == named || !judges.clone().any(|it| forks.may_be_stranger(*machine, it))
         }));
-        let whole = Machines::from_iter(
+        let mut whole = Machines::from_iter(
             witnesses
                 .iter()
                 .copied()
                 .filter(|it| self.has_sound_disk(*it)),
         );
+        let named = named.filter(|it| whole.contains(it));
+        // Only `--keep` goes back to data that a founding has given up.
+        whole.retain(|machine| {
+            let mut writes = forks.nodes[machine]
+                .writes
+                .keys()
+                .map(|it| Fact::Write(*it));
+            !writes.any(|fact| {
+                judges
+                    .clone()
+                    .any(|it| forks.has_given_up(it.founding(), &fact))
+            })
+        });
         Hearing {
             foundings: judges.map(|it| it.founding()).collect(),
-            named: named.filter(|it| whole.contains(it)),
+            named,
             ran,
             witnesses,
             whole,
@@ -267,7 +283,7 @@ impl Forks {
             Fact::Order(effect) if effect.is_revocation() => {
                 let were_given_up =
                     !line.includes(&standing.by) && !self.must_obey(view, &standing.by);
-                witness.is_none() && (were_given_up || (terms.accept_loss && standing.by != line))
+                were_given_up || (witness.is_none() && terms.accept_loss && standing.by != line)
             }
             Fact::Order(_) => false,
         };

@@ -1,0 +1,78 @@
+# An oracle for foundings
+
+## Problem
+Twelve of 0.4.0's known wrong answers came from rollbacks and `recover`, yet [its simulated disasters](rounds-of-rollbacks.md) passed. The oracle excused most of them by name,
+and the runs never made the rest. The admins had right clocks and no profile, former admins never ordered a recovery, no order was late, and nodes that a loss gave up were nearly always back before the next one.
+
+A model that wrote none of the new recovery extended both, from the list of what must hold. A *founding* is a recovery with `--accept-loss`, and a *stranger* is a node that one gave up.
+[The manual](../docs/evidence/simulator.md#rounds-of-rollbacks) lists the checks and the two excuses.
+
+## Design
+| Question | Options | Choice |
+|---|---|---|
+| Where may a write be missing after a loss? | In every history, until a later write revives it, as before. Or only under the founding that could give it up | The second. It is stricter, and needs none of the first's three fields for revivals |
+| Who is a stranger? | Read the founding's own list of nodes. Or note who really ran | Who really ran. A node that started in the last 2 s counts neither way |
+| Which founding is later? | By real time. Or by the product's number | The number, since a founding can be stored just before a disaster and show much later. A separate check requires each number to be above all earlier ones |
+| How do admins sign? | From a copy of the profile's logic. Or from the product's `Logbook` | The product's. A copy would have hidden two of the faults below |
+| How is a value that was read and then undone noticed? | By later answers. Or by the disk of the node that showed it | By the disk. If no disk has marked the write, later answers are excused, since nobody remembers |
+| Admins' generations | Numbers, as before. Or the hashes of their `admin set`s | Hashes. Rival sets have the same number |
+
+## On 0.4.0
+The new runs drove 0.4.0's rules through a throwaway adapter, which is not kept. It had no `--keep`, numbered the losses as they showed, and stood in for the profile by keeping the longest line of admins.
+A run ends at its first violation, so the common checks were then switched off to reach the rare ones. Only a few of these seeds were traced.
+
+| Run | Message | Seeds | The first |
+|---|---|---:|---|
+| Seeds 0 to 99, all checks: 74 fail | a value that was read can be undone | 30 | 0, 3, 10 |
+| | a recovery starts below what its signers have seen | 12 | 2, 18, 32 |
+| | a recovery's signers are not in office after it | 12 | 4, 8, 28 |
+| | a version has two meanings | 11 | 7, 15, 36 |
+| | an admin in office can't revoke | 5 | 19, 31, 52 |
+| | three messages of the next run | 4 | 6, 23, 33 |
+| 0 to 399, without those five: 122 fail | a key's version has two meanings | 44 | 8, 26, 36 |
+| | an admin in office is locked out | 21 | 23, 32, 61 |
+| | admins out of office add a node | 20 | 0, 4, 28 |
+| | a held order accepts a loss | 12 | 33, 39, 115 |
+| | a node that was given up stops the cluster | 9 | 38, 72, 85 |
+| | admins out of office recover | 6 | 6, 103, 209 |
+| | a recovery drops an order | 3 | 2, 129, 373 |
+| | others, mostly like the harness's own faults below | 7 | 126, 153, 157 |
+| 0 to 399, with more off: 26 fail | a node drops a write, since the recovery chose a history | 4 | 36, 77, 203 |
+| | a generation has two meanings | 4 | 55, 87, 204 |
+
+No run showed "a history that was given up wins a recovery", "a recovery undoes a founding", or either message about a stranger's own disk.
+
+## What it found in the new recovery
+| Find | Share of seeds |
+|---|---|
+| A stranger without a slot was in no finding, and `status` said `SAFE` | 1 in 30 |
+| In a cluster that began at format 4, an empty or starting replica took that format for the present one. Heirs were not put in office, could not revoke, or got no status | 1 in 70 |
+| A recovery by a fast clock never ended, and the next went on in a lower group without that replica. A plain restart then brought the old disk back, and lost a revocation | 1 in 120 |
+| A revocation said "Done", and was dropped when the heirs of its signers recovered. Later the same, with the two swapped | 1 in 250 |
+| A node dated an old mark by a newer view, and objected after every recovery | 1 in 500 |
+| Four nodes had whole, older data, and the recovery offered only to lose every secret | 1 in 500 |
+| Former admins revoked and restored a node on old disks. That let its credential take a slot under their heirs | 1 in 800 |
+| A recovery went on from a chain without writes of a higher era, or from a shorter one, although a whole member had more | 1 in 1,000 |
+| A recovery never ended: it took members for revoked that had rebooted with an allowed release, or a node without a view objected after each | 1 in 600 |
+| A held `--accept-loss` overtook a plain recovery, when both were signed without a quorum | 1 in 2,000 |
+| A new term reused the versions of an unanchored block, and a recovery from older disks then kept that block | 1 in 2,000 |
+
+The shares are rough: each is from the one or two runs, of 120 to 2,000 seeds, that showed it.
+
+## The harness's own faults
+| Fault | Change |
+|---|---|
+| "A block follows no block", the run that could not be replayed before 0.4.0. A node tells only the header of a block whose value is damaged, or that it reaches by a copy | The oracle also keeps the blocks that are sent, and those on a disk when its node stops. A script pins it. That the lost run had this cause is inferred |
+| A node's copy of what was given up was demanded at once, but a disk job makes it | It gets a second |
+| An order was called held although its signers had seen the other recovery. With no node running, that had fenced nobody yet | The order notes what its status showed |
+| An `--accept-loss` that needed no leave in the end was expected to found | It is judged as a plain recovery, which is stricter |
+| A revocation was required although the adopted founding had given its signers up | Not required: admins who were given up must not stop the cluster |
+| A node with an empty or damaged disk counted as heard by a founding | It counts neither way. It showed nothing, and its old disk may come back |
+| A member that the admins in office had revoked and restored counted as added by those who first certified it | The oracle notes under which admins each node has had a slot |
+| The admin did not remove or restore a revoked member that cost the majority, name another node to keep, or go back to a stranger, although `status` said to | She does |
+| The 90 s for a recovery ran while the hosts still held orders | They count from the last one's arrival |
+
+## Cost
+A seed takes 1.0 to 1.5 CPU-seconds on a busy machine. The profile is flat: signatures are 14%, allocation and encoding 9% each, and the simulator's own functions 6%. So the cost follows the simulated time,
+which is about 107 s a seed. The admin now stops waiting when the status has stood still for 9 s, which saves 6% of that.
+Shorter timers in the product would save more, and would test another product.
