@@ -55,6 +55,8 @@ The simulator, extended by another model from the promises alone, then found the
 | A recovery that went back to a stranger's history waited for ever for its disk, since strangers got no slot | They get one during a recovery |
 | A recovery had kept one history's view and another's writes. The next took those writes for given up, since no branch of the view had them, and showed a needless loss | A block also counts as held if a recovery's chain led through it |
 | Former admins revoked and restored a node on old disks. The registry's note that it had been a member outlived the adoption, so their papers let it in. 0.4.0 has the same code | An adoption that changes the admins drops those notes |
+| Another history's empty block had a higher era, so the chain with the writes was dropped as an old one | Only eras up to the kept view's count |
+| A node without a view objected after every recovery, which dropped the objection because its note was a stranger's | An objection is judged by itself, as when it was made |
 | An heir's revocation was dropped by her predecessors' recovery | Each keeps its signer's line, and counts if the kept view obeys that |
 
 A model tester's random disasters on real processes found three.

@@ -385,6 +385,26 @@ fn an_heirs_revocation_outlasts_her_predecessors_recovery() {
 }
 
 #[test]
+fn an_empty_block_of_another_historys_later_era_does_not_outrank_writes() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let (old, shared) = (snapshot(&world), highest_tip(&world));
+    world.must(create(&["later"]));
+    write_up_to(&mut world, 20);
+    let written = highest_tip(&world);
+    go_back(&mut world, &old, 0..2);
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+    write_up_to(&mut world, 0);
+    for node in &mut world.nodes[..2] {
+        node.applied = Some(shared.head());
+    }
+    bring_back(&mut world, 2);
+    accept_loss(&mut world);
+    assert_eq!(world.stamp().head, written.head());
+}
+
+#[test]
 fn an_admin_whose_likeliest_line_was_too_old_signs_for_the_longest_next() {
     let mut world = with_app(3);
     write_up_to(&mut world, 10);
@@ -412,6 +432,17 @@ fn an_admin_whose_likeliest_line_was_too_old_signs_for_the_longest_next() {
         status.challenge,
     );
     assert_eq!(next.successions, line);
+}
+
+#[test]
+fn an_objection_that_holds_is_weighed_although_its_node_looks_like_a_stranger() {
+    let mut world = founds_again(true);
+    let mut seen = kedge_core::branches::Mark::of_epoch(world.view().era + 1, 0);
+    seen.head.height = 1000;
+    world.send(2, kedge_core::session::ToRegistry::Object(seen));
+    world.until(1000, |it| !it.status().objectors.is_empty());
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "--accept-loss");
 }
 
 #[test]

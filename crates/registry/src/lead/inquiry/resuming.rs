@@ -166,8 +166,7 @@ impl Review<'_> {
         let state = self.cx.state();
         let all = state.descent.objections.iter();
         let has_say = |(node, seen): &(NodeId, Mark)| {
-            let is_stranger = self.panel.strangers.contains_key(node)
-                || self.panel.judge.relate(node, seen) == Relation::GivenUp;
+            let is_stranger = self.panel.judge.relate(node, seen) == Relation::GivenUp;
             !is_revoked(&state.view, node)
                 && (!is_stranger || self.panel.witnesses.contains_key(node))
         };
@@ -283,9 +282,11 @@ impl Review<'_> {
             shown.retain(|it| !is_rivals(it));
         }
         // † A chain from an earlier era may be the longer, and a recovery has given it up.
-        let newest = shown.iter().map(|it| era_of(it.tip)).max();
+        let eras = shown.iter().map(|it| era_of(it.tip));
+        // A later era than the view's is another history's, and has given nothing up.
+        let newest = eras.filter(|&it| it <= choice.view.era).max();
         let is_unweighed = |it: &Chain| choice.view.has_dropped(&mark_on(it.disk, choice.view));
-        shown.retain(|it| Some(era_of(it.tip)) == newest || is_unweighed(it));
+        shown.retain(|it| Some(era_of(it.tip)) >= newest || is_unweighed(it));
         Chains {
             shown,
             members: members.map(|slot| member(&slot.node)).collect(),
@@ -326,7 +327,7 @@ impl Review<'_> {
         if !view.slots.values().any(|it| runs(it)) {
             return Err(
                 "every member is revoked, or its release is: undo that, or start them \
-                        with an allowed release"
+                        with an allowed release that the present admins have signed"
                     .into(),
             );
         }
