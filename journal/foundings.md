@@ -57,6 +57,8 @@ The simulator, extended by another model from the promises alone, then found the
 | Former admins revoked and restored a node on old disks. The registry's note that it had been a member outlived the adoption, so their papers let it in. 0.4.0 has the same code | An adoption that changes the admins drops those notes |
 | Another history's empty block had a higher era, so the chain with the writes was dropped as an old one | Only eras up to the kept view's count |
 | A node without a view objected after every recovery, which dropped the objection because its note was a stranger's | An objection is judged by itself, as when it was made |
+| Two disks from before a founding both lacked later writes, and the one with the higher term won over the one with more of the kept writes | Where none has all, the chain with the most anchored writes is kept |
+| Every view was from before the raise, so the recovery ended at format 4, and heirs stayed out of office | It repeats the raise that their logbook shows |
 | An heir's revocation was dropped by her predecessors' recovery | Each keeps its signer's line, and counts if the kept view obeys that |
 
 A model tester's random disasters on real processes found three.

@@ -243,7 +243,7 @@ impl Proposal {
             );
             ensure!(
                 is_admin,
-                "this profile's key, {}, is not an admin's; `kedge admin list` shows who is",
+                "this profile's key, {}, is not an admin's in the set that this proposal is for; if `kedge admin list` shows it, make the proposal with this profile",
                 key.public()
             );
             part.sign(&key, operator.trust());

@@ -29,7 +29,10 @@ impl Loss {
             ),
         };
         let reached = (self.anchored).map(|it| format!(", and had reached block {it}"));
-        let more = self.versions.map(|it| format!(", with {it} more versions"));
+        // Versions leap, so their difference is no count of writes.
+        let more = self
+            .versions
+            .map(|it| format!(", at version {}", self.version.saturating_add(it)));
         what + &reached.unwrap_or_default() + &more.unwrap_or_default()
     }
 }

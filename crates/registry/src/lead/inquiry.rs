@@ -240,8 +240,9 @@ impl Review<'_> {
         for keying in Vec::from_iter(adopted.into_iter().chain(noted)) {
             keying.add_to(&mut view, self.cx.trust);
         }
-        // A node may have saved its view under an earlier release.
-        view.apply(Change::Format(Format::V4));
+        // A node may have saved its view before a raise, which then only the signers may remember.
+        let known = self.terms().map_or(Format::OLDEST, |it| it.known.format);
+        view.apply(Change::Format(known.clamp(Format::OLDEST, Format::NEWEST)));
         view
     }
 

@@ -446,6 +446,42 @@ fn an_objection_that_holds_is_weighed_although_its_node_looks_like_a_stranger() 
 }
 
 #[test]
+fn of_disks_from_before_a_founding_the_one_with_more_of_its_writes_is_kept() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let (old, shared) = (snapshot(&world), highest_tip(&world));
+    write_up_to(&mut world, 20);
+    let kept = highest_tip(&world);
+    go_back(&mut world, &old, 0..2);
+    write_up_to(&mut world, 10);
+    let empty = world.nodes[0].tip.clone().unwrap();
+    bring_back(&mut world, 2);
+    let first = accept_loss(&mut world);
+    write_up_to(&mut world, first + 5);
+    let before = [(&shared, &empty), (&shared, &empty), (&kept, &kept)];
+    for (node, (applied, tip)) in world.nodes.iter_mut().zip(before) {
+        (node.applied, node.tip) = (Some(applied.head()), Some(tip.clone()));
+    }
+    assert_eq!(accept_named_loss(&mut world).keeps, kept.head());
+}
+
+#[test]
+fn a_recovery_keeps_a_raise_that_only_its_signers_remember() {
+    let mut world = World::at_format(5, Format::V4).with_members(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    world.must(Action::RaiseFormat(Format::V5));
+    replace_admins(&mut world);
+    let known = Highest::of(&world.view());
+    go_back(&mut world, &old, 0..3);
+    let order = world.recovery(|it| it.known = known);
+    await_done(&mut world, &order);
+    write_up_to(&mut world, 5);
+    assert_eq!(world.view().format, Format::V5);
+    assert_eq!(world.view().policy.successions, world.keys.successions);
+}
+
+#[test]
 fn a_founding_at_format_4_stores_nothing_that_the_last_release_cannot_read() {
     let mut world = World::at_format(5, Format::V4).with_members(3);
     write_up_to(&mut world, 10);

@@ -416,6 +416,7 @@ impl Review<'_> {
                     (
                         verdict.loses.is_none(),
                         !verdict.has_rival,
+                        verdict.kept.version,
                         !chain.disk.applied.as_ref().is_some_and(is_dropped),
                         chain.tip == tip,
                     )
