@@ -497,3 +497,23 @@ fn a_founding_at_format_4_stores_nothing_that_the_last_release_cannot_read() {
     assert!(world.status().objectors.is_empty() && world.view().founding() > 0);
     assert_eq!(Format::needed_by(&world.status()), Format::V4);
 }
+
+/// A known issue: see docs/known-issues.md. Former admins could revoke everything on old disks.
+#[test]
+#[should_panic(expected = "the revocation is dropped")]
+fn known_issue_a_dropped_historys_revocation_is_lost_if_none_of_its_admins_stays() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let (old, former) = (snapshot(&world), world.keys.admins.clone());
+    replace_admins(&mut world);
+    write_up_to(&mut world, 20);
+    let heirs = (world.keys.admins.clone(), world.keys.successions.clone());
+    (world.keys.admins, world.keys.successions) = (former, Vec::new());
+    go_back(&mut world, &old, 0..2);
+    write_up_to(&mut world, 10);
+    world.must(Action::Revoke(instance("thief")));
+    (world.keys.admins, world.keys.successions) = heirs;
+    bring_back(&mut world, 2);
+    keep(&mut world, 2);
+    assert!(!admits(&world, "thief"), "the revocation is dropped");
+}
