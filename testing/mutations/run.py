@@ -175,7 +175,10 @@ def cargo(arguments: list[str], scratch: Path) -> str:
         command, cwd=scratch, text=True, capture_output=True, check=False
     )
     if built.returncode != 0:
-        sys.exit(f"{built.stderr}\nthe mutated copy in {scratch} does not build")
+        # The switches cause hundreds of warnings.
+        messages = re.split(r"^(?=error|warning)", built.stderr, flags=re.MULTILINE)
+        errors = "".join(it for it in messages if it.startswith("error"))
+        sys.exit(f"{errors}the mutated copy in {scratch} does not build")
     return built.stdout
 
 
