@@ -9,6 +9,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Changing a format](changing-a-format.md)
 - [Share a thread between a protocol and its links](share-a-thread-between-protocol-and-links.md)
 - [The layout](the-layout.md)
+- [Migrating clusters from before format 4](migrating-old-clusters.md)
+- [The registry serves only formats 4 and 5](one-format-in-the-registry.md)
 
 ## The registry
 - [Take Raft's core from a library, and nothing around it](raft-library.md)
@@ -22,6 +24,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [One genesis, even after a restore](one-genesis.md)
 - [Rebuilding the registry from the key nodes](recover.md)
 - [Names for the registry's histories](name-the-registrys-histories.md)
+- [An order is planned once](an-order-is-planned-once.md)
+- [Foundings: a recovery that guesses nothing](foundings.md)
 
 ## Writes
 - [The relay tree](relay-tree.md)
@@ -40,6 +44,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A write sent again to a revoked sequencer](a-write-sent-again.md)
 - [A write from a lost future](a-write-from-a-lost-future.md)
 - [A connected majority](a-connected-majority.md)
+- [A read waits for the mark of what it read](reads-wait-for-marks.md)
 
 ## Storage and catching up
 - [The storage engine](storage-engine.md)
@@ -50,6 +55,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Full disks](full-disks.md)
 - [When every store is damaged](pooling-damaged-stores.md)
 - [Derives before the data](derives-before-the-data.md)
+- [A stuck disk is emptied by hand](a-stuck-disk-is-emptied-by-hand.md)
+- [One folder for each process, and a note outside it](one-folder-and-a-note.md)
 
 ## Clients and overload
 - [Hedge and spread from the client](hedge-and-spread-from-the-client.md)
@@ -66,6 +73,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Clients without the library, when a region is cut off](a-cut-or-an-election.md)
 - [Sharing a node between apps](sharing-a-node.md)
 - [Retry-After, and long jobs under a rate](a-wait-that-is-true.md)
+- [A client's clock vetoes, and never decides](a-clients-clock-vetoes.md)
+- [The clients tell their time with each read](clients-tell-their-time.md)
+- [One table of retry scenarios for both clients](one-table-of-retries.md)
 
 ## A request's cost
 - [The client port's threads, rounds and overload](the-client-port.md)
@@ -76,6 +86,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [HTTP/2's late bodies, the agent's wake-ups, and long reads](wake-ups-and-late-bodies.md)
 - [A lease for plain clients](a-lease-for-plain-clients.md)
 - [One caller through each interface](one-caller-through-each-interface.md)
+- [One function answers a request](one-way-for-a-request.md)
 
 ## Identity and rights
 - [Who a client is](who-a-client-is.md)
@@ -95,6 +106,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A history for each secret](a-history-for-each-secret.md)
 - [Writers, ten versions, and a rollback](history-for-everyone.md)
 - [An audit trail that its host can neither read nor cut](audit-trail.md)
+- [A destroyed value's kind is stored in its record](a-stored-kind.md)
+- [A failover reuses no number](numbers-across-failovers.md)
+- [Numbers leap by chance, when they are first used](numbers-leap-by-chance.md)
 
 ## Using and running it
 - [Trying it as a new user](trying-it-as-a-new-user.md)
@@ -104,6 +118,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Ports for a development cluster](ports-for-a-development-cluster.md)
 - [A verdict that follows what clients see](what-clients-see.md)
 - [Switches that stay off, and defaults that stay](switches-that-stay-off.md)
+- [The manual's words](the-manuals-words.md)
 
 ## Testing
 - [Hostile hosts around an unmodified binary](hostile-hosts.md)
@@ -115,6 +130,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Which checks can fail](which-checks-can-fail.md)
 - [An independent check](an-independent-check.md)
 - [Read the code against what it relies on](reading-against-the-sources.md)
+- [A model of foundings, with disk keys and revocations](a-model-of-foundings.md)
+- [An oracle for foundings](an-oracle-for-foundings.md)
+- [Record what a release stores and sends](record-what-a-release-stores.md)
 
 ## Measuring
 - [An honest measure](an-honest-measure.md)
@@ -143,6 +161,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A guard that was given up barred every later replica](bugs/a-given-up-guard-barred-new-replicas.md)
 - [The store's random test failed once in a few thousand cases](bugs/a-glance-past-a-damaged-checkpoint.md)
 - [A node that had only glimpsed old disks brought a given-up admin back](bugs/a-glimpse-of-old-disks-revived-an-admin.md)
+- [A confirm that was held back doubled a revoked client's keys](bugs/a-held-confirm-doubled-the-keys.md)
 - [A mount that hung stopped derives](bugs/a-hung-mount-stopped-derives.md)
 - [A joiner with one unreadable file never asked again](bugs/a-joiner-with-a-bad-file-stays-out.md)
 - [A plain recovery dropped writes that only a joiner had](bugs/a-joiners-writes-were-dropped.md)
@@ -157,6 +176,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A majority in one region refused even derives](bugs/a-majority-in-one-region-stopped.md)
 - [A name's first address hid its second](bugs/a-names-first-address-hid-its-second.md)
 - [A new node that reached no peer stopped writes at each try](bugs/a-needed-joiner-that-reaches-no-peer.md)
+- [A node said that it served while its certificate had expired](bugs/a-node-served-with-an-expired-certificate.md)
 - [A node without news refused good certificates](bugs/a-node-without-news-refused-certificates.md)
 - [A promise that was called off barred a replica's restart for good](bugs/a-promise-that-was-called-off.md)
 - [A refused replacement certificate locked out a quiet client](bugs/a-refused-replacement-locks-a-client-out.md)
@@ -165,6 +185,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A restart forgets which clock was outvoted (open)](bugs/a-restart-forgot-an-outvoted-clock.md)
 - [A restored cluster could not dismiss the old one's certifiers](bugs/a-restored-certifier-stayed.md)
 - [Revoking a node froze servers whose disks hung](bugs/a-revocation-waited-for-a-hung-disk.md)
+- [A revoked client's read timed out, and did not say that it was revoked](bugs/a-revoked-clients-read-timed-out.md)
 - [A script's `time set` took any clock](bugs/a-script-set-a-wrong-time.md)
 - [A second recovery hid the first one's loss from a running client](bugs/a-second-recovery-hid-the-firsts-loss.md)
 - [A service was not told of a change that another renderer made](bugs/a-service-was-not-told-beside-another-renderer.md)
@@ -174,8 +195,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [`registry replace` with the slot's own key said that the old machine was shut out](bugs/a-slots-own-key-replaced-it.md)
 - [An admin's slow clock could make a recovery needed twice](bugs/a-slow-admin-numbered-the-group.md)
 - [A replica's slow clock was never outvoted](bugs/a-slow-clock-was-never-outvoted.md)
-- [A profile with an abandoned line of admins is refused by an older registry (open)](bugs/a-stale-line-shuts-an-admin-out.md)
+- [A profile with an abandoned line of admins is refused by an older registry](bugs/a-stale-line-shuts-an-admin-out.md)
 - [A stalled reader of the log froze a server](bugs/a-stalled-log-reader-froze-a-server.md)
+- [A planned stop took the quorum if another replica's disk had just hung](bugs/a-stop-just-after-a-disk-hung.md)
 - [A stopping leader handed over to nobody](bugs/a-stopping-leader-had-no-heir.md)
 - [A storm of joins that was short of CPU fed itself](bugs/a-storm-of-joins-fed-itself.md)
 - [One admin could prolong a probation, and so stay in office](bugs/a-thief-prolonged-the-probation.md)
@@ -194,10 +216,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [An earlier `recover` took the place of a later one](bugs/an-earlier-recovery-overtook-a-later.md)
 - [One old entry let replicas follow their clocks' step back](bugs/an-old-entry-bore-out-a-step-back.md)
 - [An order for a new mapping brought back withdrawn keys](bugs/an-old-file-undid-a-keepers-keys.md)
+- [A proposal without a basis undid a later order](bugs/an-order-without-a-basis.md)
 - [An outage gave a rendered folder to another prefix](bugs/an-outage-gave-a-folder-away.md)
-- [A rollback that nobody notices gives a generation a second seed (open)](bugs/an-unnoticed-rollback-repeats-seeds.md)
+- [A rollback that nobody notices gives a generation a second seed](bugs/an-unnoticed-rollback-repeats-seeds.md)
 - [Long answers were charged only once they were ready to send](bugs/answers-were-charged-too-late.md)
 - [A backup held the policy of one moment and the records of an earlier one](bugs/backup-of-two-moments.md)
+- [`backup --out -` succeeded, and piped no backup](bugs/backup-to-a-dash.md)
 - [One bad sector hid the rest of an audit file](bugs/bad-sector-hid-an-audit-file.md)
 - [A bundle dropped a root whose key another had](bugs/bundle-drops-a-renamed-root.md)
 - [The agent's cache outlasted a suspension](bugs/cache-outlasted-a-suspension.md)
@@ -220,6 +244,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A registry from before the raise was deaf to an objection](bugs/deaf-from-before-the-raise.md)
 - [Two clusters took each other's tokens](bugs/default-audience.md)
 - [A delegate's folder never learnt later admins or former replicas](bugs/delegate-never-learns.md)
+- [Some denied requests left no record, or one without a name](bugs/denials-without-a-record.md)
 - [A destroyed key stayed in `set-aside/`, and nobody was told](bugs/destroyed-key-stays-aside.md)
 - [A dismissed auditor's keys opened later records](bugs/dismissed-auditor-reads-on.md)
 - [A dismissed certifier's certificates lasted as long as it chose](bugs/dismissed-certifiers-certificates.md)
@@ -238,20 +263,21 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Disks that something else had filled took no delete](bugs/filled-disks-take-no-delete.md)
 - [A revoked node could pose as a key node to library clients](bugs/first-root-signs-leases.md)
 - [A rendered folder lacked its new names for a moment](bugs/folder-lacked-its-new-names.md)
-- [New admins can't revoke on a registry that has forgotten them (open)](bugs/forgotten-admins-could-not-revoke.md)
+- [New admins can't revoke on a registry that has forgotten them](bugs/forgotten-admins-could-not-revoke.md)
 - [One former admin and one node's host read secrets from after custody](bugs/former-admin-opens-a-new-node.md)
 - [A recovery kept the wrong orders](bugs/former-admin-outlasts-recovery.md)
 - [A client with four silent links looked no further](bugs/four-silent-links-ended-the-search.md)
 - [At a frozen node, a revoked client decrypted and signed](bugs/frozen-node-named-keys.md)
 - [A node with a full disk asked for the same blocks without a pause](bugs/full-disk-asks-without-pause.md)
 - [One admin could end all revocation of clients](bugs/full-revocation-table.md)
-- [Admins whose `admin set` was given up can still order a recovery (open)](bugs/given-up-admins-can-recover.md)
+- [Admins whose `admin set` was given up can still order a recovery](bugs/given-up-admins-can-recover.md)
 - [A suspended node applied an old write over a newer one](bugs/held-write-applies-again.md)
 - [A held write applied again if it had no `Date`, or a new one](bugs/held-write-without-a-date.md)
 - [A plain secret that a rollback hid turned into JSON at older nodes](bugs/hidden-plain-turned-json-at-older-nodes.md)
 - [A new kind of frame was taken for the answer](bugs/hints-taken-for-answers.md)
 - [HTTP/1.1 went on after a framing error, and `x#old` erased `x`](bugs/http1-goes-on-after-an-error.md)
 - [A node whose reads hung stayed ready](bugs/hung-reads-stay-ready.md)
+- [An idle agent put a denial into the audit trail](bugs/idle-agent-was-denied.md)
 - [`import --vault` said nothing of a deletion that was still to come](bugs/import-dropped-a-scheduled-deletion.md)
 - [`import` skipped secrets, or took other teams', and exited with 0](bugs/import-misreads.md)
 - [`import` stored an unknown tool's wrapper as a secret](bugs/import-of-unknown-wrappers.md)
@@ -275,6 +301,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A late volume was changed on the strength of another folder](bugs/late-volume-erased-by-name.md)
 - [Late votes held cluster time back, with no doubt shown](bugs/late-votes-held-time-back.md)
 - [After a planned stop and start, nodes were thrown out and looked healthy](bugs/leaver-removed-after-its-restart.md)
+- [Nodes that had left were shown as rejected](bugs/leavers-were-shown-as-rejected.md)
 - [A lifetime that began while time was ahead outlives `time set`](bugs/lifetimes-outlived-a-correction.md)
 - [What the clients and tools still get wrong](bugs/limits-of-the-tools.md)
 - [What is left under the limits of cluster time, and why](bugs/limits-of-time.md)
@@ -373,7 +400,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Revocations in a row took half a second each](bugs/revocations-in-a-row-took-half-a-second-each.md)
 - [A revoked issuer's node came back with another certificate](bugs/revoked-issuers-node-returns.md)
 - [Replicas could not roll off a release that was revoked first](bugs/revoked-release-blocks-the-roll.md)
-- [Two histories with an `admin set` each leave no way on (open)](bugs/rival-admins-left-no-way-on.md)
+- [Two histories with an `admin set` each leave no way on](bugs/rival-admins-left-no-way-on.md)
 - [`rollback` trusted dates that `time set` had made wrong](bugs/rollback-across-a-correction.md)
 - [`rollback` kept a bad deploy's lifetime](bugs/rollback-kept-a-bad-lifetime.md)
 - [A rollback left a revived secret](bugs/rollback-left-a-revived-secret.md)
@@ -407,6 +434,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Replacing the only replica lost every later root](bugs/the-only-replica-was-replaced.md)
 - [The test of slow readers needed a fast machine](bugs/the-slow-readers-test-needed-a-fast-machine.md)
 - [Cluster time stopped for good after `time set`](bugs/time-stopped-after-a-correction.md)
+- [The agent described a token with too few fields](bugs/token-lookup-lacked-fields.md)
 - [After `root replace`, the command said to replace the root](bugs/told-to-replace-the-root-again.md)
 - [A watch was too old although nodes remembered](bugs/too-old-although-a-node-remembers.md)
 - [What a copy could not write stayed, uncounted](bugs/torn-copy-stays.md)
