@@ -61,10 +61,16 @@ impl Fetcher {
         }
     }
 
-    pub fn fetch_blocks(&mut self, ledger: &Ledger, peers: &mut Peers, cx: &mut Context) {
+    pub fn fetch_blocks(
+        &mut self,
+        ledger: &Ledger,
+        is_checked: bool,
+        peers: &mut Peers,
+        cx: &mut Context,
+    ) {
         let (applied, tip) = (ledger.applied(), ledger.tip());
         // An unchecked disk may be ahead of the registry, and a copy would give that up.
-        if !ledger.has_gap() || !ledger.is_checked {
+        if !ledger.has_gap() || !is_checked {
             (self.stuck, self.supplier, self.next_ask) = (None, None, Duration::ZERO);
             return;
         }

@@ -63,6 +63,8 @@ pub(crate) struct CatchUp {
 pub(crate) struct Holdings<'a> {
     pub secret: &'a mut Secret,
     pub ledger: Option<&'a mut Ledger>,
+    /// Whether the registry was found not behind the ledger.
+    pub is_checked: bool,
 }
 
 impl CatchUp {
@@ -120,7 +122,7 @@ impl CatchUp {
         &mut self,
         (from, id): (IncarnationId, u64),
         answer: Answer,
-        Holdings { secret, ledger }: Holdings,
+        Holdings { secret, ledger, .. }: Holdings,
         unseal_key: &UnsealKey,
         cx: &mut Context,
     ) -> bool {
@@ -224,7 +226,11 @@ impl CatchUp {
     /// `stamp` is the registry's newest, and `prompt` who lately stored blocks in time.
     pub fn advance(
         &mut self,
-        Holdings { secret, mut ledger }: Holdings,
+        Holdings {
+            secret,
+            mut ledger,
+            is_checked,
+        }: Holdings,
         (stamp, prompt): (&Stamp, &Seats),
         rounds: &Rounds,
         cx: &mut Context,
@@ -245,7 +251,8 @@ impl CatchUp {
         let takes_blocks = ledger.disk_error().is_none() && ledger.store.has_room();
         self.replay.take_if(|_| ledger.disk_error().is_some());
         if takes_blocks && (self.replay.as_ref()).is_none_or(|it| it.is_stalled(&self.peers, cx)) {
-            self.fetcher.fetch_blocks(ledger, &mut self.peers, cx);
+            self.fetcher
+                .fetch_blocks(ledger, is_checked, &mut self.peers, cx);
         }
         self.pooling.advance(ledger, &mut self.peers, cx);
         let spent = match self.refilled.contains(&(stamp.stored + 1)) {

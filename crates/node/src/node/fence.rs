@@ -27,8 +27,12 @@ impl Node {
                     term_ends: None,
                     has_keys: false,
                 });
-                self.ledger.iter_mut().for_each(Ledger::on_fence);
-                (self.relay, self.empties_at) = (Relay::default(), None);
+                self.disk
+                    .ledger_mut()
+                    .into_iter()
+                    .for_each(Ledger::on_fence);
+                self.disk.take_back();
+                self.relay = Relay::default();
             }
         }
     }
@@ -37,13 +41,13 @@ impl Node {
     pub(super) fn reopen_for_fence(&mut self) {
         // A job's result is for the store that began it.
         if self.role.is_fenced() && self.has_unused_keys() && self.cx.jobs == 0 {
-            (self.ledger, self.opening, self.catch_up) = Default::default();
+            self.close_store();
         }
     }
 
     fn has_unused_keys(&self) -> bool {
         let keys = self.enrolment.disk_keys().len();
-        (self.ledger.as_ref()).is_some_and(|it| it.opened_with < keys)
+        self.disk.ledger().is_some_and(|it| it.opened_with < keys)
     }
 
     pub(super) fn answer_fence(&mut self) {
@@ -61,7 +65,7 @@ impl Node {
         let keying =
             (noted.filter(|it| !saved.is_some_and(|saved| it.is_in(&saved.view)))).cloned();
         let key_generation = self.enrolment.key_generation();
-        let disk = match &self.ledger {
+        let disk = match self.disk.ledger() {
             // † Without all its keys, a full disk seems older than it is, or empty.
             _ if !fence.has_keys || has_unused_keys => None,
             Some(ledger) => {
@@ -97,7 +101,10 @@ impl Node {
         };
         let [view, unproven] = self.knowledge.views_to_show(self.cx.now);
         // A store that can't be opened still shows how far its log went.
-        let log_end = self.log_end.filter(|it| it.head.height > 0);
+        let log_end = self
+            .disk
+            .unconfirmed_log_end()
+            .filter(|it| it.head.height > 0);
         let stamps = log_end.into_iter().chain(self.knowledge.testimony());
         let stamp = stamps.max_by_key(|it| (it.era, it.head.height));
         let report = ToRegistry::Fenced(Box::new(Fenced {

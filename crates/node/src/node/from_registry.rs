@@ -56,8 +56,11 @@ impl Node {
             view: self.knowledge.view_mark(),
             keying: self.enrolment.key_note.get().cloned(),
             guards: self.enrolment.guards().len(),
-            log_end: self.log_end,
-            store: (self.ledger.as_ref()).map(|it| least_stamp_after(it.store.applied())),
+            log_end: self.disk.unconfirmed_log_end(),
+            store: self
+                .disk
+                .ledger()
+                .map(|it| least_stamp_after(it.store.applied())),
         }
     }
 
@@ -157,14 +160,10 @@ impl Node {
             // Registering again tells why.
             return self.enrolment.on_denied(Refusal::Registering);
         }
-        if let Some(ledger) = &mut self.ledger {
-            ledger.is_checked |= round.known.store.is_some();
-            if ledger.is_checked && !self.role.is_fenced() {
-                ledger.keep_to(&self.cx.view);
-            }
+        self.disk.on_confirmed(&round.known);
+        if let Some(ledger) = self.disk.checked_mut().filter(|_| !self.role.is_fenced()) {
+            ledger.keep_to(&self.cx.view);
         }
-        let has_heeded_log = self.log_end.take_if(|it| Some(*it) == round.known.log_end);
-        self.is_disk_heeded |= has_heeded_log.or(round.known.store).is_some();
         self.knowledge.correct_time(&stamp, &round.known.memory);
         (self.knowledge.time).on_confirmed((stamp.time_ms, now), round.started_at, self.cx.now);
         self.on_stamp(&stamp);
@@ -199,7 +198,7 @@ impl Node {
     /// The registry may be the only one that has the head's block.
     pub(super) fn fetch_carried(&mut self) {
         let (stamp, cx) = (&self.knowledge.stamp, &mut self.cx);
-        let applied = self.ledger.as_ref().map(|ledger| ledger.applied().height);
+        let applied = self.disk.ledger().map(|ledger| ledger.applied().height);
         // † Until a majority has a block, its only sound copy may be the registry's, even once this node is past it.
         let needs_refill =
             self.catch_up.is_data_missing(cx.now) && applied.is_some_and(|it| it > stamp.stored);
@@ -222,7 +221,7 @@ impl Node {
 
     fn on_carried(&mut self, carried: &[CarriedBlock]) {
         let secret = self.secret.as_ref().and_then(Secret::anchored);
-        let Some((ledger, secret)) = self.ledger.as_mut().zip(secret) else {
+        let Some((ledger, secret)) = self.disk.ledger_mut().zip(secret) else {
             return;
         };
         let key = secret.carry_key();
@@ -241,7 +240,7 @@ impl Node {
             self.reaching = Default::default();
             self.forwards.abandon(&mut self.cx);
             self.permits.refuse_all(&Refusal::CatchingUp, &mut self.cx);
-            if let Some(ledger) = &mut self.ledger {
+            if let Some(ledger) = self.disk.ledger_mut() {
                 self.catch_up.reset(ledger);
                 ledger.on_era();
             }
@@ -249,7 +248,7 @@ impl Node {
         if self.cx.view.branches.last() != old.branches.last() {
             self.reaching = Reaching::beginning(self.cx.now);
         }
-        if let Some(ledger) = &mut self.ledger {
+        if let Some(ledger) = self.disk.ledger_mut() {
             ledger.enter_era(self.cx.view.era);
         }
         self.permits.on_view(&self.cx.view);
@@ -280,7 +279,7 @@ impl Node {
             self.succession.predecessor = old.sequencer;
             // A recovery may resume from the tip that this node has reported.
             if !self.role.is_fenced()
-                && let Some(ledger) = self.ledger.as_mut().filter(|ledger| ledger.is_checked)
+                && let Some(ledger) = self.disk.checked_mut()
             {
                 ledger.on_term(stamp);
             }
@@ -290,7 +289,7 @@ impl Node {
     /// Whether this node may acknowledge blocks, or make them.
     pub(super) fn may_vote(&self) -> bool {
         !self.role.is_fenced()
-            && self.empties_at.is_none()
+            && !self.disk.is_given_up()
             && !self.knowledge.is_rolled_back()
             && self.enrolment.refusal().is_none()
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kedge_core::{guard::Guard, ids::IncarnationId, keying::Keying};
 
-use super::Node;
+use super::{Node, disk::Disk};
 use crate::{aside::start_empty, knowledge::Known};
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -26,7 +26,7 @@ impl Node {
                     && known.keying.as_ref() == Some(noted)
                     && view.era > noted.given_at.era;
                 if is_given_up {
-                    self.empties_at.get_or_insert(Duration::MAX);
+                    self.disk.give_up();
                 }
                 return false;
             }
@@ -56,46 +56,43 @@ impl Node {
         if self.cx.jobs == 0 && std::mem::take(&mut self.has_stray_guards) {
             self.close_store();
             self.enrolment.drop_stray_guards();
-            self.glanced_with = 0;
         }
     }
 
-    fn close_store(&mut self) {
-        (self.ledger, self.opening, self.catch_up) = Default::default();
+    pub(super) fn close_store(&mut self) {
+        self.disk.close();
+        self.catch_up = Default::default();
         self.role.step_down();
     }
 
     /// A node that runs alone keeps its disk, since the admins may be going back to it.
     pub(super) fn note_company(&mut self, peer: &IncarnationId, era: u32) {
-        if let Some(at @ &mut Duration::MAX) = self.empties_at.as_mut()
-            && era == self.cx.view.era
-            && self.cx.seat_of(peer).is_some()
-        {
-            *at = self.cx.now;
+        if era == self.cx.view.era && self.cx.seat_of(peer).is_some() {
+            self.disk.on_company(self.cx.now);
         }
     }
 
     /// Before it takes another block.
     pub(super) fn give_store_its_key(&mut self) {
-        if let Some((ledger, key)) = self.ledger.as_mut().zip(self.enrolment.present_key()) {
+        if let Some((ledger, key)) = self.disk.ledger_mut().zip(self.enrolment.present_key()) {
             ledger.store.add_key(key.clone());
         }
     }
 
     /// † Its next boot could not read what it has, so it must not vouch for that.
     pub(super) fn give_up_the_disk(&mut self) {
-        let Some(at) = self.empties_at.as_mut() else {
+        let Disk::GivenUp { empty_at, .. } = &mut self.disk else {
             return;
         };
         // A job's result is for the store that began it.
-        if self.cx.jobs > 0 || !self.cx.every(at, RETRY) {
+        if self.cx.jobs > 0 || !self.cx.every(empty_at, RETRY) {
             return;
         }
         self.close_store();
         if let Err(error) = start_empty(&*self.setup.disk, self.cx.view.era) {
             return tracing::warn!("cannot set its data aside, and waits: {error}");
         }
-        (self.empties_at, self.log_end, self.glanced_with) = (None, None, 0);
+        self.disk.take_back();
         let view = self.cx.view.clone();
         (self.enrolment.key_note).set(Keying::of(&view), &mut self.cx);
         self.enrolment.write_as_in(&view, &self.setup);

@@ -154,11 +154,7 @@ impl Node {
     /// † A node that would not acknowledge, or whose disk may yet show the registry to be behind,
     /// makes no majority for another. One whose store is still opening does for keys.
     fn is_company(&self) -> bool {
-        self.may_vote() && (self.is_checked() || self.is_disk_heeded)
-    }
-
-    fn is_checked(&self) -> bool {
-        self.ledger.as_ref().is_some_and(|ledger| ledger.is_checked)
+        self.may_vote() && self.disk.is_log_confirmed()
     }
 
     fn tell_of_links(&mut self, since: Duration) {
@@ -175,7 +171,7 @@ impl Node {
             id: self.cx.now.as_micros() as u64,
             epoch: self.cx.view.epoch,
             answered,
-            is_unchecked: !self.is_checked(),
+            is_unchecked: !self.disk.is_checked(),
         };
         let replica = self.replicas.best(self.cx.now);
         self.cx.tell_registry(replica, ToRegistry::Links(links));
@@ -184,7 +180,7 @@ impl Node {
     fn ping(&mut self, peer: IncarnationId) {
         let fostering = &self.relay.fostering;
         // The peers that it would fetch a short gap from may all be behind cuts.
-        let has_short_gap = self.ledger.as_ref().is_some_and(|it| {
+        let has_short_gap = self.disk.ledger().is_some_and(|it| {
             it.has_gap() && self.knowledge.stamp.head.height < it.tip().height + RECENT_BLOCKS
         });
         let is_lacking =
@@ -192,7 +188,9 @@ impl Node {
         let is_wanted = fostering.foster() == Some(peer) && is_lacking;
         let ping = Message::Ping {
             id: self.cx.now.as_micros() as u64,
-            wants_news: (self.ledger.as_ref())
+            wants_news: self
+                .disk
+                .ledger()
                 .filter(|_| is_wanted)
                 .map(|it| it.tip().height),
         };
@@ -204,7 +202,7 @@ impl Node {
             return;
         }
         let (mut anchors, mut detours) = (0, None);
-        if self.is_checked() {
+        if self.disk.is_checked() {
             anchors =
                 (self.published.company).anchors_since(self.cx.now.saturating_sub(ANCHOR_LAG));
             detours = self.relay.fostering.offer(from, wants_news, &mut self.cx);
@@ -231,7 +229,7 @@ impl Node {
             self.published.company.prove(at.saturating_sub(ANCHOR_LAG));
         }
         if self.role.sequencer().is_none()
-            && self.is_checked()
+            && self.disk.is_checked()
             && self.relay.fostering.on_offer(from, detours, self.cx.now)
         {
             self.ping(from);

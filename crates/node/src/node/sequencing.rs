@@ -95,12 +95,12 @@ impl Node {
             );
         }
         let view = self.cx.view.clone();
-        while let Some((sequencer, ledger)) = self.role.sequencer_mut().zip(self.ledger.as_ref()) {
+        while let Some((sequencer, ledger)) = self.role.sequencer_mut().zip(self.disk.ledger()) {
             let facts = Facts {
                 store: &ledger.store,
                 policy: &view.policy,
                 format: view.format,
-                disk_room: self.disks.room(&ledger.store),
+                disk_room: self.gauges.room(&ledger.store),
                 receipts_since: self.receipts.since(),
                 large_batch_bytes: self.tuning.large_batch_bytes,
                 time_ms: stamp.time_ms,
@@ -119,8 +119,8 @@ impl Node {
     /// The applied height, if this node is fit to be the sequencer.
     pub(super) fn sequencing_height(&self) -> Option<u64> {
         let ledger = self
-            .ledger
-            .as_ref()
+            .disk
+            .ledger()
             .filter(|ledger| ledger.store.is_whole() && ledger.disk_error().is_none())?;
         ledger.height().filter(|_| self.may_vote())
     }
@@ -133,8 +133,8 @@ impl Node {
         }
         // † Only this process can move the head in its term, so this is the head that came with it.
         let Some(ledger) = self
-            .ledger
-            .as_ref()
+            .disk
+            .ledger()
             .filter(|ledger| ledger.applied() == stamp.head)
         else {
             return;

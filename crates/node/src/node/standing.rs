@@ -110,8 +110,8 @@ impl Node {
         }
 
         let store = self
-            .ledger
-            .as_ref()
+            .disk
+            .ledger()
             .filter(|_| refusal.is_none())
             .map(|it| &*it.store);
         let has_new_seeds = published.seeds.follow(store, &self.cx.view);
@@ -138,16 +138,16 @@ impl Node {
 
     pub(super) fn report(&self) -> Report {
         let served = self.cx.gate.served.load_full();
-        let waits = self.ledger.as_ref().map(|it| Waits {
+        let waits = self.disk.ledger().map(|it| Waits {
             sync_ms: it
                 .usual_sync
-                .max(self.disks.syncing_for(self.cx.now))
+                .max(self.gauges.syncing_for(self.cx.now))
                 .as_millis() as u64,
             confirm_ms: self.rounds.usual().as_millis() as u64,
         });
-        let store = self.ledger.as_ref().map(|it| &*it.store);
+        let store = self.disk.ledger().map(|it| &*it.store);
         // The registry takes these two, and a height, for a joiner's word that it stores blocks.
-        let is_idle = self.probation.is_idle();
+        let is_idle = self.join.is_idle();
         let refusal = match &self.published.refusal {
             Some(Refusal::Copying | Refusal::CatchingUp) if is_idle => Some(Refusal::Opening),
             refusal => refusal
@@ -168,15 +168,15 @@ impl Node {
                 .report(&self.cx.view, self.marks.limit(self.knowledge.stamp.stored)),
             height: self.offered_height().filter(|_| !is_idle),
             copied: self
-                .ledger
-                .as_ref()
+                .disk
+                .ledger()
                 .and_then(|ledger| ledger.store.copy_progress()),
             lost: store.and_then(|it| it.lost().map(Box::new)),
             asides: (store.filter(|it| it.is_whole())).map_or(0, |it| it.asides()),
             clock_ms: self.cx.unix_ms,
             stalled_term: self.published.stalled_term,
             audit: self.cx.gate.audit_head.load().as_deref().copied(),
-            disk: self.disks.own,
+            disk: self.gauges.own,
         }
     }
 
@@ -196,7 +196,7 @@ impl Node {
         let secret = self.secret.as_ref().ok_or(Refusal::Registering)?;
         Ok(RightToRead {
             digest_key: secret.digest_key().ok_or(Refusal::AwaitingSecret)?,
-            reader: self.ledger.as_ref().ok_or(Refusal::Opening)?.store.reader(),
+            reader: self.disk.ledger().ok_or(Refusal::Opening)?.store.reader(),
             unmarked: self.cx.gate.unmarked.clone(),
         })
     }
@@ -225,7 +225,7 @@ impl Node {
             self.published.caught_up_from = start;
         }
         // † A large store takes seconds to open. Keys wait only until the registry is found not behind its log.
-        if self.ledger.is_none() && self.is_disk_heeded && for_keys.is_none() {
+        if self.disk.ledger().is_none() && self.disk.is_log_confirmed() && for_keys.is_none() {
             self.published.began_early_from = start;
         }
         let is_early = is_coming && self.published.began_early_from == start;
@@ -271,7 +271,7 @@ impl Node {
 
     /// † A disk is only a cache: this process must apply a head that it confirmed itself.
     fn is_caught_up(&self) -> bool {
-        let height = self.ledger.as_ref().and_then(|ledger| ledger.height());
+        let height = self.disk.ledger().and_then(|ledger| ledger.height());
         height.is_some() && height >= self.knowledge.first_height
     }
 
@@ -279,8 +279,12 @@ impl Node {
         let is_caught_up = self.is_caught_up();
         let failed = |error: &kedge_store::DiskError| Err(Refusal::Disk(error.to_string()));
         let secret = self.secret.as_ref().ok_or(Refusal::Registering)?;
-        let Some(ledger) = &mut self.ledger else {
-            let error = self.opening.error().or(secret.disk_error());
+        let Some(ledger) = self.disk.ledger_mut() else {
+            let error = self
+                .disk
+                .opening()
+                .and_then(|it| it.error())
+                .or(secret.disk_error());
             return error.map_or(Err(Refusal::Opening), failed);
         };
         ledger.disk_error().map_or(Ok(()), failed)?;

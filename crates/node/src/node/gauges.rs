@@ -17,7 +17,7 @@ const PERIOD: Duration = Duration::from_millis(100);
 const HEARD_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(super) struct Disks {
+pub(super) struct Gauges {
     pub own: Option<DiskSpace>,
     /// The count of this node's written bytes at which each disk is out of room, and when that was heard.
     full_at: BTreeMap<Seat, (u64, Duration)>,
@@ -28,7 +28,7 @@ pub(super) struct Disks {
     pub unsynced_since: Option<Duration>,
 }
 
-impl Disks {
+impl Gauges {
     pub fn syncing_for(&self, now: Duration) -> Duration {
         now.saturating_sub(self.unsynced_since.unwrap_or(now))
     }
@@ -42,36 +42,40 @@ impl Disks {
 
 impl Node {
     pub(super) fn on_room(&mut self, seat: Option<Seat>, room: u64) {
-        if let Some((seat, ledger)) = seat.zip(self.ledger.as_ref()) {
+        if let Some((seat, ledger)) = seat.zip(self.disk.ledger()) {
             let full_at = room.saturating_add(ledger.store.written_bytes());
-            self.disks.full_at.insert(seat, (full_at, self.cx.now));
+            self.gauges.full_at.insert(seat, (full_at, self.cx.now));
         }
     }
 
     pub(super) fn measure_disks(&mut self) {
-        let is_unsynced = self.ledger.as_ref().is_some_and(|it| !it.store.is_synced());
-        let since = self.disks.unsynced_since.unwrap_or(self.cx.now);
-        self.disks.unsynced_since = is_unsynced.then_some(since);
+        let is_unsynced = self.disk.ledger().is_some_and(|it| !it.store.is_synced());
+        let since = self.gauges.unsynced_since.unwrap_or(self.cx.now);
+        self.gauges.unsynced_since = is_unsynced.then_some(since);
         // The store's upkeep wakes the node as often.
-        let Some(ledger) = (self.ledger.as_ref()).filter(|_| self.cx.now >= self.disks.next) else {
+        let Some(ledger) = self
+            .disk
+            .ledger()
+            .filter(|_| self.cx.now >= self.gauges.next)
+        else {
             return;
         };
-        (self.disks.own, self.disks.next) = (ledger.store.space(), self.cx.now + PERIOD);
-        let room = self.disks.own.map_or(i64::MAX as u64, |it| it.room);
+        (self.gauges.own, self.gauges.next) = (ledger.store.space(), self.cx.now + PERIOD);
+        let room = self.gauges.own.map_or(i64::MAX as u64, |it| it.room);
         self.cx.gate.counters.disk_room.store(room, Relaxed);
-        let used = self.disks.own.map_or(0, |it| it.used);
+        let used = self.gauges.own.map_or(0, |it| it.used);
         self.cx.gate.counters.disk_used.store(used, Relaxed);
-        if let Some(DiskSpace { room, .. }) = self.disks.own.filter(DiskSpace::may_refuse) {
+        if let Some(DiskSpace { room, .. }) = self.gauges.own.filter(DiskSpace::may_refuse) {
             self.on_room(self.cx.seat, room);
             let sequencer = self.knowledge.stamp.sequencer;
             if let Some(sequencer) = sequencer.filter(|it| *it != self.cx.me) {
                 self.cx.send_to(&sequencer, Message::Room(room));
             }
         }
-        let (disks, now) = (&mut self.disks, self.cx.now);
-        disks.full_at.retain(|_, (_, at)| now < *at + HEARD_FOR);
-        let full_at = |seat: &Seat| disks.full_at.get(seat).map(|(count, _)| *count);
-        disks.limit = if !disks.full_at.is_empty() {
+        let (gauges, now) = (&mut self.gauges, self.cx.now);
+        gauges.full_at.retain(|_, (_, at)| now < *at + HEARD_FOR);
+        let full_at = |seat: &Seat| gauges.full_at.get(seat).map(|(count, _)| *count);
+        gauges.limit = if !gauges.full_at.is_empty() {
             let slots = &self.cx.view.slots;
             let members = slots.iter().filter(|(_, it)| it.state == SlotState::Member);
             let prompt = self.relay.prompt();
