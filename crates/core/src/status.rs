@@ -191,6 +191,20 @@ pub struct Report {
     pub asides: u8,
     #[serde(with = "crate::format::since_4")]
     pub unheard: Unheard,
+    /// Whether it is a joiner that is copying or catching up, and does not acknowledge new blocks in time meanwhile.
+    #[serde(with = "crate::format::since_5")]
+    pub is_idle: bool,
+}
+
+impl Report {
+    /// As a registry at that format understands it.
+    pub fn at(mut self, format: Format) -> Self {
+        // Format 4 has no word for idle, and counts on the acks of every joiner that is past `Opening`.
+        if format < Format::V5 && std::mem::take(&mut self.is_idle) {
+            self.refusal = Some(Refusal::Opening);
+        }
+        self
+    }
 }
 
 /// Who has left a node's pings unanswered for some seconds.

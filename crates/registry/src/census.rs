@@ -208,7 +208,7 @@ impl Seated {
                 | Refusal::RegistryRolledBack
                 | Refusal::Disputed,
             ) => false,
-            Some(Refusal::Copying | Refusal::CatchingUp) if !self.is_member() => true,
+            Some(Refusal::Copying | Refusal::CatchingUp) if !self.is_member() => !report.is_idle,
             Some(Refusal::Stopping) => self.is_member(),
             _ => report.height.is_some(),
         };

@@ -14,7 +14,7 @@ pub(super) enum Disk {
     Opening(Opening, Glance),
     /// The store is open, but it may yet show that the registry was rolled back.
     Unchecked(Ledger, LogEnd),
-    /// A confirm that began after the store opened has found the registry not behind it.
+    /// A confirm that began after the store opened has found the registry not behind it. Only this state acknowledges.
     Checked(Ledger),
     /// A recovery has given up its keys. It is set aside at `empty_at`, unless another recovery wants it first.
     GivenUp {
@@ -147,7 +147,10 @@ impl Disk {
             *log_end = LogEnd::Confirmed;
         }
         *state = match mem::take(state) {
-            Self::Unchecked(ledger, _) if known.store.is_some() => Self::Checked(ledger),
+            Self::Unchecked(mut ledger, _) if known.store.is_some() => {
+                ledger.repeat_ack();
+                Self::Checked(ledger)
+            }
             other => other,
         };
     }

@@ -146,15 +146,11 @@ impl Node {
             confirm_ms: self.rounds.usual().as_millis() as u64,
         });
         let store = self.disk.ledger().map(|it| &*it.store);
-        // The registry takes these two, and a height, for a joiner's word that it stores blocks.
+        let refusal = self.published.refusal.clone();
+        // The registry takes these two, or a height, for a joiner's word that it stores blocks, unless it is idle.
+        let is_behind = matches!(refusal, Some(Refusal::Copying | Refusal::CatchingUp));
         let is_idle = self.join.is_idle();
-        let refusal = match &self.published.refusal {
-            Some(Refusal::Copying | Refusal::CatchingUp) if is_idle => Some(Refusal::Opening),
-            refusal => refusal
-                .clone()
-                .map(|it| it.at(self.knowledge.offered_format)),
-        };
-        Report {
+        let report = Report {
             saved_epoch: self.knowledge.saved_epoch,
             lacks_newest: self.published.seeds.lacks_newest(&self.cx.view),
             unheard: Unheard {
@@ -163,7 +159,8 @@ impl Node {
             },
             served: served.map(|it| Box::new(Served::clone(&it))),
             waits: waits.unwrap_or_default(),
-            refusal,
+            refusal: refusal.map(|it| it.at(self.knowledge.offered_format)),
+            is_idle: is_idle && is_behind,
             seed: (self.published.seeds)
                 .report(&self.cx.view, self.marks.limit(self.knowledge.stamp.stored)),
             height: self.offered_height().filter(|_| !is_idle),
@@ -177,7 +174,8 @@ impl Node {
             stalled_term: self.published.stalled_term,
             audit: self.cx.gate.audit_head.load().as_deref().copied(),
             disk: self.gauges.own,
-        }
+        };
+        report.at(self.cx.view.format)
     }
 
     fn offered_height(&self) -> Option<u64> {

@@ -302,3 +302,18 @@ fn a_fenced_node_keeps_the_tip_that_it_reported_when_it_hears_of_a_later_term() 
     script.pass(SECOND);
     assert_eq!(tip(&mut script), block.head());
 }
+
+#[test]
+fn only_a_checked_disk_acknowledges() {
+    let mut script = Script::serving();
+    script.reboot();
+    // This round began before the store was open.
+    script.answer(script.confirmed(1));
+    let block = child_of(&script.header);
+    script.spread(&block);
+    script.pass(10 * MOMENT);
+    assert!(!script.has_acked(&block));
+    script.confirm();
+    script.pass(10 * MOMENT);
+    assert!(script.has_acked(&block));
+}

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use kedge_core::{
+    format::Format,
     ids::Nonce,
+    log::{Digest, Header},
     session::{ToNode, ToRegistry},
     status::{Refusal, Report},
     view::{Change, Slot, SlotState},
@@ -53,7 +55,8 @@ fn reports(script: &Script) -> impl Iterator<Item = Report> {
 
 fn claims_to_store(report: &Report) -> bool {
     report.height.is_some()
-        || matches!(report.refusal, Some(Refusal::Copying | Refusal::CatchingUp))
+        || (matches!(report.refusal, Some(Refusal::Copying | Refusal::CatchingUp))
+            && !report.is_idle)
 }
 
 fn tries_to_register(script: &mut Script) -> bool {
@@ -79,6 +82,24 @@ fn a_joiner_claims_to_store_blocks_only_while_it_acknowledges_them() {
 
     let is_cut_off = |script: &mut Script| script.anchor(&child_of(&script.header));
     assert!(!claims_to_store(&report_after(&mut script, is_cut_off)));
+}
+
+#[test]
+fn an_idle_joiner_tells_its_true_state_except_to_a_registry_at_format_4() {
+    let mut script = joiner();
+    let unmatched = block(Header {
+        digest: Digest([7; 16]),
+        ..child_of(&script.header).header().clone()
+    });
+    script.held_syncs = Some(Vec::new());
+    script.spread(&unmatched);
+    script.anchor(&unmatched);
+    report_after(&mut script, |_| {});
+    let report = reports(&script).find(|it| it.is_idle).unwrap();
+    assert_eq!(report.refusal, Some(Refusal::Copying));
+
+    let old = report.at(Format::V4);
+    assert!(Format::needed_by(&old) <= Format::V4 && !claims_to_store(&old));
 }
 
 #[test]

@@ -260,6 +260,22 @@ fn a_needed_joiner_counts_once_it_stores_blocks_and_goes_at_once_if_it_stops() {
 }
 
 #[test]
+fn a_joiner_that_copies_does_not_count_while_it_says_that_it_is_idle() {
+    let (mut world, joiner) = needing_a_joiner(Format::NEWEST);
+    world.script([joiner], |it| {
+        (it.copy_ms, it.acks, it.is_idle) = (600_000, false, true)
+    });
+    let state = |it: &World| it.slot(joiner).map(|it| it.state);
+    world.until(2000, |it| state(it) == Some(SlotState::Trial));
+    for _ in 0..100 {
+        world.run(20);
+        assert_ne!(state(&world), Some(SlotState::Joining));
+    }
+    world.script([joiner], |it| (it.acks, it.is_idle) = (true, false));
+    world.until(20_000, |it| state(it) == Some(SlotState::Joining));
+}
+
+#[test]
 fn the_ack_of_a_slot_on_trial_makes_no_majority() {
     let mut view = View::clone(&World::serving(5).view());
     let seats = Vec::from_iter(view.slots.keys().copied());

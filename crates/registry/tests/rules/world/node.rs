@@ -48,6 +48,7 @@ pub struct Script {
     pub claims: bool,
     pub holds: bool,
     pub acks: bool,
+    pub is_idle: bool,
     pub opens: bool,
     /// It confirms every 10 ms, as under load.
     pub is_eager: bool,
@@ -93,6 +94,7 @@ impl Default for Script {
             claims: true,
             holds: true,
             acks: true,
+            is_idle: false,
             opens: true,
             is_eager: false,
             anchors: true,
@@ -289,6 +291,7 @@ impl Node {
                 saved_epoch: 0,
                 lacks_newest: false,
                 asides: 0,
+                is_idle: self.script.is_idle,
                 unheard: Default::default(),
                 clock_ms: unix_ms + self.script.clock_ahead_ms,
                 stalled_term: self.script.stalled_term,
