@@ -22,4 +22,4 @@ Then came the two intended changes, each with a rule test.
 - I had assumed that an unchecked disk did not acknowledge. It did: only applying, fetching and answering pings asked `is_checked`. No failure is known to have come from it. Now only `Checked` acknowledges, and it repeats the ack that it held back, since the next block may wait for this one.
 - A confirm that began before the store was closed could set `is_disk_heeded` for the log that was read afterwards, with other keys. A closed disk is now `Locked`, and its log's end is read and confirmed again.
 
-The code grew by about 170 lines, where the review had expected it to shrink. The accessors cost more than the flags did.
+The code grew by about 260 lines, where the review had expected it to shrink. The accessors cost more than the flags did.

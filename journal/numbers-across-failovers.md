@@ -3,7 +3,7 @@
 ## The problem
 [Leaps](numbers-leap-by-chance.md) covered cold starts and recoveries. A failover still went on from the anchored head, and so reused the numbers of the blocks that it dropped.
 Those blocks are on disks. Roll the disks back to that moment, and a recovery keeps them: their versions, keys' versions and generation then mean something else than clients were told.
-This was found by reading the design, not by a failing run.
+It was known from the design. The simulator's rollbacks then met it too, in about one seed of 2,000.
 
 ## Options
 | Option | Cost | Verdict |
