@@ -68,7 +68,7 @@ The shares are rough: each is from the one or two runs, of 120 to 2,000 seeds, t
 | An `--accept-loss` that needed no leave in the end was expected to found | It is judged as a plain recovery, which is stricter |
 | A revocation was required although the adopted founding had given its signers up | Not required: admins who were given up must not stop the cluster |
 | A node with an empty or damaged disk counted as heard by a founding | It counts neither way. It showed nothing, and its old disk may come back |
-| A member that the admins in office had revoked and restored counted as added by those who first certified it | The oracle notes under which admins each node has had a slot |
+| A member that the admins in office had restored counted as added by those who first certified it | The oracle notes who restored it |
 | The admin did not remove or restore a revoked member that cost the majority, name another node to keep, or go back to a stranger, although `status` said to | She does |
 | The 90 s for a recovery ran while the hosts still held orders | They count from the last one's arrival |
 

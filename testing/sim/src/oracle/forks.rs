@@ -20,7 +20,7 @@ use std::{
 
 use kedge_core::{
     guard::Guard,
-    ids::{Hash, IncarnationId},
+    ids::{Hash, IncarnationId, NodeId},
     view::View,
 };
 
@@ -44,8 +44,8 @@ pub(crate) struct Forks {
     pub(super) registered: BTreeSet<IncarnationId>,
     /// What the orders of admins out of office did.
     trespasses: Vec<(Effect, Line)>,
-    /// Each key node that has had a slot, with the admins of that time.
-    seated: BTreeSet<(MachineId, Line)>,
+    /// Each key node that has been ordered restored, with the admins who signed that.
+    pub restored: BTreeSet<(NodeId, Line)>,
     /// By number.
     foundings: BTreeMap<u64, foundings::Founding>,
     /// The founding under which each `admin set` was signed.

@@ -83,6 +83,12 @@ impl Stage {
             return Ok(false);
         };
         tracing::info!("admins {team} order: {action}");
+        if let Action::Restore(Revocation::Node(node)) = action {
+            self.world
+                .forks()
+                .restored
+                .insert((node, self.office.teams[team].line()));
+        }
         let slot = status.replica.into();
         let must_pass = matches!(action, Action::Revoke(Revocation::Instance(..)))
             && self.must_obey(slot, team);

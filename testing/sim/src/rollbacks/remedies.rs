@@ -114,16 +114,20 @@ impl Stage {
         Ok(true)
     }
 
-    /// If the status says that only strangers have data, it points to this.
+    /// If only strangers have a whole state, and the status points to this.
     fn go_back_to_a_stranger(&mut self) -> Checked<bool> {
         let (world, incident) = (&self.world, &mut self.office.incident);
-        let text = &incident.last_status;
-        let is_advised =
-            text.contains("no running key node has") && text.contains("go back to that history");
-        let whole = (world.running_nodes().map(|pid| &world.processes[pid]))
-            .filter(|it| it.refusal() == Some(Refusal::Stranger))
-            .find(|it| world.has_whole_state(it.machine, &it.mount.disk));
-        let Some(process) = whole.filter(|_| is_advised && !incident.has_gone_back) else {
+        let running = world.running_nodes().map(|pid| &world.processes[pid]);
+        let whole =
+            Vec::from_iter(running.filter(|it| world.has_whole_state(it.machine, &it.mount.disk)));
+        let is_advised = incident.last_status.contains("go back to that history")
+            && whole
+                .iter()
+                .all(|it| it.refusal() == Some(Refusal::Stranger));
+        let Some(process) = whole
+            .first()
+            .filter(|_| is_advised && !incident.has_gone_back)
+        else {
             return Ok(false);
         };
         (incident.has_gone_back, incident.is_hasty) = (true, true);

@@ -31,6 +31,9 @@ const EMPTIED: Lot = Lot {
 impl Stage {
     /// What `status` says to do for a node that is turned away.
     pub fn tend_nodes(&mut self, status: &Status) -> Checked {
+        let text = &self.office.incident.last_status;
+        let asks_for_papers = text.contains("no member that answers")
+            || text.contains("start them with an allowed release");
         for machine in self.world.nodes() {
             let world = &mut self.world;
             let pid = world.machines[machine].running.first();
@@ -72,13 +75,7 @@ impl Stage {
             {
                 tracing::info!("machine {machine} is restarted, since {refusal}");
                 self.certify_and_restart(machine);
-            } else if self
-                .office
-                .incident
-                .last_status
-                .contains("no member that answers")
-                && world.is_turned_away(machine, &status.view)
-            {
+            } else if asks_for_papers && world.is_turned_away(machine, &status.view) {
                 self.certify_and_restart(machine);
             }
         }

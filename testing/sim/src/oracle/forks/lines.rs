@@ -68,22 +68,20 @@ impl World {
     }
 
     /// One leader has had both views, and no recovery lies between them.
-    pub(super) fn only_admins_add_nodes(&mut self, old: &View, new: &View) -> Checked {
+    pub(super) fn only_admins_add_nodes(&self, old: &View, new: &View) -> Checked {
         let line = Line::in_office(old);
-        for machine in self.nodes().filter(|_| line == Line::in_office(new)) {
-            let [had_slot, has_slot] =
-                [old, new].map(|it| it.seat_of_node(&self.machines[machine].node).is_some());
-            if had_slot {
-                self.forks().seated.insert((machine, line.clone()));
-            } else if has_slot {
-                // Admins may restore a member of their own time, whoever certified it.
-                let was_theirs = self.forks().seated.contains(&(machine, line.clone()));
-                require!(
-                    P3Sealed,
-                    was_theirs || !self.has_false_credential(machine, old),
-                    "admins out of office add a node: machine {machine} gets a slot"
-                );
-            }
+        for machine in self
+            .nodes()
+            .filter(|it| line == Line::in_office(new) && self.has_false_credential(*it, old))
+        {
+            let node = self.machines[machine].node;
+            // The admins in office may restore a former member, whoever certified it.
+            let is_restored = self.known_forks().restored.contains(&(node, line.clone()));
+            require!(
+                P3Sealed,
+                is_restored || new.seat_of_node(&node).is_none(),
+                "admins out of office add a node: machine {machine} gets a slot"
+            );
         }
         Ok(())
     }
