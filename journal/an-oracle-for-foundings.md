@@ -67,6 +67,7 @@ The shares are rough: each is from the one or two runs, of 120 to 2,000 seeds, t
 | An order was called held although its signers had seen the other recovery. With no node running, that had fenced nobody yet | The order notes what its status showed |
 | An `--accept-loss` that needed no leave in the end was expected to found | It is judged as a plain recovery, which is stricter |
 | A revocation was required although the adopted founding had given its signers up | Not required: admins who were given up must not stop the cluster |
+| So was one that former admins gave on old registry disks, in a plain recovery. Any `--accept-loss` excused it | It is excused in both, but only if a node that ran knew their heirs |
 | A node with an empty or damaged disk counted as heard by a founding | It counts neither way. It showed nothing, and its old disk may come back |
 | A member that the admins in office had restored counted as added by those who first certified it | The oracle notes who restored it |
 | The admin did not remove or restore a revoked member that cost the majority, name another node to keep, or go back to a stranger, although `status` said to | She does |

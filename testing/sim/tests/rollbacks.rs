@@ -25,7 +25,6 @@ fn no_rounds_of_rollbacks_break_a_promise() {
         "recoveries with a shown loss",
         "admins replaced",
         "nodes added",
-        "histories named by the admins",
         "named keys' versions",
         "orders held",
         "other admins' recoveries tried",

@@ -283,7 +283,10 @@ impl Forks {
             Fact::Order(effect) if effect.is_revocation() => {
                 let were_given_up =
                     !line.includes(&standing.by) && !self.must_obey(view, &standing.by);
-                were_given_up || (witness.is_none() && terms.accept_loss && standing.by != line)
+                let mut shown = hearing.ran.iter().flat_map(|it| &self.nodes[it].newest);
+                let have_left = line.succeeds(&standing.by)
+                    && shown.any(|it| Line::in_office(it).succeeds(&standing.by));
+                were_given_up || (witness.is_none() && have_left)
             }
             Fact::Order(_) => false,
         };
