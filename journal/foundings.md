@@ -61,13 +61,15 @@ The simulator, extended by another model from the promises alone, then found the
 | Every view was from before the raise, so the recovery ended at format 4, and heirs stayed out of office | It repeats the raise that their logbook shows |
 | An heir's revocation was dropped by her predecessors' recovery | Each keeps its signer's line, and counts if the kept view obeys that |
 
-A model tester's random disasters on real processes found three.
+A model tester's random disasters on real processes found these.
 
 | Find | Fix |
 |---|---|
 | A plain recovery set that number 1 back to 0 | It never falls |
 | Replicas with a given-up history refused even `status` to the admin in office, and named no way out | The refusal names the steps for rival admins |
 | A founding was rolled back unnoticed, and two admins were then named. One admin's logbook still put her old line first, and it refused her colleague's drafts for knowing too little | Once a recovery says that the admins are newer, her next draft takes the longer line |
+| `--keep` dropped a client's revocation, since none of the other history's admins stayed | Clients' revocations are always kept. Nodes' and releases' still are not, or former admins could bar the nodes to keep |
+| The last disk with the master secret was a stranger's, and `status` said to move it away | It first says to keep it |
 
 **Not built.** The first design had a recovery count the state that a node sets aside before a copy. That node has acknowledged later blocks, so the state must not vouch, and going back to it would need a new message and a crash-safe swap of the store's files.
 It matters only when every other disk is lost during a copy. The recovery says so, and an admin puts the folder back.

@@ -221,6 +221,11 @@ impl Review<'_> {
             let mut rival = rival.clone();
             Arc::make_mut(&mut rival.policy).outdate_restorations(&choice.view.policy);
             keep_foreign_revocations(&mut view, &rival);
+            // A client stays out even if none of those admins stays. Its revocation stops no recovery.
+            let policy = Arc::make_mut(&mut rival.policy);
+            policy.standings.edit().clear();
+            policy.admins = view.policy.admins.clone();
+            keep_foreign_revocations(&mut view, &rival);
         }
         self.with_heirs(view, choice)
     }

@@ -498,10 +498,8 @@ fn a_founding_at_format_4_stores_nothing_that_the_last_release_cannot_read() {
     assert_eq!(Format::needed_by(&world.status()), Format::V4);
 }
 
-/// A known issue: see docs/known-issues.md. Former admins could revoke everything on old disks.
-#[test]
-#[should_panic(expected = "the revocation is dropped")]
-fn known_issue_a_dropped_historys_revocation_is_lost_if_none_of_its_admins_stays() {
+/// Former admins revoke this on old disks, and their heirs keep the other history.
+fn drops_a_history_with(revocation: Revocation) -> World {
     let mut world = with_app(3);
     write_up_to(&mut world, 10);
     let (old, former) = (snapshot(&world), world.keys.admins.clone());
@@ -511,9 +509,28 @@ fn known_issue_a_dropped_historys_revocation_is_lost_if_none_of_its_admins_stays
     (world.keys.admins, world.keys.successions) = (former, Vec::new());
     go_back(&mut world, &old, 0..2);
     write_up_to(&mut world, 10);
-    world.must(Action::Revoke(instance("thief")));
+    world.must(Action::Revoke(revocation));
+    world.run(1000);
     (world.keys.admins, world.keys.successions) = heirs;
     bring_back(&mut world, 2);
     keep(&mut world, 2);
-    assert!(!admits(&world, "thief"), "the revocation is dropped");
+    world
+}
+
+#[test]
+fn a_client_that_a_dropped_history_revoked_stays_out_although_none_of_its_admins_stays() {
+    let world = drops_a_history_with(instance("thief"));
+    assert!(!admits(&world, "thief") && admits(&world, "web"));
+}
+
+/// A known issue: see docs/known-issues.md. Former admins could revoke the very nodes that are to be kept.
+#[test]
+#[should_panic(expected = "the revocation is dropped")]
+fn known_issue_a_dropped_historys_other_revocations_are_lost_if_none_of_its_admins_stays() {
+    let node = kedge_core::ids::NodeId([9; 16]);
+    let view = drops_a_history_with(Revocation::Node(node)).view();
+    assert!(
+        view.policy.banned_platforms.contains(&node),
+        "the revocation is dropped"
+    );
 }

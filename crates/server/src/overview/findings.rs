@@ -237,12 +237,28 @@ fn of_lost_state(status: &Status, nodes: &[Node]) -> Option<Finding> {
         let problem = "the registry is behind what the key nodes have seen";
         return Some(finding(Health::Down, problem, rolled_back.remedy()));
     }
-    let mut running = status.nodes.iter().filter(|it| it.live).peekable();
+    let strangers = nodes
+        .iter()
+        .filter(|it| it.remedy == Some(Refusal::Stranger.remedy()));
+    let strangers = Vec::from_iter(strangers.map(|it| it.id));
+    let running = status.nodes.iter().filter(|it| it.live);
+    let mut running = running
+        .filter(|it| !strangers.contains(&it.node))
+        .peekable();
     if running.peek().is_some()
         && running.all(|it| {
             (it.report.as_ref()).is_some_and(|it| it.refusal == Some(Refusal::AwaitingSecret))
         })
     {
+        if let Some(node) = strangers.first() {
+            return Some(finding(
+                Health::Down,
+                "only a history that was given up has the master secret",
+                format!(
+                    "move no data away; bring back a node with its disk, or run `kedge recover --accept-loss --keep {node}`"
+                ),
+            ));
+        }
         return Some(finding(
             Health::Down,
             "no running key node has the master secret",
