@@ -1,15 +1,25 @@
-//! The `Kedge-Time` header, by which a plain client's derives need no confirm of their own, and a write's `Date`.
+//! The `Kedge-Time` header, by which a plain client's derives need no confirm of their own, and a request's `Date`.
 
 use hyper::{HeaderMap, header::DATE};
 use kedge_core::error::Error;
+use time::{OffsetDateTime, format_description::well_known::Rfc2822};
 
 use crate::invalid;
 
 pub const HEADER: &str = "kedge-time";
 
-/// A date that can't be read tells no time, which is the safe side.
+/// The request's `Date`, or else its `Kedge-Time`. One that can't be read tells no time.
 pub fn date_ms(headers: &HeaderMap) -> Option<u64> {
-    let time = httpdate::parse_http_date(headers.get(DATE)?.to_str().ok()?).ok()?;
+    let date_ms = headers
+        .get(DATE)
+        .and_then(|it| parse_date(it.to_str().ok()?));
+    date_ms.or_else(|| Some(1000 * u64::from(of(headers).ok()??)))
+}
+
+/// RFC 9110 encourages reading the dates of e-mail too. `date -R` and the formatters of Python and Java write them.
+fn parse_date(text: &str) -> Option<u64> {
+    let of_mail = || Some(OffsetDateTime::parse(text, &Rfc2822).ok()?.into());
+    let time = httpdate::parse_http_date(text).ok().or_else(of_mail)?;
     Some(time.duration_since(std::time::UNIX_EPOCH).ok()?.as_millis() as u64)
 }
 

@@ -33,12 +33,18 @@ fn a_date_header_vetoes_every_kind_of_plain_read() {
         ("GET /v1/history/a", ""),
         ("POST /v1/read", r#"{"names": ["a"]}"#),
     ] {
-        for date in [DATE, ""] {
+        for date in [
+            DATE,
+            "Date: Fri, 15 Jan 2027 10:00:00 +0200\r\n",
+            "Date: Fri, 8 Jan 2027 08:00:00 GMT\r\n",
+            "Kedge-Time: 1800000000\r\n",
+            "",
+        ] {
             let lines = port.ask_with(request, &format!("{date}Connection: close\r\n"), body);
             let answer = port.while_confirming(|| String::from_iter(lines));
             let is_vetoed = answer.starts_with("HTTP/1.1 503")
                 && answer.contains(r#""reason":"clocks_disagree""#);
-            assert_eq!(is_vetoed, date == DATE, "{request}: {answer}");
+            assert_eq!(is_vetoed, !date.is_empty(), "{request}, {date}{answer}");
         }
     }
 }
