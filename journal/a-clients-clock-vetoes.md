@@ -38,8 +38,8 @@ A vetoed write has the stored outcome `TimeInDoubt`, which format 4 has, and the
 | An `Idempotency-Key` without `Date` | Holds ([why](bugs/held-write-without-a-date.md)) |
 
 The study missed three things. The servers' clocks alone could free an idempotency key for a different write, and could begin a named key's wait far in the future: both are now vetoed.
-And a keyed write can't veto a time that is under 15 minutes ahead, since it has the same bytes as a timely repeat:
-`known_issue_a_keyed_write_vetoes_no_time_that_is_under_fifteen_minutes_ahead`.
+And at first a keyed write could not veto a time that was under 15 minutes ahead, since it had the same bytes as a timely repeat.
+That [let Python take a live lock](bugs/keyed-write-took-a-live-lock.md), so the last option in the first table was taken after all, with the time of each attempt beside it.
 
 **Wrong guesses.** The confirmation of a key's destruction at first got 503 if its wait ended between the clocks. But a wait is defined to need both clocks, so 412 was already right, and an existing test said so.
 The first version let a condition through if it failed whether or not the secret had expired. But the 412 says which version is current, so that answer rests on the lifetime too.

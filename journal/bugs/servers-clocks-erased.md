@@ -17,5 +17,5 @@ A put over a secret that had wrongly expired also erased its history. It now kee
 No format changes.
 
 **Tests.** Node: `lifetimes::a_plain_write_erases_no_key_and_no_secret_however_many_apps_share_the_cluster`,
-`expired_secrets_free_their_quota_and_give_way_oldest_first_by_their_writers_clock`, `a_put_keeps_the_history_of_a_secret_that_only_the_servers_clocks_have_ended`,
+`expired_secrets_free_their_quota_and_give_way_oldest_first_by_their_writers_clock`, `a_put_neither_erases_nor_shows_a_value_whose_end_its_writer_disputes`,
 `writers_that_tell_no_time_erase_nothing_and_get_no_more_lifetimes_once_the_room_is_used`.

@@ -1,8 +1,10 @@
 import threading
 import time
+from email.utils import formatdate
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import kedge
+import pytest
 
 
 def test_a_repeated_derive_tells_the_time_of_its_own_attempt(tmp_path):
@@ -32,3 +34,26 @@ def test_a_repeated_derive_tells_the_time_of_its_own_attempt(tmp_path):
         server.shutdown()
     first, second = stamps
     assert first < second
+
+
+def test_a_first_attempt_begins_no_lifetime_ten_minutes_before_cluster_time(
+    direct, folder, monkeypatch
+):
+    true_time = time.time
+    monkeypatch.setattr(time, "time", lambda: true_time() - 600)
+    with pytest.raises(kedge.Unavailable) as refusal:
+        direct.put(f"{folder}/token", "value", ttl=5)
+    assert refusal.value.reason == "clocks_disagree"
+
+
+def test_a_late_repeat_takes_a_lock_that_has_ended_meanwhile(
+    client, folder, monkeypatch
+):
+    changes = client.watch(folder)
+    client.put(f"{folder}/lock", "old", ttl=1)
+    assert [next(changes).deleted, next(changes).deleted] == [False, True]
+    changes.close()
+    first_date = formatdate(time.time() - 600, usegmt=True)
+    monkeypatch.setattr("kedge._client.formatdate", lambda **_: first_date)
+    client.put(f"{folder}/lock", "new", create=True, ttl=60)
+    assert client.get(f"{folder}/lock").text == "new"

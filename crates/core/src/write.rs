@@ -154,6 +154,10 @@ pub struct WriteId {
 impl WriteId {
     /// A nonce that starts with these bytes goes on with the writer's clock, in seconds.
     const TIMED: [u8; 5] = *b"\xffTime";
+    /// One that starts with these has a byte for that date's age before it.
+    const AGED: [u8; 4] = *b"\xffAge";
+    /// So that a byte covers the 15 minutes for which a write may be repeated.
+    const AGE_STEP_MS: u64 = 4000;
 
     /// The writer's clock rides in the nonce, which nodes of every release pass on unread.
     pub fn new(birth: u64, clock_ms: Option<u64>, rng: &mut impl rand::CryptoRng) -> Self {
@@ -165,9 +169,34 @@ impl WriteId {
         Self { birth, nonce }
     }
 
+    /// Also tells the time of this attempt, since the date may be an earlier attempt's. It needs
+    /// format 5: release 0.4.0 would find no date in it.
+    pub fn attempted_at(mut self, attempt_ms: Option<u64>) -> Self {
+        if let Some((date_ms, attempt_ms)) = self.clock_ms().zip(attempt_ms) {
+            let steps = attempt_ms.saturating_sub(date_ms) / Self::AGE_STEP_MS;
+            self.nonce.0[..4].copy_from_slice(&Self::AGED);
+            self.nonce.0[4] = steps.try_into().unwrap_or(u8::MAX);
+        }
+        self
+    }
+
+    /// The writer's clock at the first attempt.
     pub fn clock_ms(&self) -> Option<u64> {
-        let seconds = self.nonce.0.strip_prefix(&Self::TIMED)?.first_chunk()?;
+        let nonce = &self.nonce.0;
+        let is_dated = nonce.starts_with(&Self::TIMED) || nonce.starts_with(&Self::AGED);
+        let seconds = nonce[5..].first_chunk().filter(|_| is_dated)?;
         Some(1000 * u64::from(u32::from_be_bytes(*seconds)))
+    }
+
+    /// What [`Self::attempted_at`] was given, to a few seconds.
+    pub fn attempt_ms(&self) -> Option<u64> {
+        let steps = self.nonce.0.strip_prefix(&Self::AGED)?[0];
+        Some(self.clock_ms()? + u64::from(steps) * Self::AGE_STEP_MS)
+    }
+
+    /// The time by which the write may be [vetoed](crate::clock).
+    pub fn latest_clock_ms(&self) -> Option<u64> {
+        self.attempt_ms().or(self.clock_ms())
     }
 }
 

@@ -264,7 +264,7 @@ class Transport:
         headers: Mapping[str, str] | None = None,
     ) -> tuple[HTTPResponse, bytes]:
         process = this_process()
-        headers = {**self._headers, **_clock(target), **(headers or {})}
+        headers = {**self._headers, **_clock(_kind(target, headers)), **(headers or {})}
         with _resting_after_failure(server):
             connection = self._servers.take(server) or self._connect(server, limit)
             with self._talking(server, connection):
@@ -370,12 +370,12 @@ def _last_word(error: KedgeError, in_doubt: bool) -> KedgeError:
     return error
 
 
-def _clock(target: str) -> dict[str, str]:
+def _clock(kind: str) -> dict[str, str]:
     """Each attempt's own time. It ends a revoked node's lease, and vetoes wrong answers about lifetimes.
 
-    A write brings the `Date` of its first attempt instead.
+    A write also brings the `Date` of its first attempt.
     """
-    if target.startswith("/v1/derive"):
+    if kind in ("/v1/derive", "write"):
         return {"Kedge-Time": str(int(time.time()))}
     return {"Date": formatdate(usegmt=True)}
 

@@ -124,9 +124,13 @@ impl Operation {
         }
     }
 
-    /// Whether it is a read whose answer may turn on a lifetime.
+    /// Whether it tells a time that needs format 5: a read's, or that of a keyed write's present attempt.
     fn is_dated(&self) -> bool {
-        self.pace() == Pace::Read && !matches!(self, Self::Watch { .. })
+        match self {
+            Self::Write(it) => it.write.idempotency_key.is_some(),
+            Self::Watch { .. } => false,
+            _ => self.pace() == Pace::Read,
+        }
     }
 
     /// It tells `date_ms`, or else this machine's time.
@@ -155,8 +159,10 @@ impl Operation {
             },
             Self::Write(write) => Request::Write {
                 id: *write.id.get_or_insert_with(|| {
-                    let clock_ms = unix_ms().map(|now| date_ms.map_or(now, |it| it.min(now)));
+                    let now_ms = unix_ms();
+                    let clock_ms = now_ms.map(|now| date_ms.map_or(now, |it| it.min(now)));
                     random(|mut rng| WriteId::new(lease.height(), clock_ms, &mut rng))
+                        .attempted_at(now_ms.filter(|_| tells_time))
                 }),
                 write: write.write.clone(),
             },

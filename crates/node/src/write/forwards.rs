@@ -143,7 +143,9 @@ impl Forwards {
 
     /// `height` is anchored.
     pub fn add(&mut self, new: NewWrite, room: Room, height: u64, cx: &mut Context) {
-        let id = (new.id).unwrap_or_else(|| WriteId::new(height, new.write.clock_ms, &mut cx.rng));
+        let id = (new.id).unwrap_or_else(|| {
+            WriteId::new(height, new.write.clock_ms, &mut cx.rng).attempted_at(new.write.attempt_ms)
+        });
         let job = ClientWrite {
             caller: new.caller,
             id,
@@ -255,7 +257,8 @@ impl Forwards {
                     result = Err(Error::new(Code::OutcomeUnknown, why));
                 } else if receipt.outcome == Outcome::IdTooOld && waiting.own_id {
                     waiting.renewed_in = Some(block.header().term);
-                    job.id = WriteId::new(block.head().height, job.id.clock_ms(), &mut cx.rng);
+                    job.id = WriteId::new(block.head().height, job.id.clock_ms(), &mut cx.rng)
+                        .attempted_at(job.id.attempt_ms());
                     self.unsent.push(receipt.ticket);
                     continue;
                 }
@@ -493,7 +496,7 @@ impl Forwards {
 
 /// The sequencer gives one outcome whether the servers' clocks disagree with each other, or with the writer's.
 fn why_untimely(client: Option<&Client>, cx: &Context) -> Error {
-    let clock_ms = client.and_then(|it| it.job.id.clock_ms());
+    let clock_ms = client.and_then(|it| it.job.id.latest_clock_ms());
     match clock_ms.filter(|_| cx.gate.time_in_doubt().is_none()) {
         Some(clock_ms) => ClientClock::at(clock_ms).veto(cx.gate.time_ms()),
         None => in_doubt("whether this secret's lifetime has ended"),

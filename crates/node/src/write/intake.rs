@@ -19,6 +19,8 @@ pub struct TakenWrite {
     pub(crate) write: Arc<HashedWrite>,
     /// The writer's clock, for a write that comes without an id.
     pub clock_ms: Option<u64>,
+    /// For [`kedge_core::write::WriteId::attempted_at`].
+    pub attempt_ms: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -37,6 +39,7 @@ impl TakenWrite {
         Ok(Self {
             write,
             clock_ms: None,
+            attempt_ms: None,
         })
     }
 

@@ -385,11 +385,11 @@ fn a_plain_write_erases_no_key_and_no_secret_however_many_apps_share_the_cluster
 #[test]
 fn a_lifetime_that_began_while_time_was_held_back_lasts_by_its_writers_clock() {
     let mut scene = Scene::new();
-    scene.clock_ms = Some(START + DAY);
+    scene.clock_ms = Some(START + 50_000);
     scene.write(put("token", Some(60)));
-    scene.set_time(START + DAY + 60_000);
+    scene.set_time(START + 50_000 + 60_000);
     assert!(changes(&scene.run()).is_empty());
-    scene.set_time(START + DAY + 64_000);
+    scene.set_time(START + 50_000 + 64_000);
     assert_eq!(changes(&scene.run()), [("token", false)]);
 }
 
@@ -518,17 +518,23 @@ fn keys_that_began_while_time_was_ahead_go_once_their_app_has_seen_a_window_pass
 }
 
 #[test]
-fn a_put_keeps_the_history_of_a_secret_that_only_the_servers_clocks_have_ended() {
-    for (clock_ms, is_kept) in [(START, true), (START + DAY, false)] {
+fn a_put_neither_erases_nor_shows_a_value_whose_end_its_writer_disputes() {
+    for is_writer_right in [true, false] {
         let mut scene = Scene::new();
         scene.write(put("token", Some(3600)));
         scene.set_time(START + DAY);
         scene.run();
-        scene.clock_ms = Some(clock_ms);
-        scene.write(put("token", None));
+        assert_eq!(scene.write(put("token", None)), Outcome::TimeInDoubt);
+        if is_writer_right {
+            scene.set_time(START + 10_000);
+            scene.run();
+        } else {
+            scene.clock_ms = Some(START + DAY);
+            scene.write(put("token", None));
+        }
         assert_eq!(scene.names(&["token"]), ["token"]);
         let previous = scene.permit().get(&caller(), "token", Which::Previous);
-        assert_eq!(previous.is_ok(), is_kept);
+        assert_eq!(previous.unwrap_err().code, Code::NotFound);
     }
 }
 

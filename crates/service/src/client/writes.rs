@@ -6,6 +6,7 @@ use bytes::Bytes;
 use kedge_core::{
     audit::Verb,
     error::{Code, Error},
+    format::Format,
     named::KeyChange,
     write::{Action, Outcome, Write, WriteId},
 };
@@ -58,6 +59,9 @@ impl Client {
         } = *unsent.take().expect("it is sent once");
         let mut write = self.gate().take_write(write)?;
         write.clock_ms = clock_ms;
+        let format = || self.gate().standing().view.as_ref().map(|view| view.format);
+        let stamp = call.stamp.filter(|_| format() >= Some(Format::V5));
+        write.attempt_ms = stamp.map(|seconds| 1000 * u64::from(seconds));
         let caller = self.caller.clone();
         let forward = Forward {
             write,

@@ -111,6 +111,7 @@ fn no_write_is_decided_by_a_lifetime_that_its_writers_clock_disputes() {
             when(Condition::Version(version)),
             when(Condition::NoneOf([version, 0, 0, 0])),
             keyed("once", when(Condition::Absent)),
+            put("lock", None),
             always(Action::Delete),
             always(Action::Revise(Revise::Purge)),
         ] {
@@ -133,8 +134,23 @@ fn a_put_that_depends_on_no_lifetime_is_done_whatever_the_clocks() {
     for (time_ms, clock_ms) in [(END + HOUR, START), (START + MINUTE, END + HOUR)] {
         let (mut scene, _) = with_a_lock(time_ms);
         scene.clock_ms = Some(clock_ms);
-        scene.write(put("lock", None)).into_result().unwrap();
-        assert_eq!(finds(&mut scene, "lock", Some(clock_ms)), Ok(true));
+        for name in ["lasting", "new"] {
+            scene.write(put(name, None)).into_result().unwrap();
+            assert_eq!(finds(&mut scene, name, Some(clock_ms)), Ok(true));
+        }
+    }
+}
+
+#[test]
+fn a_fast_writer_lengthens_no_lifetime_by_over_a_minute() {
+    for (lead_ms, is_done) in [(MINUTE / 2, true), (2 * MINUTE, false), (DAY, false)] {
+        for write in [put("token", Some(5)), keyed("once", put("token", Some(5)))] {
+            let mut scene = Scene::new();
+            scene.clock_ms = Some(START + lead_ms);
+            assert_eq!(scene.write(write) != Outcome::TimeInDoubt, is_done);
+            scene.set_time(START + MINUTE);
+            assert_eq!(finds(&mut scene, "token", None), Ok(false));
+        }
     }
 }
 
@@ -191,18 +207,25 @@ fn the_servers_clocks_alone_free_no_idempotency_key_for_another_write() {
         .unwrap();
 }
 
-/// A known issue: see docs/time.md. A repeat bears its first attempt's date, so this is also a timely repeat under right clocks.
 #[test]
-#[should_panic(expected = "it takes the lock")]
-fn known_issue_a_keyed_write_vetoes_no_time_that_is_under_fifteen_minutes_ahead() {
+fn a_keyed_write_takes_no_lock_that_only_the_servers_clocks_have_ended() {
     let (mut scene, _) = with_a_lock(END + 5 * MINUTE);
     scene.clock_ms = Some(END - 5 * MINUTE);
     let write = Write {
         condition: Condition::Absent,
-        ..put("lock", None)
+        ..keyed("once", put("lock", None))
     };
-    assert!(
-        scene.write(keyed("once", write)) == Outcome::TimeInDoubt,
-        "it takes the lock"
-    );
+    assert_eq!(scene.write(write.clone()), Outcome::TimeInDoubt);
+}
+
+/// A limit: see docs/time.md. It has the same bytes as a timely repeat under right clocks, which must apply.
+#[test]
+#[should_panic(expected = "it outlives its ttl")]
+fn known_issue_a_keyed_put_with_only_a_date_can_begin_its_lifetime_minutes_ahead() {
+    let mut scene = Scene::new();
+    scene.set_time(START + 10 * MINUTE);
+    scene.write(keyed("once", put("token", Some(5))));
+    scene.set_time(START + 2 * MINUTE);
+    let found = finds(&mut scene, "token", Some(START + 2 * MINUTE));
+    assert!(found != Ok(true), "it outlives its ttl");
 }

@@ -15,7 +15,7 @@ use kedge_core::{
     policy::Quota,
     revise::Revise,
     session::MAX_LIFETIME_LAG_MS,
-    timing::{MAX_SEQUENCER_SLOW_FOR, RECEIPTS_KEPT_FOR},
+    timing::MAX_SEQUENCER_SLOW_FOR,
     write::{Action, Write},
 };
 use kedge_store::{Queue, Usage};
@@ -31,8 +31,6 @@ use crate::message::ClientWrite;
 const DATE_HOLDS_FOR_MS: u64 = MAX_SEQUENCER_SLOW_FOR.as_millis() as u64 - MAX_LIFETIME_LAG_MS;
 /// Hosts may have held cluster time back this far when a secret's lifetime began, and still erase nothing early.
 const HELD_BACK_MS: u64 = 3_600_000;
-/// A write tells the time of its first attempt. One with a key may be repeated for its whole window.
-const LONGEST_RETRY_MS: u64 = RECEIPTS_KEPT_FOR.as_millis() as u64;
 /// The most records that one sweep changes in each queue, and the most apps that it looks at.
 const SWEEP: usize = 2000;
 /// An expiry carries its whole record, so one counts once more for each this many revisions. A sweep so adds about 1 MiB to a block.
@@ -154,10 +152,11 @@ impl Lifetimes {
         (self.date_ms / 1000).try_into().unwrap_or(u32::MAX)
     }
 
-    /// Whether a lifetime or a wait that began now would, by its writer's clock, begin in the future.
+    /// Whether a lifetime or a wait would begin far in the future by one of the two clocks, since it counts from the later.
     pub fn would_begin_late(&self, job: &ClientWrite) -> bool {
         // † It would end that much too late, and no correction of the time moves an end.
-        writers_clock(job).is_some_and(|clock| clock.is_behind(self.date_ms))
+        repeaters_clock(job)
+            .is_some_and(|clock| clock.is_behind(self.date_ms) || clock.is_ahead(self.date_ms))
     }
 
     /// Something is to last from the write's date.
@@ -191,29 +190,23 @@ fn spare_keys(app: AppId, facts: &Facts<'_>) -> usize {
 }
 
 pub(super) fn writers_clock(job: &ClientWrite) -> Option<ClientClock> {
-    let good_for_ms = match job.hashed.write.idempotency_key {
-        Some(_) => WINDOW_MS,
-        None => LONGEST_RETRY_MS,
-    };
-    let told_ms = job.id.clock_ms()?;
-    Some(ClientClock {
-        told_ms,
-        good_for_ms,
-    })
+    job.id.latest_clock_ms().map(ClientClock::at)
 }
 
-/// Whether only the servers' clocks have ended this secret: by its writer's, it has yet to end.
-pub(super) fn outlives(expired: &Record, job: &ClientWrite) -> bool {
-    (writers_clock(job).zip(expired.expires_ms))
-        .is_some_and(|(clock, end_ms)| clock.is_behind(end_ms))
+/// The same, but it allows for a keyed write that tells only its first attempt's time, and may be a late repeat.
+fn repeaters_clock(job: &ClientWrite) -> Option<ClientClock> {
+    let mut clock = writers_clock(job)?;
+    if job.hashed.write.idempotency_key.is_some() && job.id.attempt_ms().is_none() {
+        clock.good_for_ms = WINDOW_MS;
+    }
+    Some(clock)
 }
 
-/// Whether the write's outcome turns on whether this secret has expired.
-fn depends_on_lifetime(write: &Write, record: &Record) -> bool {
+/// Whether the write is a put that applies whether or not this secret has expired. That then decides only what history is kept.
+fn applies_either_way(write: &Write, record: &Record) -> bool {
     let current = record.revisions.last().filter(|it| it.is_live());
     let holds = [current.map(|it| it.version), None].map(|it| write.condition.holds(it));
-    // Even a condition that fails either way is told whether the secret exists.
-    holds != [true; 2] || !matches!(write.action, Action::Put { .. })
+    holds == [true; 2] && matches!(write.action, Action::Put { .. })
 }
 
 impl Draft {
@@ -234,10 +227,13 @@ impl Draft {
             return Some(record);
         };
         let has_ended = end_ms <= facts.time_ms;
-        let is_disputed =
-            writers_clock(job).is_some_and(|it| it.disputes(end_ms, has_ended, facts.time_ms));
+        let clock = match record.is_some_and(|it| applies_either_way(write, &it)) {
+            true => repeaters_clock(job),
+            false => writers_clock(job),
+        };
+        let is_disputed = clock.is_some_and(|it| it.disputes(end_ms, has_ended, facts.time_ms));
         // † Or the servers' clocks alone could free a lock, or erase what a correction of the time is to bring back.
-        if is_disputed && record.is_some_and(|it| depends_on_lifetime(write, &it)) {
+        if is_disputed {
             return None;
         }
         self.review(key, facts);

@@ -13,7 +13,7 @@ use kedge_core::{
 
 use kedge_store::Usage;
 
-use super::{Draft, Facts, lifetimes::outlives, revisions::Edit};
+use super::{Draft, Facts, revisions::Edit};
 use crate::{HashedWrite, message::ClientWrite};
 
 pub(super) use super::revisions::REVISION_BYTES;
@@ -60,8 +60,6 @@ impl Draft {
         if !write.condition.holds(current) {
             return Some(Outcome::VersionMismatch { current });
         }
-        let disputed = old.as_ref().filter(|it| it.expired && outlives(it, job));
-        let kept = seen.or(disputed.filter(|_| matches!(write.action, Action::Put { .. })));
         let version = self.header.version + 1;
         let bytes = write.action.value().cloned().unwrap_or_default();
         let value = ValueRef {
@@ -78,11 +76,8 @@ impl Draft {
             false => (value.shortened(), bytes),
         };
         let mut edit = Edit {
-            record: match kept {
-                Some(kept) => Record {
-                    expired: false,
-                    ..kept.with_key(key)
-                },
+            record: match seen {
+                Some(seen) => seen.with_key(key),
                 None => Record::empty(key),
             },
             now_s: self.lifetimes.now_s(),
