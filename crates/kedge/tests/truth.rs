@@ -668,15 +668,16 @@ fn the_agent_passes_on_a_keyed_writes_date() {
     let put = |target, headers: &[&str]| curl.request("PUT", target, headers, b"x").status == 200;
     wait_until("the agent", || put("/v1/secrets/a?ttl=1", &[]));
     wait_until("its end", || curl.get("a").status == 404);
-    // By this writer's clock nothing has ended, so the history stays.
+    // By this writer's clock nothing has ended, and its key may be forgotten. By the agent's, the put applies.
     let date = shell(
         &cluster,
         "LC_ALL=C date -ud '20 minutes ago' '+Date: %a, %d %b %Y %T GMT'",
     );
     let date = { date }.run().ok();
-    assert!(put("/v1/secrets/a", &[date.trim(), "Idempotency-Key: k"]));
-    let history = shell(&cluster, "k history a --json").run().json();
-    assert_eq!(history["versions"][0]["number"], 2);
+    let headers = [date.trim(), "Idempotency-Key: k"];
+    let dated = curl.request("PUT", "/v1/secrets/a", &headers, b"x");
+    assert_eq!((dated.status, curl.get("a").status), (504, 404));
+    assert!(put("/v1/secrets/a", &headers[1..]));
 }
 
 #[test]
