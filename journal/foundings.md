@@ -59,6 +59,7 @@ The simulator, extended by another model from the promises alone, then found the
 | A node without a view objected after every recovery, which dropped the objection because its note was a stranger's | An objection is judged by itself, as when it was made |
 | Two disks from before a founding both lacked later writes, and the one with the higher term won over the one with more of the kept writes | Where none has all, the chain with the most anchored writes is kept |
 | Every view was from before the raise, so the recovery ended at format 4, and heirs stayed out of office | It repeats the raise that their logbook shows |
+| A founding that had stored no block silenced its strangers, but its view was not kept | Going on without the highest founding takes `--accept-loss` |
 | An heir's revocation was dropped by her predecessors' recovery | Each keeps its signer's line, and counts if the kept view obeys that |
 
 A model tester's random disasters on real processes found these.

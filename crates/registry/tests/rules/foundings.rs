@@ -482,6 +482,19 @@ fn a_recovery_keeps_a_raise_that_only_its_signers_remember() {
 }
 
 #[test]
+fn no_plain_recovery_undoes_a_founding_that_has_stored_no_block() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    accept_loss(&mut world);
+    world.run(1000);
+    world.nodes[2].unproven = world.nodes[2].view.clone();
+    go_back(&mut world, &old, 0..3);
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "more than one history");
+}
+
+#[test]
 fn a_founding_at_format_4_stores_nothing_that_the_last_release_cannot_read() {
     let mut world = World::at_format(5, Format::V4).with_members(3);
     write_up_to(&mut world, 10);

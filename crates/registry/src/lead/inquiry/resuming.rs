@@ -217,7 +217,9 @@ impl Review<'_> {
         let is_unheard = |seen: &Mark| !views().any(|it| has_passed(it, seen.era, seen.epoch));
         let has_view = |node| (self.panel.witnesses.get(&node)).is_some_and(|it| it.view.is_some());
         let mut silent = self.objections().filter(|it| !has_view(it.0));
-        let risk = if !choice.rivals.is_empty() {
+        // A founding under which no block was stored is no rival, but its strangers have not been heard.
+        let undoes_founding = self.panel.judge.founding() > choice.view.founding();
+        let risk = if !choice.rivals.is_empty() || undoes_founding {
             TWO_HISTORIES
         } else if silent.any(|it| is_unheard(&it.1)) {
             "a key node has told of later orders, and does not show them: bring back its disk"
