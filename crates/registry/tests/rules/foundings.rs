@@ -91,6 +91,9 @@ fn a_recovery_waits_for_the_node_that_it_is_to_keep() {
     let order = world.recovery(|it| (it.accept_loss, it.keep) = (true, silent));
     world.run(20_000);
     stays_pending(&mut world, &order, "which is to be kept");
+    world.nodes[2].tip = None;
+    world.reboot(2);
+    stays_pending(&mut world, &order, "no whole state: name another");
 }
 
 #[test]

@@ -334,6 +334,16 @@ impl Review<'_> {
             );
         }
         self.require_disks()?;
+        let kept = self
+            .inquiry
+            .keep
+            .and_then(|it| self.panel.witnesses.get(&it));
+        if let Some(it) = kept.filter(|it| has_member && self.has_disk(it)) {
+            return Err(format!(
+                "node {}, which is to be kept, has no whole state: name another",
+                it.node
+            ));
+        }
         if let Some(node) = given_up {
             return Err(format!(
                 "no member that answers has this history's data: bring one back. Node {node} has a history \
