@@ -2,7 +2,7 @@
 //!
 //! It asks for no credential, so nothing on it may show a secret's name, a value or a key.
 
-use std::{collections::BTreeMap, convert::Infallible, future::ready, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, pin::Pin, sync::Arc, time::Duration};
 
 use hyper::{Method, Request, StatusCode, body::Incoming, service::service_fn};
 use hyper_util::rt::TokioIo;
@@ -16,13 +16,16 @@ use crate::{Rejection, Response, listen, places::Places, render};
 const MAX_CONNECTIONS: u32 = 128;
 /// Each connection answers one request, so a silent one holds its place no longer than this.
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(5);
+const READYZ: &str = "/readyz";
 const TEXT: &str = "text/plain; charset=utf-8";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type Handler = Box<dyn Fn() -> Response + Send + Sync>;
+type Check = Pin<Box<dyn Future<Output = Result<(), String>> + Send>>;
 
 pub struct Monitor {
     routes: BTreeMap<&'static str, Handler>,
+    before_ready: Box<dyn Fn() -> Check + Send + Sync>,
 }
 
 impl Monitor {
@@ -38,10 +41,23 @@ impl Monitor {
             page
         };
         let mut routes = BTreeMap::new();
-        routes.insert("/readyz", Box::new(readyz) as Handler);
-        Self { routes }
-            .page("/healthz", TEXT, || "ok\n".into())
-            .page("/metrics", OPEN_METRICS, encode)
+        routes.insert(READYZ, Box::new(readyz) as Handler);
+        let before_ready = Box::new(|| Box::pin(async { Ok(()) }) as Check);
+        Self {
+            routes,
+            before_ready,
+        }
+        .page("/healthz", TEXT, || "ok\n".into())
+        .page("/metrics", OPEN_METRICS, encode)
+    }
+
+    /// Each request for `/readyz` first waits for a new `check`, and fails with it.
+    pub fn ready_after<F>(mut self, check: impl Fn() -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = Result<(), String>> + Send + 'static,
+    {
+        self.before_ready = Box::new(move || Box::pin(check()));
+        self
     }
 
     /// `ok` says why the server will never work again, if it will not.
@@ -72,7 +88,10 @@ impl Monitor {
         loop {
             let stream = TokioIo::new(listen::accept(&listener).await);
             let monitor = monitor.clone();
-            let answer = move |request| ready(Ok::<_, Infallible>(monitor.answer(&request)));
+            let answer = move |request| {
+                let monitor = monitor.clone();
+                async move { Ok::<_, Infallible>(monitor.answer(request).await) }
+            };
             let connection = listen::http1(None)
                 .keep_alive(false)
                 .serve_connection(stream, service_fn(answer));
@@ -84,7 +103,12 @@ impl Monitor {
         }
     }
 
-    fn answer(&self, request: &Request<Incoming>) -> Response {
+    async fn answer(&self, request: Request<Incoming>) -> Response {
+        if request.uri().path() == READYZ
+            && let Err(why) = (self.before_ready)().await
+        {
+            return verdict("ready", Err(why));
+        }
         match (self.routes.get(request.uri().path()), request.method()) {
             // HAProxy's checks ask with OPTIONS, unless they are told otherwise.
             (Some(handler), &Method::GET | &Method::HEAD | &Method::OPTIONS) => handler(),

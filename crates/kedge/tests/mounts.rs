@@ -159,6 +159,19 @@ fn old_volumes_that_come_one_at_a_time_need_no_admin_and_get_every_write() {
 }
 
 #[test]
+fn a_server_is_ready_only_on_the_volume_that_its_path_now_leads_to() {
+    let cluster = Cluster::start();
+    put(&cluster, "true");
+    for server in servers(&cluster) {
+        let one = std::slice::from_ref(&server);
+        while_paused(one, |it| replace(it, ["hidden", "empty"]));
+        await_ready(&server);
+        assert_ne!(fs::read_dir(&server.data).unwrap().count(), 0);
+    }
+    assert_eq!(first_answer(&cluster), "true");
+}
+
+#[test]
 fn a_power_cut_with_one_old_or_empty_disk_of_each_kind_needs_no_admin() {
     let mut cluster = with_old_copies("old");
     for (index, disk) in ["old", "empty"].into_iter().enumerate() {
