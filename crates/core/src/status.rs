@@ -84,7 +84,7 @@ impl Refusal {
                 "stop it, move its `data/` away, and start it again; to go back to that history instead, see docs/recovery.md"
             }
             Self::Rejected(_) => {
-                "make room for it, or restart it with a valid platform credential and release"
+                "mend that cause, and restart it if that takes another credential or release"
             }
             Self::Waiting
             | Self::Opening

@@ -110,6 +110,8 @@ fn waits_for_the_order_and_then_opens_whole(old: &Old, mut cluster: Cluster) {
     }
     let status = cluster.admin(&["status"]);
     assert!(status.code != Some(0) && status.text().contains(HELD));
+    assert_eq!(status.text().matches(" held ").count(), 3);
+    assert!(!page(&cluster.manifest.nodes[0], "/readyz").contains("make room"));
     assert_eq!(cluster.status()["format"], format);
     assert!(
         cluster

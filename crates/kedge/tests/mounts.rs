@@ -245,6 +245,19 @@ fn servers_follow_a_link_that_is_turned_to_another_folder() {
 }
 
 #[test]
+fn a_link_to_a_volume_that_is_not_there_is_named_as_the_cause() {
+    let mut cluster = Cluster::start();
+    let server = cluster.manifest.nodes[0].clone();
+    let volume = server.data.with_file_name("volume");
+    cluster.kill(&server);
+    fs::remove_dir_all(&server.data).unwrap();
+    symlink(&volume, &server.data).unwrap();
+    let mut start = Command::new(&server.command[0]);
+    start.args(&server.command[1..]).run().fails(1, "is a link");
+    assert!(!volume.exists());
+}
+
+#[test]
 fn servers_whose_folders_are_all_deleted_save_everything_again() {
     let mut cluster = Cluster::start();
     put(&cluster, "true");

@@ -77,5 +77,8 @@ fn the_advice_is_what_would_help_now() {
     await_advice(&cluster, "registry replace 0 --region REGION --out FOLDER");
     cluster.kill(&replicas[1]);
     await_advice(&cluster, "--dead");
+    await_advice(&cluster, "needs a majority");
+    let all_but_one = ["recover", "--dead", "0", "--dead", "1"];
+    cluster.admin(&all_but_one).fails(1, "restore a backup");
     assert!(!cluster.status().to_string().contains("registry replace"));
 }

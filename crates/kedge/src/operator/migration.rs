@@ -89,6 +89,19 @@ pub fn carry_out(operator: &Operator, order: &Endorsed<Order>) -> Result<()> {
     bail!(Error::new(Code::OutcomeUnknown, why))
 }
 
+/// A held replica knows only of itself, so each of the others is asked for its own row.
+pub fn with_every_replica(mut status: Status, registry: &Registry, operator: &Operator) -> Status {
+    if is_held(&status) {
+        for other in status_of_each(registry, operator) {
+            let rows = status.replicas.iter_mut().zip(other.replicas);
+            for (row, own) in rows.filter(|(_, it)| it.slot == other.replica) {
+                *row = own;
+            }
+        }
+    }
+    status
+}
+
 fn slots(operator: &Operator) -> impl Iterator<Item = u8> {
     (0..).take(operator.trust().replicas.len())
 }

@@ -32,6 +32,7 @@ impl Status {
         let (registry, start) = (Registry::connect(operator)?, Instant::now());
         let (status, overview) = loop {
             let seen = registry.any_status().map(|status| {
+                let status = super::migration::with_every_replica(status, &registry, operator);
                 let overview = Overview::for_admin(&status, super::time::finding(&status));
                 (status, overview)
             });
