@@ -34,7 +34,7 @@ A declared drill must also be unable to take real clients:
 | Dropping the old client CAs | Covers plain HTTP clients, which are moved by hand. But the first CA can't be added again, so a drill could never show that old certificates work |
 | Starting with those CAs revoked | Chosen. It needs no new rule in the nodes, and `ca restore` lifts it at the admins' threshold |
 
-I first meant to revoke them in `restore --dev` too. The independent check reads such a copy with the old certificates, which is a fair thing to rehearse, and no other machine can reach it. So that copy gets only the mark.
+I first meant to revoke them in `restore --dev` too. The independent check reads such a copy with the old certificates, which is a fair thing to rehearse, and no other machine can reach it. I then gave it only the mark. The test of logins showed that this breaks a script that repoints a profile to such a copy, for next to no gain, so `--dev` is as it was.
 
 **What stays.** If admins say `--old-is-dead` of a cluster that is only out of their reach, clients that reach it and have not moved still write there. Nothing can tell that cluster.
 

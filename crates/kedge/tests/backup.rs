@@ -233,8 +233,6 @@ fn a_development_clusters_admin_undoes_a_bad_deploy_and_clones_the_cluster() {
     });
     let clone = |line| run(&cluster.path(""), Some("clone/apps/demo.toml"), line).ok();
     assert_eq!(clone("get web/changed"), "good");
-    let repoint = "repoint dev/apps/demo.toml";
-    run(&cluster.path(""), Some("clone/cluster/admin.toml"), repoint).fails(1, "is a drill");
     let ip = own_ip();
     let shape = format!("--authority {ip}:7400 --registry a={ip}:7410 --node a={ip}:7443");
     let again = format!("restore file --out again --old-is-dead --share share {shape}");

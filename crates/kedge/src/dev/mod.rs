@@ -30,9 +30,7 @@ use self::{
     setup::{APPS, Layout},
 };
 use crate::{
-    operator::{
-        Operator, Registry, app, backup::open::Opened, is_unavailable, machine, restore::Purpose,
-    },
+    operator::{Operator, Registry, app, backup::open::Opened, is_unavailable, machine},
     report::{self, Report, count, quoted},
 };
 
@@ -86,7 +84,7 @@ impl Dev {
 }
 
 /// Lays out a development cluster that holds what a backup does, without starting it.
-pub fn restore(dir: &Path, opened: Opened<'_>, purpose: Purpose) -> Result<Report> {
+pub fn restore(dir: &Path, opened: Opened<'_>) -> Result<Report> {
     let asked = Dev {
         dir: dir.into(),
         nodes: Some(3),
@@ -100,8 +98,8 @@ pub fn restore(dir: &Path, opened: Opened<'_>, purpose: Purpose) -> Result<Repor
     files::write_private(&dir.join(RESTORING), b"")?;
     let (folder, _lock) = claim(dir)?;
     let plan = Plan::load_or_make(&folder, &asked)?;
-    let mut report = setup::restore(&folder, &plan, opened, purpose)
-        .inspect_err(|_| _ = fs::remove_dir_all(&folder))?;
+    let mut report =
+        setup::restore(&folder, &plan, opened).inspect_err(|_| _ = fs::remove_dir_all(&folder))?;
     fs::remove_file(folder.join(RESTORING))?;
     report.text = format!(
         "Restored {} to a development cluster. Start it with:\n  kedge dev --dir {}",

@@ -136,14 +136,11 @@ impl Layout {
 }
 
 /// The cluster of a new development folder, from a backup.
-pub fn restore(
-    folder: &Path,
-    plan: &Plan,
-    opened: Opened<'_>,
-    purpose: restore::Purpose,
-) -> Result<Report> {
+pub fn restore(folder: &Path, plan: &Plan, opened: Opened<'_>) -> Result<Report> {
     let nodes = (0..plan.nodes).map(|index| plan.node(index));
     let nodes = nodes.map(|(region, address)| (region, node_options(address, plan.nodes), None));
+    // It listens only on loopback, so no other machine's client can move to it.
+    let purpose = restore::Purpose::Replacement;
     restore::cluster::restore(
         &init(&folder.join(CLUSTER), plan),
         nodes.collect(),

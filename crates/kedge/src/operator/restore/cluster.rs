@@ -63,9 +63,7 @@ pub fn restore(
     let folders = Vec::from_iter((0..nodes.len()).map(|it| folder.join(node_folder(it))));
     let next = match purpose {
         Purpose::Replacement => "Then move the clients with `kedge repoint`, and take a backup",
-        Purpose::Drill | Purpose::LocalCopy => {
-            "This is a drill, so check it with a new client from `kedge app issue`"
-        }
+        Purpose::Drill => "This is a drill, so check it with a new client from `kedge app issue`",
     };
     let text = format!(
         "{backup}\nRestored {} to {}. Start each on its machine:\n  kedge serve node {}\n{}\n\
@@ -98,9 +96,9 @@ fn begin(
         label.time_ms,
     );
     let policy = Arc::make_mut(&mut view.policy);
-    policy.custody.edit().is_drill = purpose != Purpose::Replacement;
+    policy.custody.edit().is_drill = purpose == Purpose::Drill;
     // † A plain HTTP client is moved by hand, where `repoint` can't refuse.
-    if purpose == Purpose::Drill {
+    if policy.custody.is_drill {
         let (at, revoked) = (Moment::default(), true);
         for &ca in opened.contents.policy.client_cas.keys() {
             policy.apply(PolicyChange::Standing(

@@ -59,7 +59,12 @@ pub struct Restore {
     #[arg(value_parser = init::parse_placed, help_heading = "On new machines")]
     nodes: Vec<(String, Address)>,
     /// Replace the old cluster, which must never serve again. Refused if the profile finds it serving
-    #[arg(long, conflicts_with_all = ["app", "drill"], help_heading = "On new machines")]
+    #[arg(
+        long,
+        requires = "out",
+        conflicts_with = "drill",
+        help_heading = "On new machines"
+    )]
     old_is_dead: bool,
     /// Rehearse, while the old cluster goes on. The new one refuses its clients
     #[arg(long, requires = "out", help_heading = "On new machines")]
@@ -86,13 +91,8 @@ impl Restore {
                 .selection
                 .restore(app, opened, crate::exit::required(profile)?);
         }
-        let serves = || old::serves(profile, &opened.contents.label);
         if let Some(folder) = &self.dev {
-            let purpose = match self.old_is_dead {
-                true => Purpose::Replacement.check(serves())?,
-                false => Purpose::LocalCopy,
-            };
-            return dev::restore(folder, opened, purpose);
+            return dev::restore(folder, opened);
         }
         let addresses = self.nodes.iter().map(|(_, address)| address.to_string());
         ensure!(
@@ -128,7 +128,7 @@ impl Restore {
             _ if asks => Purpose::ask(stdin().lock())?,
             _ => bail!(old::UNDECLARED),
         };
-        let serves = serves();
+        let serves = old::serves(profile, &opened.contents.label);
         let nodes = self.nodes.into_iter().map(options).collect();
         let mut report = cluster::restore(&init, nodes, opened, purpose.check(serves)?)?;
         report.json["old_cluster_serves"] = serves.into();

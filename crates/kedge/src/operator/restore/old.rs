@@ -25,10 +25,7 @@ pub fn serves(profile: Option<Profile>, label: &Label) -> Option<bool> {
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum Purpose {
     Replacement,
-    /// On real machines, so it must refuse the old cluster's clients.
     Drill,
-    /// A drill that listens only on loopback, where their certificates may be tried.
-    LocalCopy,
 }
 
 impl Purpose {
