@@ -110,6 +110,7 @@ fn records_and_blocks() {
 #[test]
 fn a_views_seal_and_its_signature() {
     let mut view = View::first(&root());
+    view.format = Format::V1;
     let hash = MasterSecret::from_key(key(7)).hash();
     view.advance(&[
         Change::Secret(SecretState::Anchored {

@@ -23,6 +23,7 @@ fn app(name: &str) -> AppName {
 
 fn view(format: Format) -> View {
     let mut view = View::first(&TrustRoot::empty(format));
+    view.format = format;
     for name in ["pay", "web"] {
         set(&mut view, PolicyChange::App(app(name), Quota::default()));
     }

@@ -165,10 +165,11 @@ fn a_cut_tail_and_a_deleted_boot_show_and_a_failing_disk_loses_nothing() {
     fs::write(folder, "not a folder").unwrap();
     let mut client = Plain::new(&cluster, "demo", 0);
     client.get("a").fails(404, "not_found");
-    await_anchored(&cluster, 3);
+    // The new chain begins with a record that names the old one.
+    await_anchored(&cluster, 4);
     assert_eq!(
         problems(&cluster)[1],
-        json!({"cut": {"first": 1, "last": 1}})
+        json!({"cut": {"first": 1, "last": 2}})
     );
     assert!(metric(&cluster, 0, "kedge_audit_unwritten_bytes") > 0.0);
     fs::remove_file(folder).unwrap();
