@@ -1,7 +1,7 @@
 //! Every host lies about the time.
 
 use anyhow::{Result, ensure};
-use kedge_client::Client;
+use kedge_client::{Client, Reason};
 use kedge_core::write::{Action, Condition, Write};
 use kedge_lab::cluster::{Cluster, Spec};
 use kedge_lab::wait;
@@ -11,7 +11,7 @@ use crate::scene::*;
 const DAY: u32 = 86_400;
 
 #[test]
-fn a_faked_outage_hides_a_secret_and_the_admin_brings_it_back() -> Result<()> {
+fn a_faked_outage_gets_a_secret_refused_and_the_admin_brings_it_back() -> Result<()> {
     let mut cluster = Cluster::start(Spec::new(3))?;
     let app = cluster.app(APP)?;
     let config = (cluster.access).library(&cluster.instance(APP, 0, 0)?)?;
@@ -33,7 +33,13 @@ fn a_faked_outage_hides_a_secret_and_the_admin_brings_it_back() -> Result<()> {
     }
     cluster.start_servers(&servers)?;
     let library = cluster.library(&app)?;
-    expect(&library, "token", None)?;
+    let expect_veto = || {
+        wait::until("the reader's clock vetoes", || {
+            let refusal = found(library.get("token")).expect_err("it is answered");
+            refusal.reason == Some(Reason::ClocksDisagree)
+        })
+    };
+    expect_veto()?;
     put(&library, "since", "")?;
     for &server in &servers {
         cluster[server].shim().mend_clocks()?;
@@ -47,7 +53,7 @@ fn a_faked_outage_hides_a_secret_and_the_admin_brings_it_back() -> Result<()> {
         );
         Ok(())
     })?;
-    expect(&library, "token", None)?;
+    expect_veto()?;
 
     admin(&cluster, &["time", "set"])?;
     wait::for_ok("the secret is back", || Ok(library.get("token")?))?;
