@@ -8,7 +8,7 @@
 
 **Cause.** Only HTTP's three strict forms were read, and any other counted as no date. That was the safe side while a date only allowed erasing. With the veto it no longer is.
 
-**Fix.** The dates of e-mail are read too, as RFC 9110 encourages, and `Kedge-Time` stands in for a missing `Date`. Nodes and the agent share the function.
+**Fix.** The dates of e-mail are read too, as RFC 9110 encourages, and so are RFC 3339's. `Kedge-Time` stands in for a missing `Date`. Nodes and the agent share the function.
 Refusing every other `Date` with 400 was the alternative. It would stop programs that work today, for secrets without lifetimes too, so such a date is still ignored.
 
 **Test.** `a_date_header_vetoes_every_kind_of_plain_read`.

@@ -2,7 +2,10 @@
 
 use hyper::{HeaderMap, header::DATE};
 use kedge_core::error::Error;
-use time::{OffsetDateTime, format_description::well_known::Rfc2822};
+use time::{
+    OffsetDateTime,
+    format_description::well_known::{Rfc2822, Rfc3339},
+};
 
 use crate::invalid;
 
@@ -17,9 +20,12 @@ pub fn date_ms(headers: &HeaderMap) -> Option<u64> {
 }
 
 /// RFC 9110 encourages reading the dates of e-mail too. `date -R` and the formatters of Python and Java write them.
+/// RFC 3339 is no form of `Date`, but to ignore it would silently cost its sender the veto.
 fn parse_date(text: &str) -> Option<u64> {
     let of_mail = || Some(OffsetDateTime::parse(text, &Rfc2822).ok()?.into());
-    let time = httpdate::parse_http_date(text).ok().or_else(of_mail)?;
+    let of_iso = || Some(OffsetDateTime::parse(text, &Rfc3339).ok()?.into());
+    let of_http = httpdate::parse_http_date(text).ok();
+    let time = of_http.or_else(of_mail).or_else(of_iso)?;
     Some(time.duration_since(std::time::UNIX_EPOCH).ok()?.as_millis() as u64)
 }
 

@@ -12,14 +12,19 @@ const DATE: &str = "Date: Fri, 15 Jan 2027 08:00:00 GMT\r\n";
 const CLOCK_MS: u64 = 1_800_000_000_000;
 const HOUR: u64 = 3_600_000;
 
-/// The secret `a` has an hour to live, and the servers' clocks are two hours ahead.
 fn ahead() -> Port {
+    at(CLOCK_MS + 2 * HOUR)
+}
+
+/// The secret `a` ends an hour after `CLOCK_MS`, and cluster time is `time_ms`.
+fn at(time_ms: u64) -> Port {
     let mut port = Port::start();
     let key = Key::secret(caller().app.id(), "a");
     let block = port.block_of([key], "value", Some(CLOCK_MS + HOUR));
     port.script.spread(&block);
     port.script.anchor(&block);
-    port.script.stamp.time_ms = CLOCK_MS + 2 * HOUR;
+    port.front.applied(&block);
+    port.script.stamp.time_ms = time_ms;
     port.script.confirm();
     port
 }
@@ -37,6 +42,8 @@ fn a_date_header_vetoes_every_kind_of_plain_read() {
             DATE,
             "Date: Fri, 15 Jan 2027 10:00:00 +0200\r\n",
             "Date: Fri, 8 Jan 2027 08:00:00 GMT\r\n",
+            "Date: 2027-01-15T08:00:00Z\r\n",
+            "Date: 2027-01-15T10:00:00.123+02:00\r\n",
             "Kedge-Time: 1800000000\r\n",
             "",
         ] {
@@ -70,4 +77,20 @@ fn a_dated_frame_vetoes_every_kind_of_the_librarys_reads() {
         });
         assert_eq!(reasons, [Some(Reason::ClocksDisagree), None]);
     }
+}
+
+/// A known issue: see docs/known-issues.md. The heartbeat says that no change is missing, yet by its client's clock `a` has ended.
+#[test]
+#[should_panic(expected = "the watch follows cluster time")]
+fn known_issue_a_watchs_date_vetoes_nothing() {
+    let mut port = at(CLOCK_MS);
+    let headers = "Date: Fri, 15 Jan 2027 10:00:00 GMT\r\nConnection: close\r\n";
+    let mut is_vetoed = |request| {
+        let mut lines = port.ask_with(request, headers, "");
+        let tells = |it: &String| it.contains("clocks_disagree") || it == "event: heartbeat";
+        let line = port.while_confirming(|| lines.find(tells)).unwrap();
+        line.contains("clocks_disagree")
+    };
+    assert!(is_vetoed("GET /v1/secrets"));
+    assert!(is_vetoed("GET /v1/watch"), "the watch follows cluster time");
 }
