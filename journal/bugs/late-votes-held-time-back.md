@@ -30,7 +30,8 @@ The expected failure is `known_issue_a_replica_whose_clock_crawls_is_slow_to_kno
 | Measure the delay by a third replica's clock | One host that races its clock could make all the others look late |
 
 **Open, and new with this fix.** A model tester restarted one replica 400 days ahead, and slowed the link between the other two to 8 s each way. A late vote agrees with no other (`is_agreed`), so that clock is never outvoted, `status` does not
-name it, and writes without `Date` get 503. The fix stays, since the old bug served what had expired. No mend was tried. Three tries at a rule test did not show it; their links can only be slowed for all of a replica's messages.
+name it, and writes without `Date` get 503. The fix stays, since the old bug served what had expired. No mend was tried. Three tries at a rule test did not show it, since they slowed all of a replica's messages.
+`known_issue_a_slow_link_keeps_a_far_clock_from_being_outvoted` slows just that link, by 2 s. Then 10 of 15 confirms are in doubt, and only the wrong replica names its own clock. A clock that was outvoted before the link slowed stays outvoted.
 
 **Cost.** A field of format 4 in the replicas' gossip. A late link together with a wrong clock can put the time in doubt, by as much as the link's round trip. Up to three times as many counts. Not measured.
 

@@ -578,6 +578,37 @@ fn known_issue_a_restart_beside_a_stopped_replica_forgets_which_clock_was_outvot
     assert!(confirms.iter().all(is_sure), "the time is in doubt");
 }
 
+/// The link between replicas 1 and 2 takes 2 s each way, and then replica 0 restarts with its clock this far off.
+fn restart_beside_a_slow_link(wall: i64) {
+    let mut world = World::with_replicas(3).with_members(3);
+    for replica in &mut world.replicas[1..] {
+        (replica.lag_ms, replica.near) = (2000, Some(0));
+    }
+    world.run(20_000);
+    world.replicas[0].shift.1 = wall;
+    world.start_replica(0);
+    world.run(60_000);
+    let is_sure = |it: &Confirmed| it.now.is_none_or(|it| !it.is_wide());
+    let is_sure = confirms(&mut world, 2000).iter().all(is_sure);
+    assert!(is_sure, "the time is in doubt");
+    for slot in 0..3 {
+        let named = world.process(slot).unwrap().status().wrong_clocks;
+        assert_eq!(named, Vec::from_iter((wall != 0).then_some(0)));
+    }
+}
+
+#[test]
+fn a_slow_link_alone_puts_no_time_in_doubt() {
+    restart_beside_a_slow_link(0);
+}
+
+/// A known issue: see docs/known-issues.md. A late vote agrees with no other, so it outvotes nothing.
+#[test]
+#[should_panic(expected = "the time is in doubt")]
+fn known_issue_a_slow_link_keeps_a_far_clock_from_being_outvoted() {
+    restart_beside_a_slow_link(MONTH);
+}
+
 /// A known issue: see docs/time.md. No server can tell this from a true outage.
 #[test]
 #[should_panic(expected = "live secrets are hidden")]

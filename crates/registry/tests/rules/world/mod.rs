@@ -59,6 +59,8 @@ pub struct Replica {
     pub is_cut_off: bool,
     /// Added to the delay of what it sends them.
     pub lag_ms: u64,
+    /// The slot that hears it without that lag.
+    pub near: Option<usize>,
     pub frozen_at: Option<u64>,
     pub sync_ms: u64,
     /// How far its monotonic clock, and its wall clock, have been moved.
@@ -114,6 +116,7 @@ impl World {
                 process: None,
                 is_cut_off: false,
                 lag_ms: 0,
+                near: None,
                 frozen_at: None,
                 sync_ms: 2,
                 shift: (0, 0),
@@ -468,7 +471,9 @@ impl World {
             }
             Output::ToReplica(to, message) => {
                 let delay = ONE_WAY[slot % 3][self.slot_of(to).unwrap_or(0) % 3];
-                let delay = delay + self.replicas[slot].lag_ms;
+                let sender = &self.replicas[slot];
+                let is_near = sender.near.is_some() && sender.near == self.slot_of(to);
+                let delay = delay + if is_near { 0 } else { sender.lag_ms };
                 return self.post(delay, Packet::Peer(me, to, wire::encode(&message)));
             }
             Output::ToAdmin(_, reply) => return self.replies.push(reply),
