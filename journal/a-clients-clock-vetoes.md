@@ -31,7 +31,7 @@ A vetoed write has the stored outcome `TimeInDoubt`, which format 4 has, and the
 |---|---|
 | Undated requests follow the servers' clocks | Holds: a month's outage and clocks a month ahead give the servers the same messages |
 | So do certificates | Holds. A handshake has no date, and the holder of an expired certificate would lie |
-| So do watches | **Not impossible, but a choice.** A watch's first request could be dated. But a watch gives the log in order, so a veto of one expiry would hold back every later change, a new password too, from any client whose clock is slow. The expiry also stays in the log after `time set`. A dated read after the event is vetoed |
+| So do watches | **Not impossible, but a choice.** A watch's first request could be dated. But a watch gives the log in order, so a veto of one expiry would hold back every later change, a new password too, from any client whose clock is slow. The expiry also stays in the log after `time set`. A dated read after the event is vetoed, and the agent [lists by itself](bugs/rendered-file-outlasted-its-lifetime.md) for the event that does not come |
 | A crawling clock beside a late replica | Holds ([the two runs](bugs/late-votes-held-time-back.md)). For dated requests the error is now at most a minute |
 | One clock far off, a replica down, and a restart | Holds: two clocks that disagree can't show which is wrong, and a restart is when clocks change. It only refuses |
 | One clock far off beside a slow link | **The proof fails.** The replicas measure how late a vote may be, and one that is 8 s late still shows that 400 days is wrong. The fix lies in the voting, which was left alone, so this stays an open bug. It only refuses |
