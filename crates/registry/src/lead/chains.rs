@@ -3,7 +3,10 @@
 //! The highest term does not always win. A registry that was rolled back may have granted it from an
 //! old head, and then the term before has acknowledged writes that the new one lacks.
 
+use std::ops::RangeInclusive;
+
 use kedge_core::{
+    branches::{Branches, Cause, are_near},
     log::{ERA_SHIFT, Header},
     session::DiskReport,
 };
@@ -47,6 +50,8 @@ pub(super) struct Chains<'a> {
     /// The joiners' too.
     pub shown: Vec<Chain<'a>>,
     pub members: Vec<Member<'a>>,
+    /// From [`granted_terms`].
+    pub granted: Vec<RangeInclusive<u64>>,
 }
 
 impl<'a> Chains<'a> {
@@ -102,6 +107,12 @@ impl<'a> Chains<'a> {
         latest: &'a Header,
         applied: u64,
     ) -> (&'a Header, Option<String>) {
+        // Only a cold start can roll the registry back. Without one, a later term has all that an earlier one anchored.
+        let has_both =
+            |it: &RangeInclusive<u64>| it.contains(&stored.term) && it.contains(&latest.term);
+        if self.granted.iter().any(has_both) {
+            return (latest, None);
+        }
         match self.longest_memory(latest).end_of(stored.term) {
             Some(end) if !self.may_be_stored((stored.term, end + 1)) => (latest, None),
             Some(end) if applied <= end => (stored, None),
@@ -136,6 +147,17 @@ impl<'a> Chains<'a> {
     fn is_majority(&self, counts: impl Fn(&Member) -> bool) -> bool {
         2 * self.members.iter().filter(|it| counts(it)).count() > self.members.len()
     }
+}
+
+/// The terms that each branch is known to have granted. `term` is the last branch's newest.
+pub(super) fn granted_terms(branches: &Branches, term: u64) -> Vec<RangeInclusive<u64>> {
+    let starts = [0].into_iter().chain(branches.0.iter().map(|it| it.term));
+    // Before format 4, a cold start began no branch.
+    let ends = (branches.0.iter()).map(|it| (it.cause != Cause::Raise).then_some(it.after.term));
+    let spans = starts.zip(ends.chain([Some(term)]));
+    spans
+        .filter_map(|(start, end)| Some(start..=end.filter(|it| are_near(start, *it))?))
+        .collect()
 }
 
 pub(super) fn era_of(block: &Header) -> u32 {

@@ -362,6 +362,23 @@ fn a_minoritys_term_is_taken_unasked_only_if_it_skips_no_possible_write() {
 }
 
 #[test]
+fn a_minoritys_term_is_no_fork_if_one_branch_granted_it_and_the_term_before() {
+    let (mut world, base) = at_rest();
+    let (term, height) = (base.term, base.height);
+    world.until(10_000, |it| it.stamp().term > term);
+    let tip = block(term + 1, height + 1);
+    let first = &mut world.nodes[0];
+    (first.tip, first.applied) = (Some(tip.clone()), Some(tip.head()));
+    first.term_ends = vec![TermEnd { term, height }];
+    for node in &mut world.nodes[1..=2] {
+        node.tip = Some(block(term, height + 1));
+    }
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+    assert_eq!(world.stamp().head, tip.head());
+}
+
+#[test]
 fn a_term_whose_majority_rests_on_silent_members_waits_for_them() {
     let (mut world, base) = at_rest();
     let write = block(base.term, base.height + 1);

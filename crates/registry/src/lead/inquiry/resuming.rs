@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     admin::Loss,
-    lead::chains::{Chain, Chains, Member, era_of},
+    lead::chains::{Chain, Chains, Member, era_of, granted_terms},
     state::{Leap, NewBranch, Onset, Resumption},
 };
 
@@ -292,6 +292,10 @@ impl Review<'_> {
         Chains {
             shown,
             members: members.map(|slot| member(&slot.node)).collect(),
+            granted: granted_terms(
+                &self.recovery.own_view.branches,
+                self.recovery.own_stamp.term,
+            ),
         }
     }
 

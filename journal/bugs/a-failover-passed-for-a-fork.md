@@ -1,0 +1,15 @@
+# A failover passed for a fork
+
+**Seen.** Once [failovers reused no number](../numbers-across-failovers.md), one of the simulator's 300 seeds had a needless `recover` ask for `--accept-loss`: "the chain of term … may lack acknowledged writes".
+
+**Wrong guess.** That the recovery took a term's skipped versions for writes. The rule that spoke reads no version. The change had only moved the seed's timing onto a [doubt that was known](../recover.md), in about one seed of 100,000.
+
+**Cause.** Of two members, the sequencer lost power with blocks 36 to 38 unanchored. The other began the next term from block 35, and applied blocks that the registry carried.
+The nodes' disks look the same if the registry had anchored block 36 and was then rolled back, so the recovery asked.
+
+**Fix.** That reasoning is older than branches. A registry now goes back only at a cold start, where its terms leap. So if it remembers granting both terms on one branch, the later one began from all that the earlier had anchored, and there is no doubt.
+Terms that it does not remember, terms of two branches, and terms from before format 4 are doubted as before.
+
+My first fix paired the recovery's view with the registry's present term, and changed nothing: a recovery's own group had already leapt. The term must be the one saved with that view.
+
+**Test.** `a_minoritys_term_is_no_fork_if_one_branch_granted_it_and_the_term_before`.
