@@ -1,9 +1,9 @@
-# A rendered file outlasted its lifetime, and the agent was ready
+# A rendered file outlasted its lifetime, and the agent was ready (open)
 
 **The problem.** The agent read its secrets again only when its watch told of a change. While cluster time lags, no expiry is logged, so there was no read for the agent's clock to veto.
 The file stayed, and `/readyz` said 200. A model tester found this by reading the code.
 
-**The fix.** Beside its watch, the agent lists the prefix every 30 s. The list is dated, so the nodes' one rule vetoes it. The agent is then unready, and tries to render until the clocks agree.
+**A fix that was built and undone** (7004154b). Beside its watch, the agent lists the prefix every 30 s. The list is dated, so the nodes' one rule vetoes it. The agent is then unready, and tries to render until the clocks agree.
 The file stays: to remove it would let the agent's clock decide. A list that is refused for the app's rate changes nothing, since it says nothing about the files.
 
 | Option | Why not |
@@ -16,6 +16,9 @@ The file stays: to remove it would let the agent's clock decide. A list that is 
 
 **A wrong guess.** The agent's cache was suspected too. But no watch feeds it: each entry comes from a dated read, and lasts only for `--cache-secrets`.
 
-**Still open.** Other watchers follow cluster time: `known_issue_a_watchs_date_vetoes_nothing`.
+**Why it was undone.** Every agent paid for it all the time, also with no expiring secret: 250,000 agents would send 8,300 lists a second, charged as at least 83,000 reads, against a fleet's 100,000.
+For that the stale file still stayed, and other watchers gained nothing. It was a second mechanism beside the wrong rule, which is that a watch carries no time.
 
-**Test.** `truth::an_agent_is_not_ready_while_its_clock_alone_has_ended_a_files_lifetime` moves the agent's clock ahead, which no party can tell from cluster time that lags.
+**A lead.** If a watch's heartbeats told cluster time, a client would list only while the two times are far apart, and pay nothing otherwise.
+
+**Test.** `known_issue_a_watchs_date_vetoes_nothing`.

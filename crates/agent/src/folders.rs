@@ -3,8 +3,7 @@
 use std::{convert::Infallible, path::PathBuf, pin::pin, str::FromStr, time::Duration};
 
 use anyhow::{Context, Result};
-use kedge_client::{Client, Code, Error, Selection, patiently};
-use kedge_core::clock::CLIENT_CLOCK_SLACK_MS;
+use kedge_client::{Client, Code, Selection, patiently};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep, timeout, timeout_at},
@@ -16,8 +15,6 @@ use crate::volume::{Files, Installed, Volume};
 const SETTLE: Duration = Duration::from_millis(200);
 /// A folder that has waited longer for a change is not current.
 const LATE: Duration = Duration::from_secs(3);
-/// Half the difference between two clocks that a veto takes.
-const LIST_INTERVAL: Duration = Duration::from_millis(CLIENT_CLOCK_SLACK_MS / 2);
 
 /// The secrets under a prefix, each as a file named by the rest of its name.
 #[derive(Debug, Clone)]
@@ -70,30 +67,6 @@ impl Rendering {
 
     /// Renders, and again after each change to the secrets or the folder, until something fails.
     pub(crate) async fn follow(
-        &self,
-        client: &Client,
-        tell: impl FnMut(News<'_>),
-    ) -> Result<Infallible> {
-        tokio::select! {
-            failure = self.render_changes(client, tell) => failure,
-            refusal = self.list_until_refused(client) => Err(refusal.into()),
-        }
-    }
-
-    /// A watch misses an expiry while cluster time lags. A list is dated, so this machine's clock can veto it.
-    async fn list_until_refused(&self, client: &Client) -> Error {
-        loop {
-            sleep(LIST_INTERVAL).await;
-            // Other refusals, such as the app's rate, say nothing against the files.
-            if let Err(error) = patiently(|| client.list(&self.prefix)).await
-                && error.code == Code::Unavailable
-            {
-                return error;
-            }
-        }
-    }
-
-    async fn render_changes(
         &self,
         client: &Client,
         mut tell: impl FnMut(News<'_>),
