@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kedge_core::trust::Endorsed;
+use kedge_core::{ids::NodeId, trust::Endorsed};
 use kedge_registry::admin::{Logbook, Order, Recover, Revocation};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -122,6 +122,8 @@ pub(super) struct Incident {
     pub unheard_since: Option<Duration>,
     /// Since when the status has told of other admins.
     pub rivalled_since: Option<Duration>,
+    /// The nodes that the status has ruled out for `--keep`.
+    pub misnamed: Vec<NodeId>,
     /// The nodes that the admin has stopped until the recovery ends.
     pub sidelined: Vec<MachineId>,
 }

@@ -213,6 +213,9 @@ impl Stage {
         advice.accept_empty |= text.contains("--accept-empty");
         advice.accept_loss |= text.contains("--accept-loss") && (incident.is_hasty || are_all_on);
         let is_misnamed = text.contains("name another");
+        incident
+            .misnamed
+            .extend(advice.keep.filter(|_| is_misnamed));
         advice.keep =
             (keep.filter(|_| advice.accept_loss)).or(advice.keep.filter(|_| !is_misnamed));
         if text.contains("--dead") {
@@ -268,7 +271,11 @@ impl Stage {
         let tried = incident.terms().and_then(|it| it.keep);
         let planned = incident.advice.as_ref().and_then(|it| it.0.keep);
         // The status still asks for one, so the one that was named will not do.
-        let others = Vec::from_iter(offered.into_iter().filter(|it| Some(*it) != tried));
+        let others = Vec::from_iter(
+            offered
+                .into_iter()
+                .filter(|it| Some(*it) != tried && !incident.misnamed.contains(it)),
+        );
         let planned = planned.filter(|it| others.contains(it));
         planned.or_else(|| others.choose(&mut self.world.rng).copied())
     }
