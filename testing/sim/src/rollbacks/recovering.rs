@@ -72,9 +72,6 @@ impl Stage {
             Some(Answer::Done { .. }) => {
                 tracing::info!("the recovery is done");
                 self.office.incident.order = None;
-                for machine in std::mem::take(&mut self.office.incident.sidelined) {
-                    self.start(machine);
-                }
             }
             Some(Answer::Refused(why)) => {
                 tracing::info!("the recovery is refused: {why}");

@@ -191,6 +191,11 @@ impl Stage {
             }
             self.office.incident.last_status.clone_from(&text);
             self.no_node_refuses_without_ground(&status)?;
+            if status.confirmed && status.recovery.is_none() {
+                for machine in std::mem::take(&mut self.office.incident.sidelined) {
+                    self.start(machine);
+                }
+            }
             self.tend_nodes(&status)?;
             self.take_advice(&status, &text)?;
             self.settle_a_rivalry()?;
