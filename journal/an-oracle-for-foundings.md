@@ -72,6 +72,7 @@ The shares are rough: each is from the one or two runs, of 120 to 2,000 seeds, t
 | A member that the admins in office had restored counted as added by those who first certified it | The oracle notes who restored it |
 | The admin did not remove or restore a revoked member that cost the majority, name another node to keep, or go back to a stranger, although `status` said to | She does |
 | The test of 20 seeds required events that come once in 25 seeds, and failed when the seeds moved | It requires only common ones. Scripts pin the rest |
+| A node's data had to be kept although it had a write that a shown founding could give up | Only `--keep` goes back to such data. The seed that led to this still failed, and was the product's fault |
 | The 90 s for a recovery ran while the hosts still held orders | They count from the last one's arrival |
 
 ## The last runs
@@ -81,9 +82,9 @@ The aim was 20,000 seeds on one build. Each fix moves the seeds, and the machine
 |---|---|---|---|---|
 | Just before a9e150f1 | 0 to 2,499 | 1150 | A plain recovery undid a founding that had stored no block | Fixed |
 | | | 1469, 1497 | The node to keep had no whole state, and `status` did not say to name another | Fixed |
-| b8404121 | 2,000 to 4,499 | 4049, 4265 | The simulated admin named such a node twice, or left nodes off that she had stopped | The harness is fixed |
+| b8404121 | 2,000 to 4,499 | 4265 | The simulated admin left nodes off that she had stopped | The harness is fixed |
 | | | 4044 | An `--accept-loss` waited at one replica for a quorum, and then took over from a later one | **Open** |
-| | | 2436 | A recovery with `--keep` and a shown loss was still under way after 90 s | **Open.** The bound was left as it is |
+| | | 2436, 4049 | A recovery with `--keep` took several orders, most with a wait of 15 s, and was still under way after 90 s | **Open.** The bound was left as it is |
 | | | 3111 | The replicas' advice alternates, so the admin follows neither. It looks like `known_issue_a_replica_of_an_abandoned_recovery_stays_out_…` | **Open,** and not traced further |
 
 ## Cost
