@@ -399,9 +399,7 @@ impl Review<'_> {
                 true => " again, since the replica that took that order has restarted",
                 false => "",
             };
-            Err(format!(
-                "{risk}, or run `kedge recover --accept-loss`{again}"
-            ))
+            Err(format!("{risk}, or run `{}`{again}", self.losing_command()))
         } else if self.cx.since(self.inquiry.witnesses.met_at) < patience
             || self.since_news() < SETTLE
         {
@@ -411,6 +409,13 @@ impl Review<'_> {
         } else {
             Ok(())
         }
+    }
+
+    /// Without its `--keep`, a repeat would keep another history.
+    fn losing_command(&self) -> String {
+        let keep = self.terms().and_then(|it| it.keep);
+        let keep = String::from_iter(keep.map(|node| format!(" --keep {node}")));
+        format!("kedge recover --accept-loss{keep}")
     }
 
     fn terms(&self) -> Option<&Recover> {

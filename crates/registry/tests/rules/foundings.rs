@@ -20,6 +20,11 @@ pub fn keep(world: &mut World, node: usize) -> Option<Loss> {
         Answer::Done { .. } => return None,
         other => panic!("{other:?}"),
     };
+    let advice = world.status().recovery.unwrap();
+    assert!(
+        advice.contains(&format!("--keep {}", world.nodes[node].id())),
+        "{advice}"
+    );
     let order = world.recovery(|it| (it.accept_loss, it.keep, it.told) = (true, keep, told));
     await_done(world, &order);
     told

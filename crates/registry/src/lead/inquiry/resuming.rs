@@ -479,8 +479,9 @@ impl Review<'_> {
         Err(Wait {
             note: format!(
                 "going on would lose {}: bring back a node with a current disk, or run \
-                 `kedge recover --accept-loss` and agree to that",
-                loss.explain()
+                 `{}` and agree to that",
+                loss.explain(),
+                self.losing_command()
             ),
             loss: Some(loss),
         })
