@@ -75,6 +75,12 @@ A model tester's random disasters on real processes found these.
 **Not built.** The first design had a recovery count the state that a node sets aside before a copy. That node has acknowledged later blocks, so the state must not vouch, and going back to it would need a new message and a crash-safe swap of the store's files.
 It matters only when every other disk is lost during a copy. The recovery says so, and an admin puts the folder back.
 
+## Left open
+**A waiting `--accept-loss` can overtake a later recovery.** An order carries the number of admin actions that its signers had seen, and a recovery with a higher number counts as unseen. Numbers from two logs don't compare, though.
+In the script, the first order was drafted at a replica with 4 actions. The log that went on had 1, so the later recovery passed for seen. With equal logs the same steps make the first order lapse.
+Of 12 scripted timings, the first order founded in 8. Against a plain recovery it gave up the silent nodes' writes and showed no loss, since nobody who ran knew of them.
+A fix would have the order name its log's branch too. That changes a rule of recovery, which needs long simulator runs first. `held_orders.rs` pins it.
+
 ## Ids for branches
 A branch's id is its first epoch, and its parent is the entry before it in the view. So every branch of format 4 has one already. Before, two epochs were taken for one branch if they lay within 2^19.
 Two leaps from the same disks land that close once in 4,096 times, and a founding would then have covered a branch that it never saw. A node's marks now carry the id, which leaves one chance in 2^32.

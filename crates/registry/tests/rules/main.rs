@@ -9,6 +9,7 @@ mod custody;
 mod formats;
 mod foundings;
 mod given_up;
+mod held_orders;
 mod joining;
 mod losses;
 mod orders;

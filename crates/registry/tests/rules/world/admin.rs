@@ -103,6 +103,7 @@ impl World {
     }
 
     fn admin_slot(&self) -> usize {
-        (self.replicas.iter().rposition(|it| it.process.is_some())).unwrap()
+        let last = self.replicas.iter().rposition(|it| it.process.is_some());
+        self.called.or(last).unwrap()
     }
 }

@@ -40,6 +40,8 @@ pub struct World {
     packets: BTreeMap<(u64, u64), Packet>,
     counter: u64,
     replies: Vec<Reply>,
+    /// The replica that admins call, in place of the last one that runs.
+    pub called: Option<usize>,
     /// What a replica's folder remembers when it starts.
     pub genesis: Genesis,
     /// What anchors say.
@@ -132,6 +134,7 @@ impl World {
             packets: BTreeMap::new(),
             counter: 0,
             replies: Vec::new(),
+            called: None,
             genesis: Genesis::Unknown,
             version: None,
             written: 0,

@@ -1,0 +1,84 @@
+//! Two orders to recover, each of which waits at another replica until the registry has a quorum.
+
+use kedge_core::trust::Endorsed;
+use kedge_registry::admin::{Action, Order};
+
+use crate::{
+    branches::{accept_loss, go_back, snapshot, write_up_to},
+    orders::create,
+    recovery::{await_done, disks},
+    revocations::with_app,
+    world::World,
+};
+
+/// The first order goes to slot 4, and accepts the loss of writes that only the silent nodes 1 and 2 have.
+/// The second goes to slot 3, reaches the log first, and is returned.
+fn two_orders_wait(has_longer_log: bool, second_accepts_loss: bool) -> (World, Endorsed<Order>) {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    for app in ["a", "b", "c"] {
+        world.must(create(&[app]));
+    }
+    write_up_to(&mut world, 20);
+    let longer = disks(&world).swap_remove(4);
+    go_back(&mut world, &old, 0..1);
+    for slot in [0, 1, 2, 4] {
+        world.kill_replica(slot);
+    }
+    if has_longer_log {
+        world.replicas[4].disk = longer;
+    }
+    world.start_replica(4);
+    world.run(3000);
+    let first = world.recovery(|it| it.accept_loss = true);
+    world.submit(&first, 2);
+    world.called = Some(3);
+    let second = world.recovery(|it| it.accept_loss = second_accepts_loss);
+    world.submit(&second, 2);
+    world.replicas[4].lag_ms = 60;
+    (0..3).for_each(|slot| world.start_replica(slot));
+    world.run(30_000);
+    (world, second)
+}
+
+/// It must still wait when they return, so that the next recovery hears them and keeps the fullest history.
+fn a_plain_recovery_keeps_the_silent_nodes_writes(has_longer_log: bool) {
+    let (mut world, _) = two_orders_wait(has_longer_log, false);
+    let written = world.nodes[1..].iter().filter_map(|it| it.tip.clone());
+    let written = written.max_by_key(|it| it.height).unwrap().head();
+    (1..3).for_each(|node| drop(world.reboot(node)));
+    accept_loss(&mut world);
+    assert_eq!(world.stamp().head, written, "writes are lost unshown");
+}
+
+fn the_second_order_founds(has_longer_log: bool) {
+    let (mut world, second) = two_orders_wait(has_longer_log, true);
+    await_done(&mut world, &second);
+    let Action::Recover(terms) = &second.statement.action else {
+        unreachable!()
+    };
+    let founding = world.view().founding();
+    assert_eq!(founding, terms.clock_ms, "the earlier order has founded");
+}
+
+#[test]
+fn a_waiting_order_to_accept_a_loss_lapses_once_a_later_recovery_has_begun() {
+    a_plain_recovery_keeps_the_silent_nodes_writes(false);
+    the_second_order_founds(false);
+}
+
+/// A known issue: see docs/known-issues.md. An order says how many admin actions its signers had seen. If it
+/// counted them in a longer log than the one that goes on, the later recovery passes for one of those.
+#[test]
+#[should_panic(expected = "writes are lost unshown")]
+fn known_issue_a_waiting_loss_overtakes_a_later_plain_recovery() {
+    a_plain_recovery_keeps_the_silent_nodes_writes(true);
+}
+
+/// The same known issue.
+#[test]
+#[should_panic(expected = "the earlier order has founded")]
+fn known_issue_a_waiting_loss_overtakes_a_later_one() {
+    the_second_order_founds(true);
+}
