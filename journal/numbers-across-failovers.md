@@ -27,7 +27,7 @@ A creation or rotation now takes two anchors in place of one. I did not time it.
 **Generations** get their number from the registry. The seed is stored hidden, and a second effect reveals it once its block is anchored. From then on every term keeps that seed, so it is harmless if the second effect is dropped and comes back.
 A rotation waits for one more idle block, 200 ms.
 
-**Before the master secret is anchored**, a cold start begins no branch, so nothing leapt. It now draws leaps if a secret is *claimed*. No disk has an unclaimed one, so those histories get different secrets.
+**Before the master secret is anchored**, a cold start began no branch, so nothing leapt. It now [begins one](bugs/a-failover-passed-for-a-fork.md) if a secret is *claimed*. No disk has an unclaimed one, so those histories get different secrets.
 
 ## Wrong guesses
 - One reservation at a time for each key would make N rotations at once take N round trips, and writes that go unanswered count against the term. Each waiting write raises the reservation instead.

@@ -12,4 +12,8 @@ Terms that it does not remember, terms of two branches, and terms from before fo
 
 My first fix paired the recovery's view with the registry's present term, and changed nothing: a recovery's own group had already leapt. The term must be the one saved with that view.
 
+**The fix had a hole**, which a second reader found. A cold start began no branch while the master secret was only claimed. Two histories from a snapshot of that moment shared the secret and their terms,
+so the registry vouched for a term of the other, and a plain recovery could drop its last write. Leaping only the term there would have broken the tests for nearness to term 0.
+From format 5 that cold start begins a branch like any other, which also replaces the special case that drew its numbers. The first terms of a cluster that was made at an earlier format are doubted as before.
+
 **Test.** `a_minoritys_term_is_no_fork_if_one_branch_granted_it_and_the_term_before`.

@@ -48,15 +48,6 @@ impl Leaps {
             generations: seed_leap(chance("kedge generation leap")),
         })
     }
-
-    /// For a cold start before the master secret is anchored, which begins no branch. `drawn` is random.
-    pub fn before_genesis(first_version: u64, drawn: (u64, u64)) -> Self {
-        let leap = FIRST_CHOICES + chance("kedge version leap", drawn) % FIRST_CHOICES;
-        Self {
-            version: first_version + leap,
-            generations: seed_leap(chance("kedge generation leap", drawn)),
-        }
-    }
 }
 
 fn chance(label: &'static str, drawn: (u64, u64)) -> u64 {

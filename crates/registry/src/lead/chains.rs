@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 
 use kedge_core::{
     branches::{Branches, Cause, are_near},
+    format::Format,
     log::{ERA_SHIFT, Header},
     session::DiskReport,
 };
@@ -150,12 +151,18 @@ impl<'a> Chains<'a> {
 }
 
 /// The terms that each branch is known to have granted. `term` is the last branch's newest.
-pub(super) fn granted_terms(branches: &Branches, term: u64) -> Vec<RangeInclusive<u64>> {
+pub(super) fn granted_terms(
+    branches: &Branches,
+    term: u64,
+    born: Format,
+) -> Vec<RangeInclusive<u64>> {
     let starts = [0].into_iter().chain(branches.0.iter().map(|it| it.term));
     // Before format 4, a cold start began no branch.
     let ends = (branches.0.iter()).map(|it| (it.cause != Cause::Raise).then_some(it.after.term));
     let spans = starts.zip(ends.chain([Some(term)]));
+    // Before format 5, neither did one while the secret was only claimed.
     spans
+        .skip(usize::from(born < Format::V5))
         .filter_map(|(start, end)| Some(start..=end.filter(|it| are_near(start, *it))?))
         .collect()
 }

@@ -104,10 +104,14 @@ impl State {
         if !self.needs_branch(Some(leap.group)) {
             return;
         }
-        // Before the genesis there is nothing to lose, and a second secret shows by its hash.
         if !self.view.secret.is_anchored() {
             self.descent.group = Some(leap.group);
-            return self.leap_before_genesis((leap.epochs, leap.terms));
+            // † A history that the disks have lost may have anchored the claimed secret, and gone on to write.
+            // Without a claim it would have another secret, which shows by its hash.
+            if self.view.secret.hash().is_some() && self.view.format >= Format::V5 {
+                self.branch(self.stamp(0).mark(), leap, cause);
+            }
+            return;
         }
         if cause == Cause::ColdStart && !self.is_on_probation() {
             self.descent.proven = Some((self.view.clone(), self.stamp(0)));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kedge_core::{
     format::Format,
-    generations::{Generation, GenerationChange, Leaps},
+    generations::{Generation, GenerationChange},
     ids::Hash,
     policy::PolicyChange,
 };
@@ -21,15 +21,6 @@ impl State {
             let view = Arc::make_mut(&mut self.view);
             let generations = Arc::make_mut(&mut view.policy).generations.edit();
             generations.leap(&view.branches, view.era);
-        }
-    }
-
-    /// † A history that the disks have lost may have anchored the claimed secret, and given out the first numbers.
-    pub(super) fn leap_before_genesis(&mut self, drawn: (u64, u64)) {
-        if self.view.secret.hash().is_some() && self.view.format >= Format::V5 {
-            let leaps = Leaps::before_genesis(self.view.first_version(), drawn);
-            let change = GenerationChange::Leap(leaps, self.view.era);
-            self.set(PolicyChange::Generations(change));
         }
     }
 

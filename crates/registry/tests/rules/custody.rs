@@ -151,8 +151,10 @@ fn each_start_from_disks_with_only_a_claimed_secret_has_numbers_of_its_own() {
     world.until(3000, |it| it.view().secret.hash().is_some());
     assert_eq!(world.view().policy.generations.leaps.version, 0);
     let (snapshot, mut versions) = (disks(&world), BTreeSet::from([0]));
+    let mut terms = BTreeSet::from([world.stamp().term]);
     for _ in 0..3 {
         restart_from(&mut world, snapshot.clone());
+        assert!(terms.insert(world.stamp().term));
         assert!(versions.insert(world.view().policy.generations.leaps.version));
     }
 }

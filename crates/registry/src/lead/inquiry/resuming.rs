@@ -295,6 +295,7 @@ impl Review<'_> {
             granted: granted_terms(
                 &self.recovery.own_view.branches,
                 self.recovery.own_stamp.term,
+                self.cx.trust.charter.format,
             ),
         }
     }
