@@ -35,6 +35,8 @@ pub(super) struct Terms {
     term: u64,
     sequencer: Option<IncarnationId>,
     began_at: Duration,
+    /// The last term that had a block when this leader began. A later one may have come with its election.
+    inherited: u64,
     /// When the sequencer last had an excuse: the term was new, or no majority was up.
     excused_at: Duration,
     unlinked_at: Option<Duration>,
@@ -96,6 +98,7 @@ impl Terms {
             term: state.term,
             sequencer: state.sequencer,
             began_at: now,
+            inherited: state.head_term,
             // A term without a block may have begun with this leader's first commit.
             excused_at: (census.anchored_at.filter(|_| state.head_term == state.term))
                 .unwrap_or(now),
@@ -137,7 +140,7 @@ impl Terms {
         let reason = match current {
             None => Reason::Vacant,
             Some(_) if self.resigned == Some(self.term) => Reason::Resigned,
-            Some(current) if self.is_cut_off(cx, current, leading_since) => Reason::CutOff,
+            Some(current) if self.is_cut_off(cx, current) => Reason::CutOff,
             Some(_) if self.doomed == Some(self.term) && self.failures == 0 => Reason::Slow,
             Some(_) if cx.since(leading_since) < NEW_LEADER_GRACE => return None,
             Some(current) => self.complaint(cx, current, leading_since)?,
@@ -241,7 +244,7 @@ impl Terms {
     }
 
     /// Whether a majority reach each other, and not the sequencer.
-    fn is_cut_off(&mut self, cx: &Context, current: &Seated, leading_since: Duration) -> bool {
+    fn is_cut_off(&mut self, cx: &Context, current: &Seated) -> bool {
         let graph = &cx.census.graph;
         let is_apart = (graph.majority()).is_some_and(|seats| !seats.contains(current.seat));
         self.apart_since = is_apart.then(|| self.apart_since.unwrap_or(cx.now));
@@ -253,7 +256,7 @@ impl Terms {
         let is_stuck = graph.is_stuck(current.seat) && self.quiet(cx) >= UNLINKED_FOR;
         // A new leader need not give it time to call: the nodes have missed it too.
         let is_gone =
-            self.began_at <= leading_since && current.silence(cx.now) >= SEQUENCER_SILENT_FOR;
+            self.term == self.inherited && current.silence(cx.now) >= SEQUENCER_SILENT_FOR;
         let wait = if is_stuck { APART_FOR } else { OUTLIVED_FOR };
         is_gone || cx.since(since) >= wait * patience
     }
