@@ -81,6 +81,12 @@ In the script, the first order was drafted at a replica with 4 actions. The log 
 Of 12 scripted timings, the first order founded in 8. Against a plain recovery it gave up the silent nodes' writes and showed no loss, since nobody who ran knew of them.
 A fix would have the order name its log's branch too. That changes a rule of recovery, which needs long simulator runs first. `held_orders.rs` pins it.
 
+**A `--keep` can adopt two views in turn, for ever.** A trace of the one seed that showed it has the stranger's view alternate with the founding's, which descends from it. The likely cause: each adoption repeats a release's revocation, so the nodes reopen their disks,
+and while the named node shows no disk, the founding's view seems to have all of its state. My first guess was that merged revocations never settled, which the trace ruled out. None of 24 scripts with the registry's scripted nodes showed it.
+The simulator's real nodes do, if the release was revoked on probation or during a recovery. `rollbacks/scripts/foundings.rs` pins it.
+
+**Not reproduced: `status` says to wait while no member is whole.** Eight scripts damaged every node's index, emptied or stopped some servers, and accepted the loss. Each served again or named a real remedy.
+
 ## Ids for branches
 A branch's id is its first epoch, and its parent is the entry before it in the view. So every branch of format 4 has one already. Before, two epochs were taken for one branch if they lay within 2^19.
 Two leaps from the same disks land that close once in 4,096 times, and a founding would then have covered a branch that it never saw. A node's marks now carry the id, which leaves one chance in 2^32.

@@ -136,7 +136,7 @@ impl Stage {
         Ok(true)
     }
 
-    fn keep(&mut self, machine: MachineId) -> Checked {
+    pub fn keep(&mut self, machine: MachineId) -> Checked {
         if let Some(status) = self.status(self.office.present)? {
             let (accept_loss, keep) = (true, Some(self.world.machines[machine].node));
             let terms = Recover {

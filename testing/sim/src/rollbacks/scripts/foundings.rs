@@ -166,3 +166,41 @@ fn known_issue_what_strangers_write_later_on_old_disks_is_not_served() {
     };
     play().unwrap();
 }
+
+/// Every node runs an allowed release by the time that the admins name the stranger.
+fn keep_a_stranger_after_revoking_its_release(registry_restarts: bool) -> Checked {
+    let mut stage = cluster(3, 0)?;
+    let write = stage.write()?;
+    stage.pass(SECOND)?;
+    stage.found_as(0, "eee boo")?;
+    if registry_restarts {
+        stage.strike_as(0, "rrr ooo");
+        stage.pass(3 * SECOND)?;
+    }
+    stage.revoke_a_release()?;
+    stage.strike_as(0, "... ooo");
+    for machine in stage.world.nodes() {
+        stage.world.machines[machine].open_delay = SECOND / 3;
+    }
+    stage.strike_as(0, "... rrr");
+    stage.keep(stage.world.nodes().end - 1)?;
+    for _ in 0..120 {
+        stage.pursue_recovery()?;
+        stage.pass(SECOND / 4)?;
+    }
+    let status = stage.status(0)?.unwrap();
+    assert_eq!(status.recovery, None, "the recovery does not end");
+    stage.reads_back(write)
+}
+
+#[test]
+fn the_admins_go_back_to_a_stranger_whose_release_they_have_revoked() -> Checked {
+    keep_a_stranger_after_revoking_its_release(false)
+}
+
+/// A known issue: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the recovery does not end")]
+fn known_issue_keeping_a_stranger_never_ends_if_a_restarted_registry_has_revoked_its_release() {
+    keep_a_stranger_after_revoking_its_release(true).unwrap();
+}
