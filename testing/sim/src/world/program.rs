@@ -43,11 +43,14 @@ pub(crate) struct Lookout {
     until: Duration,
     /// The last ping that counted, for each replica.
     counted_at: BTreeMap<u8, Duration>,
+    sent_at: BTreeMap<u8, Duration>,
 }
 
 impl Lookout {
     const LONGEST: Duration = Duration::from_secs(75);
     const USUAL_PING_PERIOD: Duration = Duration::from_secs(2);
+    /// The documented 40 ms, less room for a late poll. Faster pings are a flood, and count.
+    const LEAST_GAP: Duration = Duration::from_millis(30);
 
     pub fn on_unleased_request(&mut self, now: Duration) {
         self.until = now + Self::LONGEST;
@@ -56,7 +59,9 @@ impl Lookout {
     /// Whether a ping is one that the node would not have sent without such a client.
     pub fn explains_ping(&mut self, slot: u8, now: Duration) -> bool {
         let counted_at = self.counted_at.entry(slot).or_default();
-        let is_extra = now < self.until && now < *counted_at + Self::USUAL_PING_PERIOD;
+        let is_paced =
+            (self.sent_at.insert(slot, now)).is_none_or(|at| now >= at + Self::LEAST_GAP);
+        let is_extra = is_paced && now < self.until && now < *counted_at + Self::USUAL_PING_PERIOD;
         if !is_extra {
             *counted_at = now;
         }
