@@ -280,3 +280,17 @@ fn a_replica_that_has_lost_its_slot_makes_no_root() {
     let keepers = world.process(leader).unwrap().keepers();
     assert!(!keepers.may_make && keepers.present.is_empty());
 }
+
+#[test]
+fn a_first_start_that_loses_power_with_a_claimed_secret_finishes_unattended() {
+    let mut world = World::with_replicas(5);
+    world.add_nodes(3);
+    world.script(0..3, |it| it.holds = false);
+    world.until(3000, |it| it.view().secret.hash().is_some());
+    let kept = disks(&world);
+    restart_from(&mut world, kept);
+    assert_eq!(world.view().branches.0.len(), 1);
+    world.script(0..3, |it| it.holds = true);
+    world.until(20_000, |it| it.stamp().head.height > 0);
+    assert!(world.view().secret.is_anchored());
+}

@@ -44,7 +44,22 @@ fn the_winner_dies_just_after_the_anchor() -> Result<()> {
     the_winner_dies_at(Step::Anchored)
 }
 
+#[test]
+fn the_registry_loses_power_with_a_claim_that_is_lost_or_one_that_lasts() -> Result<()> {
+    let cut_its_power = |cluster: &mut Cluster| {
+        let replicas = cluster.replicas();
+        cluster.kill_servers(&replicas);
+        cluster.start_servers(&replicas)
+    };
+    the_winner_dies_and(Step::Claimed, cut_its_power)?;
+    the_winner_dies_and(Step::OnOneMoreDisk, cut_its_power)
+}
+
 fn the_winner_dies_at(step: Step) -> Result<()> {
+    the_winner_dies_and(step, |_| Ok(()))
+}
+
+fn the_winner_dies_and(step: Step, then: fn(&mut Cluster) -> Result<()>) -> Result<()> {
     // Two holders are then never a majority, and four survivors are enough.
     let mut cluster = Cluster::prepare(Spec {
         min_nodes: 4,
@@ -78,6 +93,7 @@ fn the_winner_dies_at(step: Step) -> Result<()> {
         assert_eq!(cluster.operator.status()?["margin"]["members"], 0);
         assert_gets_nothing(&cluster.plain(&app, survivors[0])?);
     }
+    then(&mut cluster)?;
     cluster.mend_network()?;
     for &node in &nodes {
         cluster[node].shim().set_disk_full(false)?;
