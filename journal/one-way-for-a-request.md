@@ -42,3 +42,26 @@ Requests for each second of CPU, from `kedge-lab bench --seconds 2 --client-thre
 | Put | 6,790 and 7,040 | 7,160 and 7,100 |
 
 Runs differ by more than the builds do, but gets may be 5% dearer. `Permit::read` rose from 1.6% to 5.4% of the client thread. It now notes lifetimes' ends for a dated read, and looks for unmarked blocks.
+
+### Release builds on an idle machine
+Those runs were too noisy to show the cost. Four alternating runs of `kedge-lab bench --seconds 4` gave these thousands of requests for each second of the servers' CPU:
+
+| | 22fe5257 (0.4.0) | d70c235e |
+|---|---|---|
+| Library get | 132 (122 to 135) | 109 (100 to 125) |
+| Library derive | 887 (836 to 902) | 817 (755 to 861) |
+| HMAC | 102 (99 to 105) | 92 (82 to 94) |
+| Plain derive | 37.1 | 34.9 |
+| Plain get | 28.0 | 27.0 |
+
+Puts were level. Comparing the code of the two builds showed two needless costs. Both are removed, but neither gain has been measured:
+- Each read's future had room for a copy of the `Permit`, with its lease, because the copy lived across the wait for a mark. Only a read that must wait keeps it now, in a box.
+- Each read and each use of a key loaded a random slot of the 128 KiB table of unmarked keys. The table is now skipped while every change is marked. That gains nothing under steady writes.
+
+These costs are new too, and remain. None was measured by itself:
+- A read or a use of a key hashes its name with SipHash, to find that slot.
+- A dated read allocates the cell in which the store notes lifetimes' ends.
+- A query, such as an HMAC, boxes a second future inside that of `Client::answer`.
+- `Call` has grown by the client's clock, and `answer` and `serve` each keep a copy in their futures.
+
+The leased derive does not pass through `Client::answer`, and the cause of its loss was not found.

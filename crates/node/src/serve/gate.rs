@@ -476,6 +476,11 @@ impl Permit {
             .await
     }
 
+    /// Whether [`Self::marked`] has nothing to wait for.
+    pub fn is_marked(&self) -> bool {
+        self.awaited.0.load(SeqCst) == 0
+    }
+
     /// A copy for one client's read, whose clock may [veto](kedge_core::clock) the answer.
     pub fn dated(&self, clock_ms: Option<u64>) -> Self {
         Self {

@@ -92,12 +92,15 @@ impl Unmarked {
 
     /// The change whose mark an answer that was just read must wait for, or 0.
     pub fn awaited_by(&self, touched: Touched) -> u64 {
+        let (last, marked) = (self.last.load(Acquire), self.marked.load(Acquire));
         let change = match touched {
             Touched::Nothing => 0,
+            // The table is seldom in the processor's cache, and no change in it is later than the last.
+            Touched::Slot(_) if last <= marked => last,
             Touched::Slot(at) => {
                 (self.last_by_key[at].load(Acquire)).max(self.last_of_all.load(Acquire))
             }
-            Touched::Everything => self.last.load(Acquire),
+            Touched::Everything => last,
         };
         // † If the registry lost its last moment, no disk would know that this was ever anchored.
         if change > self.marked.load(Acquire) {

@@ -203,10 +203,17 @@ impl Client {
         call: Call,
     ) -> Result<T, Error> {
         let permit = ticket.permit().await?;
-        let quick = permit.dated(call.clock_ms()).cached_only();
-        match read(asked, &quick, &self.caller) {
-            Err(error) if error.reason == Some(Reason::NotCached) => drop(quick),
-            found => return once_marked(&quick, found).await,
+        // A permit is large. Its copy ends with this block or is boxed, so that no waiting read needs room for it.
+        let unmarked = {
+            let quick = permit.dated(call.clock_ms()).cached_only();
+            match read(asked, &quick, &self.caller) {
+                Err(error) if error.reason == Some(Reason::NotCached) => None,
+                found if quick.is_marked() => return found,
+                found => Some(Box::pin(async move { once_marked(&quick, found).await })),
+            }
+        };
+        if let Some(found) = unmarked {
+            return found.await;
         }
         self.lane.meters.cold_reads.fetch_add(1, Relaxed);
         let (asked, caller) = (asked.to_owned(), self.caller.clone());
