@@ -75,11 +75,11 @@ A model tester's random disasters on real processes found these.
 **Not built.** The first design had a recovery count the state that a node sets aside before a copy. That node has acknowledged later blocks, so the state must not vouch, and going back to it would need a new message and a crash-safe swap of the store's files.
 It matters only when every other disk is lost during a copy. The recovery says so, and an admin puts the folder back.
 
-## Left open
-**A waiting `--accept-loss` can overtake a later recovery.** An order carries the number of admin actions that its signers had seen, and a recovery with a higher number counts as unseen. Numbers from two logs don't compare, though.
+## Found last
+**A waiting `--accept-loss` could overtake a later recovery.** An order carries the number of admin actions that its signers had seen, and a recovery with a higher number counts as unseen. Numbers from two logs don't compare, though.
 In the script, the first order was drafted at a replica with 4 actions. The log that went on had 1, so the later recovery passed for seen. With equal logs the same steps make the first order lapse.
 Of 12 scripted timings, the first order founded in 8. Against a plain recovery it gave up the silent nodes' writes and showed no loss, since nobody who ran knew of them.
-A fix would have the order name its log's branch too. That changes a rule of recovery, which needs long simulator runs first. `held_orders.rs` pins it.
+Naming the log's branch too would not do, since one branch's logs differ in their uncommitted tails. From format 5 the order names the recovery that it replaces, by its nonce, and no count is compared. Only format 4 keeps the gap. `held_orders.rs` tests it.
 
 **A `--keep` can adopt two views in turn, for ever.** A trace of the one seed that showed it has the stranger's view alternate with the founding's, which descends from it. The likely cause: each adoption repeats a release's revocation, so the nodes reopen their disks,
 and while the named node shows no disk, the founding's view seems to have all of its state. My first guess was that merged revocations never settled, which the trace ruled out. None of 24 scripts with the registry's scripted nodes showed it.

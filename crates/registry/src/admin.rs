@@ -293,6 +293,9 @@ pub struct Recover {
     /// From the admin's [`Logbook`]. The recovery starts above these.
     #[serde(with = "since_5")]
     pub known: Highest,
+    /// From [`Status::under_way`]. With `accept_loss`, it takes the place of no other recovery.
+    #[serde(with = "since_5")]
+    pub replaces: Option<Nonce>,
 }
 
 impl Recover {

@@ -144,6 +144,7 @@ impl World {
             (Answer::Status(status), action) if errand.order.is_none() => {
                 if let Action::Recover(recover) = action {
                     recover.challenge = status.challenge;
+                    recover.replaces = status.under_way;
                     recover.clock_ms = true_wall_ms(self.now);
                 } else if !status.confirmed {
                     return Ok(());

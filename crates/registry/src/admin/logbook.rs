@@ -133,6 +133,7 @@ impl Logbook {
     ) -> Endorsed<Order> {
         let recover = Recover {
             challenge: status.challenge,
+            replaces: status.under_way,
             clock_ms,
             known: Some(self.highest)
                 .filter(|_| self.has_foundings())

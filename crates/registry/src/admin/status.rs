@@ -63,6 +63,9 @@ pub struct Status {
     /// The registry slots that can't note their logs' ranks, and so count as empty after a restart.
     #[serde(with = "kedge_core::format::since_5")]
     pub replicas_without_note: Vec<u8>,
+    /// The nonce of the order whose recovery is under way.
+    #[serde(with = "kedge_core::format::since_5")]
+    pub under_way: Option<Nonce>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

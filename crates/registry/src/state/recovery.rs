@@ -150,8 +150,12 @@ impl State {
         let Action::Recover(terms) = &order.action else {
             return false;
         };
-        let is_unseen = |it: &Recovery| {
-            (self.record_of(&it.order.order.hash())).is_some_and(|it| it.number > order.after)
+        let is_unseen = |it: &Recovery| match self.view.format >= Format::V5 {
+            true => terms.replaces != Some(it.attempt()),
+            // The order has only a count of admin actions, which may be another log's.
+            false => self
+                .record_of(&it.order.order.hash())
+                .is_some_and(|it| it.number > order.after),
         };
         // An adoption raises the era too, by recoveries that ended before the one under way began.
         let era = (self.recovery.as_ref()).map_or(self.view.era, |it| it.own_view.era);

@@ -68,17 +68,8 @@ fn a_waiting_order_to_accept_a_loss_lapses_once_a_later_recovery_has_begun() {
     the_second_order_founds(false);
 }
 
-/// A known issue: see docs/known-issues.md. An order says how many admin actions its signers had seen. If it
-/// counted them in a longer log than the one that goes on, the later recovery passes for one of those.
 #[test]
-#[should_panic(expected = "writes are lost unshown")]
-fn known_issue_a_waiting_loss_overtakes_a_later_plain_recovery() {
+fn it_lapses_although_it_was_drafted_on_a_longer_log_than_goes_on() {
     a_plain_recovery_keeps_the_silent_nodes_writes(true);
-}
-
-/// The same known issue.
-#[test]
-#[should_panic(expected = "the earlier order has founded")]
-fn known_issue_a_waiting_loss_overtakes_a_later_one() {
     the_second_order_founds(true);
 }

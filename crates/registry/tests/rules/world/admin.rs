@@ -92,8 +92,10 @@ impl World {
     }
 
     pub fn recovery(&mut self, edit: impl FnOnce(&mut Recover)) -> Endorsed<Order> {
+        let status = self.ask_status();
         let mut recover = Recover {
-            challenge: self.ask_status().challenge,
+            challenge: status.challenge,
+            replaces: status.under_way,
             clock_ms: self.unix_ms(),
             ..Recover::default()
         };
