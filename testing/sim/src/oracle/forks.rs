@@ -45,7 +45,10 @@ pub(crate) struct Forks {
     /// What the orders of admins out of office did.
     trespasses: Vec<(Effect, Line)>,
     /// Each key node that has been ordered restored, with the admins who signed that.
+    /// A refusal ends that, as does their next revocation of it.
     pub restored: BTreeSet<(NodeId, Line)>,
+    /// The admins of every view so far.
+    took_office: BTreeSet<Line>,
     /// By number.
     foundings: BTreeMap<u64, foundings::Founding>,
     /// The founding under which each `admin set` was signed.
@@ -71,6 +74,7 @@ impl Forks {
     pub(super) fn note_view(&mut self, view: &View) {
         (self.registered).extend(view.incarnations().map(|it| it.2.id));
         self.see_foundings(view);
+        self.took_office.insert(Line::in_office(view));
         let guards = &view.policy.custody.guards;
         if !self.guards.contains(guards) {
             self.guards.push(guards.clone());

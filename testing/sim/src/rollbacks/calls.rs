@@ -83,12 +83,14 @@ impl Stage {
             return Ok(false);
         };
         tracing::info!("admins {team} order: {action}");
-        if let Action::Restore(Revocation::Node(node)) = action {
-            self.world
-                .forks()
-                .restored
-                .insert((node, self.office.teams[team].line()));
+        let line = self.office.teams[team].line();
+        // It may be carried out although no answer says so.
+        let newly_restored = match action {
+            Action::Restore(Revocation::Node(node)) => Some((node, line.clone())),
+            _ => None,
         }
+        .filter(|it| !self.world.known_forks().restored.contains(it));
+        self.world.forks().restored.extend(newly_restored.clone());
         let slot = status.replica.into();
         let must_pass = matches!(action, Action::Revoke(Revocation::Instance(..)))
             && self.must_obey(slot, team);
@@ -104,13 +106,21 @@ impl Stage {
             let answer = self.call(team, slot, Call::Order(order.clone()))?;
             tracing::info!("the registry answers {answer:?}");
             match answer {
-                Some(Answer::Done { .. }) => return Ok(true),
+                Some(Answer::Done { .. }) => {
+                    if let Action::Revoke(Revocation::Node(node)) = order.statement.action {
+                        self.world.forks().restored.remove(&(node, line));
+                    }
+                    return Ok(true);
+                }
                 Some(Answer::Refused(why)) => {
                     require!(
                         P3Sealed,
                         !(must_pass && self.must_obey(slot, team)),
                         "an admin in office can't revoke: {why}"
                     );
+                    if let Some(refused) = &newly_restored {
+                        self.world.forks().restored.remove(refused);
+                    }
                     break;
                 }
                 _ => {}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kedge_core::{status::Refusal, view::SlotState};
+use kedge_core::{ids::NodeId, status::Refusal, view::SlotState};
 use kedge_registry::admin::{Action, Revocation, Status};
 use rand::seq::SliceRandom;
 
@@ -64,8 +64,7 @@ impl Stage {
                     if has_successor {
                         self.order(team, Action::Remove(vec![node]))?;
                     } else {
-                        world.forks().order_is_undone(Effect::RevokedNode(node));
-                        self.order(team, Action::Restore(Revocation::Node(node)))?;
+                        self.restore_an_outcast(team, node)?;
                     }
                 }
             } else if own == Refusal::Stranger && refusal == own {
@@ -78,6 +77,20 @@ impl Stage {
             } else if asks_for_papers && world.is_turned_away(machine, &status.view) {
                 self.certify_and_restart(machine);
             }
+        }
+        Ok(())
+    }
+
+    /// The revocation is still required if the order is refused, or never sent.
+    fn restore_an_outcast(&mut self, team: TeamId, node: NodeId) -> Checked {
+        let undone = self
+            .world
+            .forks()
+            .order_is_undone(Effect::RevokedNode(node));
+        self.order(team, Action::Restore(Revocation::Node(node)))?;
+        let (forks, line) = (self.world.forks(), self.office.teams[team].line());
+        if !forks.restored.contains(&(node, line)) {
+            forks.order_still_stands(undone);
         }
         Ok(())
     }

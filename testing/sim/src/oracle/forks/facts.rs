@@ -31,12 +31,14 @@ pub(crate) enum Effect {
     RevokedRelease(Hash),
 }
 
-pub(super) struct Standing {
+pub(crate) struct Standing {
     pub done_at: Duration,
     /// Of a write.
     pub version: u64,
     /// The admins who gave an order.
     pub by: Line,
+    /// Their heirs who had taken office before that, in any history.
+    pub heirs: Vec<Line>,
     /// A majority of the replicas' disks are sure to know of it, or a recovery has just had to keep it.
     pub is_in_registry: bool,
     /// The admins out of office who have tried to undo it. That holds only where they rule.
@@ -87,6 +89,7 @@ impl Standing {
             done_at,
             version,
             by: Line::default(),
+            heirs: Vec::new(),
             is_in_registry: true,
             undone_by: Vec::new(),
         }
@@ -102,12 +105,26 @@ impl Forks {
     /// The registry has said "Done".
     pub fn order_is_done(&mut self, effect: Effect, by: Line, now: Duration) {
         let standing = Standing::new(now, 0);
-        (self.facts).insert(Fact::Order(effect), Standing { by, ..standing });
+        let heirs = self.took_office.iter().filter(|it| it.succeeds(&by));
+        let heirs = heirs.cloned().collect();
+        (self.facts).insert(
+            Fact::Order(effect),
+            Standing {
+                by,
+                heirs,
+                ..standing
+            },
+        );
     }
 
     /// The admins in office take it back.
-    pub fn order_is_undone(&mut self, effect: Effect) {
-        self.facts.remove(&Fact::Order(effect));
+    pub fn order_is_undone(&mut self, effect: Effect) -> Option<(Fact, Standing)> {
+        self.facts.remove_entry(&Fact::Order(effect))
+    }
+
+    /// They failed to take it back.
+    pub fn order_still_stands(&mut self, undone: Option<(Fact, Standing)>) {
+        self.facts.extend(undone);
     }
 
     /// Admins out of office order a new effect, or undo a known one. Only a registry of their time may obey.

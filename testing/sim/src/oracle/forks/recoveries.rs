@@ -71,10 +71,15 @@ impl Recoveries {
     fn was_overtaken(&self, attempt: Nonce) -> bool {
         let own = &self.orders[&attempt];
         let held = Some(own.at)..self.first_began(attempt);
-        let mut unseen = self
-            .orders
-            .iter()
-            .filter(|it| own.at < it.1.arrives_at || !own.saw_recovery);
+        // A status shows one recovery and does not name it. A later order takes over from an earlier one.
+        let others = self.orders.iter().filter(|it| *it.0 != attempt);
+        let arrived = others
+            .clone()
+            .filter(|it| own.saw_recovery && it.1.arrives_at <= own.at);
+        let seen = arrived
+            .max_by_key(|it| (it.1.arrives_at, it.0))
+            .map(|it| it.0);
+        let mut unseen = others.filter(|it| Some(it.0) != seen);
         unseen.any(|(other, _)| held.contains(&self.first_began(*other)))
     }
 }

@@ -45,6 +45,10 @@ impl World {
         let hearing = self.hearing(view, order, fence);
         tracing::info!("{hearing:?}");
         let (members, nodes) = (self.members_of(view), self.nodes());
+        let witnesses = hearing.witnesses.iter().copied();
+        let heard = witnesses
+            .filter(|it| self.can_show_its_state(*it))
+            .collect();
         let forks = self.forks();
         // A majority that lacks a write shows that it was never acknowledged. A blank disk shows nothing.
         let can_vouch = |it: &&MachineId| {
@@ -72,15 +76,21 @@ impl World {
             tracing::info!("it may have given up {} facts", gave_up.len());
             let founding = Founding {
                 absent: nodes.filter(|it| !hearing.ran.contains(it)).collect(),
-                // An empty or damaged disk may have shown nothing.
-                heard: (hearing.witnesses.into_iter())
-                    .filter(|it| !forks.nodes[it].is_damaged)
-                    .collect(),
+                heard,
                 gave_up,
             };
             forks.foundings.insert(view.founding(), founding);
         }
         Ok(())
+    }
+
+    /// An empty disk shows nothing, and nor may one whose damage took its view, keys or data.
+    fn can_show_its_state(&self, machine: MachineId) -> bool {
+        let memory = &self.known_forks().nodes[&machine];
+        !memory.is_damaged
+            || (memory.has_lost == [false; 2]
+                && !memory.is_blank
+                && self.has_whole_state(machine, &self.machines[machine].disk))
     }
 
     fn hearing(&self, view: &View, order: &Ordered, fence: &Fence) -> Hearing {
@@ -114,25 +124,13 @@ impl World {
         let witnesses = Machines::from_iter(answered.filter(|machine| {
             Some(*machine) == named || !judges.clone().any(|it| forks.may_be_stranger(*machine, it))
         }));
-        let mut whole = Machines::from_iter(
+        let whole = Machines::from_iter(
             witnesses
                 .iter()
                 .copied()
                 .filter(|it| self.has_sound_disk(*it)),
         );
         let named = named.filter(|it| whole.contains(it));
-        // Only `--keep` goes back to data that a founding has given up.
-        whole.retain(|machine| {
-            let mut writes = forks.nodes[machine]
-                .writes
-                .keys()
-                .map(|it| Fact::Write(*it));
-            !writes.any(|fact| {
-                judges
-                    .clone()
-                    .any(|it| forks.has_given_up(it.founding(), &fact))
-            })
-        });
         Hearing {
             foundings: judges.map(|it| it.founding()).collect(),
             named,
@@ -284,9 +282,9 @@ impl Forks {
                 let were_given_up =
                     !line.includes(&standing.by) && !self.must_obey(view, &standing.by);
                 let mut shown = hearing.ran.iter().flat_map(|it| &self.nodes[it].newest);
-                let have_left = line.succeeds(&standing.by)
+                let have_left = standing.heirs.iter().any(|it| line.includes(it))
                     && shown.any(|it| Line::in_office(it).succeeds(&standing.by));
-                were_given_up || (witness.is_none() && have_left)
+                witness.is_none() && (were_given_up || have_left)
             }
             Fact::Order(_) => false,
         };
