@@ -72,7 +72,7 @@ The shares are rough: each is from the one or two runs, of 120 to 2,000 seeds, t
 | A member that the admins in office had restored counted as added by those who first certified it | The oracle notes who restored it |
 | The admin did not remove or restore a revoked member that cost the majority, name another node to keep, or go back to a stranger, although `status` said to | She does |
 | The test of 20 seeds required events that come once in 25 seeds, and failed when the seeds moved | It requires only common ones. Scripts pin the rest |
-| A node's data had to be kept although it had a write that a shown founding could give up | Only `--keep` goes back to such data. The seed that led to this still failed, and was the product's fault |
+| A node's data had to be kept although it had a write that a shown founding could give up | It was excused for a while, wrongly: the seed that led to this was the product's fault |
 | The 90 s for a recovery ran while the hosts still held orders | They count from the last one's arrival |
 
 ## The last runs
@@ -86,6 +86,27 @@ The aim was 20,000 seeds on one build. Each fix moves the seeds, and the machine
 | | | 4044 | An `--accept-loss` waited at one replica for a quorum, and then took over from a later one | **Open** |
 | | | 2436, 4049 | A recovery with `--keep` took several orders, most with a wait of 15 s, and was still under way after 90 s | **Open.** The bound was left as it is |
 | | | 3111 | The replicas' advice alternates, so the admin follows neither. It looks like `known_issue_a_replica_of_an_abandoned_recovery_stays_out_…` | **Open,** and not traced further |
+
+## A second reading
+Another model judged eight excuses too loose, and seven were narrowed. None of the seven has yet been seen to fail a run that passed before.
+
+| Excuse | Now |
+|---|---|
+| Any revocation by admins who had heirs at the recovery | Only if those heirs had taken office before it was done |
+| Any revocation by admins who were given up | Only if no witness has it |
+| A node was not whole if it had one write that a founding could give up | Deleted |
+| A damaged node never counted as heard by a founding | It counts if its view, keys and whole state are left |
+| An order to restore a node let it take a slot for ever | That ends with a refusal, or the same admins' next revocation of it. An order without an answer still counts, since it may have been carried out |
+| A revocation was forgotten at any try to restore the node | It stays if the order is refused or never sent |
+| Signers who saw a recovery had seen all that had arrived | Only the last to arrive. A status does not name its recovery, so this is inferred |
+| The product's `Cause` says whether an `--accept-loss` needed leave | **Not changed.** One that claims to be plain must have a majority and lose nothing, so a false claim hides no loss. A founding that is left out where nothing was lost goes unnoticed |
+
+Seeds 0 to 3,099 then ran on the product of 8fa49b4b, in 92 simulated hours. Two failed, and both fail alike with the looser oracle. Seed 4044 is still noticed.
+
+| Seed | Cause | End |
+|---|---|---|
+| 972 | After a founding every node went back to before it. The next `--accept-loss` called a chain of 7 blocks the best, although the node that the founding had heard was whole at block 23. Acknowledged writes from version 4 on left the history. The loss was shown, and the nodes set their data aside | **Open.** It looks like the product's fault, and is not traced to a rule |
+| 2436 | A recovery does not end in 90 s, as above | **Open** |
 
 ## Cost
 A seed takes 1.0 to 1.5 CPU-seconds on a busy machine. The profile is flat: signatures are 14%, allocation and encoding 9% each, and the simulator's own functions 6%. So the cost follows the simulated time,
