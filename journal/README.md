@@ -57,6 +57,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Derives before the data](derives-before-the-data.md)
 - [A stuck disk is emptied by hand](a-stuck-disk-is-emptied-by-hand.md)
 - [One folder for each process, and a note outside it](one-folder-and-a-note.md)
+- [A node's disk and its join are enums](disk-and-join-states.md)
 
 ## Clients and overload
 - [Hedge and spread from the client](hedge-and-spread-from-the-client.md)
@@ -156,6 +157,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A cold start gave up on each log before it had arrived](bugs/a-cold-start-gave-up-on-each-log.md)
 - [A dead process's late vote took the place of its successor's](bugs/a-dead-process-outvoted-its-successor.md)
 - [A replica with a disk from an abandoned recovery never voted again](bugs/a-disk-from-an-abandoned-recovery.md)
+- [A failover passed for a fork](bugs/a-failover-passed-for-a-fork.md)
 - [A fenced node stuck to a dead replica](bugs/a-fenced-node-stuck-to-a-dead-replica.md)
 - [A folder kept the secrets of an app that came and went](bugs/a-folder-kept-a-passing-app.md)
 - [A guard that was given up barred every later replica](bugs/a-given-up-guard-barred-new-replicas.md)
@@ -176,6 +178,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A majority in one region refused even derives](bugs/a-majority-in-one-region-stopped.md)
 - [A name's first address hid its second](bugs/a-names-first-address-hid-its-second.md)
 - [A new node that reached no peer stopped writes at each try](bugs/a-needed-joiner-that-reaches-no-peer.md)
+- [A new leader took its own new sequencer for gone](bugs/a-new-sequencer-passed-for-gone.md)
 - [A node said that it served while its certificate had expired](bugs/a-node-served-with-an-expired-certificate.md)
 - [A node without news refused good certificates](bugs/a-node-without-news-refused-certificates.md)
 - [A promise that was called off barred a replica's restart for good](bugs/a-promise-that-was-called-off.md)
@@ -208,6 +211,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Nodes signed for callers who had gone](bugs/abandoned-batches.md)
 - [`admin set` said that the registry refused, although it was carried out](bugs/admin-set-refused-but-applied.md)
 - [A recovery adopted two views in turn for ever](bugs/adoptions-without-end.md)
+- [Three messages misled an operator who had only the manual](bugs/advice-that-led-nowhere.md)
 - [The agent aborted if it could not write its log](bugs/agent-dies-of-its-log.md)
 - [The agent dated a repeated write anew](bugs/agent-dropped-a-writes-date.md)
 - [An agent was healthy without a role, and its patches queued through an outage](bugs/agent-healthy-without-a-role.md)
@@ -291,6 +295,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A key's change ignored `If-Match`](bugs/key-change-ignores-its-condition.md)
 - [Key nodes' clocks, or one replica's, held time back](bugs/key-nodes-held-time-back.md)
 - [A keyed rotation kept its 429 after room was made](bugs/keyed-rotation-keeps-its-429.md)
+- [A keyed write took a live lock](bugs/keyed-write-took-a-live-lock.md)
 - [A node wrote under keys that the cluster had given up](bugs/keys-of-an-unchecked-registry.md)
 - [A disk got keys that no saved view led to](bugs/keys-that-no-view-led-to.md)
 - [The signatures of a lapsed proposal still allowed its release](bugs/lapsed-proposal-allows-its-release.md)
@@ -365,6 +370,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [`status` understated what the quotas promise](bugs/quotas-promised-too-little.md)
 - [The raise left alive the issuers that an earlier `admin set` was to end](bugs/raise-leaves-ended-issuers.md)
 - [Read errors that passed made every node erase its store](bugs/read-errors-erase-the-store.md)
+- [A rolling change of volumes emptied the whole registry](bugs/ready-on-the-former-volume.md)
 - [The agent was ready while a folder was stale, closed or gone](bugs/ready-with-a-stale-folder.md)
 - [A node that was certified again kept its old region and issuer](bugs/recertified-node-keeps-its-slot.md)
 - [Nothing checked that a node's records had the digest that it claimed](bugs/records-taken-on-trust.md)
@@ -372,6 +378,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [An order was refused, and then carried out](bugs/refused-but-applied.md)
 - [`release allow` hid that only the registry had its order](bugs/release-allow-hid-that-it-was-unsaved.md)
 - [A volume that was mounted again was never read again](bugs/remounted-volume-is-never-read-again.md)
+- [A rendered file outlasted its lifetime, and the agent was ready (open)](bugs/rendered-file-outlasted-its-lifetime.md)
 - [A renewal replaced a good certificate with one that no node took](bugs/renewal-locks-out.md)
 - [A renewal was dropped unless its folder could be written](bugs/renewal-needed-a-writable-folder.md)
 - [Short runs never renewed, and a renewal took the file from its service](bugs/renewals-lock-out.md)
@@ -435,6 +442,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [The test of slow readers needed a fast machine](bugs/the-slow-readers-test-needed-a-fast-machine.md)
 - [Cluster time stopped for good after `time set`](bugs/time-stopped-after-a-correction.md)
 - [The agent described a token with too few fields](bugs/token-lookup-lacked-fields.md)
+- [A client told its time, and it was ignored](bugs/told-time-was-ignored.md)
 - [After `root replace`, the command said to replace the root](bugs/told-to-replace-the-root-again.md)
 - [A watch was too old although nodes remembered](bugs/too-old-although-a-node-remembers.md)
 - [What a copy could not write stayed, uncounted](bugs/torn-copy-stays.md)
@@ -463,6 +471,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [The independent check excused too much, and once failed by chance](bugs/witness-excused-too-much.md)
 - [A recovery went on without a node that it had itself turned away](bugs/witnesses-that-cannot-speak.md)
 - [One lost value stopped disks that something else had filled](bugs/write-off-stops-full-disks.md)
+- [A writer's wrong clock decided a lifetime](bugs/writers-clock-decided-a-lifetime.md)
 - [Writes whose bodies had no clear end were carried out](bugs/writes-without-a-clear-end.md)
 - [Servers moved under the mount point of a detached volume](bugs/written-under-a-detached-volume.md)
 - [What a wrong time had dated outlived `time set`](bugs/wrong-time-outlived-its-correction.md)

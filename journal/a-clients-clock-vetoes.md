@@ -37,7 +37,7 @@ A vetoed write has the stored outcome `TimeInDoubt`, which format 4 has, and the
 | One clock far off beside a slow link | **The proof fails.** The replicas measure how late a vote may be, and one that is 8 s late still shows that 400 days is wrong. The fix lies in the voting, which was left alone, so this stays an open bug. It only refuses |
 | An `Idempotency-Key` without `Date` | Holds ([why](bugs/held-write-without-a-date.md)) |
 
-The study missed three things. The servers' clocks alone could free an idempotency key for a different write, and could begin a named key's wait far in the future: both are now vetoed.
+The first design missed three things. The servers' clocks alone could free an idempotency key for a different write, and could begin a named key's wait far in the future: both are now vetoed.
 And at first a keyed write could not veto a time that was under 15 minutes ahead, since it had the same bytes as a timely repeat.
 That [let Python take a live lock](bugs/keyed-write-took-a-live-lock.md), so the last option in the first table was taken after all, with the time of each attempt beside it.
 

@@ -29,3 +29,17 @@ Empty blocks still cost one sync.
 A hung disk must not hold reads, so the writes' exception holds for them too: after 100 ms, a majority's storing of a later block stands in for the node's own mark. With neither, the read is refused when a confirm would time out.
 
 **Tests.** `node/tests/rules/unmarked.rs`, and the simulator's script of a write that was only read.
+
+## What it costs
+`kedge-lab run testing/workloads/reads-beside-writes.toml` sends 30,000 gets, 2,000 puts and 200 lists a second, on skewed names, to five nodes.
+It ran four times on each build in turn, on an idle machine of 32 cores. Milliseconds, as median and range:
+
+| | 22fe5257 | d70c235e |
+|---|---|---|
+| Get, p50 | 2.7 (2.6 to 2.9) | 2.85 (2.7 to 3.0) |
+| List, p50 | 2.85 (2.8 to 3.0) | 3.75 (3.6 to 3.9) |
+| Put, p50 | 6.1 (5.8 to 6.3) | 6.1 (5.8 to 6.3) |
+| Get, p99 | 203 (45 to 340) | 266 (64 to 325) |
+
+So a list, which waits for any unmarked change, takes 0.9 ms longer. A get's change is within the noise, and the tails vary too much to show anything. Every request was on time.
+The second build has other changes too, so this is an upper bound. [The cost in CPU](one-way-for-a-request.md#release-builds-on-an-idle-machine) was not split between them.
