@@ -112,3 +112,17 @@ Seeds 0 to 3,099 then ran on the product of 8fa49b4b, in 92 simulated hours. Two
 A seed takes 1.0 to 1.5 CPU-seconds on a busy machine. The profile is flat: signatures are 14%, allocation and encoding 9% each, and the simulator's own functions 6%. So the cost follows the simulated time,
 which is about 107 s a seed. The admin now stops waiting when the status has stood still for 9 s, which saves 6% of that.
 Shorter timers in the product would save more, and would test another product.
+
+## 20,000 seeds
+On 9290ed2d, 26 of the seeds 0 to 19,999 failed. `kedge-sim --rollbacks replay SEED` shows each on that commit; any change to the product moves them.
+Except as said above they are not traced, so each may be the product's fault or the oracle's. Seed 972 offers an accepted loss a shorter chain than one node has.
+
+| The oracle's message | Seeds |
+|---|---|
+| a node drops a write | 13586, 15133 |
+| a node says that the registry went back, and has no objection that holds | 15537 |
+| a node that was given up stops the cluster | 6974, 11847, 14620, 17407 |
+| a recovery does not end | 2436, 3111, 4049, 6239, 7039, 9637, 9802, 10143, 11306, 14745, 18143 |
+| a recovery drops an order | 7591, 10658, 19950 |
+| a value that was read can be undone | 4539, 11916, 15664 |
+| an answer lacks what is known | 972, 15762 |
