@@ -26,6 +26,7 @@ use kedge_core::{
     policy::CaName,
     wire,
 };
+use kedge_sockets::{connect, look_up};
 use rand::seq::SliceRandom;
 use rustls::pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer};
 use serde::{Deserialize, Serialize};
@@ -240,8 +241,7 @@ impl Notary {
     }
 
     async fn dial(&self, address: &str) -> io::Result<TlsStream<TcpStream>> {
-        let tcp = driver::connect(address, self.source).await?;
-        tcp.set_nodelay(true)?;
+        let tcp = connect(look_up(address).await?, self.source).await?;
         let connector = TlsConnector::from(self.trust.anonymous_tls());
         let name = tcp.peer_addr()?.ip().into();
         connector

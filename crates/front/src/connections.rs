@@ -225,7 +225,7 @@ impl Connections {
     }
 
     async fn handshake(&self, stream: TcpStream, id: u64) -> io::Result<Option<Accepted>> {
-        let from = stream.peer_addr()?.ip();
+        let from = stream.peer_addr()?.ip().to_canonical();
         let stream = tokio::net::TcpStream::from_std(stream)?;
         let last_turn = Instant::now() + DEADLINE - TIME_TO_FINISH;
         let turn = async |hello| timeout_at(last_turn, self.turn(id, from, hello)).await?;

@@ -80,7 +80,7 @@ impl Tls {
         turn: impl AsyncFnOnce(Option<Hello>) -> io::Result<()>,
         lane: &Lane,
     ) -> io::Result<Option<Accepted>> {
-        let from = stream.peer_addr()?.ip();
+        let from = stream.peer_addr()?.ip().to_canonical();
         if self.certificates.is_empty() {
             return Err(io::ErrorKind::NotConnected.into());
         }

@@ -11,6 +11,7 @@ use kedge_core::{
     trust::ReplicaPass,
     wire,
 };
+use kedge_sockets::{connect, look_up};
 use rcgen::{CertificateParams, CustomExtension, KeyPair, PublicKeyData, SanType};
 use rustls::{
     CommonState,
@@ -24,7 +25,7 @@ use tokio::{io::BufReader, net::TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use x509_parser::{extensions::GeneralName, oid_registry::Oid, parse_x509_certificate};
 
-use crate::{names::Names, tcp, tls};
+use crate::tls;
 
 const BADGE_URI: &str = "kedge-badge:";
 /// Under the arc that anyone may use without registering.
@@ -100,7 +101,6 @@ pub struct Endpoint {
     cluster: ClusterId,
     registry: PublicKey,
     source: Option<IpAddr>,
-    names: Names,
     vet: Option<Arc<Vet>>,
     acceptor: TlsAcceptor,
     fast: TlsConnector,
@@ -180,7 +180,6 @@ impl Endpoint {
             cluster,
             registry,
             source: None,
-            names: Names::new(),
             vet: None,
             acceptor: tls::server(&own, &[Lane::Fast.protocol(), Lane::Bulk.protocol()]).into(),
             fast: tls::client(&own, Lane::Fast.protocol()).into(),
@@ -208,8 +207,7 @@ impl Endpoint {
         address: &str,
         lane: Lane,
     ) -> Result<(Stream, Peer), LinkError> {
-        let socket = tcp::connect(self.names.resolve(address).await?, self.source).await?;
-        socket.set_nodelay(true)?;
+        let socket = connect(look_up(address).await?, self.source).await?;
         avoid_bbr(&socket, lane);
         let connector = match lane {
             Lane::Fast => &self.fast,

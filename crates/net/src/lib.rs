@@ -12,12 +12,10 @@ mod frame;
 mod handshakes;
 mod inbox;
 mod link;
-mod names;
 mod network;
 mod shared;
 mod strangers;
 mod table;
-mod tcp;
 mod tls;
 
 pub use connection::Connection;

@@ -27,6 +27,9 @@ where
     T: Send + 'static,
     F: Future<Output = Result<T>> + Send + 'static,
 {
+    let questions = Vec::from_iter(questions);
+    let addresses = Vec::from_iter(questions.iter().map(|it| it.0.clone()));
+    kedge_sockets::look_up_any(addresses).await;
     let mut questions = questions.into_iter();
     let (mut asked, mut failures, mut fallback) = (JoinSet::new(), Failures::default(), None);
     loop {

@@ -28,4 +28,4 @@ mod successions;
 pub mod vetting;
 pub mod x509;
 
-pub use process::raise_open_files_limit;
+pub use process::{listen, raise_open_files_limit};

@@ -1,7 +1,7 @@
 //! Asks the registry's [beacon](kedge_core::beacon) while the client has trouble getting a lease.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     sync::Arc,
     task::{Context, Poll},
@@ -12,8 +12,9 @@ use kedge_core::{
     beacon::{self, Answer, DATAGRAM_BYTES, MAX_NODES, Query, Tally, Vouched},
     wire,
 };
+use kedge_sockets::{look_up, source_for};
 use tokio::{
-    net::{UdpSocket, lookup_host},
+    net::UdpSocket,
     sync::{mpsc, watch},
     task::JoinSet,
     time::{Instant, sleep_until},
@@ -27,6 +28,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const PAUSE: Duration = Duration::from_secs(1);
 /// Covers the longest round trip at the first pace.
 const OPEN_ROUNDS: usize = 8;
+/// How often a replica's name is looked up again, since the replica may have moved.
+const LOOK_UP_EVERY: Duration = Duration::from_secs(2);
 /// Of one replica's name.
 const MAX_ADDRESSES: usize = 4;
 
@@ -151,14 +154,19 @@ async fn talk(
     queries: watch::Receiver<Vec<u8>>,
     heard: mpsc::Sender<Answer>,
 ) {
+    let (mut talks, mut asked) = (JoinSet::new(), BTreeSet::new());
     loop {
-        let mut talks = JoinSet::new();
-        let targets = lookup_host(&replica).await.into_iter().flatten();
-        for target in targets.take(MAX_ADDRESSES) {
-            talks.spawn(talk_at(target, source, queries.clone(), heard.clone()));
+        let targets = look_up(&replica)
+            .await
+            .map_or(Vec::new(), |it| it.addresses);
+        let found = BTreeSet::from_iter(targets.iter().copied());
+        // A talk ends if it could get no socket.
+        if found != asked || talks.try_join_next().is_some() {
+            let talk = |target| talk_at(target, source, queries.clone(), heard.clone());
+            talks = targets.into_iter().take(MAX_ADDRESSES).map(talk).collect();
+            asked = found;
         }
-        talks.join_all().await;
-        tokio::time::sleep(jittered(PAUSE)).await;
+        tokio::time::sleep(jittered(LOOK_UP_EVERY)).await;
     }
 }
 
@@ -172,7 +180,7 @@ async fn talk_at(
         SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
         SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
     };
-    let local = Some(source.unwrap_or(any)).filter(|it| it.is_ipv4() == target.is_ipv4())?;
+    let local = source_for(target, source).unwrap_or(any);
     let socket = UdpSocket::bind((local, 0)).await.ok()?;
     let mut datagram = vec![0; DATAGRAM_BYTES];
     loop {
@@ -198,7 +206,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_replica_is_asked_at_every_address_of_its_name() {
-        for address in lookup_host("localhost:0").await.unwrap() {
+        for address in look_up("localhost:0").await.unwrap().addresses {
             let Ok(replica) = UdpSocket::bind(address).await else {
                 continue;
             };

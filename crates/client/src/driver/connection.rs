@@ -6,7 +6,7 @@ mod rest;
 
 use std::{
     io,
-    net::{IpAddr, SocketAddr},
+    net::IpAddr,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
@@ -21,10 +21,11 @@ use kedge_core::{
     ids::IncarnationId,
     limits::DEADLINE,
 };
+use kedge_sockets::{connect, look_up};
 use rustls::{AlertDescription as Alert, ClientConfig, server::ParsedCertificate};
 use tokio::{
     io::{AsyncBufRead, AsyncWrite, BufReader, DuplexStream},
-    net::{TcpSocket, TcpStream},
+    net::TcpStream,
     time::Instant,
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
@@ -97,11 +98,10 @@ impl Connection {
         tls: Arc<ClientConfig>,
         hello: Hello,
     ) -> Result<Box<Self>, Undialled> {
-        let began = Instant::now();
-        let open = |incarnation, stream: Box<dyn Stream>, offered| {
+        let open = |incarnation, handshake, stream: Box<dyn Stream>, offered| {
             Box::new(Self {
                 incarnation,
-                handshake: began.elapsed(),
+                handshake,
                 stream: Some(stream),
                 offered,
                 has_answered: false,
@@ -115,28 +115,35 @@ impl Connection {
         };
         let dial = async {
             if let Some(dialled) = surroundings::replaced(|it| it.dial(&address, hello)) {
-                let (incarnation, pipe, session) = dialled.await?;
+                let ((incarnation, pipe, session), took) = in_time(dialled).await?;
                 let offered =
                     session.map(|(keys, post)| Path::new(&keys, Carrier::Simulated(post)));
-                return Ok(open(incarnation, Box::new(BufReader::new(pipe)), offered));
+                return Ok(open(
+                    incarnation,
+                    took,
+                    Box::new(BufReader::new(pipe)),
+                    offered,
+                ));
             }
-            let tcp = connect(&address, source).await?;
-            tcp.set_nodelay(true)?;
-            let (local, node) = (tcp.local_addr()?, tcp.peer_addr()?);
-            let protocols = [hello.protocols(), tls.alpn_protocols.clone()].concat();
-            let stream = TlsConnector::from(tls)
-                .with_alpn(protocols)
-                .connect(node.ip().into(), tcp)
-                .await?;
+            let found = look_up(&address).await?;
+            let shake_hands = async {
+                let tcp = connect(found, source).await?;
+                let (local, node) = (tcp.local_addr()?, tcp.peer_addr()?);
+                let protocols = [hello.protocols(), tls.alpn_protocols.clone()].concat();
+                let connector = TlsConnector::from(tls);
+                let stream = connector
+                    .with_alpn(protocols)
+                    .connect(node.ip().into(), tcp);
+                Ok((stream.await?, Carrier::Unopened { local, node }))
+            };
+            let ((stream, carrier), took) = in_time(shake_hands).await?;
             let tls = stream.get_ref().1;
             let keys = tls.export_keying_material([0; _], EXPORTER_LABEL, None);
             let keys = Zeroizing::new(keys.map_err(io::Error::other)?);
-            let offered = Path::new(&keys, Carrier::Unopened { local, node });
-            Ok(open(identify(tls)?, Box::new(stream), Some(offered)))
+            let offered = Path::new(&keys, carrier);
+            Ok(open(identify(tls)?, took, Box::new(stream), Some(offered)))
         };
-        let dialled = tokio::time::timeout(DIAL_TIMEOUT, dial).await;
-        let dialled = dialled.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
-        dialled.map_err(|error| Undialled {
+        dial.await.map_err(|error: io::Error| Undialled {
             miss: match tls_error(&error) {
                 Some(rustls::Error::AlertReceived(Alert::InternalError)) => Miss::TurnedAway,
                 None if error.kind() != io::ErrorKind::TimedOut => Miss::Absent,
@@ -207,6 +214,13 @@ impl Connection {
     }
 }
 
+/// Also returns how long it took.
+async fn in_time<T>(dial: impl Future<Output = io::Result<T>>) -> io::Result<(T, Duration)> {
+    let began = Instant::now();
+    let dialled = tokio::time::timeout(DIAL_TIMEOUT, dial).await??;
+    Ok((dialled, began.elapsed()))
+}
+
 /// Says what a failed connection means for the user.
 pub(crate) fn explain(address: &str, error: &io::Error) -> Error {
     let why = match tls_error(error) {
@@ -242,32 +256,6 @@ pub(crate) fn explain(address: &str, error: &io::Error) -> Error {
 
 fn tls_error(error: &io::Error) -> Option<&rustls::Error> {
     error.get_ref()?.downcast_ref()
-}
-
-/// Starts at a random one of a name's addresses, so that one dead machine can't hide the rest.
-pub(crate) async fn connect(address: &str, source: Option<IpAddr>) -> io::Result<TcpStream> {
-    let mut targets: Vec<_> = tokio::net::lookup_host(address).await?.collect();
-    targets.retain(|target| source.is_none_or(|source| source.is_ipv4() == target.is_ipv4()));
-    rand::seq::SliceRandom::shuffle(&mut targets[..], &mut rand::rng());
-    let mut failure = io::Error::other("it has no usable address");
-    for target in targets {
-        match connect_to(target, source).await {
-            Ok(stream) => return Ok(stream),
-            Err(error) => failure = error,
-        }
-    }
-    Err(failure)
-}
-
-async fn connect_to(target: SocketAddr, source: Option<IpAddr>) -> io::Result<TcpStream> {
-    let socket = match target {
-        SocketAddr::V4(_) => TcpSocket::new_v4()?,
-        SocketAddr::V6(_) => TcpSocket::new_v6()?,
-    };
-    if let Some(source) = source {
-        socket.bind((source, 0).into())?;
-    }
-    socket.connect(target).await
 }
 
 fn identify(tls: &rustls::ClientConnection) -> io::Result<IncarnationId> {

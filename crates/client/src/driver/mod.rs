@@ -25,7 +25,7 @@ use std::{
     time::Duration,
 };
 
-pub(crate) use connection::{connect, explain};
+pub(crate) use connection::explain;
 use kedge_core::{format::Format, lease::LEASE_LIFETIME};
 pub(crate) use operation::{Answer, Derive, Operation};
 use parking_lot::Mutex;

@@ -9,7 +9,7 @@ use std::{
 
 use kedge_core::frames::datagram::{DATAGRAM_BYTES, sieve::Sieve};
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
-use socket2::{Domain, SockFilter, SockRef, Type};
+use socket2::{SockFilter, SockRef, Type};
 
 /// Some 10,000 small datagrams, or a tenth of a second's work. `net.core.rmem_max` may allow less.
 const KERNEL_BYTES: usize = 4 << 20;
@@ -47,11 +47,11 @@ pub struct Batch {
 
 impl Socket {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        let (socket, local) = kedge_sockets::socket_for(address, Type::DGRAM)?;
         socket.set_reuse_port(true)?;
         socket.set_recv_buffer_size(KERNEL_BYTES)?;
         socket.set_send_buffer_size(KERNEL_BYTES)?;
-        socket.bind(&address.into()).map_err(|error| {
+        socket.bind(&local).map_err(|error| {
             let why = format!(
                 "cannot listen on UDP {address} ({error}); free it, or change `client.listen`"
             );

@@ -2,7 +2,7 @@
 
 use std::{
     fmt, fs, io,
-    net::{IpAddr, Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     num::NonZeroUsize,
     path::{Path, PathBuf},
     str::FromStr,
@@ -264,7 +264,7 @@ impl Address {
     }
 
     fn listen(&self, offset: u16) -> SocketAddr {
-        let any = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
+        let any = IpAddr::V6(Ipv6Addr::UNSPECIFIED);
         SocketAddr::new(self.host.parse().unwrap_or(any), self.port + offset)
     }
 
@@ -354,7 +354,7 @@ mod tests {
     fn a_server_listens_on_its_ip_or_else_everywhere() {
         for (text, listen, peer) in [
             ("10.0.0.1:7000", "10.0.0.1:7002", "10.0.0.1:7002"),
-            (" a.example:7000 ", "0.0.0.0:7002", "a.example:7002"),
+            (" a.example:7000 ", "[::]:7002", "a.example:7002"),
             ("[::1]:7000", "[::1]:7002", "[::1]:7002"),
         ] {
             let port = text.parse::<Address>().unwrap().port(PEER_OFFSET);

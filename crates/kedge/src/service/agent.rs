@@ -7,10 +7,7 @@ use clap::{Args, ValueEnum};
 use kedge_agent::{Caching, Duties, Listener, Rendering};
 use kedge_client::{Client, Profile};
 use rustix::process::Signal;
-use tokio::{
-    net::TcpListener,
-    signal::unix::{SignalKind, signal},
-};
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::report::print_line;
 
@@ -104,8 +101,7 @@ impl Agent {
             return duties.render_once(&client).await;
         }
         if let Some(address) = self.metrics {
-            let listener = TcpListener::bind(address).await;
-            duties.metrics = Some(listener.with_context(|| format!("cannot listen on {address}"))?);
+            duties.metrics = Some(kedge_server::listen("--metrics", address).await?);
         }
         super::log::start();
         kedge_server::raise_open_files_limit();

@@ -17,6 +17,7 @@ use std::{io::Write as _, process::ExitCode};
 use anyhow::Result;
 use clap::Subcommand;
 use kedge_client::{Client, Profile};
+use kedge_core::beacon::SEED_PREFIX;
 
 use crate::{exit, report::print_line};
 
@@ -55,12 +56,24 @@ pub enum Command {
 
 impl Command {
     pub fn run(self, profile: &Profile, json: bool) -> Result<ExitCode> {
-        if let Self::Credentials(command) = self {
-            return block_on(command.run(profile, json)).map(|()| ExitCode::SUCCESS);
-        }
+        let done = match self {
+            Self::Credentials(command) => block_on(async {
+                look_up_seeds(profile).await;
+                command.run(profile, json).await
+            }),
+            // It listens at once, and outlasts a slow name server by itself.
+            Self::Agent(agent) => block_on(using_client(profile, async |client| {
+                agent.run(client, profile, json).await
+            })),
+            request => return request.ask(profile, json),
+        };
+        done.map(|()| ExitCode::SUCCESS)
+    }
+
+    fn ask(self, profile: &Profile, json: bool) -> Result<ExitCode> {
         with_client(profile, async |client| {
             match self {
-                Self::Credentials(_) => unreachable!("it needs no client"),
+                Self::Credentials(_) | Self::Agent(_) => unreachable!("`run` keeps those"),
                 Self::Derive(derive) => derive.run(&client, json).await?,
                 Self::Put(put) => put.run(&client, json).await?,
                 Self::Get(get) => get.run(&client, json).await?,
@@ -71,7 +84,6 @@ impl Command {
                 Self::List(list) => list.run(&client, json).await?,
                 Self::Watch(watch) => watch.run(&client, json).await?,
                 Self::Keys(keys) => keys.run(&client, json).await?,
-                Self::Agent(agent) => agent.run(client, profile, json).await?,
                 Self::Exec(exec) => return exec.run(&client, json).await,
                 Self::Import(import) => import.run(&client, json).await?,
             }
@@ -88,16 +100,29 @@ pub fn node_status(profile: &Profile) -> Result<()> {
 
 pub fn with_client<T>(profile: &Profile, work: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
     block_on(async {
-        let client = Client::from_profile(profile)?;
-        let done = work(client.clone()).await;
-        if let Some(warning) = client.unsaved_renewal() {
-            let _ = writeln!(std::io::stderr(), "kedge: {warning}");
-        }
-        if client.may_have_written() {
-            exit::note_change();
-        }
-        done
+        look_up_seeds(profile).await;
+        using_client(profile, work).await
     })
+}
+
+async fn look_up_seeds(profile: &Profile) {
+    let address = |seed: &String| seed.trim_start_matches(SEED_PREFIX).to_owned();
+    kedge_sockets::look_up_any(profile.seeds.iter().map(address)).await;
+}
+
+async fn using_client<T>(
+    profile: &Profile,
+    work: impl AsyncFnOnce(Client) -> Result<T>,
+) -> Result<T> {
+    let client = Client::from_profile(profile)?;
+    let done = work(client.clone()).await;
+    if let Some(warning) = client.unsaved_renewal() {
+        let _ = writeln!(std::io::stderr(), "kedge: {warning}");
+    }
+    if client.may_have_written() {
+        exit::note_change();
+    }
+    done
 }
 
 fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {

@@ -13,6 +13,7 @@ use kedge_core::{
     ids::ClusterId,
 };
 use kedge_registry::MAX_BEACON_BATCH;
+use kedge_sockets::{Type, socket_for};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use tokio::{
     io::Interest,
@@ -25,7 +26,10 @@ use crate::{process::outwait_predecessor, replica::input::Input};
 const SPACING: Duration = Duration::from_millis(1);
 
 pub(super) async fn bind(address: SocketAddr) -> Result<std::net::UdpSocket> {
-    let socket = outwait_predecessor(ErrorKind::AddrInUse, || std::net::UdpSocket::bind(address));
+    let socket = outwait_predecessor(ErrorKind::AddrInUse, || {
+        let (socket, local) = socket_for(address, Type::DGRAM)?;
+        socket.bind(&local).map(|()| socket.into())
+    });
     let context = || format!("cannot listen on UDP {address}; free it, or change `listen`");
     socket.await.with_context(context)
 }

@@ -1,0 +1,13 @@
+//! How clients, admins' commands and servers all look up names, connect and listen.
+//!
+//! An address is only a hint, since every peer proves who it is in its handshake. So an outdated one can cost
+//! time, but never a right answer.
+
+mod listening;
+mod names;
+mod race;
+
+pub use listening::socket_for;
+pub use names::{Found, look_up, look_up_any};
+pub use race::{connect, source_for};
+pub use socket2::Type;
