@@ -102,6 +102,8 @@ pub enum Request<'a> {
         #[serde(borrow)]
         read: Read<'a>,
     },
+    /// The client's clock anew, for all watches on this connection. It has no answer, and needs format 5 as a date does.
+    Clock { clock_s: u32 },
 }
 
 /// Which of a secret's two values to read.
@@ -168,6 +170,10 @@ pub enum Reply<'a> {
     },
     /// Unasked, with id 0: the version that the next reply rests on. A client of release 0.4.0 gets [`Self::reached`] instead.
     Reached(u64),
+    /// Unasked, with id 0, to a client that reads format 5: send this node nothing for so long. 0 calls it back.
+    Wait {
+        ms: u16,
+    },
 }
 
 impl ReplyFrame<'_> {

@@ -49,6 +49,11 @@ impl Call {
         (self.clock_s > 0).then_some(1000 * u64::from(self.clock_s))
     }
 
+    /// What the client's clock shows by now, if this node's timer is true.
+    pub(crate) fn present_clock_ms(&self) -> Option<u64> {
+        Some(self.clock_ms()? + self.arrived.elapsed().as_millis() as u64)
+    }
+
     pub fn deadline(&self) -> Instant {
         self.arrived + DEADLINE
     }

@@ -19,7 +19,7 @@ use parking_lot::RwLockReadGuard;
 use crate::{
     CopyReply, CopyRequest, ReadError, copy,
     file::Source,
-    index::{Entry, NAME_START, pack, pack_parts},
+    index::{Entry, NAME_START, Queue, owner, pack, pack_parts},
     state::{Located, Shared, State},
 };
 
@@ -72,6 +72,28 @@ impl Reader {
             last_expired_ms: 0.into(),
         }));
         self
+    }
+
+    /// Notes the end of one secret under `prefix` that is due in this queue at `time_ms`, if any is. Unlike a
+    /// list, it passes over the parts of the index in which none is due.
+    pub fn note_due(
+        &self,
+        sight: Sight<'_>,
+        prefix: &str,
+        queue: Queue,
+        time_ms: u64,
+    ) -> Result<(), ReadError> {
+        let index = &self.verified()?.index;
+        let found = index.find_due((queue, sight.app), time_ms, |key| {
+            let name = &key[NAME_START..];
+            owner(key).1 == Space::Secret
+                && name.starts_with(prefix.as_bytes())
+                && sight.shows(&String::from_utf8_lossy(name))
+        });
+        if let Some(entry) = found.and_then(|key| index.get(&key)) {
+            self.as_seen(entry);
+        }
+        Ok(())
     }
 
     /// The earliest that has been noted of a live secret.

@@ -285,9 +285,8 @@ class Transport:
         with _resting_after_failure(server):
             connection = self._connect(server, limit)
             with self._talking(server, connection):
-                response = exchange(
-                    connection, limit, "GET", target, None, self._headers
-                )
+                headers = {**self._headers, **_clock("watch")}
+                response = exchange(connection, limit, "GET", target, None, headers)
                 if response.status != 200:
                     with closing(connection):
                         raise self._refusal(server, "watch", response, response.read())

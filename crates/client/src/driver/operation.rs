@@ -128,7 +128,6 @@ impl Operation {
     fn is_dated(&self) -> bool {
         match self {
             Self::Write(it) => it.write.idempotency_key.is_some(),
-            Self::Watch { .. } => false,
             _ => self.pace() == Pace::Read,
         }
     }
@@ -141,6 +140,8 @@ impl Operation {
         date_ms: Option<u64>,
     ) -> Request<'_> {
         let tells_time = self.is_dated() && lease.format >= Some(Format::V5);
+        // A watch outlasts any one date.
+        let date_ms = date_ms.filter(|_| !matches!(self, Self::Watch { .. }));
         let request = match self {
             Self::Derive(derive) => Request::Derive(derive.request()),
             Self::Batch(batch) => Request::Batch(batch.iter().map(Derive::request).collect()),

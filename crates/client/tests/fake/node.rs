@@ -255,7 +255,7 @@ impl Node {
         }
         let mut step = None;
         match frame.request {
-            Request::Ping => {}
+            Request::Ping | Request::Clock { .. } => {}
             Request::Lease { .. } => self.seen.lock().leases += 1,
             Request::Cancel => self.seen.lock().requests += 1,
             _ => {
@@ -346,6 +346,7 @@ impl Node {
                 watches.push((id, after.unwrap_or(state.changes.len() as u64)));
                 return Some(());
             }
+            (Request::Clock { .. }, _) => return Some(()),
             (Request::Cancel, _) => {
                 watches.retain(|watch| watch.0 != id);
                 return Some(());

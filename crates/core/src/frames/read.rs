@@ -19,6 +19,10 @@ pub enum Read<'a> {
         limit: u32,
     },
     Query(Query),
+    Watch {
+        prefix: &'a str,
+        after: Option<u64>,
+    },
 }
 
 impl Request<'_> {
@@ -36,10 +40,16 @@ impl Request<'_> {
                 limit,
             },
             Self::Query(query) => Read::Query(query),
+            Self::Watch { prefix, after } => Read::Watch { prefix, after },
             other => return other,
         };
-        let clock_s = (clock_ms() / 1000).try_into().unwrap_or(u32::MAX);
+        let clock_s = seconds(clock_ms());
         Self::Dated { clock_s, read }
+    }
+
+    pub fn clock(clock_ms: u64) -> Self {
+        let clock_s = seconds(clock_ms);
+        Self::Clock { clock_s }
     }
 
     /// The reverse of [`Self::dated`], with the clock in milliseconds.
@@ -59,7 +69,12 @@ impl Request<'_> {
                 limit,
             },
             Read::Query(query) => Self::Query(query),
+            Read::Watch { prefix, after } => Self::Watch { prefix, after },
         };
         (request, Some(1000 * u64::from(clock_s)))
     }
+}
+
+fn seconds(clock_ms: u64) -> u32 {
+    (clock_ms / 1000).try_into().unwrap_or(u32::MAX)
 }

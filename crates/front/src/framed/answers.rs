@@ -188,6 +188,10 @@ impl<'a> Answers<'a> {
         asked.call = asked.call.dated(clock_ms);
         let answered = match &request {
             Request::Cancel => return self.cancel(id),
+            Request::Clock { clock_s } => {
+                let call = asked.call.dated(Some(1000 * u64::from(*clock_s)));
+                return self.client.date_watches(call);
+            }
             Request::Ping => return self.answer_at_once(asked, service::Request::Ping),
             Request::Status => return self.answer_at_once(asked, service::Request::Status),
             Request::Watch { .. } if !self.takes_watches => {
@@ -455,7 +459,11 @@ impl<'a> Answers<'a> {
                         .await
                 });
             }
-            Request::Cancel | Request::Status | Request::Ping | Request::Dated { .. } => {
+            Request::Cancel
+            | Request::Clock { .. }
+            | Request::Status
+            | Request::Ping
+            | Request::Dated { .. } => {
                 unreachable!("`answer` has dealt with it")
             }
         }
@@ -524,10 +532,16 @@ fn op_of(request: &Request<'_>) -> Op {
             read: Read::List { .. } | Read::Query(Query::Names { .. }),
             ..
         } => Op::List,
+        Request::Watch { .. }
+        | Request::Dated {
+            read: Read::Watch { .. },
+            ..
+        }
+        | Request::Cancel
+        | Request::Clock { .. } => Op::Watch,
         Request::Query(_) | Request::Dated { .. } => Op::Get,
         Request::Write { write, .. } if write.action.removes() => Op::Delete,
         Request::Write { .. } => Op::Put,
-        Request::Watch { .. } | Request::Cancel => Op::Watch,
         Request::Status | Request::Ping => Op::Status,
     }
 }

@@ -79,18 +79,86 @@ fn a_dated_frame_vetoes_every_kind_of_the_librarys_reads() {
     }
 }
 
-/// A known issue: see docs/known-issues.md. The heartbeat says that no change is missing, yet by its client's clock `a` has ended.
-#[test]
-#[should_panic(expected = "the watch follows cluster time")]
-fn known_issue_a_watchs_date_vetoes_nothing() {
-    let mut port = at(CLOCK_MS);
-    let headers = "Date: Fri, 15 Jan 2027 10:00:00 GMT\r\nConnection: close\r\n";
-    let mut is_vetoed = |request| {
-        let mut lines = port.ask_with(request, headers, "");
-        let tells = |it: &String| it.contains("clocks_disagree") || it == "event: heartbeat";
-        let line = port.while_confirming(|| lines.find(tells)).unwrap();
-        line.contains("clocks_disagree")
+/// The stream of a watch whose client's clock shows this time of `DATE`'s day.
+fn watch(port: &mut Port, prefix: &str, time: &str) -> impl Iterator<Item = String> + Send + use<> {
+    let headers = format!("Date: Fri, 15 Jan 2027 {time} GMT\r\nConnection: close\r\n");
+    port.ask_with(&format!("GET /v1/watch?prefix={prefix}"), &headers, "")
+}
+
+/// The block in which the secret of [`at`] expires.
+fn expiry(port: &Port) -> Block {
+    let (mut header, digest_key) = (
+        child_of(&port.script.header).header().clone(),
+        secret().digest_key(),
+    );
+    let value = ValueRef {
+        version: header.version,
+        len: 5,
+        hash: digest_key.value_hash(b"value"),
     };
-    assert!(is_vetoed("GET /v1/secrets"));
-    assert!(is_vetoed("GET /v1/watch"), "the watch follows cluster time");
+    let key = Key::secret(caller().app.id(), "a");
+    let mut record = Record::plain(key, value, None, Some(CLOCK_MS + HOUR));
+    header.digest ^= digest_key.record(&record);
+    header.version += 1;
+    (record.version, record.expired) = (header.version, true);
+    header.digest ^= digest_key.record(&record);
+    let value = Default::default();
+    Block::new(header, vec![Effect::Put { record, value }], Vec::new())
+}
+
+/// Whether the veto comes before this event.
+fn is_vetoed(
+    port: &mut Port,
+    lines: &mut (impl Iterator<Item = String> + Send),
+    event: &str,
+) -> bool {
+    let tells = |it: &String| it.contains("clocks_disagree") || *it == format!("event: {event}");
+    let line = port.while_confirming(|| lines.find(tells)).unwrap();
+    line.contains("clocks_disagree")
+}
+
+#[test]
+fn no_heartbeat_hides_an_expiry_that_is_due_by_its_watchers_clock() {
+    let mut port = at(CLOCK_MS);
+    for (prefix, time, expected) in [
+        ("", "10:00:00", true),
+        ("a", "10:00:00", true),
+        ("b", "10:00:00", false),
+        ("", "08:30:00", false),
+    ] {
+        let mut lines = watch(&mut port, prefix, time);
+        assert_eq!(
+            is_vetoed(&mut port, &mut lines, "heartbeat"),
+            expected,
+            "{prefix:?} at {time}"
+        );
+    }
+}
+
+#[test]
+fn a_watchs_date_runs_on_until_it_ends_a_lifetime() {
+    let mut port = at(CLOCK_MS);
+    let mut lines = watch(&mut port, "", "08:59:57");
+    assert!(!is_vetoed(&mut port, &mut lines, "heartbeat"));
+    assert!((0..10).any(|_| is_vetoed(&mut port, &mut lines, "heartbeat")));
+}
+
+#[test]
+fn no_watch_tells_of_an_expiry_that_its_clock_has_not_reached() {
+    for (time, expected) in [("08:00:00", true), ("08:59:30", false)] {
+        let mut port = at(CLOCK_MS);
+        let mut lines = watch(&mut port, "", time);
+        assert!(!is_vetoed(&mut port, &mut lines, "heartbeat"));
+        // The node has not yet heard of the time by which the sequencer went.
+        let block = expiry(&port);
+        port.script.spread(&block);
+        port.script.anchor(&block);
+        port.script.confirm();
+        port.front.applied(&block);
+        assert_eq!(
+            is_vetoed(&mut port, &mut lines, "delete"),
+            expected,
+            "{time}"
+        );
+    }
 }

@@ -77,6 +77,8 @@ pub struct Client {
     order: AtomicU8,
     ordered: Notify,
     stamps: Mutex<Option<Box<Stamps>>>,
+    /// The last that told the client's clock for all its watches.
+    clock_call: Mutex<Option<Box<Call>>>,
     allowance: Arc<Mutex<Allowance>>,
     _place: Held,
 }
@@ -137,6 +139,7 @@ impl Client {
             order: AtomicU8::new(0),
             ordered: Notify::new(),
             stamps: Mutex::default(),
+            clock_call: Mutex::default(),
             caller,
             lane,
             _place,

@@ -12,6 +12,7 @@ use kedge_core::{
     query::{Period, Timeline},
     status::Refusal,
 };
+use kedge_node::Permit;
 use tokio::{
     sync::watch,
     time::{Instant, sleep_until},
@@ -33,6 +34,10 @@ pub struct Watch {
     mount_bytes: usize,
     after: u64,
     changed: watch::Receiver<()>,
+    /// The request that began it.
+    call: Call,
+    /// Of its last confirm.
+    permit: Permit,
     confirm_at: Instant,
     /// Whether a confirm has come that the client has not yet heard of.
     owes_heartbeat: bool,
@@ -40,6 +45,11 @@ pub struct Watch {
 }
 
 impl Client {
+    /// This call's date replaces those with which its watches began.
+    pub fn date_watches(&self, call: Call) {
+        *self.clock_call.lock() = Some(call.into());
+    }
+
     pub(super) async fn timeline(&self, period: &Period, call: Call) -> Result<Timeline, Error> {
         let (service, prefix) = (&self.lane.service, &period.prefix);
         let round = self.confirm_read(1, call).await?;
@@ -122,6 +132,8 @@ impl Watch {
             app,
             prefix: prefix.into(),
             after,
+            call,
+            permit: permit.clone(),
             confirm_at: Instant::now() + HEARTBEAT,
             owes_heartbeat: true,
             _held: held,
@@ -152,6 +164,11 @@ impl Watch {
         if app != self.app || hides || self.is_remounted(client, stored)? {
             return Err(remounted());
         }
+        let newer = client.clock_call.lock().as_deref().copied();
+        let call = newer.filter(|it| it.arrived >= self.call.arrived);
+        let permit = (self.permit).dated(call.unwrap_or(self.call).present_clock_ms());
+        // † Without this, the servers' clocks alone would decide when a watcher drops a secret.
+        permit.check_lifetimes(caller, &self.prefix)?;
         found
     }
 
@@ -184,8 +201,9 @@ impl Watch {
             if Instant::now() >= self.confirm_at {
                 self.confirm_at = Instant::now() + HEARTBEAT;
                 // † A heartbeat says that nothing was missed, which only a new confirm can show.
-                let head = client.lane.rounds.confirm(Need::Head).permit().await?.head;
-                service.history.check_current(head)?;
+                let round = client.lane.rounds.confirm(Need::Head);
+                self.permit = round.permit().await?.clone();
+                service.history.check_current(self.permit.head)?;
                 self.owes_heartbeat = true;
             }
             turns::pause().await;

@@ -151,6 +151,27 @@ impl Index {
         found.map(|(_, key)| entry::unpack(&key)).collect()
     }
 
+    /// The packed key of some record that is due, and `is_wanted`.
+    pub fn find_due(
+        &self,
+        (queue, app): (Queue, AppId),
+        time_ms: u64,
+        is_wanted: impl Fn(&[u8]) -> bool,
+    ) -> Option<Vec<u8>> {
+        let (mut found, highest) = (None, queue.rank(time_ms));
+        for ((_, owner, first), bound) in self.ends.from(queue, app) {
+            if *owner != app || *first > highest || found.is_some() {
+                break;
+            }
+            self.ranks_in(bound, (queue, app), |rank, key| {
+                if found.is_none() && rank <= highest && is_wanted(key) {
+                    found = Some(key.to_vec());
+                }
+            });
+        }
+        found
+    }
+
     fn ranks_in(&self, bound: &Bound, line: (Queue, AppId), mut visit: impl FnMut(u64, &[u8])) {
         self.leaves[bound].scan(&[], &mut |key, entry| {
             if let Some(end) = ends_of(key, &entry).find(|end| (end.0, end.1) == line) {

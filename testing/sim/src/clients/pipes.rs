@@ -129,6 +129,7 @@ impl World {
                 pipe.cancelled.insert(id);
                 return;
             }
+            Request::Clock { .. } => return,
             Request::Ping => {
                 let (process, client) =
                     (&mut self.processes[node], &self.clients.all[LIBRARY_CLIENT]);

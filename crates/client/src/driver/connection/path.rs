@@ -68,7 +68,7 @@ impl Asked {
 pub(super) fn weight(request: &Request<'_>, frame_bytes: usize) -> Option<usize> {
     let answer = match request {
         _ if frame_bytes > datagram::MAX_MESSAGE_BYTES => return None,
-        Request::Watch { .. } | Request::Cancel => return None,
+        Request::Watch { .. } | Request::Cancel | Request::Clock { .. } => return None,
         Request::Derive(_) | Request::Ping | Request::Write { .. } => 1,
         Request::List { .. } | Request::Query(_) => 32,
         _ => 8,

@@ -20,7 +20,7 @@ use kedge_core::{
     query::{Found, Query, Selection, Values},
     session::MAX_LIFETIME_LAG_MS,
 };
-use kedge_store::{Page, ReadError, Reader, Wanted, Which};
+use kedge_store::{Page, Queue, ReadError, Reader, Wanted, Which};
 
 use super::{Gate, Permit};
 use crate::serve::unmarked::Touched;
@@ -73,6 +73,29 @@ impl Permit {
         self.read(caller, |judge, reader| {
             let (sight, prefix) = judge.sight(Right::Watch, prefix)?;
             Ok(reader.list(sight, prefix, None, 1)?.version)
+        })
+    }
+
+    /// Fails if a list of `prefix` would for its secrets' lifetimes. A watch then tells of an expiry that may not be
+    /// due, or is silent about one that is.
+    pub fn check_lifetimes(&self, caller: &Caller, prefix: &str) -> Result<(), Error> {
+        let clock = self.clock_ms.map(ClientClock::at);
+        let ahead_ms = (clock.filter(|it| it.is_ahead(self.time_ms))).map(|it| it.told_ms);
+        let ended_by_ms = ahead_ms.max((1000 * u64::from(self.latest_s)).checked_sub(1));
+        // Cluster time may have leapt since this permit, so a clock that seems close to it can still dispute an expiry.
+        let lasts_past_ms = clock.map(|it| match it.is_behind(self.time_ms) {
+            true => it.told_ms,
+            false => it.told_ms + it.good_for_ms,
+        });
+        self.read(caller, |judge, reader| {
+            let (sight, prefix) = judge.sight(Right::Watch, prefix)?;
+            for (queue, time_ms) in [
+                (Queue::Live, ended_by_ms),
+                (Queue::Revivable, lasts_past_ms),
+            ] {
+                time_ms.map_or(Ok(()), |it| reader.note_due(sight, prefix, queue, it))?;
+            }
+            Ok(())
         })
     }
 
