@@ -74,6 +74,10 @@ pub struct Policy {
     /// The head's height at the last of them. What was written up to there came before it, whatever its date.
     #[serde(with = "crate::format::since_4")]
     pub corrected_at_height: u64,
+    /// Silent members are [dropped](crate::dropping) while more than this many stay. It is kept apart from
+    /// `min_nodes`, which a restore sets anew.
+    #[serde(with = "crate::format::since_5")]
+    pub drop_silent_above: Option<u16>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -286,6 +290,7 @@ pub enum PolicyChange {
     Generations(GenerationChange),
     TimeCorrections(Vec<(u32, u32)>),
     CorrectedAtHeight(u64),
+    DropSilentAbove(Option<u16>),
 }
 
 impl Policy {
@@ -307,6 +312,7 @@ impl Policy {
             generations: Shared::default(),
             time_corrections: Vec::new(),
             corrected_at_height: 0,
+            drop_silent_above: None,
         };
         let ca = ClientCa::new(root.client_ca.clone(), UriScheme::Native);
         policy.apply(PolicyChange::AddClientCa(ca));
@@ -401,6 +407,7 @@ impl Policy {
                 }
             }
             PolicyChange::MinNodes(count) => self.min_nodes = count,
+            PolicyChange::DropSilentAbove(floor) => self.drop_silent_above = floor,
             PolicyChange::Release(measurement, state) => {
                 self.releases.insert(measurement, state);
             }

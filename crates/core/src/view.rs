@@ -19,6 +19,9 @@ use crate::{
     trust::TrustRoot,
 };
 
+/// With members in this many regions, those that store a block must span two.
+pub const SPANNED_FROM: usize = 3;
+
 /// Cheap to clone. Waiting nodes have no slot.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
@@ -56,6 +59,9 @@ pub struct Slot {
     /// While it leaves: the admins have given up the values that only it may have.
     #[serde(with = "since_4")]
     pub accepts_loss: bool,
+    /// The registry no longer hears this member, and [drops](crate::dropping) it if it can be spared.
+    #[serde(with = "since_5")]
+    pub is_silent: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -381,6 +387,6 @@ impl View {
         }
         2 * stored > slots
             && 2 * members_stored > members
-            && (regions.len() < 3 || regions_stored.len() >= 2)
+            && (regions.len() < SPANNED_FROM || regions_stored.len() >= 2)
     }
 }

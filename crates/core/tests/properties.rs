@@ -63,6 +63,7 @@ fn view(slots: &[(u8, bool)]) -> View {
             leaving: false,
             holds_claim: false,
             accepts_loss: false,
+            is_silent: false,
             incarnation: Some(process),
         };
         view.slots.insert(seat as u16, Arc::new(slot));

@@ -183,6 +183,7 @@ fn put(state: &mut State, seat: Seat, edit: fn(&mut Slot)) {
         leaving: false,
         holds_claim: false,
         accepts_loss: false,
+        is_silent: false,
         incarnation: Some(Incarnation {
             id: process(seat),
             seal_key: SealKey::default(),

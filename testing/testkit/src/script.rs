@@ -207,6 +207,7 @@ impl Script {
             leaving: false,
             holds_claim: true,
             accepts_loss: false,
+            is_silent: false,
             incarnation: Some(Incarnation {
                 id: IncarnationId::of_tls_key(&tls_key(since_epoch)),
                 seal_key: unseal_key().public(),

@@ -136,6 +136,7 @@ impl State {
             leaving: false,
             holds_claim: false,
             accepts_loss: false,
+            is_silent: false,
             incarnation: Some(incarnation),
         };
         if let Some(seat) = (0..Seat::MAX).find(|seat| !self.view.slots.contains_key(seat)) {

@@ -149,6 +149,7 @@ fn begin(
             leaving: false,
             holds_claim: true,
             accepts_loss: false,
+            is_silent: false,
             incarnation: None,
         };
         view.slots.insert(seat, Arc::new(slot));

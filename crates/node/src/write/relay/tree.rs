@@ -155,6 +155,7 @@ mod tests {
             leaving: false,
             holds_claim: false,
             accepts_loss: false,
+            is_silent: false,
             incarnation: Some(process.clone()),
         };
         View {
