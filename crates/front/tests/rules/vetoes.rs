@@ -128,7 +128,7 @@ fn no_heartbeat_hides_an_expiry_that_is_due_by_its_watchers_clock() {
     ] {
         let mut lines = watch(&mut port, prefix, time);
         assert_eq!(
-            is_vetoed(&mut port, &mut lines, "heartbeat"),
+            is_vetoed(&mut port, &mut lines),
             expected,
             "{prefix:?} at {time}"
         );
@@ -139,8 +139,8 @@ fn no_heartbeat_hides_an_expiry_that_is_due_by_its_watchers_clock() {
 fn a_watchs_date_runs_on_until_it_ends_a_lifetime() {
     let mut port = at(CLOCK_MS);
     let mut lines = watch(&mut port, "", "08:59:57");
-    assert!(!is_vetoed(&mut port, &mut lines, "heartbeat"));
-    assert!((0..10).any(|_| is_vetoed(&mut port, &mut lines, "heartbeat")));
+    assert!(!is_vetoed(&mut port, &mut lines));
+    assert!((0..10).any(|_| is_vetoed(&mut port, &mut lines)));
 }
 
 #[test]
@@ -148,7 +148,7 @@ fn no_watch_tells_of_an_expiry_that_its_clock_has_not_reached() {
     for (time, expected) in [("08:00:00", true), ("08:59:30", false)] {
         let mut port = at(CLOCK_MS);
         let mut lines = watch(&mut port, "", time);
-        assert!(!is_vetoed(&mut port, &mut lines, "heartbeat"));
+        assert!(!is_vetoed(&mut port, &mut lines));
         // The node has not yet heard of the time by which the sequencer went.
         let block = expiry(&port);
         port.script.spread(&block);
