@@ -41,6 +41,8 @@ pub struct Lane {
     index: usize,
     seconds: AtomicU64,
     apps: Mutex<HashMap<Option<AppName>, Weak<App>>>,
+    /// Held by the one task that looks whether the node serves again.
+    lookout: tokio::sync::Mutex<()>,
 }
 
 /// One app's use of one lane.
@@ -81,9 +83,25 @@ impl Lane {
             index,
             seconds: AtomicU64::new(0),
             apps: Mutex::default(),
+            lookout: tokio::sync::Mutex::default(),
         };
         tokio::spawn(async move { turns.run().await });
         Arc::new(lane)
+    }
+
+    /// Whether it can give keys and leases now.
+    pub fn serves(&self) -> bool {
+        let gate = &self.service.gate;
+        let derives = gate.standing().derive_refusal().is_none();
+        derives && !gate.is_out_of_touch()
+    }
+
+    /// Looking is cheaper than a way for the node to wake each lane, since it goes on only during an outage.
+    pub async fn until_it_serves(&self) {
+        let _lookout = self.lookout.lock().await;
+        while !self.serves() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
     }
 
     /// Anyone can ask. It adds one leaf to a shared round, and only a client gets the result.
