@@ -195,6 +195,7 @@ fn all_frames() -> Vec<Frame<'static>> {
             after: None,
         },
         Frame::Cancel,
+        Frame::clock(1000),
         Frame::Status,
         Frame::Ping,
     ];
@@ -231,7 +232,9 @@ fn every_kind_of_frame_is_recorded_by_name_when_it_is_denied() {
                 .windows(NAME.len())
                 .any(|it| it == NAME.as_bytes());
             // A cancel gets no answer, and so no denial.
-            if frame != Frame::Cancel && (has_name || cause == Cause::Revocation) {
+            if !matches!(frame, Frame::Cancel | Frame::Clock { .. })
+                && (has_name || cause == Cause::Revocation)
+            {
                 trial.begin(format!("frame-{number}"), has_name.then_some(NAME));
                 let error = trial.port.ask_framed(frame);
                 assert!(

@@ -106,13 +106,9 @@ fn expiry(port: &Port) -> Block {
     Block::new(header, vec![Effect::Put { record, value }], Vec::new())
 }
 
-/// Whether the veto comes before this event.
-fn is_vetoed(
-    port: &mut Port,
-    lines: &mut (impl Iterator<Item = String> + Send),
-    event: &str,
-) -> bool {
-    let tells = |it: &String| it.contains("clocks_disagree") || *it == format!("event: {event}");
+/// Whether the veto comes before the next heartbeat.
+fn is_vetoed(port: &mut Port, lines: &mut (impl Iterator<Item = String> + Send)) -> bool {
+    let tells = |it: &String| it.contains("clocks_disagree") || it == "event: heartbeat";
     let line = port.while_confirming(|| lines.find(tells)).unwrap();
     line.contains("clocks_disagree")
 }
@@ -155,10 +151,8 @@ fn no_watch_tells_of_an_expiry_that_its_clock_has_not_reached() {
         port.script.anchor(&block);
         port.script.confirm();
         port.front.applied(&block);
-        assert_eq!(
-            is_vetoed(&mut port, &mut lines, "delete"),
-            expected,
-            "{time}"
-        );
+        let tells = |it: &String| it.contains("lifetime") || it == "event: delete";
+        let line = port.while_confirming(|| lines.find(tells)).unwrap();
+        assert_eq!(line.contains("unavailable"), expected, "{time}: {line}");
     }
 }
