@@ -6,6 +6,7 @@
 mod fleet;
 pub(crate) mod loops;
 pub(crate) mod operation;
+mod watches;
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -32,6 +33,9 @@ pub struct Options {
     /// The operations to time [default: all but fleet].
     #[arg(long, value_name = "OP,..", value_delimiter = ',')]
     pub only: Vec<Operation>,
+    /// Instead, time this many watches, idle and beside 200 writes a second.
+    #[arg(long, value_name = "N", conflicts_with = "only")]
+    pub watches: Option<NonZeroUsize>,
     /// Key nodes.
     #[arg(long, value_name = "N", default_value = "3")]
     pub nodes: NonZeroUsize,
@@ -84,6 +88,18 @@ pub fn run(options: &Options, mut print: impl FnMut(&str, f64)) -> Result<()> {
         warm_up: loops::WARM_UP,
         cores: None,
     };
+    if let Some(count) = options.watches {
+        let figures = bench
+            .cluster
+            .block_on(bench.watches(count.get(), loops.length))?;
+        for (figure, value) in figures {
+            print(
+                &format!("watches.{figure}"),
+                (value * 100.0).round() / 100.0,
+            );
+        }
+        return Ok(());
+    }
     let mut operations = options.only.clone();
     if operations.is_empty() {
         operations.extend(Operation::value_variants());
