@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | `recovery-ERA-HEIGHT-HASH` | On hearing of a recovery | Once the recovered chain has passed through the same state. Otherwise only by hand |
 //! | `recovery-ERA-unread` | In place of that, if the recovery has given up some of the disk's keys | Only by hand |
+//! | `unread-ERA-HEIGHT` | For files that the node had no key for, once it has caught up without them | Only by hand |
 //! | `copy-ERA-HEIGHT` | Before a copy over a usable state, whose source may die half way | Once a later state of that era is whole and on disk, or the disk can't hold both |
 
 use std::sync::Arc;
@@ -27,6 +28,8 @@ pub(crate) struct Asides {
     in_doubt: Option<(String, Digest)>,
     /// Labels whose states came again.
     cleared: Vec<String>,
+    /// Files that the store had no key for.
+    unread: Vec<String>,
     /// True at first, since an earlier process may have left some.
     may_have_copies: bool,
     /// The log's position and the height since which the state has been whole, while something waits to be tidied.
@@ -37,6 +40,7 @@ pub(crate) struct Asides {
 pub(crate) struct Tidying {
     disk: Arc<dyn Disk>,
     cleared: Vec<String>,
+    unread: Vec<String>,
     era: u32,
     height: u64,
 }
@@ -45,8 +49,13 @@ pub(crate) struct Tidying {
 /// They can't stay either: a later revocation makes their key again, and the store would take them for its own.
 pub(crate) fn start_empty(disk: &dyn Disk, era: u32) -> std::io::Result<()> {
     let (label, names) = (format!("recovery-{era}-unread"), disk.list()?);
-    disk.link_aside(&label, &names)?;
     tracing::warn!("keeps its data in set-aside/{label}, since the recovery has given up its keys");
+    move_aside(disk, &label, &names)
+}
+
+/// Those that are not the store's also stay where they are.
+fn move_aside(disk: &dyn Disk, label: &str, names: &[String]) -> std::io::Result<()> {
+    disk.link_aside(label, names)?;
     let is_stores = |name: &&String| STORE_FILES.iter().any(|it| name.starts_with(it));
     names
         .iter()
@@ -56,10 +65,11 @@ pub(crate) fn start_empty(disk: &dyn Disk, era: u32) -> std::io::Result<()> {
 }
 
 impl Asides {
-    pub fn new(disk: Arc<dyn Disk>, applied: &Header) -> Self {
+    pub fn new(disk: Arc<dyn Disk>, store: &Store) -> Self {
         Self {
             disk,
-            era: (applied.version >> ERA_SHIFT) as u32,
+            era: (store.applied().version >> ERA_SHIFT) as u32,
+            unread: store.unread_files().to_vec(),
             in_doubt: None,
             cleared: Vec::new(),
             may_have_copies: true,
@@ -105,6 +115,7 @@ impl Asides {
         std::mem::take(&mut self.may_have_copies).then(|| Tidying {
             disk: self.disk.clone(),
             cleared: Vec::new(),
+            unread: Vec::new(),
             era: self.era,
             height: u64::MAX,
         })
@@ -116,6 +127,8 @@ impl Asides {
         Tidying {
             disk: self.disk.clone(),
             cleared: std::mem::take(&mut self.cleared),
+            // † A later revocation can make their key again, and the next open would take them for the newest state.
+            unread: std::mem::take(&mut self.unread),
             era: self.era,
             height,
         }
@@ -124,6 +137,13 @@ impl Asides {
 
 impl Tidying {
     pub fn run(self) {
+        if !self.unread.is_empty() {
+            let label = format!("unread-{}-{}", self.era, self.height);
+            match move_aside(&*self.disk, &label, &self.unread) {
+                Ok(()) => tracing::warn!("keeps files that it has no key for in set-aside/{label}"),
+                Err(error) => tracing::warn!("cannot make set-aside/{label}: {error}"),
+            }
+        }
         let prefix = format!("copy-{}-", self.era);
         let is_superseded = |label: &String| {
             let height = label.strip_prefix(&prefix).and_then(|it| it.parse().ok());
