@@ -6,18 +6,18 @@ mod evidence;
 mod extents;
 mod histories;
 mod resuming;
+mod revocations;
 mod witnesses;
 
 use std::{cell::Cell, collections::BTreeMap, sync::Arc, time::Duration};
 
 use histories::{Choice, Histories};
 use kedge_core::{
-    format::Format,
     genesis::Genesis,
     ids::{Hash, IncarnationId, NodeId, Nonce},
     keying::Keying,
     session::{DiskReport, Fenced},
-    view::{Change, SlotState, View, ViewSeal},
+    view::{SlotState, View, ViewSeal},
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -26,7 +26,7 @@ use witnesses::{Panel, Witness, Witnesses, is_revoked};
 use super::context::Context;
 use crate::{
     admin::{Action, Loss, Recover},
-    state::{Adoption, Command, Recovery, SignedOrder, State, keep_foreign_revocations},
+    state::{Adoption, Command, Recovery, SignedOrder, State},
 };
 
 /// Unless every member has answered, each step waits until nothing new has come for this long.
@@ -200,70 +200,6 @@ impl Review<'_> {
             panel: &self.panel,
             keep: self.inquiry.keep,
         }
-    }
-
-    fn with_revocations(&self, view: &View, choice: &Choice) -> View {
-        let state = self.cx.state();
-        // The registry's own record of those orders also says who signed them.
-        let shown = self.panel.views.iter();
-        let shown = shown.filter(|it| it.is_proven || !state.has_words_through(it.view.epoch));
-        let others = [&self.recovery.own_view].into_iter();
-        let others = others.chain(shown.map(|it| &it.view));
-        let mut view = self.with_keys(view.clone());
-        // † One history may have revoked another's nodes, and would then be the only one left.
-        if !choice.is_settled {
-            view.key_generation =
-                (others.map(|it| it.key_generation)).fold(view.key_generation, u32::max);
-            return self.with_heirs(view, choice);
-        }
-        others.for_each(|other| keep_foreign_revocations(&mut view, other));
-        for &rival in &choice.rivals {
-            let mut rival = rival.clone();
-            Arc::make_mut(&mut rival.policy).outdate_restorations(&choice.view.policy);
-            keep_foreign_revocations(&mut view, &rival);
-            // A client stays out even if none of those admins stays. Its revocation stops no recovery.
-            let policy = Arc::make_mut(&mut rival.policy);
-            policy.standings.edit().clear();
-            policy.admins = view.policy.admins.clone();
-            keep_foreign_revocations(&mut view, &rival);
-        }
-        self.with_heirs(view, choice)
-    }
-
-    /// † A disk may have keys from an order that no saved view has.
-    fn with_keys(&self, mut view: View) -> View {
-        // Nor may a later adoption go back on the admins: the node that showed them may have been revoked since.
-        let state = self.cx.state();
-        let adopted = state.descent.has_adopted.then(|| Keying::of(&state.view));
-        let noted = self.panel.witnesses.values().filter_map(|it| {
-            let is_kept = self.inquiry.keep == Some(it.node);
-            let saved = it.view.and_then(|it| self.panel.view(&it));
-            let keying = (it.keying.clone()).or(saved.filter(|_| is_kept).map(Keying::of))?;
-            // † Keys that an earlier recovery gave up stay so, unless the admins go back to them.
-            (!view.has_left(&keying.given_at) || is_kept).then_some(keying)
-        });
-        for keying in Vec::from_iter(adopted.into_iter().chain(noted)) {
-            keying.add_to(&mut view, self.cx.trust);
-        }
-        // A node may have saved its view before a raise, which then only the signers may remember.
-        let known = self.terms().map_or(Format::OLDEST, |it| it.known.format);
-        view.apply(Change::Format(known.clamp(Format::OLDEST, Format::NEWEST)));
-        view
-    }
-
-    fn has_new_revocations(&self, choice: &Choice) -> bool {
-        let view = &*self.cx.state().view;
-        let seen = (
-            view.epoch,
-            self.panel.views.len(),
-            self.inquiry.witnesses.keyings,
-            choice.is_settled,
-        );
-        if self.inquiry.merged.get() != seen && self.with_revocations(view, choice) != *view {
-            return true;
-        }
-        self.inquiry.merged.set(seen);
-        false
     }
 
     /// † Nothing in two views says which secret came first, so no recovery chooses between them.

@@ -65,6 +65,9 @@ pub(crate) struct Resumption {
     /// The later of the admin's clock and most replicas', if cluster time is far past both.
     #[serde(with = "kedge_core::format::since_4")]
     pub corrected_ms: Option<u64>,
+    /// Those that take effect only now, so that they had no part in picking the head.
+    #[serde(with = "kedge_core::format::since_5")]
+    pub revocations: Vec<PolicyChange>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -323,6 +326,17 @@ impl State {
             if view.policy_epoch > after.epoch {
                 view.policy_epoch = view.epoch;
             }
+            self.revoke_at_last(resumption.revocations);
+        }
+    }
+
+    fn revoke_at_last(&mut self, revocations: Vec<PolicyChange>) {
+        if revocations.iter().any(revokes_release) {
+            self.change(Change::RotateKeys);
+        }
+        for change in revocations {
+            self.set(change);
+            self.evict_revoked();
         }
     }
 }

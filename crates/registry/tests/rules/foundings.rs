@@ -1,13 +1,13 @@
 //! Accepted losses: their numbers, their strangers, and the histories that they keep.
 
-use kedge_core::format::Format;
+use kedge_core::{format::Format, log::Header, policy::ReleaseState};
 use kedge_registry::admin::*;
 
 use crate::{
     branches::{accept_loss, bring_back, forked, go_back, parted_by, snapshot, write_up_to},
     orders::{create, replace_admins},
     recovery::{accept_named_loss, await_done, disks, highest_tip, restart_from, stays_pending},
-    revocations::{admits, instance, with_app},
+    revocations::{admits, instance, pay, with_app},
     world::World,
 };
 
@@ -358,7 +358,7 @@ fn heirs_whom_no_server_knew_keep_what_their_predecessors_revoked_meanwhile() {
 fn nobody_is_asked_to_lose_everything_beside_a_node_with_given_up_data() {
     let mut world = founds_again(true);
     for node in &mut world.nodes[..2] {
-        let empty = kedge_core::log::Header::genesis();
+        let empty = Header::genesis();
         (node.applied, node.tip) = (Some(empty.head()), Some(empty));
     }
     waits_for_a_name(&mut world);
@@ -473,6 +473,32 @@ fn of_disks_from_before_a_founding_the_one_with_more_of_its_writes_is_kept() {
     assert_eq!(accept_named_loss(&mut world).keeps, kept.head());
 }
 
+/// The registry remembers where each term ended, and not the version there.
+#[test]
+fn of_two_old_chains_the_longer_is_kept_although_its_last_anchored_version_is_unknown() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let short = highest_tip(&world);
+    write_up_to(&mut world, 20);
+    let applied = highest_tip(&world);
+    write_up_to(&mut world, 20);
+    let anchored = highest_tip(&world);
+    let stored = Header {
+        height: anchored.height + 1,
+        ..anchored.clone()
+    };
+    for _ in 0..2 {
+        let first = accept_loss(&mut world);
+        write_up_to(&mut world, first + 5);
+    }
+    let before = [(&short, &short), (&applied, &stored), (&applied, &stored)];
+    for (node, (applied, tip)) in world.nodes.iter_mut().zip(before) {
+        (node.applied, node.tip) = (Some(applied.head()), Some(tip.clone()));
+    }
+    let loss = accept_named_loss(&mut world);
+    assert_eq!((loss.keeps, loss.version), (anchored.head(), 20));
+}
+
 #[test]
 fn a_recovery_keeps_a_raise_that_only_its_signers_remember() {
     let mut world = World::at_format(5, Format::V4).with_members(3);
@@ -520,19 +546,24 @@ fn a_founding_at_format_4_stores_nothing_that_the_last_release_cannot_read() {
 }
 
 /// Former admins revoke this on old disks, and their heirs keep the other history.
-fn drops_a_history_with(revocation: Revocation) -> World {
+fn drops_a_history_with(revocation: fn(&World) -> Revocation) -> World {
     let mut world = with_app(3);
     write_up_to(&mut world, 10);
     let (old, former) = (snapshot(&world), world.keys.admins.clone());
     replace_admins(&mut world);
     write_up_to(&mut world, 20);
     let heirs = (world.keys.admins.clone(), world.keys.successions.clone());
+    let true_disks = disks(&world);
     (world.keys.admins, world.keys.successions) = (former, Vec::new());
     go_back(&mut world, &old, 0..2);
     write_up_to(&mut world, 10);
-    world.must(Action::Revoke(revocation));
+    world.must(Action::Revoke(revocation(&world)));
     world.run(1000);
     (world.keys.admins, world.keys.successions) = heirs;
+    // A registry does not hear a node that it has itself revoked.
+    if !world.view().policy.banned_platforms.is_empty() {
+        restart_from(&mut world, true_disks);
+    }
     bring_back(&mut world, 2);
     keep(&mut world, 2);
     world
@@ -540,18 +571,26 @@ fn drops_a_history_with(revocation: Revocation) -> World {
 
 #[test]
 fn a_client_that_a_dropped_history_revoked_stays_out_although_none_of_its_admins_stays() {
-    let world = drops_a_history_with(instance("thief"));
+    let world = drops_a_history_with(|_| instance("thief"));
     assert!(!admits(&world, "thief") && admits(&world, "web"));
 }
 
-/// A known issue: see docs/known-issues.md. Former admins could revoke the very nodes that are to be kept.
 #[test]
-#[should_panic(expected = "the revocation is dropped")]
-fn known_issue_a_dropped_historys_other_revocations_are_lost_if_none_of_its_admins_stays() {
-    let node = kedge_core::ids::NodeId([9; 16]);
-    let view = drops_a_history_with(Revocation::Node(node)).view();
-    assert!(
-        view.policy.banned_platforms.contains(&node),
-        "the revocation is dropped"
-    );
+fn so_does_an_app_or_a_release_and_the_disks_get_keys_that_the_release_never_had() {
+    let world = drops_a_history_with(|_| Revocation::App(pay()));
+    assert!(!admits(&world, "web"));
+    let generation = world.view().key_generation;
+    let view = drops_a_history_with(|_| Revocation::Release(Default::default())).view();
+    let release = view.policy.releases.get(&Default::default());
+    assert_eq!(release, Some(&ReleaseState::Revoked));
+    assert!(view.key_generation > generation);
+}
+
+#[test]
+fn a_node_that_former_admins_revoked_is_heard_to_the_end_and_then_put_out() {
+    let world = drops_a_history_with(|it| Revocation::Node(it.nodes[2].id()));
+    let (view, kept) = (world.view(), &world.nodes[2]);
+    assert_eq!(world.stamp().head, kept.tip.as_ref().unwrap().head());
+    assert!(view.policy.banned_platforms.contains(&kept.id()));
+    assert_eq!(view.seat_of(&kept.boot.id), None);
 }

@@ -73,9 +73,8 @@ impl Stage {
     fn settle(&mut self, action: Action, effect: Effect) -> Checked<bool> {
         let is_done = self.order(self.office.present, action)?;
         if is_done {
-            let now = self.world.now;
             let by = self.office.teams[self.office.present].line();
-            self.world.forks().order_is_done(effect, by, now);
+            self.world.order_is_done(effect, by);
             self.world.forks().count("orders done");
         }
         Ok(is_done)
@@ -169,10 +168,7 @@ impl Stage {
         self.office.teams.push(Team::new(heirs));
         self.hand_the_cluster_to(self.office.teams.len() - 1);
         if self.order(team, Action::ReplaceAdmins(succession))? {
-            let now = self.world.now;
-            self.world
-                .forks()
-                .order_is_done(Effect::Admins(set), by, now);
+            self.world.order_is_done(Effect::Admins(set), by);
             self.world.forks().count("admins replaced");
         }
         Ok(())

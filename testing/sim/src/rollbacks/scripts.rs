@@ -1,6 +1,7 @@
 //! Set disasters, under the same oracle and admin. Unlike a seed, each stays what it is when the protocol changes.
 
 mod foundings;
+mod rivals;
 
 use kedge_core::status::Refusal;
 use kedge_store::{Disk, Tuning};

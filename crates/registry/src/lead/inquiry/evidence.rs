@@ -42,14 +42,16 @@ pub(super) struct Evidence<'a> {
 pub(super) struct Verdict {
     /// Its highest block that is known to have been anchored.
     pub kept: Fact,
+    /// The highest version that is known of its anchored blocks.
+    pub reach: u64,
     /// Every acknowledged write up to this version stays.
     pub version: u64,
     /// The height of the highest anchored block that the chain may lack.
     pub lacks: Option<u64>,
     /// The same among those that may have writes.
     pub loses: Option<u64>,
-    /// Whether another of the chains has one of those.
-    pub has_rival: bool,
+    /// All of those.
+    pub lost: Vec<Head>,
     /// Whether the chain has anchored blocks in the place of those that it lacks.
     pub is_fork: bool,
 }
@@ -155,7 +157,8 @@ impl<'a> Evidence<'a> {
         let sure = held.iter().filter(|it| it.term.is_some());
         let kept = sure.max_by_key(|it| (it.head.height, it.version));
         let kept = kept.copied().unwrap_or(Fact::of(&Header::genesis()));
-        let own = (held.iter().filter_map(|it| it.version).max()).unwrap_or(tip.version);
+        let reach = held.iter().filter_map(|it| it.version).max();
+        let own = reach.unwrap_or(tip.version);
         let partings = Vec::from_iter(lacked.iter().map(|it| self.parting(chains, &kept, it)));
         let shared = |parting: &Parting| match *parting {
             Parting::Nowhere => own,
@@ -167,10 +170,10 @@ impl<'a> Evidence<'a> {
         let lost = lacked.iter().zip(&partings).filter(|&(fact, parting)| {
             *parting == Parting::Unknown || self.most_in(fact).is_none_or(|it| it > version)
         });
-        let is_shown = |fact: &Fact| chains.shown.iter().any(|it| it.disk.anchored == fact.head);
         Verdict {
-            has_rival: lost.clone().any(|it| is_shown(it.0)),
+            lost: lost.clone().map(|it| it.0.head).collect(),
             kept,
+            reach: reach.unwrap_or(0),
             version,
             lacks: lacked.iter().map(|it| it.head.height).max(),
             loses: lost.map(|it| it.0.head.height).max(),
@@ -253,6 +256,13 @@ impl<'a> Evidence<'a> {
             .map(|it| it.last_write(version))
             .max()
             .or(Some(version))
+    }
+}
+
+impl Verdict {
+    /// Whether this disk has applied a block whose writes may be lost.
+    pub fn loses_writes_of(&self, disk: &DiskReport) -> bool {
+        self.lost.contains(&disk.anchored)
     }
 }
 

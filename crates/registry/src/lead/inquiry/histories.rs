@@ -112,6 +112,11 @@ impl<'a> Histories<'a> {
                     .push(witness);
             }
         }
+        self.ask_among(branches.values().rev().take(MAX_NAMED))
+    }
+
+    /// It names the node that has come furthest on each side.
+    pub fn ask_among<'b>(&self, sides: impl Iterator<Item = &'b Vec<&'b Witness>>) -> String {
         let describe = |nodes: &Vec<&Witness>| {
             let best = nodes
                 .iter()
@@ -125,7 +130,7 @@ impl<'a> Histories<'a> {
                 nodes.len()
             ))
         };
-        let all = Vec::from_iter(branches.values().rev().take(MAX_NAMED).filter_map(describe));
+        let all = Vec::from_iter(sides.filter_map(describe));
         format!(
             "the key nodes have served more than one history, and each may have what another lacks: {}. To choose one, {}",
             all.join("; "),

@@ -85,7 +85,7 @@ impl Review<'_> {
                 sure_version,
                 orders: state.word_ids(),
             };
-            self.resume(choice.view, tip, onset, weighed)
+            self.resume(choice, tip, onset, weighed)
         };
         let Some((way, doubt)) = self.best_way(&chains, &evidence, choice.view) else {
             return Ok(resume(
@@ -100,7 +100,7 @@ impl Review<'_> {
         if way.is_carried_on {
             let version = state.descent.version.least();
             (verdict.lacks, verdict.loses, verdict.version) = (None, None, version);
-            verdict.has_rival = false;
+            verdict.lost.clear();
         }
         let risks = [
             self.risk_of_rivals(choice),
@@ -112,10 +112,7 @@ impl Review<'_> {
             self.accept_loss(risk)?;
             self.require_disks()?;
         }
-        // † Two histories can share a view, if one has only writes of its own.
-        if verdict.has_rival {
-            return Err(self.histories().ask_which().into());
-        }
+        self.require_no_rival(choice, &chains, tip, &verdict)?;
 
         // † Those who are missing may have given the versions of later blocks to other writes, and other seeds.
         let is_cut = verdict.loses.is_some() || !is_vouched;
@@ -181,6 +178,47 @@ impl Review<'_> {
         self.accept_loss(TWO_HISTORIES.into())?;
         self.require_disks()?;
         Err(self.histories().ask_which())
+    }
+
+    /// † Two histories can share a view, if one has only writes of its own. So every whole state counts here, even
+    /// one that the recovery would not pick by itself, until the admins have named a node.
+    fn require_no_rival(
+        &self,
+        choice: &Choice,
+        chains: &Chains,
+        tip: &Header,
+        verdict: &Verdict,
+    ) -> Result<(), String> {
+        // † A state that a founding gave up has this history's writes too, up to where the two parted.
+        let has_more =
+            |it: &Header| choice.view.has_given_up_block(it) && it.version > verdict.reach;
+        let is_rival = |disk: &DiskReport| match self.inquiry.keep {
+            Some(_) => {
+                verdict.loses_writes_of(disk)
+                    && chains
+                        .shown
+                        .iter()
+                        .any(|it| it.disk.anchored == disk.anchored)
+            }
+            None => {
+                verdict.loses_writes_of(disk)
+                    || (verdict.loses.is_some() && disk.applied.as_ref().is_some_and(has_more))
+            }
+        };
+        let whole = || {
+            self.panel
+                .witnesses
+                .values()
+                .copied()
+                .filter(|it| self.has_disk(it))
+        };
+        let rivals =
+            Vec::from_iter(whole().filter(|it| it.chain().is_some_and(|it| is_rival(it.disk))));
+        if rivals.is_empty() {
+            return Ok(());
+        }
+        let picked = whole().filter(|it| it.tip() == Some(tip)).collect();
+        Err(self.histories().ask_among([picked, rivals].iter()))
     }
 
     /// Also the strangers', whose numbers are in use.
@@ -432,8 +470,8 @@ impl Review<'_> {
                     let verdict = evidence.judge(chains, *chain);
                     (
                         verdict.loses.is_none(),
-                        !verdict.has_rival,
-                        verdict.kept.version,
+                        !(chains.shown.iter()).any(|it| verdict.loses_writes_of(it.disk)),
+                        verdict.reach,
                         !chain.disk.applied.as_ref().is_some_and(is_dropped),
                         chain.tip == tip,
                     )
@@ -488,7 +526,7 @@ impl Review<'_> {
         })
     }
 
-    fn resume(&self, source: &View, tip: &Header, onset: Onset, weighed: Weighed) -> Resumption {
+    fn resume(&self, choice: &Choice, tip: &Header, onset: Onset, weighed: Weighed) -> Resumption {
         let view = &self.cx.state().view;
         let heard =
             (self.panel.stamps().map(|it| it.mark())).chain(self.objections().map(|it| it.1));
@@ -515,6 +553,7 @@ impl Review<'_> {
             term: past(term),
             time_ms: self.least_time(),
             corrected_ms: self.corrected_time(),
+            revocations: self.last_revocations(choice),
             branch: group.map(|it| NewBranch {
                 leap: Leap::new(
                     it,
@@ -525,7 +564,7 @@ impl Review<'_> {
                     true => Cause::Loss,
                     false => Cause::Recovery,
                 },
-                source: (source.era, source.epoch),
+                source: (choice.view.era, choice.view.epoch),
                 onset,
                 // † Recoveries that know nothing of each other may begin one era.
                 skipped_versions: (self.clock_s() % SECONDS_AN_ERA) << SECOND_SHIFT,

@@ -102,21 +102,6 @@ impl Standing {
 }
 
 impl Forks {
-    /// The registry has said "Done".
-    pub fn order_is_done(&mut self, effect: Effect, by: Line, now: Duration) {
-        let standing = Standing::new(now, 0);
-        let heirs = self.took_office.iter().filter(|it| it.succeeds(&by));
-        let heirs = heirs.cloned().collect();
-        (self.facts).insert(
-            Fact::Order(effect),
-            Standing {
-                by,
-                heirs,
-                ..standing
-            },
-        );
-    }
-
     /// The admins in office take it back.
     pub fn order_is_undone(&mut self, effect: Effect) -> Option<(Fact, Standing)> {
         self.facts.remove_entry(&Fact::Order(effect))
@@ -145,6 +130,20 @@ impl Forks {
 }
 
 impl World {
+    /// The registry has said "Done". No key node need have saved it yet.
+    pub(crate) fn order_is_done(&mut self, effect: Effect, by: Line) {
+        let (now, is_in_registry) = (self.now, !self.may_be_outranked());
+        let forks = self.forks();
+        let heirs = forks.took_office.iter().filter(|it| it.succeeds(&by));
+        let standing = Standing {
+            heirs: heirs.cloned().collect(),
+            by,
+            is_in_registry,
+            ..Standing::new(now, 0)
+        };
+        forks.facts.insert(Fact::Order(effect), standing);
+    }
+
     pub(super) fn no_former_admins_order_counts(&mut self, view: &View) -> Checked {
         for (effect, by) in &self.forks().trespasses {
             require!(

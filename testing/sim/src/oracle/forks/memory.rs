@@ -61,6 +61,8 @@ pub(super) struct Seen {
 pub(super) struct Registry {
     /// The replicas that have lost state, or were answered for, since all last agreed.
     harmed: BTreeSet<MachineId>,
+    /// Those that were given a disk of another history, and have not been seen to vote since.
+    foreign: BTreeSet<MachineId>,
     /// Each time that more than a minority had.
     pub setbacks: Vec<Duration>,
     pub restarted_at: Duration,
@@ -251,6 +253,10 @@ impl World {
         let (now, replicas) = (self.now, self.layout.replicas);
         let forks = self.forks();
         forks.registry.harmed.insert(slot);
+        forks
+            .registry
+            .foreign
+            .extend(is_of_another_history.then_some(slot));
         if 2 * forks.registry.harmed.len() > replicas || is_of_another_history {
             forks.registry.setbacks.push(now);
             forks.recoveries.forget_the_fence();
@@ -258,10 +264,24 @@ impl World {
         }
     }
 
+    /// Whether a replica may still have another history's log that outranks the leader's, and so wins the next cold start.
+    pub(crate) fn may_be_outranked(&mut self) -> bool {
+        let mut foreign = std::mem::take(&mut self.forks().registry.foreign);
+        let leader = self.ready_leader().map(|it| it.reached());
+        foreign.retain(|slot| {
+            let registry =
+                (self.replica_at(*slot, 0)).and_then(|pid| self.processes[pid].registry());
+            registry.is_none_or(|it| !it.is_voting() && Some(it.reached()) > leader)
+        });
+        self.forks().registry.foreign = foreign;
+        !self.forks().registry.foreign.is_empty()
+    }
+
     /// Every replica is up and current, and every node has just served.
     pub(crate) fn all_agree(&mut self, view: &View) {
         let forks = self.forks();
         forks.registry.harmed.clear();
+        forks.registry.foreign.clear();
         for (fact, standing) in &mut forks.facts {
             standing.is_in_registry |= match fact {
                 Fact::Write(_) => forks.nodes.values().all(|it| it.has(fact)),

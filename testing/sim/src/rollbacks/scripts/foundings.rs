@@ -16,7 +16,7 @@ use crate::{
 
 impl Stage {
     /// The admins accept the loss of the nodes that these letters keep off, and the cluster takes writes.
-    fn found_as(&mut self, snapshot: usize, letters: &str) -> Checked {
+    pub(super) fn found_as(&mut self, snapshot: usize, letters: &str) -> Checked {
         self.strike_as(snapshot, letters);
         go_on_without_the_site(self)?;
         self.goes_on()

@@ -1,0 +1,91 @@
+//! What a recovery takes from the views that it does not go on from: their revocations, and their disks' keys.
+
+use std::sync::Arc;
+
+use kedge_core::{
+    format::Format,
+    keying::Keying,
+    policy::{PolicyChange, Subject},
+    view::{Change, View},
+};
+
+use super::{Review, histories::Choice};
+use crate::state::keep_foreign_revocations;
+
+impl Review<'_> {
+    pub(super) fn with_revocations(&self, view: &View, choice: &Choice) -> View {
+        let state = self.cx.state();
+        // The registry's own record of those orders also says who signed them.
+        let shown = self.panel.views.iter();
+        let shown = shown.filter(|it| it.is_proven || !state.has_words_through(it.view.epoch));
+        let others = [&self.recovery.own_view].into_iter();
+        let others = others.chain(shown.map(|it| &it.view));
+        let mut view = self.with_keys(view.clone());
+        // † One history may have revoked another's nodes, and would then be the only one left.
+        if !choice.is_settled {
+            view.key_generation =
+                (others.map(|it| it.key_generation)).fold(view.key_generation, u32::max);
+            return self.with_heirs(view, choice);
+        }
+        others.for_each(|other| keep_foreign_revocations(&mut view, other));
+        for &rival in &choice.rivals {
+            let mut rival = rival.clone();
+            Arc::make_mut(&mut rival.policy).outdate_restorations(&choice.view.policy);
+            keep_foreign_revocations(&mut view, &rival);
+            // † If none of its admins stays, they may have been former admins on old disks, who must not silence
+            // a witness. So their revocations of servers wait until the head is picked.
+            let policy = Arc::make_mut(&mut rival.policy);
+            (policy.standings.edit())
+                .retain(|it, _| matches!(it, Subject::App(_) | Subject::ClientCa(_)));
+            policy.admins = view.policy.admins.clone();
+            keep_foreign_revocations(&mut view, &rival);
+        }
+        self.with_heirs(view, choice)
+    }
+
+    /// † A disk may have keys from an order that no saved view has.
+    pub(super) fn with_keys(&self, mut view: View) -> View {
+        // Nor may a later adoption go back on the admins: the node that showed them may have been revoked since.
+        let state = self.cx.state();
+        let adopted = state.descent.has_adopted.then(|| Keying::of(&state.view));
+        let noted = self.panel.witnesses.values().filter_map(|it| {
+            let is_kept = self.inquiry.keep == Some(it.node);
+            let saved = it.view.and_then(|it| self.panel.view(&it));
+            let keying = (it.keying.clone()).or(saved.filter(|_| is_kept).map(Keying::of))?;
+            // † Keys that an earlier recovery gave up stay so, unless the admins go back to them.
+            (!view.has_left(&keying.given_at) || is_kept).then_some(keying)
+        });
+        for keying in Vec::from_iter(adopted.into_iter().chain(noted)) {
+            keying.add_to(&mut view, self.cx.trust);
+        }
+        // A node may have saved its view before a raise, which then only the signers may remember.
+        let known = self.terms().map_or(Format::OLDEST, |it| it.known.format);
+        view.apply(Change::Format(known.clamp(Format::OLDEST, Format::NEWEST)));
+        view
+    }
+
+    pub(super) fn has_new_revocations(&self, choice: &Choice) -> bool {
+        let view = &*self.cx.state().view;
+        let seen = (
+            view.epoch,
+            self.panel.views.len(),
+            self.inquiry.witnesses.keyings,
+            choice.is_settled,
+        );
+        if self.inquiry.merged.get() != seen && self.with_revocations(view, choice) != *view {
+            return true;
+        }
+        self.inquiry.merged.set(seen);
+        false
+    }
+
+    /// † What the dropped histories have revoked, and the adopted view still allows.
+    pub(super) fn last_revocations(&self, choice: &Choice) -> Vec<PolicyChange> {
+        let view = &self.cx.state().view;
+        let rivals = choice.rivals.iter().filter(|_| view.format >= Format::V5);
+        (rivals.flat_map(|it| it.policy.standings.iter()))
+            .filter(|&(subject, it)| it.revoked && view.policy.standings.get(subject) < Some(it))
+            .map(|(subject, it)| PolicyChange::Standing(subject.clone(), *it))
+            .collect()
+    }
+}

@@ -1,0 +1,113 @@
+//! Disks from several histories meet, and a recovery must lose no more than the admins have chosen to.
+
+use kedge_registry::admin::Recover;
+use kedge_store::Disk;
+
+use super::{SHOWN, cluster, ends_in};
+use crate::{
+    rollbacks::stage::{SECOND, Stage},
+    violation::Checked,
+};
+
+const NAMED: &str = "histories named";
+
+impl Stage {
+    /// A plain recovery that nothing has called for.
+    fn recover_anyway(&mut self) -> Checked {
+        let status = self.status(self.office.present)?.unwrap();
+        self.recover(self.office.present, Recover::default(), &status);
+        self.goes_on()
+    }
+}
+
+#[test]
+fn the_admins_choose_between_a_state_that_was_partly_given_up_and_a_much_older_one() -> Checked {
+    ends_in(NAMED, 1, 3, |stage| {
+        let kept = stage.mark();
+        stage.pass(2 * SECOND)?;
+        let given_up = stage.mark();
+        stage.found_as(kept, "bbb boo")?;
+        stage.strike_as(given_up, "... boo");
+        stage.strike_as(0, "... .be");
+        Ok(())
+    })
+}
+
+/// The third node's view is in both histories, and its writes are only in the registry's.
+#[test]
+fn the_admins_choose_although_only_the_registry_has_the_view_of_a_nodes_writes() -> Checked {
+    ends_in(NAMED, 1, 3, |stage| {
+        let written = stage.mark();
+        stage.revoke_a_client()?;
+        let ordered = stage.mark();
+        stage.strike_as(0, "eee bbb");
+        stage.goes_on()?;
+        stage.strike_as(ordered, "bbb ..o");
+        stage.strike_as(written, "... ..b");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_revocation_outlasts_its_history_although_the_other_has_changed_its_admins() -> Checked {
+    ends_in(SHOWN, 1, 3, |stage| {
+        stage.revoke_a_release()?;
+        stage.goes_on()?;
+        let revoked = stage.mark();
+        stage.strike_as(0, "bbb bbb");
+        stage.goes_on()?;
+        stage.replace_admins()?;
+        stage.pass(2 * SECOND)?;
+        stage.strike_as(revoked, "bbb ...");
+        Ok(())
+    })
+}
+
+/// The second revocation makes the same disk keys as the first, which every server has forgotten.
+#[test]
+fn files_that_a_node_could_not_read_do_not_come_back_with_their_keys() -> Checked {
+    let mut stage = cluster(3, 0)?;
+    stage.revoke_a_release()?;
+    stage.pass(20 * SECOND)?;
+    stage.strike_as(0, "ooo ooo");
+    let machine = stage.world.nodes().end - 1;
+    let disk = stage.world.machines[machine].disk.clone();
+    let unread = disk.list().unwrap();
+    disk.remove("view").and(disk.remove("keys")).unwrap();
+    disk.sync().unwrap();
+    stage.world.forks().node_is_damaged(machine, true);
+    stage.strike_as(0, "bbb bbo");
+    stage.world.forks().node_forgets_its_writes(machine);
+    stage.start(machine);
+    stage.goes_on()?;
+    stage.demand_recovery()?;
+    stage.revoke_a_release()?;
+    stage.demand_recovery()?;
+
+    let last_log = unread.iter().filter(|it| it.starts_with("log-")).max();
+    let labels = disk.list_aside().unwrap();
+    let mut folders = labels.iter().map(|it| disk.aside(it).unwrap());
+    assert!(folders.any(|it| it.list().unwrap().contains(last_log.unwrap())));
+    Ok(())
+}
+
+/// A limit: see docs/trust-model.md. The first replica looks like the only one that was not rolled back.
+#[test]
+#[should_panic(expected = "the revocation is gone")]
+fn known_issue_an_order_in_the_registry_only_is_lost_to_a_replica_with_a_later_log() {
+    let play = || {
+        let mut stage = cluster(3, 0)?;
+        stage.recover_anyway()?;
+        let later = stage.mark();
+        stage.strike_as(0, "bbb ...");
+        stage.pass(2 * SECOND)?;
+        stage.strike_as(later, "b.. ...");
+        while stage.office.revoked.is_empty() {
+            stage.revoke_a_client()?;
+        }
+        stage.demand_recovery()?;
+        let view = stage.status(0)?.unwrap().view;
+        Checked::Ok(stage.office.revoked[0].1.is_in(&view))
+    };
+    assert!(play().unwrap(), "the revocation is gone");
+}
