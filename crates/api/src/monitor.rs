@@ -70,6 +70,16 @@ impl Monitor {
         self
     }
 
+    /// Adds `/servingz`, for a server that can take clients before it is ready. `ok` says why it takes none.
+    pub fn serving_while(
+        mut self,
+        ok: impl Fn() -> Result<(), String> + Send + Sync + 'static,
+    ) -> Self {
+        self.routes
+            .insert("/servingz", Box::new(move || verdict("serving", ok())));
+        self
+    }
+
     pub fn page(
         mut self,
         path: &'static str,

@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     crypto::{BadSignature, Signature, Signed, Statement},
+    format::Format,
     ids::{ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey},
-    view::{SlotState, View},
+    view::{Slot, SlotState, View},
 };
 
 /// How long a lease lasts, on the client's clock, from when the client made its nonce.
@@ -124,7 +125,7 @@ fn join(a: &Hash, b: &Hash) -> Hash {
     Hash::of_bytes([a.min(b).0, a.max(b).0].as_flattened())
 }
 
-/// The part of the view that clients need: the members' current processes, in node order.
+/// The part of the view that clients need: the processes that may serve, in node order.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster(pub Vec<RosterEntry>);
 
@@ -137,11 +138,16 @@ pub struct RosterEntry {
 }
 
 impl Roster {
+    /// Whether a slot's process may serve. From format 5 a joiner may, since it can read through a member.
+    pub fn admits(slot: &Slot, view: &View) -> bool {
+        slot.state == SlotState::Member || view.format >= Format::V5
+    }
+
     pub fn of(view: &View) -> Self {
-        let members = view
+        let serving = view
             .incarnations()
-            .filter(|(_, slot, _)| slot.state == SlotState::Member);
-        let mut entries: Vec<_> = members
+            .filter(|(_, slot, _)| Self::admits(slot, view));
+        let mut entries: Vec<_> = serving
             .map(|(_, slot, current)| RosterEntry {
                 node: slot.node,
                 incarnation: current.id,

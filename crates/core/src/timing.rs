@@ -41,6 +41,8 @@ pub const MAJORITY_PROOF_FOR: Duration = Duration::from_secs(8);
 pub const IDLE_CONFIRM_PERIOD: Duration = Duration::from_millis(400);
 /// An idle node's pause between rounds, two long round trips, and some slack.
 pub const OUT_OF_TOUCH: Duration = Duration::from_secs(1);
+/// A node reads through its peers once the newest confirm whose head it has applied is this old.
+pub const BEHIND_AFTER: Duration = Duration::from_millis(700);
 /// The registry takes a node for live this long after its last report.
 pub const LIVE_FOR: Duration = Duration::from_secs(2);
 
@@ -95,6 +97,7 @@ const _: () = {
 
     // Nobody takes an idle node, or an idle sequencer, for a dead one.
     assert!(within(&[IDLE_CONFIRM_PERIOD, TRIP, TRIP], OUT_OF_TOUCH));
+    assert!(within(&[IDLE_CONFIRM_PERIOD, TRIP, TRIP], BEHIND_AFTER));
     assert!(within(&[IDLE_CONFIRM_PERIOD; 4], LIVE_FOR));
     assert!(within(&[IDLE_BLOCK_PERIOD, TRIP], TREE_QUIET_AFTER));
     assert!(within(

@@ -5,6 +5,7 @@ use std::{io, num::NonZeroUsize, sync::Arc, thread, time::Duration};
 use kedge_core::{
     limits::DEADLINE,
     log::{Block, Header},
+    status::Refusal,
     trust::TrustRoot,
 };
 use kedge_node::{Gate, Reply, Request};
@@ -87,7 +88,7 @@ impl Front {
                 .build()?;
             let _entered = runtime.enter();
             let (lane, handshakes) = (
-                Lane::start(index, service.clone()),
+                Lane::start(index, service.clone(), kedge_service::lend),
                 handshakes.div_ceil(lanes),
             );
             datagrams.push(Datagrams::start(lane.clone(), (index, lanes), udp.clone())?);
@@ -136,18 +137,19 @@ impl Front {
     }
 
     /// Why clients should go elsewhere, if they should.
+    pub fn serving(&self) -> Result<(), String> {
+        verdict(self.service.plain_refusal().as_ref())
+    }
+
+    /// Why a rolling restart must wait for this node, if it must.
     pub fn ready(&self) -> Result<(), String> {
-        self.service.plain_refusal().map_or(Ok(()), |refusal| {
-            Err(format!("{refusal}; {}", refusal.remedy()))
-        })
+        verdict(self.service.unreadiness().as_ref())
     }
 
     /// Why this process will never serve again, if it will not.
     pub fn healthy(&self) -> Result<(), String> {
-        match self.service.gate.standing().refusal() {
-            Some(refusal) if refusal.is_final() => Err(format!("{refusal}; {}", refusal.remedy())),
-            _ => Ok(()),
-        }
+        let standing = self.service.gate.standing();
+        verdict(standing.refusal().filter(|it| it.is_final()))
     }
 
     /// Tells clients to move, answers what they still send, and returns when they have gone and the
@@ -186,4 +188,8 @@ impl Front {
             turns::pause().await;
         }
     }
+}
+
+fn verdict(refusal: Option<&Refusal>) -> Result<(), String> {
+    refusal.map_or(Ok(()), |it| Err(format!("{it}; {}", it.remedy())))
 }

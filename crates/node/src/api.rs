@@ -20,7 +20,10 @@ use kedge_store::Disk;
 use crate::{
     job::{Done, Job},
     message::Envelope,
-    serve::gate::Permit,
+    serve::{
+        gate::Permit,
+        loan::{Loan, Wanted},
+    },
     write::intake::TakenWrite,
 };
 
@@ -98,7 +101,7 @@ pub enum Output {
     Stopped,
 }
 
-/// Each gets exactly one [`Reply`]: a confirm within 3 s of the node's time, a write within 4 s.
+/// Each gets exactly one [`Reply`]: a confirm or a loan within 3 s of the node's time, a write within 4 s.
 #[derive(Debug)]
 pub enum Request {
     /// Asks for a [`Permit`], good for every client request that arrived before this was sent.
@@ -120,6 +123,19 @@ pub enum Request {
     },
     /// For the nearest replica. It gets no reply: the driver takes the ruling from the link.
     Petition(u64, Box<kedge_core::login::Petition>),
+    /// For a read at a node that [is behind](crate::Gate::is_behind), with a permit that did not wait for its head.
+    Borrow {
+        token: u64,
+        permit: Permit,
+        /// Without it, no peer is asked.
+        wanted: Option<Box<Wanted>>,
+    },
+    /// The answer to [`Reply::Asked`]. It gets no reply.
+    Lend {
+        to: IncarnationId,
+        id: u64,
+        loan: Box<Loan>,
+    },
 }
 
 #[derive(Debug)]
@@ -134,4 +150,25 @@ pub enum Reply {
         token: u64,
         result: Result<Outcome, Error>,
     },
+    Borrowed {
+        token: u64,
+        result: Result<Borrowed, Refusal>,
+    },
+    /// A peer wants a loan. Clients' threads read it, so that apps share them as ever.
+    Asked {
+        from: IncarnationId,
+        id: u64,
+        wanted: Arc<Wanted>,
+    },
+}
+
+#[derive(Debug)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "a reply has room for a permit anyway"
+)]
+pub enum Borrowed {
+    /// This node has applied the head after all, and this permit reads its state.
+    Needless(Permit),
+    Loan(Box<Loan>),
 }

@@ -37,4 +37,5 @@ pub use message::*;
 pub use node::Node;
 pub use serve::backup::Backup;
 pub use serve::gate::*;
+pub use serve::loan::{Lent, Loan, Lookup, Wanted};
 pub use write::intake::{HashedWrite, TakenWrite};

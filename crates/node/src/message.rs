@@ -7,6 +7,7 @@ use kedge_core::{
     crypto::Sealed,
     format::{since_2, since_3},
     ids::Nonce,
+    limits::MAX_VALUE_BYTES,
     log::{Block, Head, Header},
     policy::Caller,
     seats::Seats,
@@ -16,7 +17,7 @@ use kedge_core::{
 use kedge_store::{CopyReply, CopyRequest};
 use serde::{Deserialize, Serialize};
 
-use crate::HashedWrite;
+use crate::{HashedWrite, Loan, Wanted};
 
 /// The sender's view is the floor of all that it sends: the receiver reads the message only once
 /// its own view is as new.
@@ -30,13 +31,11 @@ pub struct Envelope {
 impl Envelope {
     /// Whether it belongs on a link of its own, so that no write waits behind it.
     pub fn is_bulk(&self) -> bool {
-        matches!(
-            self.message,
-            Message::Answer {
-                answer: Answer::Piece(_) | Answer::Run(_),
-                ..
-            }
-        )
+        match &self.message {
+            Message::Answer { answer, .. } => matches!(answer, Answer::Piece(_) | Answer::Run(_)),
+            Message::Loan { loan, .. } => loan.weight() > MAX_VALUE_BYTES,
+            _ => false,
+        }
     }
 
     /// A relay's children all get the one copy of a block, and a span's values are not copied either.
@@ -77,6 +76,8 @@ impl Envelope {
             }
             Message::Spread(spread) => spread.block.as_ref().map_or(0, |block| block.bytes().len()),
             Message::Answer { answer, .. } => answer.weight(),
+            Message::Borrow { wanted, .. } => wanted.weight(),
+            Message::Loan { loan, .. } => loan.weight(),
             _ => 0,
         }
     }
@@ -145,6 +146,15 @@ pub enum Message {
     },
     /// To the sequencer: the sender holds writes back for want of [`Credit`].
     WantsCredit,
+    /// From format 5, like the next: the sender's own state is behind or not whole.
+    Borrow {
+        id: u64,
+        wanted: Arc<Wanted>,
+    },
+    Loan {
+        id: u64,
+        loan: Box<Loan>,
+    },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -21,6 +21,8 @@ const DEFAULT_RATES: [u32; 3] = [10_000_000, 1_000_000, 100_000];
 const BURST: Duration = Duration::from_secs(1);
 /// The end of the budget of keys, which only apps that have had few may use.
 const RESERVED_KEYS: i64 = ANSWER_BUDGET / 8;
+/// An app's places among the reads that are out at peers. A secret takes one, so at 80 ms each, that is 25,000 a second.
+const LOANS_AN_APP: usize = 2048;
 
 #[derive(Debug, Clone, Copy)]
 pub enum Rate {
@@ -32,6 +34,7 @@ pub enum Rate {
 pub struct Account {
     pub connections: Share,
     pub disk: Arc<Semaphore>,
+    pub loans: Semaphore,
     pub allowances: Allowances,
     /// Since the node's last review.
     pub refused: AtomicU64,
@@ -52,6 +55,7 @@ impl Account {
         Self {
             connections,
             disk: Arc::new(Semaphore::new(aside::READS_AN_APP)),
+            loans: Semaphore::new(LOANS_AN_APP),
             allowances: Allowances::default(),
             refused: AtomicU64::new(0),
             busy_us: AtomicU64::new(0),

@@ -13,9 +13,10 @@ use std::{
 
 use kedge_audit::Event;
 use kedge_core::{
-    ids::{AppId, AppName, Nonce},
+    ids::{AppId, AppName, IncarnationId, Nonce},
     login::{Petition, Ruling},
 };
+use kedge_node::Wanted;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
@@ -25,7 +26,7 @@ use crate::{
     audit::Log,
     batches::Batches,
     metrics::Meters,
-    rounds::Rounds,
+    rounds::{Lend, Rounds},
     shares::Share,
     stalls,
     turns::{Line, Task},
@@ -58,13 +59,15 @@ pub(crate) struct App {
 }
 
 type Relay = (watch::Receiver<()>, Task<()>);
+/// The type of [`lend`](crate::lend), which is built on lanes.
+type LendOn = fn(Arc<Lane>, (IncarnationId, u64), Arc<Wanted>);
 
 impl Lane {
     /// How often [`Self::tick`] must be called.
     pub const TICK: Duration = Duration::from_secs(1);
 
     /// Runs on the current runtime, which must have only one thread.
-    pub fn start(index: usize, service: Arc<Service>) -> Arc<Self> {
+    pub fn start(index: usize, service: Arc<Service>, lend: LendOn) -> Arc<Self> {
         let meters = service.meters[index].clone();
         let audit = Arc::new(Log {
             gate: service.gate.clone(),
@@ -74,8 +77,13 @@ impl Lane {
             tokio::spawn(stalls::watch(service.stalls.clone()));
         }
         let turns = meters.turns.clone();
-        let lane = Self {
-            rounds: Rounds::start(index, service.clone(), audit.clone()),
+        let lane = Arc::new_cyclic(|lane| Self {
+            rounds: Rounds::start(
+                index,
+                service.clone(),
+                audit.clone(),
+                lender(lane.clone(), lend),
+            ),
             strangers: turns.strangers_line(),
             service,
             meters,
@@ -84,9 +92,9 @@ impl Lane {
             seconds: AtomicU64::new(0),
             apps: Mutex::default(),
             lookout: tokio::sync::Mutex::default(),
-        };
+        });
         tokio::spawn(async move { turns.run().await });
-        Arc::new(lane)
+        lane
     }
 
     /// Whether it can give keys and leases now.
@@ -165,6 +173,10 @@ impl Lane {
             app
         })
     }
+}
+
+fn lender(lane: Weak<Lane>, lend: LendOn) -> Lend {
+    Box::new(move |from, wanted| lane.upgrade().map_or((), |lane| lend(lane, from, wanted)))
 }
 
 impl App {

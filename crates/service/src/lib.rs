@@ -29,7 +29,8 @@ pub mod turns;
 
 pub use call::Call;
 pub use client::{
-    Answer, Answered, Client, Grant, LeaseRequest, Order, Request, Unread, Watch, Writing, refuges,
+    Answer, Answered, Client, Grant, LeaseRequest, Order, Request, Unread, Watch, Writing, lend,
+    refuges,
 };
 pub use host::{Host, ThisMachine};
 pub use kedge_audit::Subfolder;

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use kedge_core::{
     error::Error,
     policy::Caller,
+    status::Refusal,
     write::{Outcome, WriteId},
 };
-use kedge_node::{Reply, TakenWrite};
+use kedge_node::{Borrowed, Permit, Reply, TakenWrite, Wanted};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
@@ -27,15 +28,23 @@ pub struct Forward {
     pub held: Held,
 }
 
+pub(crate) type Borrowing = oneshot::Sender<Result<Borrowed, Refusal>>;
+
 pub(crate) enum Message {
     Opened,
     Write(Box<Forward>, oneshot::Sender<Result<Outcome, Error>>),
+    Borrow(Box<Permit>, Option<Box<Wanted>>, Borrowing),
     Reply(Box<Reply>),
 }
 
-pub fn lane_of(reply: &Reply) -> usize {
-    let (Reply::Confirmed { token, .. } | Reply::Written { token, .. }) = reply;
-    *token as usize % MAX_LANES
+pub fn lane_of(reply: &Reply, lanes: usize) -> usize {
+    match reply {
+        Reply::Confirmed { token, .. }
+        | Reply::Written { token, .. }
+        | Reply::Borrowed { token, .. } => *token as usize % MAX_LANES,
+        // In runs, since a borrower takes its lenders in turn.
+        Reply::Asked { id, .. } => (*id / 16) as usize % lanes,
+    }
 }
 
 impl Default for Mailbox {

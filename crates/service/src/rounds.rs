@@ -1,4 +1,4 @@
-//! One lane's requests to the node: confirms, which all waiting requests share, and writes.
+//! One lane's requests to the node: confirms, which all waiting requests share, writes and loans.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -11,14 +11,14 @@ use kedge_core::{
     audit::Verb,
     error::{Code, Error},
     frames::RosterUpdate,
-    ids::{Hash, Nonce},
+    ids::{Hash, IncarnationId, Nonce},
     lease::{Lease, Roster, nonce_leaf},
     policy::Caller,
     status::Refusal,
     timing::ROUND_PATIENCE,
     write::Outcome,
 };
-use kedge_node::{Permit, Reply, Request};
+use kedge_node::{Borrowed, Permit, Reply, Request, Wanted};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{
     sync::{mpsc, oneshot},
@@ -30,7 +30,7 @@ use crate::{
     Call, Service,
     audit::Log,
     gather::{Open, Part},
-    mailbox::{Forward, Message},
+    mailbox::{Borrowing, Forward, Message},
     shares::Held,
     ticket::{Confirmed, MAX_LANES, Need, Ticket},
     turns::{self, Step},
@@ -42,6 +42,9 @@ const MAX_GATHERING_PASSES: usize = 64;
 const CUT_OFF_POLL: Duration = Duration::from_millis(10);
 /// Clients renew every 2 s, so few hold an older one.
 const ROSTERS_KEPT: usize = 16;
+
+/// Answers a peer's question with this id.
+pub type Lend = Box<dyn Fn((IncarnationId, u64), Arc<Wanted>) + Send + Sync>;
 
 pub struct Rounds {
     lane: usize,
@@ -67,7 +70,7 @@ struct Forwarded {
 }
 
 impl Rounds {
-    pub fn start(lane: usize, service: Arc<Service>, audit: Arc<Log>) -> Self {
+    pub fn start(lane: usize, service: Arc<Service>, audit: Arc<Log>, lend: Lend) -> Self {
         let messages = service.mailboxes[lane].receiver.lock().take();
         let courier = Courier {
             lane,
@@ -75,6 +78,8 @@ impl Rounds {
             audit,
             token: lane as u64,
             writes: HashMap::new(),
+            borrowings: HashMap::new(),
+            lend,
         };
         tokio::spawn(courier.run(messages.expect("each lane starts once")));
         Self {
@@ -156,6 +161,16 @@ impl Rounds {
         outcome
     }
 
+    pub async fn borrow(
+        &self,
+        permit: Permit,
+        wanted: Option<Box<Wanted>>,
+    ) -> Result<Borrowed, Error> {
+        let (done, borrowed) = oneshot::channel();
+        self.send(Message::Borrow(permit.into(), wanted, done));
+        Ok(borrowed.await.unwrap_or(Err(Refusal::Stopping))?)
+    }
+
     fn join<T>(&self, need: Need, add: impl FnOnce(&mut Open) -> T) -> T {
         let mut part = self.service.gather.part(self.lane);
         let round = part.join(need, || self.send(Message::Opened));
@@ -177,6 +192,8 @@ struct Courier {
     audit: Arc<Log>,
     token: u64,
     writes: HashMap<u64, Forwarded>,
+    borrowings: HashMap<u64, Borrowing>,
+    lend: Lend,
 }
 
 impl Courier {
@@ -219,9 +236,24 @@ impl Courier {
         match message {
             Message::Opened => {}
             Message::Write(forward, done) => self.forward(*forward, done),
+            Message::Borrow(permit, wanted, done) => {
+                let (token, permit) = (self.next_token(), *permit);
+                self.borrowings.insert(token, done);
+                (self.service.to_node)(Request::Borrow {
+                    token,
+                    permit,
+                    wanted,
+                });
+            }
             Message::Reply(reply) => match *reply {
                 Reply::Confirmed { token, result } => self.confirmed(token, result),
                 Reply::Written { token, result } => self.written(token, result),
+                Reply::Borrowed { token, result } => {
+                    if let Some(done) = self.borrowings.remove(&token) {
+                        let _ = done.send(result);
+                    }
+                }
+                Reply::Asked { from, id, wanted } => (self.lend)((from, id), wanted),
             },
         }
     }

@@ -106,7 +106,7 @@ impl Service {
     }
 
     pub fn reply(&self, reply: Reply) {
-        self.mailboxes[lane_of(&reply)].deliver(reply);
+        self.mailboxes[lane_of(&reply, self.mailboxes.len())].deliver(reply);
     }
 
     pub fn skipped(&self, header: &Header) {
@@ -121,7 +121,7 @@ impl Service {
 
     /// Why clients should go elsewhere, if they should.
     pub fn refusal(&self) -> Option<Refusal> {
-        let refusal = self.gate.standing().refusal().cloned();
+        let refusal = self.gate.standing().service_refusal().cloned();
         refusal.or_else(|| self.is_draining().then_some(Refusal::Stopping))
     }
 
@@ -129,6 +129,14 @@ impl Service {
     pub fn plain_refusal(&self) -> Option<Refusal> {
         let is_cut_off = self.gate.is_cut_off();
         self.refusal().or(is_cut_off.then_some(Refusal::NoRegistry))
+    }
+
+    /// Why a rolling restart must not go on to the next node.
+    pub fn unreadiness(&self) -> Option<Refusal> {
+        let own = self.gate.standing().refusal().cloned();
+        // A node that serves through its peers does not stand in for one of them.
+        self.plain_refusal()
+            .or(own.filter(|_| !self.gate.is_spare()))
     }
 
     pub fn begin_draining(&self) {

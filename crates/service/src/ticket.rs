@@ -47,6 +47,11 @@ pub(crate) struct Confirmed {
 }
 
 impl Ticket {
+    pub(crate) fn with(permit: Permit) -> Self {
+        let (at, nonces) = (Instant::now(), None);
+        Self(SetOnce::new_with(Some(Ok(Confirmed { permit, at, nonces }))).into())
+    }
+
     pub(crate) fn refused(self) -> Self {
         let _ = self.0.set(Err(Refusal::NoRegistry.into()));
         self

@@ -80,6 +80,7 @@ pub fn run(seed: u64) -> Report {
         "datagram requests".to_owned(),
         world.clients.datagram_requests,
     );
+    counts.insert("loans".to_owned(), world.oracle.loans);
     counts.insert("losses agreed".to_owned(), world.oracle.losses.taken);
     counts.insert("events".to_owned(), world.queue.pushed);
     counts.insert(

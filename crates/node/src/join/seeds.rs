@@ -15,6 +15,8 @@ use kedge_store::{Store, Which};
 #[derive(Default)]
 pub(crate) struct Seeds {
     held: Vec<Seed>,
+    /// What a peer has given in an era, for use until the store has been read in it.
+    lent: (u32, Vec<MasterSecret>),
     /// The epoch and the height at which the store was last looked at, and whether nothing was lacking.
     looked_at: Option<(u64, u64, bool)>,
     /// In which it last read a store that had caught up.
@@ -49,12 +51,17 @@ impl Seeds {
             // A recovery or a cold start may have lost the view that had it, and its keys may be in use.
             None => seed.record.version <= last_of_earlier_branches(view),
         };
-        let usable = Vec::from_iter(self.held.iter().filter(may_use));
-        let hashes = BTreeMap::from_iter(
-            usable
-                .iter()
-                .map(|it| (it.rotation.number, it.secret.hash())),
-        );
+        if is_read || self.lent.0 != view.era {
+            self.lent.1.clear();
+        }
+        let lent = self.lent.1.iter().filter_map(|secret| {
+            let hash = secret.hash();
+            let anchored = generations.anchored.iter().find(|it| it.1.hash == hash);
+            Some((*anchored?.0, secret))
+        });
+        let held = (self.held.iter().filter(may_use)).map(|it| (it.rotation.number, &it.secret));
+        let usable = Vec::from_iter(lent.chain(held));
+        let hashes = BTreeMap::from_iter(usable.iter().map(|(number, it)| (*number, it.hash())));
         let began_at = view.branches.last().map_or(0, |it| it.after.head.height);
         let has_all = is_read
             && height >= began_at
@@ -66,10 +73,28 @@ impl Seeds {
         self.looked_at = Some((view.epoch, height, has_all));
         let has_changed = hashes != self.usable_hashes;
         if has_changed {
-            let usable = usable.iter().map(|it| (it.rotation.number, &it.secret));
-            (self.usable, self.usable_hashes) = (Arc::new(usable.collect()), hashes);
+            (self.usable, self.usable_hashes) = (Arc::new(usable.into_iter().collect()), hashes);
         }
         has_changed
+    }
+
+    /// They count only where the view has their hashes.
+    pub fn on_lent(&mut self, seeds: Vec<SecretKey>, view: &View) {
+        let secrets = seeds.into_iter().map(MasterSecret::from_key);
+        (self.lent, self.looked_at) = ((view.era, secrets.collect()), None);
+    }
+
+    /// The usable ones that it has from its own store.
+    pub fn to_lend(&self) -> Vec<SecretKey> {
+        let is_usable =
+            |it: &&Seed| self.usable_hashes.get(&it.rotation.number) == Some(&it.secret.hash());
+        let usable = self.held.iter().filter(is_usable);
+        usable.map(|it| it.secret.key().clone()).collect()
+    }
+
+    pub fn lacks_any(&self, view: &View) -> bool {
+        let mut anchored = view.policy.generations.anchored.keys();
+        anchored.any(|it| !self.usable_hashes.contains_key(it))
     }
 
     /// What the registry may anchor, once a majority has stored the blocks through `stored`, and this node has marked them.

@@ -168,6 +168,8 @@ impl Node {
         (self.knowledge.time).on_confirmed((stamp.time_ms, now), round.started_at, self.cx.now);
         self.on_stamp(&stamp);
         self.knowledge.on_confirmed(round.started_at, self.cx.now);
+        self.borrower
+            .on_confirmed(stamp.head.height, round.started_at);
         self.rounds.vouch(&round);
         self.cx.count(|counters| &counters.confirms, 1);
         self.permits.on_confirmed(
@@ -258,6 +260,10 @@ impl Node {
         }
         // † Clients' threads see the view before any permit or block that depends on it.
         self.publish();
+        let view = &self.cx.view;
+        if (view.era, view.branches.last()) != (old.era, old.branches.last()) {
+            self.borrower.refuse_all(&Refusal::CatchingUp, &mut self.cx);
+        }
     }
 
     fn on_stamp(&mut self, stamp: &Stamp) {

@@ -1,11 +1,14 @@
 //! Whether this node serves, and telling the gate and the registry.
 
 mod company;
+mod spare;
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 
 use kedge_core::{
     branches::Cause,
+    format::Format,
+    lease::Roster,
     status::{Refusal, Report, Served, Unheard, Waits},
     timing::OUT_OF_TOUCH,
     view::View,
@@ -16,19 +19,23 @@ use super::Node;
 use crate::join::seeds::Seeds;
 use crate::{
     context::Context,
-    serve::gate::{RightToDerive, RightToRead, Standing},
+    serve::gate::{RightToDerive, RightToRead, RightToWrite, Standing},
 };
 
 pub(super) struct Published {
-    /// `None` while the node serves everything.
+    /// `None` while the node serves everything from its own state.
     pub refusal: Option<Refusal>,
     pub derive_refusal: Option<Refusal>,
+    pub write_refusal: Option<Refusal>,
+    pub may_borrow: bool,
+    /// When it may next ask a peer for seeds.
+    pub next_seeds: Duration,
     /// The era and the first confirmed height with which this node was last caught up.
     caught_up_from: Option<(u32, Option<u64>)>,
     /// The same, with which it had a majority for keys while its store was still opening.
     began_early_from: Option<(u32, Option<u64>)>,
     pub company: Company,
-    seeds: Seeds,
+    pub seeds: Seeds,
     epoch: u64,
     could_sequence: bool,
     stalled_term: Option<u64>,
@@ -41,6 +48,9 @@ impl Default for Published {
         Self {
             refusal: Some(Refusal::Registering),
             derive_refusal: Some(Refusal::Registering),
+            write_refusal: Some(Refusal::Registering),
+            may_borrow: false,
+            next_seeds: Duration::ZERO,
             caught_up_from: None,
             began_early_from: None,
             company: Company::default(),
@@ -64,7 +74,7 @@ impl Node {
         let company = &mut self.published.company;
         company.follow(&self.knowledge.stamp, self.knowledge.confirmed_at);
         let good_for = company.good_for(self.cx.now);
-        let (derive_refusal, refusal) = self.refusals();
+        let (derive_refusal, refusal, may_borrow) = self.refusals();
         let good_for_ms = good_for
             .min(self.knowledge.good_for(self.cx.now))
             .as_millis() as u64;
@@ -84,6 +94,7 @@ impl Node {
         if out_of_touch != self.cx.gate.is_out_of_touch() {
             self.cx.gate.out_of_touch.store(out_of_touch, SeqCst);
         }
+        let is_caught_up = self.is_caught_up();
         let published = &mut self.published;
         if (&refusal, could_sequence, stalled_term)
             != (
@@ -116,7 +127,11 @@ impl Node {
             .map(|it| &*it.store);
         let has_new_seeds = published.seeds.follow(store, &self.cx.view);
         let epoch = self.cx.view.epoch;
+        // A write's outcome comes in a block, so it needs no state.
+        let helps = may_borrow && is_caught_up && !published.seeds.lacks_any(&self.cx.view);
+        let write_refusal = refusal.clone().filter(|_| !helps);
         if has_new_seeds
+            || (&write_refusal, may_borrow) != (&published.write_refusal, published.may_borrow)
             || (&derive_refusal, &refusal, epoch)
                 != (
                     &published.derive_refusal,
@@ -126,14 +141,19 @@ impl Node {
         {
             published.derive_refusal.clone_from(&derive_refusal);
             (published.refusal, published.epoch) = (refusal.clone(), epoch);
+            (published.write_refusal, published.may_borrow) = (write_refusal.clone(), may_borrow);
             let policy_since = policy_since(&self.cx.gate.standing(), &self.cx.view);
             self.cx.gate.publish(Standing {
                 policy_since,
                 view: (epoch > 0).then(|| self.cx.view.clone()),
                 to_derive: derive_refusal.map_or_else(|| self.right_to_derive(), Err),
                 to_read: refusal.map_or_else(|| self.right_to_read(), Err),
+                to_write: write_refusal.map_or_else(|| self.right_to_write(), Err),
+                may_borrow,
+                unmarked: self.cx.gate.unmarked.clone(),
             });
         }
+        self.review_spare();
     }
 
     pub(super) fn report(&self) -> Report {
@@ -190,20 +210,25 @@ impl Node {
         Ok(RightToDerive { deriver })
     }
 
-    fn right_to_read(&self) -> Result<RightToRead, Refusal> {
+    fn right_to_write(&self) -> Result<RightToWrite, Refusal> {
         let secret = self.secret.as_ref().ok_or(Refusal::Registering)?;
+        let digest_key = secret.digest_key().ok_or(Refusal::AwaitingSecret)?;
+        Ok(RightToWrite { digest_key })
+    }
+
+    fn right_to_read(&self) -> Result<RightToRead, Refusal> {
         Ok(RightToRead {
-            digest_key: secret.digest_key().ok_or(Refusal::AwaitingSecret)?,
+            seeds: self.published.seeds.to_lend(),
             reader: self.disk.ledger().ok_or(Refusal::Opening)?.store.reader(),
             unmarked: self.cx.gate.unmarked.clone(),
         })
     }
 
     /// The first reason not to derive, and the first not to read, in the order in which an operator
-    /// should hear of them.
-    fn refusals(&mut self) -> (Option<Refusal>, Option<Refusal>) {
+    /// should hear of them. And whether it may borrow, which takes all that a read does but the state.
+    fn refusals(&mut self) -> (Option<Refusal>, Option<Refusal>, bool) {
         if let Err(refusal) = self.check_trust() {
-            return (Some(refusal.clone()), Some(refusal));
+            return (Some(refusal.clone()), Some(refusal), false);
         }
         let (data, company) = (
             self.check_data().err(),
@@ -217,7 +242,10 @@ impl Node {
         let apart =
             (self.is_apart() || !self.has_majority_on_branch()).then_some(Refusal::NoMajority);
         let has_disk = !matches!(data, Some(Refusal::Disk(_)));
-        let to_read = data.or(company).or(apart);
+        let lacks_only_state =
+            (data.is_none() || is_coming) && company.is_none() && apart.is_none();
+        let joining = (!self.cx.is_member()).then_some(Refusal::CatchingUp);
+        let to_read = data.or(company).or(joining).or(apart);
         let start = Some((self.cx.view.era, self.knowledge.first_height));
         if self.is_caught_up() && has_disk && for_keys.is_none() {
             self.published.caught_up_from = start;
@@ -232,7 +260,9 @@ impl Node {
             true => for_keys,
             false => to_read.clone(),
         };
-        (to_derive, to_read)
+        let may_borrow =
+            lacks_only_state && to_derive.is_none() && self.cx.view.format >= Format::V5;
+        (to_derive, to_read, may_borrow)
     }
 
     /// Whether the registry vouches for this process, and for its secret.
@@ -312,7 +342,9 @@ impl Node {
             is_proven(&self.published.company, &mut self.cx),
             Refusal::NoMajority,
         )?;
-        require(self.cx.is_member(), Refusal::CatchingUp)
+        let view = &self.cx.view;
+        let is_listed = (self.cx.seat).is_some_and(|it| Roster::admits(&view.slots[&it], view));
+        require(is_listed, Refusal::CatchingUp)
     }
 }
 

@@ -31,7 +31,8 @@ impl Gate {
         let refused = |refusal| format!("it is not serving, because {refusal}");
         let before = self.standing().clone();
         let right = before.to_read.as_ref().map_err(refused)?;
-        let snapshot = right.reader.snapshot(right.digest_key.clone());
+        let digest_key = &before.to_write.as_ref().map_err(refused)?.digest_key;
+        let snapshot = right.reader.snapshot(digest_key.clone());
         let mut snapshot = snapshot.map_err(|error| error.to_string())?;
         // Read after the state, so that the policy is no older than the data.
         let standing = self.standing().clone();

@@ -18,6 +18,7 @@ use arc_swap::{ArcSwap, ArcSwapOption, Guard};
 use kedge_core::{
     audit::{AuditHead, AuditKey},
     clock::{Span, in_doubt},
+    crypto::SecretKey,
     derive::{DeriveRequest, Deriver},
     error::{Code, Error},
     format::Format,
@@ -60,6 +61,8 @@ pub struct Gate {
     /// When, on the same clock, that will be set unless a confirm comes.
     pub(crate) in_touch_until_ms: AtomicU64,
     pub(crate) is_cut_off: AtomicBool,
+    pub(crate) is_behind: AtomicBool,
+    pub(crate) is_spare: AtomicBool,
     pub(crate) is_verdict_wanted: AtomicBool,
     pub(crate) audit_keys: ArcSwap<Vec<AuditKey>>,
     past_blocks: Mutex<Option<PastBlocks>>,
@@ -90,6 +93,7 @@ pub struct Counters {
     pub blocks_carried: AtomicU64,
     pub blocks_fetched: AtomicU64,
     pub pieces_fetched: AtomicU64,
+    pub reads_borrowed: AtomicU64,
     pub damage_found: AtomicU64,
     pub disk_room: AtomicU64,
     pub disk_used: AtomicU64,
@@ -103,6 +107,11 @@ pub struct Standing {
     pub(crate) to_derive: Result<RightToDerive, Refusal>,
     /// Never without the right to derive.
     pub(crate) to_read: Result<RightToRead, Refusal>,
+    /// Always with the right to read. A node that is copying the state has it too, since it applies every new block.
+    pub(crate) to_write: Result<RightToWrite, Refusal>,
+    /// Whether it may read through its peers.
+    pub(crate) may_borrow: bool,
+    pub(crate) unmarked: Arc<Unmarked>,
 }
 
 /// Cannot be made without proof of the anchored secret.
@@ -110,9 +119,14 @@ pub(crate) struct RightToDerive {
     pub deriver: Deriver,
 }
 
-/// Also to take writes. Cannot be made without a store.
-pub(crate) struct RightToRead {
+pub(crate) struct RightToWrite {
     pub digest_key: DigestKey,
+}
+
+/// From its own state. Cannot be made without a store.
+pub(crate) struct RightToRead {
+    /// Of the later generations that may be derived from.
+    pub seeds: Vec<SecretKey>,
     pub reader: Reader,
     pub unmarked: Arc<Unmarked>,
 }
@@ -128,7 +142,12 @@ impl Standing {
         self.to_derive.as_ref().err()
     }
 
-    /// Why the node does not serve everything. It may still derive.
+    /// Why the node does not take derives, reads and writes alike, whether by itself or through its peers.
+    pub fn service_refusal(&self) -> Option<&Refusal> {
+        self.to_write.as_ref().err()
+    }
+
+    /// Why the node does not serve everything from its own state.
     pub fn refusal(&self) -> Option<&Refusal> {
         self.to_read.as_ref().err()
     }
@@ -139,6 +158,10 @@ impl Standing {
 
     fn reading(&self) -> Result<(&RightToRead, &View), Error> {
         self.with_view(&self.to_read)
+    }
+
+    fn writing(&self) -> Result<(&RightToWrite, &View), Error> {
+        self.with_view(&self.to_write)
     }
 
     fn with_view<'a, T>(
@@ -155,11 +178,15 @@ impl Standing {
 
 impl Gate {
     pub(crate) fn new(node: NodeId) -> Self {
+        let unmarked = Arc::new(Unmarked::new());
         let standing = Standing {
             view: None,
             policy_since: 0,
             to_derive: Err(Refusal::Registering),
             to_read: Err(Refusal::Registering),
+            to_write: Err(Refusal::Registering),
+            may_borrow: false,
+            unmarked: unmarked.clone(),
         };
         Self {
             node,
@@ -174,11 +201,13 @@ impl Gate {
             out_of_touch: AtomicBool::new(false),
             in_touch_until_ms: AtomicU64::new(0),
             is_cut_off: AtomicBool::new(false),
+            is_behind: AtomicBool::new(false),
+            is_spare: AtomicBool::new(false),
             is_verdict_wanted: AtomicBool::new(false),
             audit_keys: ArcSwap::default(),
             past_blocks: Mutex::default(),
             served: ArcSwapOption::empty(),
-            unmarked: Arc::new(Unmarked::new()),
+            unmarked,
             audit_predecessor: ArcSwapOption::empty(),
             audit_head: ArcSwapOption::empty(),
         }
@@ -263,6 +292,20 @@ impl Gate {
         self.is_cut_off.load(SeqCst)
     }
 
+    /// Whether a read had better go by [`crate::Request::Borrow`] than wait for this node's own state.
+    pub fn is_behind(&self) -> bool {
+        self.is_behind.load(SeqCst)
+    }
+
+    /// Whether this is a joiner for which the cluster can spare a member, although it has yet to get the data.
+    pub fn is_spare(&self) -> bool {
+        self.is_spare.load(SeqCst)
+    }
+
+    pub(crate) fn note_borrowed(&self, version: u64) {
+        self.unmarked.borrowed_version.fetch_max(version, SeqCst);
+    }
+
     /// Lets a client whose lease names `epoch` derive `keys` keys at once. `None` means that this
     /// node's view is older than the lease, or that the node has just woken from a long pause, and the
     /// request needs a [`Permit`].
@@ -282,7 +325,7 @@ impl Gate {
     /// Whether the node serves, and the caller may ask at all, as far as the node knows.
     pub fn authorize(&self, caller: &Caller) -> Result<AppId, Error> {
         let standing = self.standing();
-        Ok(self.judge(standing.reading()?.1, caller)?.id)
+        Ok(self.judge(standing.writing()?.1, caller)?.id)
     }
 
     /// Like [`Self::authorize`], but keys and leases need no data.
@@ -300,7 +343,7 @@ impl Gate {
         name: &'a str,
     ) -> Result<Place<'a>, Error> {
         let standing = self.standing();
-        let view = standing.reading()?.1;
+        let view = standing.writing()?.1;
         let app = self.judge(view, caller)?;
         view.policy.allow(app, caller, right, name)
     }
@@ -314,7 +357,7 @@ impl Gate {
     /// Makes a write ready for [`crate::Request::Write`], which also judges its caller.
     pub fn take_write(&self, write: Write) -> Result<TakenWrite, Error> {
         let standing = self.standing();
-        let (keys, view, ..) = standing.reading()?;
+        let (keys, view) = standing.writing()?;
         if write.action.needs_format_5() && view.format < Format::V5 {
             let why = "this write needs format 5; try again, or run `kedge format raise`";
             return Err(Error::new(Code::Unavailable, why));
@@ -495,6 +538,16 @@ impl Permit {
             is_cached_only: true,
             ..self
         }
+    }
+
+    /// For a peer that has yet to copy them.
+    pub fn seeds(&self) -> Result<Vec<SecretKey>, Error> {
+        Ok(self.gate.standing().reading()?.0.seeds.clone())
+    }
+
+    /// Only once its head is applied.
+    pub(crate) fn for_reads(self) -> Self {
+        Self { read: true, ..self }
     }
 
     pub fn keys<'a>(&self, caller: &'a Caller, count: usize) -> Result<Keys<'a>, Error> {

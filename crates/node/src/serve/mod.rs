@@ -1,7 +1,9 @@
 //! A derive or a read passes the `gate`, with one of the `permits` that confirm `rounds` give.
 
 pub mod backup;
+pub(crate) mod borrower;
 pub mod gate;
+pub mod loan;
 pub mod permits;
 mod reached;
 pub mod rounds;

@@ -1,10 +1,16 @@
 //! How far this node's answers can have shown the log.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use super::gate::Standing;
 
 impl Standing {
     /// No answer so far has rested on a higher version. `None` while it refuses reads.
     pub fn version(&self) -> Option<u64> {
-        Some(self.to_read.as_ref().ok()?.unmarked.marked_version())
+        let own = self
+            .to_write
+            .is_ok()
+            .then(|| self.unmarked.marked_version());
+        own.max((self.may_borrow).then(|| self.unmarked.borrowed_version.load(SeqCst)))
     }
 }

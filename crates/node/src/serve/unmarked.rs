@@ -33,6 +33,8 @@ pub(crate) struct Unmarked {
     last: AtomicU64,
     marked: AtomicU64,
     marked_version: AtomicU64,
+    /// The highest that a lender had marked when it answered this node.
+    pub borrowed_version: AtomicU64,
     /// The last change that may have touched any key at all.
     last_of_all: AtomicU64,
     last_by_key: Box<[AtomicU64]>,
@@ -71,6 +73,7 @@ impl Unmarked {
             last: 0.into(),
             marked: 0.into(),
             marked_version: 0.into(),
+            borrowed_version: 0.into(),
             last_of_all: 0.into(),
             last_by_key: (0..SLOTS).map(|_| 0.into()).collect(),
             waiting: Mutex::default(),

@@ -47,7 +47,7 @@ fn forwarded(script: &Script, app: &str) -> usize {
 fn refusals(script: &Script) -> Vec<Code> {
     let codes = script.replies().filter_map(|reply| match reply {
         Reply::Written { result, .. } => Some(result.as_ref().err()?.code),
-        Reply::Confirmed { .. } => None,
+        _ => None,
     });
     codes.collect()
 }

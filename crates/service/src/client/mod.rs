@@ -6,6 +6,7 @@ mod denials;
 mod derives;
 mod directions;
 mod leases;
+mod loans;
 mod named;
 mod reads;
 mod request;
@@ -40,6 +41,7 @@ use self::stamps::Stamps;
 pub use self::{
     derives::Grant,
     directions::refuges,
+    loans::lend,
     request::{Answer, Answered, LeaseRequest, Request},
     watch::Watch,
     writes::{Unread, Writing},
@@ -67,6 +69,8 @@ pub struct Client {
     /// At its handshake.
     was_barred: bool,
     is_a_sessions: bool,
+    /// Whether it is another node's client, for which this one does a read.
+    is_guest: bool,
     /// The newest that it reads, as its [hello](kedge_core::hello::Hello) says.
     pub format: Format,
     /// Keys given since the last audit record.
@@ -132,6 +136,7 @@ impl Client {
             app,
             was_barred,
             is_a_sessions: false,
+            is_guest: false,
             format: Format::V4,
             derived: AtomicU64::new(0),
             last_active: AtomicU64::new(lane.seconds()),
@@ -290,7 +295,9 @@ impl Client {
     }
 
     fn record(&self, event: Event<'_>) {
-        self.lane.audit.record(Some(&self.caller), event);
+        if !self.is_guest {
+            self.lane.audit.record(Some(&self.caller), event);
+        }
     }
 }
 

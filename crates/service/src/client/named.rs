@@ -5,11 +5,15 @@ use kedge_core::{
     error::{Code, Error},
     named::{KeyUse, KeyUses, Unlocked, Used},
     policy::Caller,
+    query::{Found, Query},
 };
-use kedge_node::Permit;
+use kedge_node::{Lent, Lookup, Permit};
 
-use super::Client;
-use crate::{account::Rate, batches, call::Call, ticket::Need, turns};
+use super::{
+    Client,
+    loans::{Source, misfit},
+};
+use crate::{batches, call::Call, ticket::Need, turns};
 
 /// A longer batch finds its seeds on another thread.
 const FOUND_AT_ONCE: usize = 64;
@@ -18,9 +22,17 @@ impl Client {
     /// For a plain client, before its request's body is read. Returns the call and the height that
     /// then stand in for a lease, for this one request.
     pub(super) async fn confirm_for_uses(&self, mut call: Call) -> Result<(Call, u64), Error> {
-        let ticket = self.lane.rounds.confirm_for(Need::Head, 1, call);
+        // A node that is behind does not wait for the head, and so gains no lease.
+        let need = if self.gate().is_behind() {
+            Need::View
+        } else {
+            Need::Head
+        };
+        let ticket = self.lane.rounds.confirm_for(need, 1, call);
         let permit = ticket.permit_by(call.deadline()).await?;
-        call.lease = permit.epoch;
+        if need == Need::Head {
+            call.lease = permit.epoch;
+        }
         Ok((call, permit.head.1))
     }
 
@@ -47,8 +59,16 @@ impl Client {
             }
         }
         if let rest @ [_, ..] = &uses[unlocked.len()..] {
-            let ticket = self.confirm_read(1, call).await?;
-            self.app.account.owe(Rate::Reads, rest.len() - 1);
+            let lookup = || Lookup::Query(Query::Use(asked.clone()));
+            let source = self.source(1, lookup, call).await?;
+            self.owe_reads(rest.len() - 1);
+            let ticket = match source {
+                Source::Own(ticket) => ticket,
+                Source::Peer(loan) => match loan.into_result()? {
+                    Lent::Found(Found::Used(results)) => return Ok(self.recorded(uses, results)),
+                    _ => return Err(misfit()),
+                },
+            };
             let unlock = |uses: &[KeyUse], permit: &Permit, caller: &Caller| {
                 permit.unlock(caller, uses, FOUND_AT_ONCE)
             };
@@ -66,10 +86,18 @@ impl Client {
             let work = work.map(move |(asked, it)| run(&asked, it));
             Box::pin(self.app.batches.run(work, call)).await?
         };
+        Ok(self.recorded(uses, results))
+    }
+
+    fn recorded(
+        &self,
+        uses: &[KeyUse],
+        results: Vec<Result<Used, Error>>,
+    ) -> Vec<Result<Used, Error>> {
         let outcome =
             |it: &Result<Used, Error>| it.as_ref().map(|it| it.version).map_err(|it| it.code);
         self.record_uses(uses, results.iter().map(outcome));
-        Ok(results)
+        results
     }
 
     /// Neighbours that are alike share a record.

@@ -11,16 +11,18 @@ use kedge_core::{
     policy::{Caller, Right},
     query::{Found, Query},
 };
-use kedge_node::Permit;
+use kedge_node::{Lent, Lookup, Permit};
 
-use super::{Answer, Client};
+use super::{
+    Answer, Client,
+    loans::{Source, misfit},
+};
 use crate::{
-    account::Rate,
     aside,
     call::Call,
     shares::{Held, overloaded},
     ticket::{Need, Ticket},
-    turns::{self, Step},
+    turns,
 };
 
 /// So many names in a page count as one read.
@@ -42,11 +44,19 @@ impl Client {
         call: Call,
     ) -> Result<(u64, Bytes), Error> {
         limits::check_name(name)?;
-        let ticket = self.confirm_read(1, call).await?;
+        let lookup = || Lookup::Get {
+            name: name.into(),
+            which,
+        };
         let get =
             move |name: &str, permit: &Permit, caller: &Caller| permit.get(caller, name, which);
-        let found = self.read(&ticket, name, get, |(_, value)| value.len(), call);
-        let found = found.await;
+        let found = match self.source(1, lookup, call).await? {
+            Source::Own(ticket) => self.read(&ticket, name, get, |it| it.1.len(), call).await,
+            Source::Peer(loan) => loan.into_result().and_then(|lent| match lent {
+                Lent::Secret { version, value } => Ok((version, value)),
+                _ => Err(misfit()),
+            }),
+        };
         let version = found.as_ref().map(|(version, _)| *version);
         self.record_get(name, version.map_err(|error| error.code));
         found
@@ -64,7 +74,12 @@ impl Client {
         let limit = limit as usize;
         limits::check_page_limit(limit)?;
         let reads = |names: usize| names.min(limits::MAX_PAGE).div_ceil(NAMES_A_READ);
-        let ticket = self.confirm_read(reads(limit), call).await?;
+        let lookup = || Lookup::List {
+            prefix: prefix.into(),
+            after: after.map(String::from),
+            limit: limit as u32,
+        };
+        let source = self.source(reads(limit), lookup, call).await?;
         let (mut secrets, mut bytes, mut version) = (Vec::new(), 0, None);
         let mut next = after.map(String::from);
         turns::pause().await;
@@ -72,6 +87,17 @@ impl Client {
         let names = limit * limits::MAX_NAME_BYTES;
         let names = names.min(LONG_PAGE_BYTES + limits::MAX_PAGE * limits::MAX_NAME_BYTES);
         let held = self.hold(names + limit * LISTED_BYTES)?;
+        let ticket = match source {
+            Source::Own(ticket) => ticket,
+            Source::Peer(loan) => {
+                let Lent::Page(page) = loan.into_result()? else {
+                    return Err(misfit());
+                };
+                self.owe_reads((page.secrets.len() / NAMES_A_READ).saturating_sub(reads(limit)));
+                self.record(Event::List { prefix });
+                return Ok((page, held));
+            }
+        };
         loop {
             let permit = ticket.permit().await?.dated(call.clock_ms());
             let room = limit - secrets.len();
@@ -102,13 +128,7 @@ impl Client {
             let is_full = secrets.len() == limit || bytes > LONG_PAGE_BYTES;
             // A part that is not full has passed as many hidden names as one turn allows.
             let is_short = limit - secrets.len() + limits::MAX_PAGE > room;
-            let charge = || {
-                (self.app.account).spend(
-                    Rate::Reads,
-                    reads(limit - secrets.len()),
-                    Step::current().began,
-                )
-            };
+            let charge = || self.spend_reads(reads(limit - secrets.len()));
             if next.is_none() || is_full || is_short || charge().is_err() {
                 self.record(Event::List { prefix });
                 let page = Page {
@@ -137,12 +157,7 @@ impl Client {
         height: u64,
         call: Call,
     ) -> Result<Answer, Error> {
-        query.check()?;
-        let found = match query {
-            Query::Use(uses) => Found::Used(self.use_keys(uses, height, call).await?),
-            Query::Timeline(period) => Found::Timeline(self.timeline(period, call).await?),
-            _ => self.query(query, call).await?,
-        };
+        let found = self.find(query, height, call).await?;
         let held = self.hold_unsent(found.weight() * 7 / 3);
         Ok(Answer::Found(Box::new((
             found,
@@ -150,17 +165,39 @@ impl Client {
         ))))
     }
 
+    pub(super) async fn find(
+        &self,
+        query: &Query,
+        height: u64,
+        call: Call,
+    ) -> Result<Found, Error> {
+        query.check()?;
+        Ok(match query {
+            Query::Use(uses) => Found::Used(self.use_keys(uses, height, call).await?),
+            Query::Timeline(period) => Found::Timeline(self.timeline(period, call).await?),
+            _ => self.query(query, call).await?,
+        })
+    }
+
     async fn query(&self, query: &Query, call: Call) -> Result<Found, Error> {
-        let ticket = self.confirm_read(1, call).await?;
+        let source = self
+            .source(1, || Lookup::Query(query.clone()), call)
+            .await?;
         turns::pause().await;
         // Its size is not known yet, and no time is spent on an answer that may have no room.
         drop(self.hold(LARGEST_FOUND_BYTES)?);
         let ask = |query: &Query, permit: &Permit, caller: &Caller| permit.query(caller, query);
-        let found = self.read(&ticket, query, ask, Found::weight, call).await;
+        let found = match source {
+            Source::Own(ticket) => self.read(&ticket, query, ask, Found::weight, call).await,
+            Source::Peer(loan) => loan.into_result().and_then(|lent| match lent {
+                Lent::Found(found) if found.answers(query) => Ok(found),
+                _ => Err(misfit()),
+            }),
+        };
         if let Ok(Found::Secrets(page)) = &found {
             // Only now is their number known. An app that it puts over its rate waits for its next read.
             let rest = (page.secrets.len() + page.missing.len()).saturating_sub(1);
-            self.app.account.owe(Rate::Reads, rest);
+            self.owe_reads(rest);
         }
         match (query, &found) {
             (Query::History { name, .. }, Ok(Found::History(Some(history)))) => {
@@ -186,9 +223,22 @@ impl Client {
     }
 
     /// The ticket that it returns has its permit.
-    pub(super) async fn confirm_read(&self, reads: usize, call: Call) -> Result<Ticket, Error> {
-        (self.app.account).spend(Rate::Reads, reads, Step::current().began)?;
-        let ticket = self.lane.rounds.confirm_for(Need::Head, 1, call);
+    pub(super) fn confirm_read(
+        &self,
+        reads: usize,
+        call: Call,
+    ) -> impl Future<Output = Result<Ticket, Error>> {
+        self.confirm_charged(Need::Head, reads, call)
+    }
+
+    pub(super) async fn confirm_charged(
+        &self,
+        need: Need,
+        reads: usize,
+        call: Call,
+    ) -> Result<Ticket, Error> {
+        self.spend_reads(reads)?;
+        let ticket = self.lane.rounds.confirm_for(need, 1, call);
         call.check_lease(ticket.permit_by(call.deadline()).await?.epoch)?;
         Ok(ticket)
     }

@@ -18,6 +18,7 @@ use std::{
 
 use history::History;
 use kedge_core::{
+    format::Format,
     ids::{AppId, AppName, Hash},
     log::{Block, Head},
     session::{ToNode, ToRegistry},
@@ -69,6 +70,8 @@ pub(crate) struct Oracle {
     pub destroyed: BTreeSet<AppId>,
     /// Questions between key nodes so far.
     pub questions: u64,
+    /// Reads that one key node has done for another.
+    pub loans: u64,
     /// When the last block with a write was first applied, and the longest wait for one.
     pub last_write_at: Duration,
     pub longest_write_gap: Duration,
@@ -83,8 +86,8 @@ pub(crate) struct Oracle {
     pub seeds_sent_to: BTreeSet<Pid>,
     keys: HashMap<(AppName, String), Vec<u8>>,
     news: HashMap<Pid, News>,
-    /// By holder, asker and id: whether a question first came after the asker's revocation.
-    barred: HashMap<(Pid, Pid, u64), bool>,
+    /// By holder, asker, id and whether it is for a loan: whether a question first came after the asker's revocation.
+    barred: HashMap<(Pid, Pid, u64, bool), bool>,
 }
 
 /// The most that a process can have heard.
@@ -181,18 +184,22 @@ impl World {
         {
             self.oracle.seeds_sent_to.insert(to);
         }
+        if let Message::Loan { loan, .. } = &envelope.message {
+            self.oracle.loans += u64::from(!loan.is_declined());
+        }
         if let Message::Pong { .. } = envelope.message {
             let news = &mut self.oracle.news;
             let theirs = news.get(&from).and_then(|it| it.head_moved_at);
             let own = news.entry(to).or_default();
             own.reached_at = own.reached_at.max(theirs);
         }
-        if let Message::Ask { id, .. } = envelope.message {
-            self.oracle.questions += 1;
+        if let Message::Ask { id, .. } | Message::Borrow { id, .. } = envelope.message {
+            let is_loan = matches!(envelope.message, Message::Borrow { .. });
+            self.oracle.questions += u64::from(!is_loan);
             let is_revoked = self.revoked_at(from).is_some();
             self.oracle
                 .barred
-                .entry((to, from, id))
+                .entry((to, from, id, is_loan))
                 .or_insert(is_revoked);
         }
     }
@@ -290,10 +297,10 @@ impl World {
             let seat = view
                 .seat_of(&process.id)
                 .filter(|_| view.secret.is_anchored())?;
-            view.slots.get(&seat)
+            Some((view.slots.get(&seat)?.state, view.format))
         });
-        let is_member = slot.is_some_and(|slot| slot.state == SlotState::Member);
-        require!(P4Refuse, is_member, "{name} serves, and is no member");
+        let may_serve = slot.is_some_and(|it| it.0 == SlotState::Member || it.1 >= Format::V5);
+        require!(P4Refuse, may_serve, "{name} serves, and has no slot for it");
         let clock = &self.machines[process.machine].clock;
         let is_recent = |at: Option<Duration>| {
             at.is_some_and(|at| self.now <= at + SILENCE || !clock.is_true_since(at))

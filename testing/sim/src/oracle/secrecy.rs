@@ -89,14 +89,20 @@ impl World {
 
     /// Peers send only to processes that were registered, and answer no revoked one's question.
     pub(crate) fn see_sending(&self, from: Pid, to: Pid, envelope: &Envelope) -> Checked {
-        let Message::Answer { id, answer } = &envelope.message else {
-            return Ok(());
+        let answer = &envelope.message;
+        let (id, is_loan, has_data) = match answer {
+            Message::Answer { id, answer } => (
+                *id,
+                false,
+                !matches!(answer, Answer::Busy { .. } | Answer::Lacking),
+            ),
+            Message::Loan { id, loan } => (*id, true, !loan.is_declined()),
+            _ => return Ok(()),
         };
         let (holder, asker) = (self.processes[from].name, &self.processes[to]);
-        let has_data = !matches!(answer, Answer::Busy { .. } | Answer::Lacking);
         require!(
             P3Sealed,
-            !has_data || self.oracle.barred.get(&(from, to, *id)) == Some(&false),
+            !has_data || self.oracle.barred.get(&(from, to, id, is_loan)) == Some(&false),
             "{holder} gave the revoked {} {answer:?}",
             asker.name
         );

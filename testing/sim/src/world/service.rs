@@ -66,7 +66,7 @@ impl<T> Serving<T> {
             to_node: Box::new(move |request| drop(ask_node.send(request))),
         };
         let service = Service::start(setup, &mut Default::default()).expect("it opens no file");
-        let lane = Lane::start(0, service.clone());
+        let lane = Lane::start(0, service.clone(), kedge_service::lend);
         drop(inside);
         Self {
             service,

@@ -1,0 +1,69 @@
+//! When this node reads through its peers, and what it asks them for.
+
+use std::{sync::atomic::Ordering::SeqCst, time::Duration};
+
+use kedge_core::{ids::IncarnationId, status::Refusal};
+
+use super::Node;
+use crate::{
+    Borrowed, Lent, Loan, Permit, Reply, Wanted, serve::borrower::Outlook, write::ledger::Ledger,
+};
+
+/// Between questions for seeds that the last answer lacked.
+const SEEDS_PERIOD: Duration = Duration::from_millis(500);
+
+impl Node {
+    /// Reads whose confirmed head is higher must wait.
+    pub(super) fn readable_height(&self) -> Option<u64> {
+        let applied = self.disk.ledger().and_then(Ledger::height)?;
+        self.unsaved.readable_height(applied)
+    }
+
+    /// The same, but `None` while the gate refuses reads.
+    fn own_reach(&self) -> Option<u64> {
+        (self.readable_height()).filter(|_| self.published.refusal.is_none())
+    }
+
+    pub(super) fn on_borrow(&mut self, token: u64, permit: Permit, wanted: Option<Box<Wanted>>) {
+        // A read goes ahead on this node's own state only once its head is applied.
+        let result = if Some(permit.head.1) <= self.own_reach() && permit.head.0 == self.cx.view.era
+        {
+            Ok(Borrowed::Needless(permit.for_reads()))
+        } else if let Some(wanted) = wanted.filter(|_| self.published.may_borrow) {
+            return (self.borrower).add(Some((token, permit)), *wanted, 0, self.cx.now);
+        } else {
+            Err((self.published.refusal.clone()).unwrap_or(Refusal::CatchingUp))
+        };
+        self.cx.reply(Reply::Borrowed { token, result });
+    }
+
+    pub(super) fn on_loan(&mut self, from: IncarnationId, id: u64, loan: Box<Loan>) {
+        let own = self.borrower.on_loan((from, id), loan, &mut self.cx);
+        if let Some(Ok(Lent::Seeds(seeds))) = own.map(|it| it.into_result()) {
+            self.published.seeds.on_lent(seeds, &self.cx.view);
+        }
+    }
+
+    pub(super) fn borrow(&mut self) {
+        let (readable, now) = (self.own_reach(), self.cx.now);
+        let is_behind = self.borrower.is_behind(readable, now) && self.published.may_borrow;
+        // Clients' threads read its cache line, so it is written only when it changes.
+        if is_behind != self.cx.gate.is_behind() {
+            self.cx.gate.is_behind.store(is_behind, SeqCst);
+        }
+        if readable.is_none()
+            && self.published.may_borrow
+            && self.published.seeds.lacks_any(&self.cx.view)
+            && self.cx.every(&mut self.published.next_seeds, SEEDS_PERIOD)
+            && !self.borrower.awaits_seeds()
+        {
+            (self.borrower).add(None, Wanted::Seeds, 0, now);
+        }
+        let outlook = Outlook {
+            readable,
+            prompt: self.relay.prompt(),
+            sequencer: self.knowledge.stamp.sequencer,
+        };
+        (self.borrower).advance(&outlook, &mut self.rounds, &mut self.cx);
+    }
+}
