@@ -23,6 +23,7 @@ pub mod record;
 pub mod reference;
 pub mod run;
 pub mod timeline;
+mod toll;
 pub mod traffic;
 pub mod value;
 pub mod wait;

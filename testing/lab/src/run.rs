@@ -13,6 +13,7 @@ use crate::host::process::find_program;
 use crate::load::Load;
 use crate::record::{self, SECOND};
 use crate::timeline::{Event, Span, Timeline};
+use crate::toll::{Reserved, Tolled};
 use crate::workload::{Action, Workload};
 use crate::{check::Report, cluster::Spec};
 
@@ -55,17 +56,23 @@ impl Options {
 /// Prints its progress to stderr. A temporary folder is kept if a promise was broken or a step failed.
 pub fn run(workload: &Workload, options: &Options) -> Result<Report> {
     let strikes = faults::plan(workload);
-    let cores = std::thread::available_parallelism()?.get();
+    let reserved = (workload.toll.map(|it| Reserved::new(it, &strikes))).transpose()?;
+    let cores = match workload.toll {
+        Some(toll) => toll.node_cores.get(),
+        None => std::thread::available_parallelism()?.get(),
+    };
     let shared = NonZeroUsize::new((cores / workload.nodes).clamp(1, MAX_DEFAULT_THREADS));
     let spec = Spec {
         threads: options.server_threads.or(shared),
+        hostile: reserved.is_none(),
         ..options.spec(workload, &strikes)?
     };
     let mut cluster = Cluster::prepare(spec)?;
+    let tolled = reserved.map(|it| it.connect(&cluster)).transpose()?;
     let report = step(&format!("Started {} key nodes", workload.nodes), || {
         cluster.boot()
     })
-    .and_then(|()| drive(&mut cluster, workload, strikes));
+    .and_then(|()| drive(&mut cluster, workload, strikes, tolled));
     if !report
         .as_ref()
         .is_ok_and(|report| report.violation_count == 0)
@@ -79,6 +86,7 @@ fn drive(
     cluster: &mut Cluster,
     workload: &Workload,
     strikes: Vec<faults::Strike>,
+    tolled: Option<Tolled>,
 ) -> Result<Report> {
     let mut load = step(&format!("Loaded {} secrets", workload.secrets), || {
         cluster.prepare_load(workload)
@@ -87,11 +95,14 @@ fn drive(
     step(&format!("Made {} clients", workload.clients), || {
         load.connect()
     })?;
+    let levied = tolled.map(|it| it.levy(injector.cluster())).transpose()?;
 
     eprintln!("Running for {} s.", workload.seconds());
     // On a whole second, so that the seconds of the report are those of the workload.
     let start = (record::now() + SECOND / 4).next_multiple_of(SECOND);
     let before = cpu_s(injector.cluster(), &load);
+    let packets = injector.cluster().folder().join("packets.csv");
+    let counting = (levied.as_ref()).map(|it| it.count(start, workload.seconds() as u64, packets));
     load.start(start)?;
     injector.run(start, workload.seconds())?;
     load.wait()?;
@@ -104,6 +115,10 @@ fn drive(
     let mut timeline = injector.finish()?;
     timeline.windows = workload.windows(start);
     read_back(&mut load, &mut timeline);
+    if let Some((levied, counting)) = levied.as_ref().zip(counting) {
+        counting.join().expect("counting does not panic")?;
+        levied.observe(cluster, &mut timeline);
+    }
     drop(load);
     let timeline = cluster.observe(timeline)?;
     cluster.kill_servers(&cluster.servers());

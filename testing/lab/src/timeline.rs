@@ -23,6 +23,9 @@ pub struct Timeline {
     pub joins: Vec<Span>,
     /// From a fault's end until a node that it hit served again.
     pub recoveries: Vec<Span>,
+    /// While a toll was charged: the sequencer's terms that ended, and the key nodes that stopped serving.
+    pub terms_ended: Option<u32>,
+    pub nodes_stopped: Option<u32>,
     /// Servers that ended without being told to.
     pub crashes: Vec<String>,
     pub servers: Vec<ServerUsage>,

@@ -143,6 +143,8 @@ impl Checker {
             revocation_s,
             longest(timeline.joins.iter()),
             longest(timeline.recoveries.iter().chain(&recoveries)),
+            timeline.terms_ended.map(f64::from),
+            timeline.nodes_stopped.map(f64::from),
         ];
         let figure = |(&name, value): (&&'static str, _)| {
             Figure::new(name, value, expect.get(name).copied())

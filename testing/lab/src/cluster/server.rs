@@ -6,11 +6,12 @@ use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
+use rustix::thread::CpuSet;
 
 use super::{Machine, spec::Spec};
 use crate::host::disk;
@@ -52,6 +53,7 @@ pub struct Server {
     pub(super) crashes: Vec<String>,
     group: Arc<Group>,
     process: Option<Process>,
+    cores: OnceLock<CpuSet>,
     past: Usage,
     shim: Option<Shim>,
     proxy: Option<Helper>,
@@ -107,6 +109,7 @@ impl Server {
             crashes: Vec::new(),
             group: group.clone(),
             process: None,
+            cores: OnceLock::new(),
             past: Usage::default(),
             shim: None,
             proxy: None,
@@ -155,7 +158,16 @@ impl Server {
             shim.preload(&mut command);
         }
         self.process = Some(self.group.spawn(&mut command)?);
+        if let Some(&cores) = self.cores.get() {
+            self.confine(cores);
+        }
         Ok(())
+    }
+
+    /// It runs only on these cores from now on, also after a restart. Only the first call chooses them.
+    pub(crate) fn confine(&self, cores: CpuSet) {
+        let cores = self.cores.get_or_init(|| cores);
+        self.process.iter().for_each(|it| it.confine(cores));
     }
 
     /// SIGKILL. It is dead when this returns.
@@ -382,7 +394,7 @@ impl Server {
         self.folder.join("server.log")
     }
 
-    pub(super) fn metrics_port(&self) -> u16 {
+    pub(crate) fn metrics_port(&self) -> u16 {
         self.port + 1
     }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, kill_process};
+use rustix::thread::{CpuSet, sched_setaffinity};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -119,6 +120,18 @@ impl Process {
             }
         });
         self.slower = Some((stop, thread));
+    }
+
+    /// Moves its threads to these cores. Those that they start will inherit them.
+    pub fn confine(&self, cores: &CpuSet) {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", self.id()));
+        for thread in threads.into_iter().flatten().flatten() {
+            let id = thread.file_name().to_string_lossy().parse().ok();
+            if let Some(id) = id.and_then(Pid::from_raw) {
+                // This fails only if the thread is gone already.
+                _ = sched_setaffinity(Some(id), cores);
+            }
+        }
     }
 
     /// Ends a pause or a slowdown.

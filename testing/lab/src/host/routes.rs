@@ -61,7 +61,8 @@ impl Drop for Routes {
     }
 }
 
-fn ip(lines: &str) -> Result<()> {
+/// Runs these commands of `ip`, one a line.
+pub(crate) fn ip(lines: &str) -> Result<()> {
     let run = || {
         let mut ip = Command::new("ip")
             .args(["-batch", "-"])
@@ -74,5 +75,6 @@ fn ip(lines: &str) -> Result<()> {
         ensure!(ip.wait()?.success(), "its error is above");
         Ok(())
     };
-    run().context("cannot change the routes with `ip`, which a partition needs, as root")
+    run()
+        .context("cannot change the routes with `ip`, which a partition or a [toll] needs, as root")
 }

@@ -89,7 +89,7 @@ impl Load {
         let processes = processes.min(workload.clients / share.count);
         let (group, program, began) = (
             Group::new()?,
-            find_program("kedge-lab")?,
+            (workload.load_program.clone()).map_or_else(|| find_program("kedge-lab"), Ok)?,
             crate::record::now(),
         );
         let start = |process| {

@@ -51,6 +51,10 @@ pub fn play(
     me: &str,
     options: &run::Options,
 ) -> Result<Option<Report>> {
+    ensure!(
+        workload.toll.is_none(),
+        "a [toll] works only with `kedge-lab run`"
+    );
     let strikes = faults::plan(workload);
     for Strike { fault, .. } in &strikes {
         use Action::*;

@@ -6,7 +6,7 @@ mod like;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -31,6 +31,11 @@ pub struct Workload {
     pub regions: Vec<String>,
     #[serde(default)]
     pub round_trip_ms: BTreeMap<String, f64>,
+    /// The load's processes are not told of these two, since an earlier release's would refuse them.
+    #[serde(default, skip_serializing)]
+    pub toll: Option<Toll>,
+    #[serde(skip)]
+    pub load_program: Option<PathBuf>,
     pub apps: u32,
     #[serde(default)]
     pub app_skew: f64,
@@ -62,6 +67,16 @@ pub struct Workload {
     /// Bounds by figure name: a minimum if the name starts with `min_`, otherwise a maximum.
     #[serde(default)]
     pub expect: BTreeMap<String, f64>,
+}
+
+/// What each packet costs a server before it can read or drop it, and how many cores the servers of a kind share.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Toll {
+    pub node_us: u16,
+    pub node_cores: NonZeroUsize,
+    pub replica_us: u16,
+    pub replica_cores: NonZeroUsize,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -116,6 +131,9 @@ pub struct Overrides {
     /// Processes on each load machine, to keep up when all clients connect again at once.
     #[arg(long, value_name = "N")]
     pub load_processes: Option<NonZeroU32>,
+    /// The `kedge-lab` that runs the clients, such as an earlier release's [default: this one].
+    #[arg(long, value_name = "FILE")]
+    pub load_program: Option<PathBuf>,
     /// Stretch or shrink the phases, and the listed faults' times, to this length.
     #[arg(long, value_name = "S")]
     pub seconds: Option<f64>,
@@ -125,7 +143,7 @@ pub struct Overrides {
 }
 
 /// The figures that `[expect]` may bound, in the order in which reports print them.
-pub const FIGURES: [&str; 13] = [
+pub const FIGURES: [&str; 15] = [
     "min_on_time_share",
     "max_avoidable_late_share",
     "derive_p99_ms",
@@ -139,6 +157,8 @@ pub const FIGURES: [&str; 13] = [
     "max_revocation_s",
     "max_join_s",
     "max_recovery_s",
+    "max_terms_ended",
+    "max_nodes_stopped",
 ];
 
 /// Regions are told apart by three bits of a loopback address.
@@ -212,6 +232,7 @@ impl Workload {
         self.secrets = overrides.secrets.unwrap_or(self.secrets);
         self.clients = overrides.clients.unwrap_or(self.clients);
         self.load_processes = overrides.load_processes.or(self.load_processes);
+        self.load_program = overrides.load_program.clone();
         self.seed = overrides.seed.unwrap_or(self.seed);
         self.validate()?;
         Ok(self)

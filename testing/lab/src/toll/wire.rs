@@ -1,0 +1,228 @@
+//! A network in which each packet costs its servers' cores some time, before they can read or drop it.
+//!
+//! Every packet of a private network namespace is routed into one TUN device. A switch thread reads it, and passes it
+//! through its sender's card, the delay between the two regions, and its receiver's card, back into the device.
+//! A card is two bounded queues, first come, first served. Clients have none.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::net::Ipv4Addr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rustix::thread::{CpuSet, UnshareFlags, sched_setaffinity};
+use tun_rs::{DeviceBuilder, SyncDevice};
+
+use super::packet::{Counts, Packet};
+use crate::host::{network::regions, routes::ip};
+
+const DEVICE: &str = "wire";
+const MTU: u16 = 9000;
+/// Each way, as in a network card's ring.
+const QUEUE_PACKETS: usize = 2048;
+/// From one queue, before the next has its turn.
+const BURST: usize = 32;
+/// Idle threads look for work this often. On loopback a sender would pay for waking its receiver instead.
+const TICK: Duration = Duration::from_micros(500);
+/// Ahead of the servers, as the kernel's own work on a packet is.
+const CARD_NICENESS: i32 = -10;
+
+/// A server as the wire knows it.
+pub struct Machine {
+    pub ip: Ipv4Addr,
+    pub is_replica: bool,
+    /// Where its card works.
+    pub cores: CpuSet,
+    pub toll: Duration,
+    /// The lab's own probes of this port go round the card.
+    pub metrics_port: u16,
+}
+
+/// Its threads end when it is dropped.
+pub struct Wire {
+    device: SyncDevice,
+    cards: HashMap<Ipv4Addr, Card>,
+    round_trip_ms: Vec<Vec<f64>>,
+    /// By delay, with when each packet arrives.
+    in_flight: Mutex<BTreeMap<Duration, VecDeque<(Instant, Packet)>>>,
+    is_levied: AtomicBool,
+    counts: Mutex<Counts>,
+}
+
+struct Card {
+    machine: Machine,
+    incoming: Mutex<VecDeque<Packet>>,
+    outgoing: Mutex<VecDeque<Packet>>,
+}
+
+/// Moves this thread, and the threads and processes that it starts from now on, to a new network namespace.
+pub fn enter_private_network() -> Result<()> {
+    #[expect(deprecated, reason = "only unsharing the file table is unsound")]
+    let entered = rustix::thread::unshare(UnshareFlags::NEWNET);
+    entered.context("cannot make a network namespace; a [toll] needs root")?;
+    ip("link set lo up\n")
+}
+
+impl Wire {
+    /// Packets are delayed from now on, but are free until [`Self::levy`].
+    pub fn start(machines: Vec<Machine>, round_trip_ms: Vec<Vec<f64>>) -> Result<Arc<Self>> {
+        let card = |machine: Machine| {
+            let card = Card {
+                machine,
+                incoming: Mutex::default(),
+                outgoing: Mutex::default(),
+            };
+            (card.machine.ip, card)
+        };
+        let wire = Arc::new(Self {
+            device: divert_loopback().context("cannot set up a TUN device for the [toll]")?,
+            cards: machines.into_iter().map(card).collect(),
+            round_trip_ms,
+            in_flight: Mutex::default(),
+            is_levied: AtomicBool::new(false),
+            counts: Mutex::default(),
+        });
+        let mut buffer = vec![0; MTU.into()];
+        wire.repeat("switch", None, move |wire| wire.switch(&mut buffer))?;
+        Ok(wire)
+    }
+
+    /// Starts the cards: one thread for those that share their cores.
+    pub fn levy(self: &Arc<Self>) -> Result<()> {
+        let mut places = Vec::new();
+        for Card { machine, .. } in self.cards.values() {
+            if !places.contains(&machine.cores) {
+                places.push(machine.cores);
+            }
+        }
+        for cores in places {
+            self.repeat("card", Some(cores), move |wire| {
+                let cards = wire.cards.values().filter(|it| it.machine.cores == cores);
+                cards.fold(false, |has_more, card| wire.work(card) | has_more)
+            })?;
+        }
+        self.is_levied.store(true, Relaxed);
+        Ok(())
+    }
+
+    /// Since the last call.
+    pub fn take_counts(&self) -> Counts {
+        std::mem::take(&mut self.counts.lock())
+    }
+
+    /// `step` returns whether it has more to do at once.
+    fn repeat(
+        self: &Arc<Self>,
+        name: &str,
+        cores: Option<CpuSet>,
+        mut step: impl FnMut(&Self) -> bool + Send + 'static,
+    ) -> Result<()> {
+        let (wire, (tell, settled)) = (Arc::downgrade(self), std::sync::mpsc::channel());
+        thread::Builder::new().name(name.into()).spawn(move || {
+            let moved = cores.map_or(Ok(()), |cores| sched_setaffinity(None, &cores));
+            _ = tell.send(moved.and(rustix::process::setpriority_process(None, CARD_NICENESS)));
+            while let Some(has_more) = Weak::upgrade(&wire).map(|wire| step(&wire)) {
+                if !has_more {
+                    thread::sleep(TICK);
+                }
+            }
+        })?;
+        settled.recv()?.context("cannot raise a thread's priority")
+    }
+
+    fn switch(&self, buffer: &mut [u8]) -> bool {
+        let mut read = 0;
+        while read < BURST
+            && let Ok(length) = self.device.recv(buffer)
+        {
+            read += 1;
+            let Some(packet) = Packet::parse(&buffer[..length]) else {
+                continue;
+            };
+            match self.card_at(packet.from) {
+                Some(card) => self.enqueue(&card.outgoing, packet),
+                None => self.launch(packet),
+            }
+        }
+        let (now, mut arrived) = (Instant::now(), Vec::new());
+        for queue in self.in_flight.lock().values_mut() {
+            let due = queue.partition_point(|(at, _)| *at <= now);
+            arrived.extend(queue.drain(..due).map(|(_, packet)| packet));
+        }
+        for packet in arrived {
+            match self.card_at(packet.to) {
+                Some(card) => self.enqueue(&card.incoming, packet),
+                None => _ = self.device.send(&packet.bytes),
+            }
+        }
+        read == BURST
+    }
+
+    fn work(&self, card: &Card) -> bool {
+        let pass = |queue: &Mutex<VecDeque<Packet>>, then: &dyn Fn(Packet)| {
+            let packets = std::iter::from_fn(|| queue.lock().pop_front());
+            for packet in packets.take(BURST) {
+                let began = Instant::now();
+                while began.elapsed() < card.machine.toll {}
+                then(packet);
+            }
+            !queue.lock().is_empty()
+        };
+        pass(&card.incoming, &|it| _ = self.device.send(&it.bytes))
+            | pass(&card.outgoing, &|it| self.launch(it))
+    }
+
+    fn card_at(&self, (ip, port): (Ipv4Addr, u16)) -> Option<&Card> {
+        let card = self.cards.get(&ip)?;
+        (self.is_levied.load(Relaxed) && port != card.machine.metrics_port).then_some(card)
+    }
+
+    /// Whether its sender and its receiver are replicas, if they are servers.
+    fn ends(&self, packet: &Packet) -> [Option<bool>; 2] {
+        [packet.from, packet.to].map(|end| Some(self.card_at(end)?.machine.is_replica))
+    }
+
+    fn enqueue(&self, queue: &Mutex<VecDeque<Packet>>, packet: Packet) {
+        let mut queue = queue.lock();
+        match queue.len() {
+            ..QUEUE_PACKETS => queue.push_back(packet),
+            _ => self.counts.lock().add_lost(self.ends(&packet)),
+        }
+    }
+
+    fn launch(&self, packet: Packet) {
+        self.counts.lock().add_sent(self.ends(&packet), &packet);
+        let round_trip_ms = regions(packet.from.0, packet.to.0)
+            .and_then(|(a, b)| self.round_trip_ms.get(a)?.get(b).copied());
+        let delay = Duration::from_secs_f64(round_trip_ms.unwrap_or(0.0) / 2000.0);
+        let mut in_flight = self.in_flight.lock();
+        let queue = in_flight.entry(delay).or_default();
+        queue.push_back((Instant::now() + delay, packet));
+    }
+}
+
+/// What the namespace sends goes into the device. What is written to the device is delivered.
+fn divert_loopback() -> Result<SyncDevice> {
+    let device = DeviceBuilder::new().name(DEVICE).build_sync()?;
+    device.set_nonblocking(true)?;
+    for (setting, value) in [
+        ("route_localnet", "1"),
+        ("accept_local", "1"),
+        ("rp_filter", "0"),
+    ] {
+        for scope in ["all", DEVICE] {
+            std::fs::write(format!("/proc/sys/net/ipv4/conf/{scope}/{setting}"), value)?;
+        }
+    }
+    ip(&format!(
+        "link set {DEVICE} mtu {MTU} txqueuelen 16384 up
+         route add 127.0.0.0/8 dev {DEVICE} src 127.0.0.1 table 100
+         rule add pref 1 iif lo lookup 100
+         rule add pref 2 lookup local
+         rule del pref 0\n"
+    ))?;
+    Ok(device)
+}

@@ -1,0 +1,37 @@
+//! `kedge-lab run` with a toll for each packet.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+
+/// The share of 500 derives a second that were on time, and the most packets that one second brought to the node.
+fn run(toll_us: u32) -> (f64, u64) {
+    let folder = tempfile::tempdir().unwrap();
+    let workload = format!(
+        "name = 'toll'\nnodes = 1\nregistries = 1\napps = 3\nclients = 100\nsecrets = 3\nplain_share = 1.0\n\
+         toll = {{ node_us = {toll_us}, node_cores = 1, replica_us = 0, replica_cores = 1 }}\n\
+         [[phase]]\nseconds = 3\nderive_per_s = 500\n"
+    );
+    fs::write(folder.path().join("w.toml"), workload).unwrap();
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_kedge-lab"));
+    lab.current_dir(folder.path());
+    let output = lab.args("run w.toml --json --out out".split(' ')).output();
+    let output = output.unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout)
+        .unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr)));
+    assert_eq!(report["violation_count"], 0);
+    let packets = fs::read_to_string(folder.path().join("out/packets.csv")).unwrap();
+    let tcp_to_nodes = |row: &str| row.split(',').nth(2)?.parse().ok();
+    let most = packets.lines().filter_map(tcp_to_nodes).max().unwrap();
+    (report["figures"][0]["value"].as_f64().unwrap(), most)
+}
+
+#[test]
+#[ignore = "needs root, /dev/net/tun and three cores"]
+fn packets_that_cost_more_than_a_core_has_make_requests_late() {
+    let (free, packets) = run(0);
+    assert!(free > 0.8 && packets >= 400, "{free} {packets}");
+    let (dear, _) = run(2000);
+    assert!(dear < 0.6, "{dear}");
+}
