@@ -5,6 +5,7 @@
 //! code with the product. They check the rules, and the simulator checks the code.
 
 pub mod anchor;
+pub mod dropping;
 pub mod early;
 pub mod foundings;
 pub mod genesis;
@@ -22,6 +23,7 @@ pub fn cases() -> Vec<Case> {
     let models = [
         anchor::cases,
         membership::cases,
+        dropping::cases,
         genesis::cases,
         genesis::restore::cases,
         registry::cases,

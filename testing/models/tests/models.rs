@@ -1,6 +1,8 @@
 //! Every model is safe with all its rules on, and has a counterexample with any one of them off.
 
-use kedge_models::{Case, anchor, early, foundings, genesis, membership, registry, rotation};
+use kedge_models::{
+    Case, anchor, dropping, early, foundings, genesis, membership, registry, rotation,
+};
 
 #[test]
 fn anchoring_is_safe_and_needs_each_rule() {
@@ -10,6 +12,11 @@ fn anchoring_is_safe_and_needs_each_rule() {
 #[test]
 fn membership_changes_are_safe_and_need_each_rule() {
     check(membership::cases());
+}
+
+#[test]
+fn dropping_silent_members_is_safe_and_needs_each_rule() {
+    check(dropping::cases());
 }
 
 #[test]
