@@ -6,7 +6,7 @@
 //! | For | Read |
 //! |---|---|
 //! | Keys | [`derive`](mod@derive), [`genesis`], [`generations`], [`named`], [`crypto`] |
-//! | Who may take part | [`trust`], [`attest`], [`custody`], [`policy`], [`view`], [`seats`] |
+//! | Who may take part | [`trust`], [`attest`], [`custody`], [`policy`], [`view`], [`seats`], [`dropping`] |
 //! | The data | [`write`](mod@write), [`revise`], [`query`], [`log`], [`carry`] |
 //! | A node and the registry | [`session`], [`status`], [`audit`] |
 //! | A client and a node | [`frames`], [`lease`], [`beacon`], [`limits`], [`error`] |
@@ -21,6 +21,7 @@ pub mod clock;
 pub mod crypto;
 pub mod custody;
 pub mod derive;
+pub mod dropping;
 pub mod error;
 pub mod format;
 pub mod foundings;

@@ -61,6 +61,13 @@ pub const SEQUENCER_SLOW_FOR: Duration = Duration::from_millis(1400);
 /// The most to which that grows while term after term fails.
 pub const MAX_SEQUENCER_SLOW_FOR: Duration = Duration::from_secs(6);
 
+// How soon silent members are dropped, if the rest are no majority
+
+/// One whose links to the registry have closed.
+pub const DROP_KILLED_AFTER: Duration = Duration::from_millis(600);
+/// Any other.
+pub const DROP_SILENT_AFTER: Duration = Duration::from_millis(2200);
+
 /// Whether all of `parts`, one after another, end before `limit`.
 const fn within(parts: &[Duration], limit: Duration) -> bool {
     match parts {
@@ -103,6 +110,13 @@ const _: () = {
     assert!(within(
         &[IDLE_BLOCK_PERIOD, TRIP, TRIP],
         SEQUENCER_SILENT_FOR
+    ));
+    assert!(within(&[IDLE_CONFIRM_PERIOD, TRIP], DROP_KILLED_AFTER));
+    assert!(within(&[LIVE_FOR], DROP_SILENT_AFTER));
+    // The rest anchor again before they must refuse, even if the registry's leader changes meanwhile.
+    assert!(within(
+        &[DROP_SILENT_AFTER, DROP_SILENT_AFTER, SEQUENCER_SLOW_FOR],
+        MAJORITY_PROOF_FOR
     ));
     // The window shrinks before the registry loses patience, and no one term outlasts the nodes' service.
     assert!(within(&[TRIP, TRIP], MAX_BLOCK_WAIT));

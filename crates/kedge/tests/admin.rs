@@ -219,6 +219,40 @@ fn an_issuer_adds_nodes_up_to_its_cap_until_it_is_revoked() {
 }
 
 #[test]
+fn an_issuers_dead_nodes_go_without_an_admin() {
+    let cluster = Cluster::start();
+    admin(&cluster, "platform delegate --cap 1 --out issuer").ok();
+    let as_issuer = |line: &str| run_as(&cluster, "issuer/issuer.toml", line);
+    let scale_up = |name: &str| {
+        let address = common::own_address();
+        let line = format!("platform issue --region a --address {address} --out {name} --json");
+        let id = as_issuer(&line).json()["id"].take();
+        let process = Running::serve("node", &cluster.path(name));
+        wait_until("it to join", || node_in(&cluster, &id)["state"] == "member");
+        (id, process)
+    };
+    let (first, mut process) = scale_up("first");
+    process.stop(Signal::KILL);
+    let other = &cluster.manifest.nodes[0].id;
+    as_issuer(&format!("node remove {other}")).fails(1, "not this issuer's");
+    as_issuer(&format!("node remove {:.8}", text(&first))).ok();
+    assert_eq!(cluster.status()["margin"]["slots"], 3);
+
+    let (second, mut process) = scale_up("second");
+    let is_suggested = || cluster.status().to_string().contains("--drop-silent");
+    assert!(is_suggested());
+    admin(&cluster, "node minimum 3 --drop-silent").ok();
+    assert!(!is_suggested());
+    process.stop(Signal::KILL);
+    let _third = scale_up("third");
+    assert_eq!(
+        admin(&cluster, "node list --json").json()["dropped"][0],
+        second
+    );
+    admin(&cluster, &format!("node revoke {:.8}", text(&second))).ok();
+}
+
+#[test]
 fn removing_a_dead_majority_restores_service() {
     let mut cluster = Cluster::start();
     let survivor = cluster.curl("demo", 0);

@@ -17,7 +17,7 @@ use std::{collections::BTreeSet, fmt};
 pub use certify::Certify;
 pub use delegates::{Lineup, Member, Members};
 use kedge_core::{
-    attest::Platform,
+    attest::{Issuer, Platform},
     audit::{AuditHead, AuditKey},
     crypto::{Sealed, Signature, SigningKey, Statement},
     custody::CustodyChange,
@@ -256,6 +256,10 @@ pub enum Action {
     Retire(AppName, u32, bool),
     /// As `Remove`, even if they may have the last copy of a value that the others have lost.
     RemoveWithLoss(Vec<NodeId>),
+    /// As `SetMinNodes`, and silent members are [dropped](kedge_core::dropping) until the next of those.
+    DropSilentAbove(u16),
+    /// As `Remove`, for the issuer's own nodes. It signs the order itself.
+    RemoveAsIssuer(Box<Endorsed<Issuer>>, Vec<NodeId>),
 }
 
 impl Action {
@@ -264,6 +268,7 @@ impl Action {
         match self {
             // An old or empty registry may have forgotten the format too.
             Self::Recover(_) => Format::OLDEST,
+            Self::DropSilentAbove(_) | Self::RemoveAsIssuer(..) => Format::V5,
             _ => Format::needed_by(self).max(Format::OLDEST),
         }
     }
@@ -392,7 +397,11 @@ impl fmt::Display for Action {
                 write!(f, "give registry slot {slot} to platform {platform}")
             }
             Self::SetMinNodes(count) => write!(f, "set min_nodes to {count}"),
-            Self::Remove(nodes) => {
+            Self::DropSilentAbove(count) => write!(
+                f,
+                "set min_nodes to {count}, and drop silent members down to that"
+            ),
+            Self::Remove(nodes) | Self::RemoveAsIssuer(_, nodes) => {
                 write!(f, "remove node{}", plural(nodes.len()))?;
                 nodes.iter().try_for_each(|node| write!(f, " {node}"))
             }

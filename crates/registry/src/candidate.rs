@@ -124,6 +124,15 @@ impl Candidate {
         (self.rival(view)).is_some_and(|it| (1..=it.since_epoch).contains(&since_epoch))
     }
 
+    /// Its issuer's cap, if other nodes fill that.
+    pub fn full_cap(&self, view: &View) -> Option<u16> {
+        let Issuer { key, cap } = self.issuer.as_ref()?;
+        // A silent member that can't be spared goes only once another has taken its place.
+        let counted = view.slots.values().filter(|it| !it.is_silent || it.leaving);
+        let others = counted.filter(|it| it.issuer == Some(*key) && it.node != self.node);
+        (others.count() >= usize::from(*cap)).then_some(*cap)
+    }
+
     /// Whether it may have a slot, the join window aside.
     pub fn check(&self, view: &View, was_member: bool) -> Result<(), Refusal> {
         let (policy, release) = (&view.policy, &self.incarnation.release);
@@ -144,17 +153,15 @@ impl Candidate {
         if view.seat_of_node(&self.node).is_some() {
             return Ok(());
         }
-        if policy.releases.get(release) == Some(&ReleaseState::Deprecated) {
+        let is_as_a_reboot = was_member && view.format >= Format::V5;
+        if policy.releases.get(release) == Some(&ReleaseState::Deprecated) && !is_as_a_reboot {
             return rejected("its release is deprecated, and may only reboot existing nodes");
         }
         if !self.platform_lineage.is_current(policy) && !was_member {
             return rejected("its platform credential is from admins who have since been replaced");
         }
-        if let Some(Issuer { key, cap }) = issuer {
-            let slots = view.slots.values();
-            if slots.filter(|slot| slot.issuer == Some(*key)).count() >= usize::from(*cap) {
-                return rejected(&format!("its issuer already has its cap of {cap} nodes"));
-            }
+        if let Some(cap) = self.full_cap(view) {
+            return rejected(&format!("its issuer already has its cap of {cap} nodes"));
         }
         if view.slots.len() >= MAX_SLOTS {
             return rejected("the cluster already has 5,000 nodes");

@@ -213,6 +213,6 @@ impl Seated {
             _ => report.height.is_some(),
         };
         self.acked_at.is_some_and(|at| now < at + ACK_COUNTS_FOR)
-            || self.live_report(now).is_some_and(says_so)
+            || (self.live_report(now).is_some_and(says_so) && !self.slot.is_silent)
     }
 }

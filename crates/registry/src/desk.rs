@@ -44,6 +44,7 @@ const MAX_ORDER_BYTES: usize = 1 << 20;
 const MAX_SUCCESSIONS: usize = 256;
 
 const ON_PROBATION: &str = "the registry has restarted, and takes this order once a majority of key nodes store blocks again";
+const AWAITS_REMOVAL: &str = "a majority of the other members must first hold all the data";
 
 pub(crate) struct Desk {
     pub challenge: Nonce,
@@ -427,6 +428,7 @@ impl Registry {
                     }
                     None
                 }
+                None if self.awaits_removal(order) => None,
                 None => Some(Answer::Done {
                     epoch: record.epoch,
                 }),
@@ -460,6 +462,13 @@ impl Registry {
         None
     }
 
+    /// An issuer gets no status, so its order is done only once its nodes have gone.
+    fn awaits_removal(&self, order: &Pending) -> bool {
+        let mut leavers = self.state().view.slots.values().filter(|it| it.leaving);
+        matches!(&order.signed.order.action, Action::RemoveAsIssuer(_, nodes)
+            if leavers.any(|it| nodes.contains(&it.node)))
+    }
+
     fn loss_for(&self, order: &Order) -> Option<Loss> {
         let (attempt, loss) = self.loss?;
         let may_lose = matches!(&order.action, Action::Recover(it) if it.accept_loss);
@@ -476,6 +485,7 @@ impl Registry {
 
     fn obstacle_to(&self, order: &Pending) -> String {
         match self.state().record_of(&order.hash) {
+            Some(_) if self.awaits_removal(order) => AWAITS_REMOVAL.into(),
             Some(_) if self.state().is_open() => NOT_TAKEN_UP.into(),
             None if self.state().defers(&order.signed.order.action) => ON_PROBATION.into(),
             _ => self.obstacle(),

@@ -62,6 +62,7 @@ impl Registry {
                 .collect(),
             margin: self.margin(),
             removal: self.removal(),
+            dropped: state.dropped.iter().map(|it| it.node).collect(),
             forgotten_successions: Vec::new(),
             time_in_doubt: (self.freshness(state.time_ms).span()).filter(|it| it.is_wide()),
             wrong_clocks: self.time.wrong_clocks(),

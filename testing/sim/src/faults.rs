@@ -69,6 +69,8 @@ pub enum Fault {
 pub(crate) struct Nemesis {
     /// How often each fault struck.
     pub struck: BTreeMap<Fault, u64>,
+    /// Whether the admins let silent members be dropped, down to `min_nodes`.
+    pub drops_silent: bool,
     undos: Vec<(Duration, Undo)>,
     /// An earlier state of each disk.
     old_disks: BTreeMap<MachineId, MemDisk>,
@@ -92,6 +94,7 @@ impl Nemesis {
         let minority = (world.layout.replicas - 1) / 2;
         Self {
             struck: BTreeMap::new(),
+            drops_silent: false,
             undos: Vec::new(),
             old_disks: BTreeMap::new(),
             spent: BTreeSet::new(),
@@ -130,6 +133,39 @@ impl Nemesis {
         }
         tracing::info!("the faults stop");
         Ok(())
+    }
+
+    /// Kills, pauses or cuts off about half of the key nodes. A storm of this `length` must follow, to undo that.
+    pub fn wave(&mut self, world: &mut World, length: Duration) {
+        tracing::info!("a wave strikes");
+        let all = Vec::from_iter(0..world.machines.len());
+        for machine in world.nodes() {
+            let until = world.now + length - world.up_to(length / 2);
+            match (
+                world.machines[machine].running.first(),
+                world.rng.random_range(0..7),
+            ) {
+                (_, 0 | 1) => {
+                    world.end_all(machine, Ending::Kill);
+                    self.undos.push((until, Undo::Boot(machine)));
+                }
+                (Some(&pid), 2) => {
+                    world.processes[pid].backlog.get_or_insert_default();
+                    self.undos.push((until, Undo::Resume(pid)));
+                }
+                (_, 3) => {
+                    let holds = world.one_in(2);
+                    let ways = [(vec![machine], all.clone()), (all.clone(), vec![machine])];
+                    (world.network.cuts).extend(ways.map(|(from, to)| Cut {
+                        from,
+                        to,
+                        until,
+                        holds,
+                    }));
+                }
+                _ => {}
+            }
+        }
     }
 
     /// `None` if the fault is not possible, or not allowed, now.
@@ -340,6 +376,8 @@ impl Nemesis {
     pub fn spend(&mut self, world: &World, machine: MachineId) -> Option<()> {
         (world.nodes().contains(&machine) && !world.machines[machine].retired).then_some(())?;
         let spent: BTreeSet<_> = self.spent.iter().copied().chain([machine]).collect();
+        // Drops may leave a write on a majority of the floor.
+        (!self.drops_silent || 2 * spent.len() < world.layout.min_nodes.into()).then_some(())?;
         let view = world.oracle.view()?;
         let is_member = |machine: &MachineId| {
             let seat = view.seat_of_node(&world.machines[*machine].node);

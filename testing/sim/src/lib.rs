@@ -12,6 +12,8 @@ mod cuts;
 mod disasters;
 #[cfg(test)]
 mod disk_faults;
+#[cfg(test)]
+mod dropping;
 mod faults;
 #[cfg(test)]
 mod fleet;

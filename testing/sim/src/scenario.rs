@@ -62,6 +62,7 @@ pub fn run(seed: u64) -> Report {
         world.machines[replica].note = seed.is_multiple_of(3).then(Default::default);
     }
     let mut nemesis = Nemesis::new(&mut world);
+    nemesis.drops_silent = seed % 4 == 1;
     let mut counts = BTreeMap::new();
     let violation = violation_in(|| play(&mut world, &mut nemesis, &mut counts));
 
@@ -87,6 +88,14 @@ pub fn run(seed: u64) -> Report {
         "forged secrets".to_owned(),
         world.oracle.forged.len() as u64,
     );
+    let views = world.oracle.views.values();
+    let drops = views.clone().zip(views.skip(1)).map(|(old, new)| {
+        let silent = old.slots.values().filter(|it| it.is_silent);
+        silent
+            .filter(|it| new.seat_of_node(&it.node).is_none())
+            .count() as u64
+    });
+    counts.insert("members dropped".to_owned(), drops.sum());
     counts.insert("revocations".to_owned(), world.oracle.revoked.len() as u64);
     Report {
         seed,
@@ -155,6 +164,14 @@ fn play(world: &mut World, nemesis: &mut Nemesis, counts: &mut BTreeMap<String, 
     }
     let gap = Duration::from_millis([200, 500, 1200][world.rng.random_range(0..3)]);
     let length = Duration::from_secs([3, 6, 6, 12][world.rng.random_range(0..4)]);
+    if nemesis.drops_silent {
+        counts.insert("orders to drop the silent".to_owned(), 1);
+        world.order(Action::DropSilentAbove(world.layout.min_nodes));
+        for _ in 0..2 {
+            nemesis.storm(world, &faults, 2 * gap, length)?;
+            nemesis.wave(world, length);
+        }
+    }
     nemesis.storm(world, &faults, gap, length)?;
     if world.allowed_format < Format::NEWEST && world.one_in(2) {
         counts.insert("raises ordered".to_owned(), 1);

@@ -1,21 +1,28 @@
 //! `kedge node`: the key nodes, and how they leave.
 
-use anyhow::{Result, bail};
+use std::collections::BTreeSet;
+
+use anyhow::{Result, anyhow, bail};
 use clap::{Subcommand, value_parser};
 use kedge_core::{
+    crypto::SigningKey,
     error::{Code, Error},
-    ids::NodeId,
+    ids::{NodeId, Nonce},
+    trust::Endorsed,
     view::SlotState,
 };
-use kedge_registry::admin::{Action, Revocation, Status};
-use kedge_server::overview::nodes::{self, Node, has_lost_values};
+use kedge_registry::admin::{Action, Order, Revocation, Status};
+use kedge_server::{
+    files::IssuerCredential,
+    overview::nodes::{self, Node, has_lost_values},
+};
 use serde_json::json;
 
 use super::{
-    Operator, Registry,
-    proposal::{self, Change},
+    Operator, Registry, is_unavailable,
+    proposal::{self, Change, submit::outcome},
 };
-use crate::report::{Report, table};
+use crate::report::{Report, count, table};
 
 const SHORTEST_PREFIX: usize = 6;
 
@@ -38,7 +45,7 @@ pub enum Command {
         /// The node's id, or its first 6 digits or more
         id: String,
     },
-    /// Remove nodes, alive or dead, once the others are shown to hold all the data
+    /// Remove nodes, alive or dead, once the others are shown to hold all the data. An issuer can remove its own
     Remove {
         #[arg(required_unless_present = "cancel", value_name = "ID")]
         ids: Vec<String>,
@@ -55,15 +62,29 @@ pub enum Command {
     Minimum {
         #[arg(value_parser = value_parser!(u16).range(1..))]
         count: u16,
+        // Keeps the cluster serving when most nodes die. Off, since whoever controls the network can then shrink it to
+        // this many. Use it wherever machines come and go without an admin. See journal/dropping-silent-members.md.
+        /// Take the slots of silent members, down to this number. They join again if they come back
+        #[arg(long)]
+        drop_silent: bool,
     },
 }
 
 impl Command {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        if let Self::Remove {
+            ids,
+            cancel: false,
+            accept_loss: false,
+        } = &self
+            && let Some(issuer) = operator.issuer()?
+        {
+            return remove_as_issuer(operator, issuer, ids);
+        }
         let registry = Registry::connect(operator)?;
         let status = registry.status(operator)?;
         let action = match self {
-            Self::List => return Ok(list(&nodes::all(&status))),
+            Self::List => return Ok(list(&nodes::all(&status), &status.dropped)),
             Self::Revoke { id, unlisted } => Action::Revoke(Revocation::Node(match unlisted {
                 true => id.parse()?,
                 false => find(&status, &id)?,
@@ -86,7 +107,10 @@ impl Command {
                     false => Action::Remove(ids),
                 }
             }
-            Self::Minimum { count } => Action::SetMinNodes(count),
+            Self::Minimum { count, drop_silent } => match drop_silent {
+                true => Action::DropSilentAbove(count),
+                false => Action::SetMinNodes(count),
+            },
         };
         proposal::propose(
             operator,
@@ -94,6 +118,30 @@ impl Command {
             None,
         )
     }
+}
+
+fn remove_as_issuer(
+    operator: &Operator,
+    issuer: IssuerCredential,
+    ids: &[String],
+) -> Result<Report> {
+    let key = SigningKey::from_seed(&issuer.seed);
+    let registry = Registry::connect_as(operator, &key)?;
+    let members = registry.members().map_err(|error| match is_unavailable(&error) {
+        true => error,
+        false => anyhow!("the registry does not know this issuer: it has no nodes, or is revoked, or the format is below 5"),
+    })?;
+    let known = (members.nodes.iter().map(|it| it.node)).chain(members.absent.iter().copied());
+    // The registry refuses a whole id that is not this issuer's.
+    let ids = (ids.iter()).map(|id| id.trim().parse().or_else(|_| find_among(known.clone(), id)));
+    let action = Action::RemoveAsIssuer(Box::new(issuer.issuer), ids.collect::<Result<_>>()?);
+    action
+        .check_format(members.format)
+        .map_err(anyhow::Error::msg)?;
+    let order = Order::by_delegate(action, &members, Nonce::random(&mut rand::rng()));
+    let order = Endorsed::unsigned(order, Vec::new()).signed_by(&key, &operator.trust().cluster());
+    let epoch = registry.carry_out(&order)?;
+    Ok(outcome(&order.statement.action, true, epoch))
 }
 
 /// The removal would wait for those values. This says so before it is ordered.
@@ -112,7 +160,7 @@ fn spare_last_holders(ids: &[NodeId], status: &Status) -> Result<()> {
     }
 }
 
-fn list(nodes: &[Node]) -> Report {
+fn list(nodes: &[Node], dropped: &[NodeId]) -> Report {
     let rows = nodes.iter().map(|node| {
         let doing = match (&node.reason, node.copied_percent) {
             (Some(reason), Some(percent)) => format!("{reason} ({percent}%)"),
@@ -133,14 +181,25 @@ fn list(nodes: &[Node]) -> Report {
     let header = [
         "NODE", "REGION", "ADDRESS", "STATE", "HEIGHT", "RELEASE", "NOW",
     ];
-    Report::new(table(header, rows), json!({"nodes": nodes}))
+    let mut text = table(header, rows);
+    if !dropped.is_empty() {
+        let count = count(dropped.len(), "node");
+        text +=
+            &format!("\nDropped as silent, and free to join again: {count}, which --json names.");
+    }
+    Report::new(text, json!({"nodes": nodes, "dropped": dropped}))
 }
 
 /// A mistyped id must fail, or an operator would believe that a stolen machine was cut off.
 fn find(status: &Status, given: &str) -> Result<NodeId> {
+    let gone = (status.view.policy.banned_platforms.iter()).chain(&status.dropped);
+    let listed = nodes::all(status).into_iter().map(|node| node.id);
+    find_among(gone.copied().chain(listed), given)
+}
+
+fn find_among(known: impl Iterator<Item = NodeId>, given: &str) -> Result<NodeId> {
     let prefix = given.trim().to_ascii_lowercase();
-    let mut known = status.view.policy.banned_platforms.clone();
-    known.extend(nodes::all(status).iter().map(|node| node.id));
+    let mut known = BTreeSet::from_iter(known);
     known.retain(|id| prefix.len() >= SHORTEST_PREFIX && id.to_string().starts_with(&prefix));
     match Vec::from_iter(known)[..] {
         [id] => Ok(id),

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use kedge_core::{
     attest::Platform,
-    crypto::{Sealed, Signature},
+    crypto::{Sealed, Signature, SigningKey},
     error::{Code, Error},
     format::Format,
     ids::{Hash, NodeId, Nonce},
@@ -98,6 +98,10 @@ impl Operator {
 
 impl Registry {
     pub fn connect(operator: &Operator) -> Result<Self> {
+        Self::connect_as(operator, &operator.key()?.signer())
+    }
+
+    pub fn connect_as(operator: &Operator, key: &SigningKey) -> Result<Self> {
         let runtime = runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .enable_all()
@@ -105,7 +109,6 @@ impl Registry {
         let admin = {
             let _inside = runtime.enter();
             let replicas = operator.settings.registry.clone();
-            let key = operator.key()?.signer();
             let (trust, successions) = (operator.trust(), operator.successions()?);
             let memory = operator.memory()?;
             let vetting = Vetting::new(trust.clone().into(), successions.clone(), &memory);
@@ -114,7 +117,7 @@ impl Registry {
                 .lines_of(trust, &own)
                 .filter(|it| *it != successions);
             let others = Vec::from_iter(others.map(<[_]>::to_vec));
-            let admin = Admin::new(trust, replicas, &key, successions).or_by(others);
+            let admin = Admin::new(trust, replicas, key, successions).or_by(others);
             // `release allow` must reach a cluster that is yet to be migrated, whose replicas may show no evidence.
             match memory.format().has_custody() {
                 true => admin.vetting(vetting),

@@ -15,7 +15,7 @@ const RETRY: Duration = Duration::from_millis(200);
 /// How long a stopping sequencer waits for its blocks in flight.
 const DRAIN: Duration = Duration::from_millis(600);
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
-/// Many nodes may be leaving at once.
+/// Since a majority last stored a block. A leaver that is refused while they do is one that the majority needs.
 const LEAVE_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
@@ -31,6 +31,8 @@ pub(super) struct Succession {
 pub(super) struct Stop {
     leave: bool,
     since: Duration,
+    /// The height that a majority has stored, and since when this node has known that.
+    stored: (u64, Duration),
     next_request: Duration,
     done: bool,
 }
@@ -40,6 +42,7 @@ impl Stop {
         Self {
             leave,
             since,
+            stored: (0, since),
             next_request: since,
             done: false,
         }
@@ -150,7 +153,8 @@ impl Node {
                 .predecessor
                 .and_then(|old| self.cx.seat_of(&old)),
         );
-        let seats = self.cx.view.slots.keys().copied();
+        let heard = self.cx.view.slots.iter().filter(|(_, it)| !it.is_silent);
+        let seats = heard.map(|(&seat, _)| seat);
         let prompt: Seats = seats
             .filter(|&seat| (known.is_empty() || known.contains(seat)) && Some(seat) != failed)
             .collect();
@@ -173,18 +177,25 @@ impl Node {
             return;
         };
         let is_idle = !is_named && self.forwards.is_empty();
-        let may_leave =
-            stop.leave && self.cx.view.slots.len() > self.cx.view.policy.min_nodes.into();
+        let view = &self.cx.view;
+        let is_leaving = self.cx.seat.is_some_and(|it| view.slots[&it].leaving);
+        let may_leave = stop.leave
+            && match self.cx.is_member() {
+                true => is_leaving || view.has_spare_member(),
+                false => view.slots.len() > view.policy.min_nodes.into(),
+            };
+        if stop.stored.0 != self.knowledge.stamp.stored {
+            stop.stored = (self.knowledge.stamp.stored, self.cx.now);
+        }
         if is_idle && may_leave && !is_over && self.cx.every(&mut stop.next_request, 2 * RETRY) {
             self.cx
                 .tell_registry(self.replicas.best(self.cx.now), ToRegistry::Leave);
         }
-        let patience = if may_leave {
-            LEAVE_PATIENCE
-        } else {
-            STOP_PATIENCE
+        let deadline = match may_leave {
+            true => stop.stored.1 + LEAVE_PATIENCE,
+            false => stop.since + STOP_PATIENCE,
         };
-        if is_over || (is_idle && !may_leave) || self.cx.due(stop.since + patience) {
+        if is_over || (is_idle && !may_leave) || self.cx.due(deadline) {
             stop.done = true;
             self.admission.refuse(Duration::MAX, &mut self.cx);
             self.forwards.abandon(&mut self.cx);

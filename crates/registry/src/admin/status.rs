@@ -66,6 +66,9 @@ pub struct Status {
     /// The nonce of the order whose recovery is under way.
     #[serde(with = "kedge_core::format::since_5")]
     pub under_way: Option<Nonce>,
+    /// Members that lost their slots for their silence, and have not come back.
+    #[serde(with = "kedge_core::format::since_5")]
+    pub dropped: Vec<NodeId>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

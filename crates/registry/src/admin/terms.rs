@@ -25,6 +25,8 @@ pub(crate) enum Delegates {
     None,
     With(Duty),
     Any,
+    /// The issuer that the order names, while the present admins stand behind it.
+    Issuer,
 }
 
 /// The registry takes an order at its stage, and at every later one.
@@ -56,7 +58,7 @@ const ONE_ADMIN: Terms = Terms {
 impl Delegates {
     pub fn include(&self, key: &PublicKey, custody: &Custody) -> bool {
         match self {
-            Self::None => false,
+            Self::None | Self::Issuer => false,
             Self::With(duty) => custody.has(key, duty),
             Self::Any => custody.delegates.contains_key(key),
         }
@@ -105,6 +107,7 @@ impl Action {
             | Self::DeprecateRelease(_)
             | Self::ReplaceReplica { .. }
             | Self::SetMinNodes(_)
+            | Self::DropSilentAbove(_)
             | Self::RemoveWithLoss(_)
             | Self::SetTime(_)
             | Self::Prune { .. }
@@ -141,6 +144,7 @@ impl Action {
                 needs_basis: false,
                 ..USUAL.from(When::Always)
             },
+            Self::RemoveAsIssuer(..) => USUAL.or(Delegates::Issuer),
             Self::Certify(it) => USUAL.or(Delegates::With(Duty::Certify(it.app.clone()))),
             Self::Custody(change) => of_custody(change),
         }

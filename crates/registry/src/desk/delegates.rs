@@ -10,15 +10,22 @@ use kedge_core::{
 
 use crate::{
     Registry,
-    admin::{Answer, Call, Lineup, Member, Members, Session},
+    admin::{Answer, Call, Delegates, Lineup, Member, Members, Session},
 };
 
 impl Registry {
     /// † Nothing that its duties do not need.
     pub(super) fn is_delegated(&self, from: IncarnationId, session: &Session, call: &Call) -> bool {
         let (custody, key) = (&self.state().view.policy.custody, &session.admin);
+        let is_issuer = || {
+            !self.state().view.policy.revoked_issuers.contains(key)
+                && self.state().issuers().any(|(_, issuer)| issuer == *key)
+        };
         let is_its_duty = match call {
-            Call::Members => custody.delegates.contains_key(key),
+            Call::Members => custody.delegates.contains_key(key) || is_issuer(),
+            Call::Order(order) if order.statement.action.terms().delegates == Delegates::Issuer => {
+                is_issuer()
+            }
             Call::Audit(_) | Call::Actions | Call::ActionsThrough(_) => {
                 custody.has(key, &Duty::Audit)
             }

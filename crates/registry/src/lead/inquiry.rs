@@ -308,6 +308,19 @@ impl Review<'_> {
         let (count, needed) = (members.len(), members.len() / 2 + 1);
         let progress = format!("{vouching} of {count} members have {what}, and {needed} must");
         let all_answered = members.iter().all(|it| it.is_some_and(|it| answered(it)));
+        let is_heard = |node| {
+            self.panel
+                .witnesses
+                .get(&node)
+                .is_some_and(|it| vouches(it))
+        };
+        // † The majority that answers may be the very nodes that were dropped, and know nothing of it.
+        if vouching >= needed && view.could_go_on_alone(|slot| !is_heard(slot.node)) {
+            self.accept_loss(format!(
+                "{vouching} of {count} members have {what}, but the others could have dropped \
+                 them as silent, and gone on: start the others"
+            ))?;
+        }
         // † A wiped disk answers, but could hide the one copy of an anchored block among a majority.
         if vouching < needed && view.secret.is_anchored() {
             self.accept_loss(match all_answered {

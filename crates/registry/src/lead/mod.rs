@@ -2,6 +2,7 @@
 
 mod chains;
 mod context;
+mod departures;
 mod genesis;
 mod inquiry;
 mod judging;
@@ -16,6 +17,7 @@ use std::{
     time::Duration,
 };
 
+use departures::Departures;
 use genesis::Genesis;
 use inquiry::Inquiry;
 use judging::Judging;
@@ -61,7 +63,7 @@ pub(crate) struct Leader {
     holders: BTreeSet<NodeId>,
     /// From processes with a slot, for the next batch.
     holding: BTreeMap<IncarnationId, Hash>,
-    leaving: BTreeSet<IncarnationId>,
+    departures: Departures,
     /// Each kind of decision waits for its last proposal, so it is made on the state it will meet.
     in_flight: BTreeMap<Lane, ProposalId>,
 }
@@ -124,7 +126,7 @@ impl Leader {
             inquiry: None,
             holders: BTreeSet::new(),
             holding: BTreeMap::new(),
-            leaving: BTreeSet::new(),
+            departures: Departures::default(),
             in_flight: BTreeMap::new(),
         }
     }
@@ -144,6 +146,7 @@ impl Leader {
 
     pub fn disconnected(&mut self, peer: IncarnationId, now: Duration) {
         self.terms.disconnected(peer, now);
+        self.departures.disconnected(peer, now);
     }
 
     pub fn recovery_note(&self) -> Option<String> {
@@ -199,7 +202,7 @@ impl Leader {
             Errand::Resign(from, term) if (state.term, state.sequencer) == (term, Some(from)) => {
                 self.terms.resigned(term);
             }
-            Errand::Leave(from) if state.may_leave(&from) => drop(self.leaving.insert(from)),
+            Errand::Leave(from) if state.may_leave(&from) => self.departures.asks_to_leave(from),
             // At format 4 the log does not refuse it, so each is judged once the last has been applied. It comes again.
             Errand::Order(order)
                 if matches!(order.order.action, Action::Recover(_))
@@ -311,7 +314,8 @@ impl Leader {
         let mut changes = SlotChanges {
             reboots: reboots.into_iter().cloned().collect(),
             holding: std::mem::take(&mut self.holding).into_iter().collect(),
-            leaving: std::mem::take(&mut self.leaving).into_iter().collect(),
+            leaving: self.departures.leavers(cx),
+            silent: self.departures.review(cx),
             ..SlotChanges::default()
         };
         if state.is_open() {

@@ -193,7 +193,7 @@ impl Terms {
             }
             return None;
         }
-        let members = state.count(|slot| slot.state == SlotState::Member);
+        let members = state.count(|slot| slot.state == SlotState::Member && !slot.is_silent);
         // Those that the tree does not reach would stall under any sequencer.
         let reports = census
             .members()

@@ -69,17 +69,25 @@ impl State {
         // † Both need acks for all that the registry does not carry, so they happen only here.
         if completes_removal {
             for seat in self.seats_where(|slot| slot.leaving) {
-                self.vacate(seat, Some(Refusal::Removed));
+                match self.view.slots[&seat].is_silent {
+                    true => self.drop_member(seat),
+                    false => self.vacate(seat, Some(Refusal::Removed)),
+                }
             }
         }
-        self.promote(storers);
+        self.promote(storers, anchor.floor);
         self.judge_by(anchor.floor);
         true
     }
 
-    fn promote(&mut self, storers: &Storers) {
+    fn promote(&mut self, storers: &Storers, block_epoch: u64) {
+        // † Members that are dropped next must know of the new member, or a recovery from them would not wait for it.
+        let epoch = match self.view.drop_floor() {
+            Some(_) => storers.epoch.min(block_epoch),
+            None => storers.epoch,
+        };
         for seat in self.seats_where(|slot| slot.state == SlotState::Joining) {
-            if storers.whole.contains(seat) && self.view.seated_since(seat, storers.epoch) {
+            if storers.whole.contains(seat) && self.view.seated_since(seat, epoch) {
                 self.edit(seat, |slot| slot.state = SlotState::Member);
                 self.retire_banned();
             }

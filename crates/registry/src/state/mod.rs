@@ -21,6 +21,7 @@ mod revocations;
 mod roots;
 mod rotation;
 mod shares;
+mod silent;
 mod slots;
 mod time;
 mod words;
@@ -108,6 +109,9 @@ pub(crate) struct State {
     /// The processes that asked to leave, while no admin has removed their slots too.
     #[serde(with = "kedge_core::format::since_4")]
     leavers: BTreeSet<IncarnationId>,
+    /// Those that have not come back, oldest first.
+    #[serde(with = "kedge_core::format::since_5")]
+    pub dropped: VecDeque<silent::Dropped>,
     #[serde(skip)]
     record_index: RecordIndex,
     #[serde(skip)]
@@ -167,6 +171,9 @@ pub(crate) struct SlotChanges {
     /// Joiners on trial that have shown that they store blocks.
     #[serde(with = "kedge_core::format::since_4")]
     pub passed: Vec<IncarnationId>,
+    /// Members, each with whether it is now silent.
+    #[serde(with = "kedge_core::format::since_5")]
+    pub silent: Vec<(NodeId, bool)>,
 }
 
 /// What became of an anchor.
@@ -213,6 +220,7 @@ impl State {
             cut_off_members: slots::CutOffMembers::new(),
             descent: descent::Descent::default(),
             leavers: BTreeSet::new(),
+            dropped: VecDeque::new(),
             record_index: RecordIndex::new(),
             history: History::default(),
             batch: Vec::new(),
@@ -298,6 +306,7 @@ impl State {
 
     /// Makes the changes so far one epoch.
     fn close_batch(&mut self) {
+        self.settle_silent();
         if !self.batch.is_empty() {
             self.next_epoch();
         }

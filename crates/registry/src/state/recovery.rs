@@ -237,6 +237,7 @@ impl State {
         // † Former admins on old disks can revoke and restore any node that they have certified.
         if view.format >= Format::V5 && view.policy.admins != self.view.policy.admins {
             self.cut_off_members.clear();
+            self.dropped.clear();
         }
         self.view = Arc::new(view);
         // A process that a lost history replaced may be the one that runs.

@@ -40,15 +40,10 @@ impl State {
     pub(super) fn retire_banned(&mut self) {
         for seat in self.seats_where(|slot| !slot.leaving && self.view.is_banned(slot)) {
             // † Or one admin could shrink the majority to a single machine.
-            if self.has_spare_member() {
+            if self.view.has_spare_member() {
                 self.start_removal(seat);
             }
         }
-    }
-
-    fn has_spare_member(&self) -> bool {
-        let staying = self.count(|slot| slot.state == SlotState::Member && !slot.leaving);
-        staying > usize::from(self.view.policy.min_nodes.max(1))
     }
 
     pub(super) fn say(&mut self, change: PolicyChange) {

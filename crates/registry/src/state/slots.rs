@@ -28,6 +28,7 @@ impl SlotChanges {
             && self.holding.is_empty()
             && self.leaving.is_empty()
             && self.passed.is_empty()
+            && self.silent.is_empty()
     }
 }
 
@@ -60,7 +61,8 @@ impl State {
 
     fn check_candidate(&self, candidate: &Candidate) -> Result<(), Refusal> {
         let issuer = candidate.issuer.as_ref().map(|it| it.key);
-        let was_member = self.cut_off_members.get(&candidate.node) == Some(&issuer);
+        let was_member = self.cut_off_members.get(&candidate.node) == Some(&issuer)
+            || (self.find_dropped(&candidate.node)).is_some_and(|it| it.issuer == issuer);
         match self.departure(&candidate.incarnation.id) {
             Some(why) => Err(why.clone()),
             None => candidate.check(&self.view, was_member),
@@ -92,8 +94,7 @@ impl State {
     }
 
     pub fn may_leave(&self, id: &IncarnationId) -> bool {
-        let staying = self.count(|slot| slot.state == SlotState::Member && !slot.leaving);
-        let is_spare = staying > usize::from(self.view.policy.min_nodes.max(1));
+        let is_spare = self.view.has_spare_member();
         self.slot_of(id)
             .is_some_and(|(_, slot)| slot.state != SlotState::Member || (is_spare && !slot.leaving))
     }
@@ -154,6 +155,9 @@ impl State {
                 self.leavers.retain(|id| self.view.seat_of(id).is_some());
             }
         }
+        for (node, is_silent) in changes.silent {
+            self.mark_silent(node, is_silent);
+        }
     }
 
     fn seat(&mut self, candidate: Candidate) {
@@ -162,6 +166,8 @@ impl State {
             return;
         }
         self.cut_off_members.remove(&candidate.node);
+        self.welcome_back(&candidate);
+        self.mark_silent(candidate.node, false);
         let mut incarnation = candidate.incarnation;
         incarnation.since_epoch = self.view.epoch + 1;
         if !self.view.policy.releases.contains_key(&incarnation.release) {
@@ -202,8 +208,13 @@ impl State {
         for seat in self.seats_where(|slot| nodes.contains(&slot.node)) {
             self.forget_wish_to_leave(seat);
         }
-        for seat in self.seats_where(|slot| nodes.contains(&slot.node) && !slot.leaving) {
+        for seat in self.seats_where(|slot| nodes.contains(&slot.node) && !slot.is_removed()) {
             self.start_removal(seat);
+        }
+        for node in nodes {
+            if let Some(process) = self.forget_dropped(node) {
+                self.note_departure(process, Refusal::Removed);
+            }
         }
     }
 
@@ -215,7 +226,7 @@ impl State {
     /// A joiner goes at once, since no data depends on it. A member goes in an anchor.
     pub(super) fn start_removal(&mut self, seat: Seat) {
         match self.view.slots[&seat].state {
-            SlotState::Member => self.edit(seat, |slot| slot.leaving = true),
+            SlotState::Member => self.edit(seat, |it| (it.leaving, it.is_silent) = (true, false)),
             _ => self.vacate(seat, Some(Refusal::Removed)),
         }
     }
@@ -275,10 +286,14 @@ impl State {
 
     pub(super) fn dismiss(&mut self, seat: Seat, why: Refusal) {
         if let Some(id) = self.view.incarnation(seat).map(|current| current.id) {
-            if self.departed.len() == MAX_DEPARTED {
-                self.departed.pop_front();
-            }
-            self.departed.push_back((id, why));
+            self.note_departure(id, why);
         }
+    }
+
+    pub(super) fn note_departure(&mut self, id: IncarnationId, why: Refusal) {
+        if self.departed.len() == MAX_DEPARTED {
+            self.departed.pop_front();
+        }
+        self.departed.push_back((id, why));
     }
 }

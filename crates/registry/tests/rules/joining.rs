@@ -301,18 +301,3 @@ fn the_margin_counts_the_second_region_too() {
     world.until(5000, |it| it.members() == 7);
     assert_eq!(world.status().margin.spare, 1);
 }
-
-/// The silent ones could be running, and serving by what the others have stored without them.
-#[test]
-#[should_panic(expected = "the rest anchor nothing")]
-fn known_issue_when_most_nodes_are_killed_outright_the_rest_wait_for_an_admin() {
-    let mut world = World::serving(9);
-    world.stop_nodes(3..9);
-    world.run(2000);
-    let height = world.stamp().head.height;
-    world.run(120_000);
-    assert!(
-        world.stamp().head.height > height,
-        "the rest anchor nothing"
-    );
-}

@@ -6,6 +6,7 @@ mod beacon;
 mod branches;
 mod confirms;
 mod custody;
+mod dropping;
 mod formats;
 mod foundings;
 mod given_up;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_core::{
+    format::Format,
     policy::{Fate, ReleaseState},
     status::{Refusal, Report},
     view::SlotState,
@@ -37,6 +38,7 @@ pub fn all(status: &Status, nodes: &[Node]) -> Vec<Finding> {
         findings.extend(of_releases(status, nodes));
         findings.extend(of_revoked_replicas(status));
         findings.extend(of_client_cas(status));
+        findings.extend(of_issuers(status));
         findings.extend(super::generations::findings(status));
         findings.extend(super::backups::findings(status));
         findings.extend(super::raise::findings(status.view.format));
@@ -373,6 +375,19 @@ fn of_nodes(status: &Status, nodes: &[Node]) -> Vec<Finding> {
         )
     };
     by_cause.into_iter().map(describe).collect()
+}
+
+/// Only a note. An issuer stands for an autoscaler, which may end machines without warning.
+fn of_issuers(status: &Status) -> Option<Finding> {
+    let view = &status.view;
+    let has_issuer = view.slots.values().any(|it| it.issuer.is_some());
+    (has_issuer && view.format >= Format::V5 && view.drop_floor().is_none()).then(|| {
+        finding(
+            Health::Safe,
+            "an issuer's nodes that die count against the majority and its cap until they are removed",
+            "run `kedge node minimum N --drop-silent`, where N is the fewest members that you trust with the data",
+        )
+    })
 }
 
 fn of_releases(status: &Status, nodes: &[Node]) -> Option<Finding> {

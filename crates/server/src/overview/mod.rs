@@ -45,6 +45,8 @@ pub struct Overview {
     /// The slot of the replica that leads.
     pub leader: Option<u8>,
     pub margin: Margin,
+    /// `None` if silent members keep their slots.
+    pub drop_silent_above: Option<usize>,
     pub clients: Clients,
     pub removal: Option<Removal>,
     pub regions: BTreeMap<String, Region>,
@@ -113,6 +115,7 @@ impl Overview {
             sequencer: status.sequencer,
             leader: status.leader,
             margin: status.margin.clone(),
+            drop_silent_above: status.view.drop_floor(),
             clients,
             removal: status.removal.clone(),
             regions,

@@ -236,6 +236,7 @@ fn next_step(action: &Action) -> Option<String> {
         Action::Restore(Revocation::Node(_) | Revocation::Issuer(_) | Revocation::Release(_)) => {
             Some("Restart the nodes that were cut off.".into())
         }
+        Action::SetMinNodes(_) => Some("Without --drop-silent, silent members keep their slots.".into()),
         _ => None,
     }
 }

@@ -258,6 +258,7 @@ mod tests {
         policy::ClientCa,
         roots::{Root, RootChange},
         trust::TrustRoot,
+        wire,
     };
 
     use super::*;
@@ -302,6 +303,17 @@ mod tests {
         assert!(custody.delegates.is_empty());
         let has_ended = |app| custody.has_ended(&key, app, kedge_core::custody::GRACE_MS + 1);
         assert!(has_ended(&ops) && !has_ended(&pay));
+    }
+
+    #[test]
+    fn a_restored_cluster_drops_silent_members_only_down_to_the_old_floor() {
+        let trust = TrustRoot::empty(Format::NEWEST);
+        let (mut old, mut view) = (Policy::first(&trust), View::first(&trust));
+        old.apply(PolicyChange::MinNodes(60));
+        old.apply(PolicyChange::DropSilentAbove(Some(60)));
+        let backed_up = wire::decode(&wire::encode(&old)).unwrap();
+        inherit(&mut view, &backed_up, b"new", 0);
+        assert_eq!((view.policy.min_nodes, view.drop_floor()), (1, Some(60)));
     }
 
     #[test]

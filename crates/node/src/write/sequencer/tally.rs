@@ -143,9 +143,11 @@ impl Tally {
             .prompt
             .iter()
             .filter(|&seat| cx.view.seated_since(seat, old_epoch))
+            .filter(|seat| !cx.view.slots[seat].is_silent)
             .collect();
         self.route.below = others(cx);
-        self.in_tree.retain(|seat, _| self.acks.contains_key(seat));
+        (self.in_tree)
+            .retain(|seat, _| self.acks.contains_key(seat) && !cx.view.slots[seat].is_silent);
         self.heard_at.retain(|seat, _| self.acks.contains_key(seat));
         self.changed = true;
     }

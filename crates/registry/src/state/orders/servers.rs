@@ -5,14 +5,14 @@ use std::collections::BTreeSet;
 use kedge_core::{
     custody::CustodyChange,
     format::Format,
-    ids::{Hash, NodeId},
+    ids::{Hash, NodeId, PublicKey},
     policy::{PolicyChange, ReleaseState, Subject},
     roots::RootChange,
     view::{Slot, SlotState, View},
 };
 
 use super::{
-    plan::{Planned, Planner, Step, unfit_unless},
+    plan::{Planned, Planner, Refusal, Step, unfit_unless},
     signed::require,
 };
 use crate::admin::SetTime;
@@ -60,14 +60,46 @@ impl Planner<'_> {
         ])
     }
 
-    pub(super) fn set_min_nodes(&mut self, count: u16) -> Planned {
+    pub(super) fn set_min_nodes(&mut self, count: u16, drop_above: Option<u16>) -> Planned {
+        let before = (self.policy.min_nodes, self.policy.drop_silent_above);
         self.about("min_nodes");
-        self.replaces(Some(self.policy.min_nodes), count);
+        let changes = before != (count, drop_above);
+        match before {
+            // As at format 4.
+            (min_nodes, None) => self.rests_on(Some(min_nodes), changes),
+            _ => self.rests_on(before, changes),
+        }
+        if before.1.is_some() && drop_above.is_none() {
+            self.takes_away(["the dropping of silent members".into()]);
+        }
         require(count > 0, "min_nodes must be at least 1")?;
-        Ok(vec![
-            Step::Set(PolicyChange::MinNodes(count)),
-            Step::RetireBanned,
-        ])
+        let mut steps = vec![Step::Set(PolicyChange::MinNodes(count)), Step::RetireBanned];
+        let drop_silent = Step::Set(PolicyChange::DropSilentAbove(drop_above));
+        steps.extend((before.1 != drop_above).then_some(drop_silent));
+        Ok(steps)
+    }
+
+    /// A refusal leaves no record, so that an autoscaler's retries don't fill the admin log.
+    pub(super) fn remove_as(&mut self, issuer: PublicKey, nodes: &[NodeId]) -> Planned {
+        let own = self.state.issuers().filter(|it| it.1 == issuer);
+        let own = BTreeSet::from_iter(own.map(|(node, _)| node));
+        if let Some(node) = nodes.iter().find(|it| !own.contains(it)) {
+            let why = format!("node {node} is not this issuer's, or has left already");
+            return Err(Refusal::Unfit(why));
+        }
+        let floor = (self.view.drop_floor()).unwrap_or(self.policy.min_nodes.into());
+        let goes = |it: &Slot| {
+            it.state == SlotState::Member && !it.is_removed() && nodes.contains(&it.node)
+        };
+        // † Or one key could shrink the majority to a single machine.
+        unfit_unless(
+            self.view.spare_among(floor, goes).len() == self.state.count(goes),
+            &format!(
+                "that would leave fewer than {floor} members, or end one of their three regions: \
+                 add nodes first, or have the admins remove these"
+            ),
+        )?;
+        Ok(vec![Step::Remove(nodes.into())])
     }
 
     pub(super) fn remove(&mut self, nodes: &[NodeId], accepts_loss: bool) -> Planned {
@@ -77,7 +109,7 @@ impl Planner<'_> {
             if accepts_loss {
                 it.accepts_loss
             } else {
-                it.leaving
+                it.is_removed()
             }
         };
         self.about("removal");
@@ -87,7 +119,9 @@ impl Planner<'_> {
                 .iter()
                 .any(|&it| slot_of(it).is_none_or(|it| !is_done(it))),
         );
-        if let Some(node) = nodes.iter().find(|&&it| slot_of(it).is_none()) {
+        let is_unknown =
+            |it: &&NodeId| slot_of(**it).is_none() && self.state.find_dropped(it).is_none();
+        if let Some(node) = nodes.iter().find(is_unknown) {
             return Err(format!("node {node} has no slot: see `kedge node list`").into());
         }
         let staying = self.state.count(|slot| {
@@ -104,7 +138,7 @@ impl Planner<'_> {
 
     pub(super) fn cancel_removal(&mut self) -> Planned {
         self.about("removal");
-        self.rests_on((), self.view.slots.values().any(|it| it.leaving));
+        self.rests_on((), self.view.slots.values().any(|it| it.is_removed()));
         Ok(vec![Step::CancelRemoval])
     }
 

@@ -41,6 +41,9 @@ pub(crate) struct SignedOrder {
     /// For a recovery: what it takes to put the heirs in office.
     #[serde(with = "since_5")]
     pub line: Vec<Succession>,
+    /// For an issuer's order: the admins who made that issuer.
+    #[serde(with = "since_5")]
+    issuers_admins: Option<Lineage>,
 }
 
 impl SignedOrder {
@@ -57,8 +60,15 @@ impl SignedOrder {
         let line = (is_recovery && endorsed.verify(trust).is_ok()).then_some(&endorsed.successions);
         // The admins may know of a raise that the registry has forgotten.
         let has_room = || format.max(Format::needed_by(endorsed)) >= Format::V5;
+        let mut issuers_admins = None;
+        if let Action::RemoveAsIssuer(issuer, _) = &order.action
+            && issuer.verify(trust).is_ok()
+        {
+            issuers_admins = Some(Lineage::of(&issuer.successions));
+        }
         Self {
             order: order.clone(),
+            issuers_admins,
             signers: valid_signers(order, &endorsed.signatures, &cluster),
             heirs: line.map(|it| Lineage::of(it)),
             line: line.filter(|_| has_room()).cloned().unwrap_or_default(),
@@ -83,6 +93,7 @@ impl SignedOrder {
             order,
             signers: view.policy.admins.keys.clone(),
             heirs: None,
+            issuers_admins: None,
             line: Vec::new(),
             appointers: view.policy.admins.keys.clone(),
             readers: view.policy.releases.keys().copied().collect(),
@@ -94,6 +105,17 @@ impl SignedOrder {
     pub fn check_signers(&self, policy: &Policy) -> Result<(), String> {
         if (self.heirs.as_ref()).is_some_and(|heirs| heirs.is_current(policy)) {
             return Ok(());
+        }
+        if let Action::RemoveAsIssuer(issuer, _) = &self.order.action {
+            let key = &issuer.statement.key;
+            // † An issuer's nodes keep their slots after its own end, and it must have no more say over them.
+            let is_in_office = (self.issuers_admins.as_ref())
+                .is_some_and(|it| it.is_current(policy))
+                && !policy.revoked_issuers.contains(key);
+            return require(
+                is_in_office && self.signers.contains(key),
+                "this issuer is revoked, or the present admins have not made it: have them remove its nodes",
+            );
         }
         let terms = self.order.action.terms();
         let may_give_it = |key| terms.delegates.include(key, &policy.custody);

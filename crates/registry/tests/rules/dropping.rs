@@ -1,0 +1,218 @@
+//! Members that go without an admin: the silent, and those that their issuer removes.
+
+use std::ops::Range;
+
+use kedge_core::{
+    attest::{Issuer, PlatformCertificate},
+    format::Format,
+    ids::Nonce,
+    status::Refusal,
+    trust::Endorsed,
+};
+use kedge_registry::admin::{Action, Answer, Call, Order, Revocation};
+use kedge_testkit::keys::{RELEASE, key};
+
+use crate::{trust::leave_out_the_third, world::World};
+
+fn dropping(mut world: World, floor: u16) -> World {
+    world.must(Action::DropSilentAbove(floor));
+    world.run(3000);
+    world
+}
+
+fn kill(world: &mut World, nodes: impl IntoIterator<Item = usize>) {
+    for node in nodes {
+        world.stop_nodes([node]);
+        world.disconnect(world.nodes[node].boot.id);
+    }
+}
+
+fn wake(world: &mut World, nodes: Range<usize>) {
+    nodes.for_each(|it| world.nodes[it].is_up = true);
+}
+
+fn issuer(world: &World, cap: u16) -> Endorsed<Issuer> {
+    let key = key("issuer", 0).public();
+    world.keys.endorse(Issuer { key, cap })
+}
+
+fn scale_up(world: &mut World, issuer: &Endorsed<Issuer>, count: usize) {
+    for _ in 0..count {
+        let node = world.add_node();
+        let certificate = &mut world.nodes[node].credential.certificate;
+        let platform = certificate.unverified().clone();
+        *certificate = PlatformCertificate::ByIssuer {
+            issuer: issuer.clone(),
+            platform: key("issuer", 0).sign(&world.keys.trust.cluster(), platform),
+        };
+    }
+}
+
+/// Three of the admins' nodes, and six of the issuer's, which fill its cap.
+fn scaled() -> (World, Endorsed<Issuer>) {
+    let mut world = World::serving(3);
+    let issuer = issuer(&world, 6);
+    scale_up(&mut world, &issuer, 6);
+    world.until(20_000, |it| it.members() == 9);
+    (world, issuer)
+}
+
+/// Returns the refusal, or what the removal waits for.
+fn remove_as(world: &mut World, issuer: &Endorsed<Issuer>, nodes: Range<usize>) -> String {
+    let ids = nodes.map(|it| world.nodes[it].id()).collect();
+    let action = Action::RemoveAsIssuer(Box::new(issuer.clone()), ids);
+    let nonce = Nonce(u128::from(world.now).to_le_bytes());
+    let order = Order::new(action, &world.status(), nonce);
+    let call = Call::Order(Box::new(world.keys.sign(order, &[key("issuer", 0)])));
+    let session = world.session(&key("issuer", 0));
+    let answers = [(); 4].map(|()| world.call_as(session.clone(), call.clone()));
+    match &answers[3] {
+        Answer::Done { .. } => String::new(),
+        Answer::Refused(why) | Answer::Pending(why) => why.clone(),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn when_most_nodes_are_killed_outright_the_rest_go_on() {
+    let mut world = dropping(World::serving(9), 3);
+    kill(&mut world, 3..9);
+    world.until(2000, |it| it.members() == 3);
+    world.await_anchors(1000);
+    assert_eq!(world.status().dropped.len(), 6);
+}
+
+#[test]
+fn a_silent_minority_gets_time_to_restart() {
+    let mut world = dropping(World::serving(9), 3);
+    kill(&mut world, 7..9);
+    world.run(50_000);
+    assert_eq!(world.members(), 9);
+    world.until(12_000, |it| it.members() == 7);
+}
+
+#[test]
+fn drops_end_at_the_floor_and_with_the_order() {
+    let mut world = dropping(World::serving(9), 5);
+    kill(&mut world, 3..9);
+    world.run(10_000);
+    assert_eq!(world.members(), 5);
+    world.await_anchors(1000);
+    world.must(Action::SetMinNodes(3));
+    world.run(10_000);
+    assert_eq!(world.members(), 5);
+}
+
+#[test]
+fn the_order_needs_format_5() {
+    let mut world = World::at_format(3, Format::V4).with_members(3);
+    world.must_refuse(Action::DropSilentAbove(3), "needs format 5");
+}
+
+#[test]
+fn one_region_of_three_never_goes_on_alone() {
+    let mut world = dropping(World::serving(9), 1);
+    kill(&mut world, [1, 4, 7]);
+    world.run(65_000);
+    assert_eq!(world.members(), 7);
+    kill(&mut world, [2, 5, 8]);
+    world.run(10_000);
+    assert!(world.members() == 7 && world.status().anchor_age_ms > Some(9000));
+}
+
+#[test]
+fn a_drop_that_a_cold_start_interrupts_is_called_off() {
+    let mut world = dropping(World::serving(9), 3);
+    world.script(0..9, |it| it.anchors = false);
+    kill(&mut world, 3..9);
+    world.until(2000, |it| {
+        it.status().removal.is_some_and(|it| it.leaving.len() == 6)
+    });
+    world.run(300);
+    (0..5).for_each(|slot| world.kill_replica(slot));
+    (0..5).for_each(|slot| world.start_replica(slot));
+    world.script(0..9, |it| it.anchors = true);
+    world.run(15_000);
+    assert_eq!((world.members(), world.status().removal), (9, None));
+}
+
+#[test]
+fn a_dropped_node_returns_on_the_papers_and_the_release_that_it_had() {
+    let mut world = dropping(World::serving(9), 3);
+    leave_out_the_third(&mut world);
+    world.must(Action::DeprecateRelease(RELEASE));
+    world.stop_nodes(3..9);
+    world.until(4000, |it| it.members() == 3);
+    wake(&mut world, 3..9);
+    world.reboot(8);
+    world.until(20_000, |it| it.members() == 9);
+    assert_eq!(world.status().dropped, []);
+}
+
+#[test]
+fn a_dropped_process_stays_out_once_it_is_replaced_or_removed() {
+    let mut world = dropping(World::serving(9), 3);
+    world.stop_nodes(3..9);
+    world.until(4000, |it| it.members() == 3);
+    let paused = world.reboot(3);
+    world.until(5000, |it| it.is_member(3));
+    world.must(Action::Remove(vec![world.nodes[4].id()]));
+    world.nodes[3].boot = paused;
+    wake(&mut world, 4..5);
+    world.run(2000);
+    let denials = [3, 4].map(|it| world.denial(it));
+    assert_eq!(denials, [Refusal::Replaced, Refusal::Removed].map(Some));
+}
+
+#[test]
+fn a_block_from_before_a_joiners_slot_does_not_make_it_a_member() {
+    let mut world = dropping(World::serving(6), 3);
+    let epoch = world.view().epoch;
+    world.script(0..6, |it| it.judges_by = epoch);
+    let joiner = world.add_node();
+    world.run(3000);
+    assert!(world.slot(joiner).is_some() && !world.is_member(joiner));
+    world.script(0..6, |it| it.judges_by = u64::MAX);
+    world.until(1000, |it| it.is_member(joiner));
+}
+
+#[test]
+fn the_dead_do_not_fill_their_issuers_cap() {
+    for floor in [3, 9] {
+        let (world, issuer) = scaled();
+        let mut world = dropping(world, floor);
+        kill(&mut world, 7..9);
+        scale_up(&mut world, &issuer, 3);
+        world.run(12_000);
+        let joined = (9..12).filter(|&it| world.is_member(it)).count();
+        assert_eq!((joined, world.view().slots.len()), (2, 9), "floor {floor}");
+    }
+}
+
+#[test]
+fn an_issuer_removes_only_its_own_nodes_and_only_down_to_the_floor() {
+    let (mut world, issuer) = scaled();
+    world.must(Action::SetMinNodes(4));
+    kill(&mut world, 3..9);
+    assert!(remove_as(&mut world, &issuer, 2..4).contains("not this issuer's"));
+    assert!(remove_as(&mut world, &issuer, 3..9).contains("fewer than 4"));
+    assert!(remove_as(&mut world, &issuer, 3..5).contains("hold all the data"));
+    assert_eq!(world.members(), 9);
+    assert_eq!(remove_as(&mut world, &issuer, 5..8), "");
+    assert_eq!(world.members(), 4);
+}
+
+#[test]
+fn an_issuer_that_has_ended_removes_nothing() {
+    let (mut world, issuer) = scaled();
+    world.must(Action::SetMinNodes(9));
+    world.must(Action::Revoke(Revocation::Issuer(issuer.statement.key)));
+    assert!(remove_as(&mut world, &issuer, 3..4).contains("not one of the cluster's admins"));
+
+    let (mut world, issuer) = scaled();
+    let unsigned = Endorsed::unsigned(issuer.statement.clone(), Vec::new());
+    assert!(remove_as(&mut world, &unsigned, 3..4).contains("have not made it"));
+    leave_out_the_third(&mut world);
+    assert!(remove_as(&mut world, &issuer, 3..4).contains("have not made it"));
+    assert_eq!(world.members(), 9);
+}

@@ -1,0 +1,279 @@
+//! Most key nodes die or fall silent, after `kedge node minimum N --drop-silent`.
+
+use std::time::Duration;
+
+use kedge_core::{view::SlotState, write::Outcome};
+use kedge_registry::admin::Action;
+use rand::seq::SliceRandom;
+
+use crate::{
+    clients::{Kind, Load, PROBE_CLIENT, Served},
+    cuts::settled,
+    disasters::{copy_disks, order_recovery, restart_from},
+    oracle::require,
+    progress::PATIENCE,
+    violation::Checked,
+    world::{Ending, Event, Input, MachineId, World, network::Cut},
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+const STEP: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Clone, Copy)]
+enum Fate {
+    Killed,
+    Paused,
+    CutOff,
+}
+
+fn loaded(nodes: usize, floor: u16, seed: u64) -> Checked<World> {
+    let mut world = settled(nodes, seed)?;
+    world.order(Action::DropSilentAbove(floor));
+    world.await_orders()?;
+    world.run_for(2 * SECOND)?;
+    world.set_load(Some(Load::Mixed(SECOND / nodes as u32)));
+    let lead_in = SECOND + world.up_to(SECOND);
+    world.run_for(lead_in)?;
+    Ok(world)
+}
+
+impl World {
+    fn befall(&mut self, fate: Fate, victims: &[MachineId]) {
+        let all = Vec::from_iter(0..self.machines.len());
+        for &victim in victims {
+            let pid = self.machines[victim].running[0];
+            match fate {
+                Fate::Killed => self.end(pid, Ending::Kill),
+                Fate::Paused => _ = self.processes[pid].backlog.get_or_insert_default(),
+                Fate::CutOff => {
+                    let ways = [(vec![victim], all.clone()), (all.clone(), vec![victim])];
+                    self.network.cuts.extend(ways.map(|(from, to)| Cut {
+                        from,
+                        to,
+                        until: Duration::MAX,
+                        holds: false,
+                    }));
+                }
+            }
+        }
+    }
+
+    fn revive(&mut self, machines: &[MachineId]) {
+        self.network.cuts.clear();
+        for &machine in machines {
+            match self.machines[machine].running.first() {
+                Some(&pid) => self.resume(pid),
+                None => _ = self.boot(machine),
+            }
+        }
+    }
+
+    fn member_count(&self) -> usize {
+        let slots = self
+            .oracle
+            .view()
+            .into_iter()
+            .flat_map(|it| it.slots.values());
+        slots.filter(|it| it.state == SlotState::Member).count()
+    }
+
+    /// Until each of these nodes has acknowledged a write. All must derive meanwhile.
+    fn await_a_write(&mut self, nodes: &[MachineId]) -> Checked<Duration> {
+        let (start, mut owing, mut open) = (self.now, nodes.to_vec(), Vec::new());
+        while !owing.is_empty() {
+            for &machine in &owing {
+                let write = self.put(format!("drop/{}", self.clients.operations.len()), 1024);
+                let pid = self.machines[machine].running[0];
+                open.push((
+                    machine,
+                    self.begin(PROBE_CLIENT, Kind::Write(write), Some(pid)),
+                ));
+            }
+            self.run_for(STEP)?;
+            let all_derive = nodes.iter().all(|&it| self.derives(it));
+            require!(Progress, all_derive, "a survivor refuses to derive");
+            require!(Progress, self.now < start + PATIENCE, "no write is done");
+            for &(machine, number) in &open {
+                let answer = &self.clients.operations[number].answer;
+                if matches!(answer, Some(Served::Written(Outcome::Done { .. }))) {
+                    owing.retain(|&it| it != machine);
+                }
+            }
+        }
+        Ok(self.now - start)
+    }
+}
+
+/// Seven tenths go, and in every other seed the sequencer with them.
+fn writes_resume(nodes: usize, fate: Fate, seeds: u64, limit: Duration) -> Checked {
+    let mut slowest = Duration::ZERO;
+    for seed in 0..seeds {
+        let left = nodes * 3 / 10;
+        let mut world = loaded(nodes, left as u16, seed)?;
+        let sequencer = world.processes[world.sequencer().expect("it serves")].machine;
+        let mut all = Vec::from_iter(world.nodes());
+        all.shuffle(&mut world.rng);
+        all.sort_by_key(|&it| (it == sequencer) == (seed % 2 == 0));
+        let (survivors, victims) = all.split_at(left);
+        world.befall(fate, victims);
+        let pause = world.await_a_write(survivors)?;
+        println!("{nodes} nodes, seed {seed}, {fate:?}: {pause:?}");
+        slowest = slowest.max(pause);
+        (victims.iter()).for_each(|&it| world.machines[it].retired = true);
+        world.demand_progress(5 * SECOND)?;
+    }
+    require!(Progress, slowest <= limit, "writes paused for {slowest:?}");
+    Ok(())
+}
+
+#[test]
+fn writes_resume_two_seconds_after_most_nodes_are_killed() -> Checked {
+    writes_resume(30, Fate::Killed, 8, 2 * SECOND)?;
+    writes_resume(200, Fate::Killed, 2, 2 * SECOND)
+}
+
+#[test]
+fn writes_resume_four_seconds_after_most_nodes_fall_silent() -> Checked {
+    writes_resume(30, Fate::CutOff, 8, 4 * SECOND)?;
+    writes_resume(200, Fate::Paused, 2, 4 * SECOND)
+}
+
+/// Six of nine have been dropped, and the other three have gone on. Returns those, and the six.
+fn after_a_drop(world: &mut World, fate: Fate) -> Checked<(Vec<MachineId>, Vec<MachineId>)> {
+    let mut survivors = Vec::from_iter(world.nodes());
+    let victims = survivors.split_off(3);
+    world.befall(fate, &victims);
+    world.await_a_write(&survivors)?;
+    world.run_for(SECOND)?;
+    assert_eq!(world.member_count(), 3);
+    Ok((survivors, victims))
+}
+
+#[test]
+fn dropped_nodes_return_by_themselves() -> Checked {
+    for (seed, fate) in (0..6).zip([Fate::Paused, Fate::CutOff, Fate::Killed].repeat(2)) {
+        let mut world = loaded(9, 3, seed)?;
+        let (_, victims) = after_a_drop(&mut world, fate)?;
+        world.run_for(10 * SECOND * (seed as u32 / 3))?;
+        world.revive(&victims);
+        let boots = world.processes.len();
+        println!(
+            "{fate:?}: back after {:?}",
+            world.await_service(10 * SECOND)?
+        );
+        world.demand_progress(PATIENCE)?;
+        assert_eq!((world.member_count(), world.processes.len()), (9, boots));
+    }
+    Ok(())
+}
+
+#[test]
+fn the_first_nodes_back_from_an_outage_do_not_drop_the_others() -> Checked {
+    for (seed, fate) in (0..).zip([Fate::Paused, Fate::Killed]) {
+        let mut world = loaded(9, 3, seed)?;
+        let all = Vec::from_iter(world.nodes());
+        world.befall(fate, &all);
+        world.run_for(5 * SECOND)?;
+        let before = world.oracle.views.len();
+        world.revive(&all[..3]);
+        world.run_for(3 * SECOND / 2)?;
+        world.revive(&all[3..]);
+        world.demand_progress(PATIENCE)?;
+        assert!((world.oracle.views.values().skip(before)).all(|it| it.slots.len() == 9));
+    }
+    Ok(())
+}
+
+#[test]
+fn nodes_on_old_disks_cannot_drop_those_that_have_the_head() -> Checked {
+    let mut world = loaded(9, 3, 0)?;
+    let old = copy_disks(&world, world.nodes());
+    world.run_for(SECOND)?;
+    let holders = Vec::from_iter(world.nodes().skip(3));
+    world.befall(Fate::Killed, &holders);
+    (old[..3].iter()).for_each(|(machine, disk)| restart_from(&mut world, *machine, disk));
+    world.run_for(20 * SECOND)?;
+    assert_eq!(world.member_count(), 9);
+    world.demand_progress(PATIENCE)
+}
+
+#[test]
+fn a_registry_that_went_back_with_a_few_nodes_does_not_drop_those_that_remember() -> Checked {
+    let mut world = loaded(9, 3, 0)?;
+    let others = Vec::from_iter(world.nodes().skip(3));
+    let old = copy_disks(&world, 0..others[0]);
+    world.run_for(SECOND)?;
+    world.befall(Fate::Killed, &others);
+    (old.iter()).for_each(|(machine, disk)| restart_from(&mut world, *machine, disk));
+    world.run_for(20 * SECOND)?;
+    world.revive(&others);
+    order_recovery(&mut world, false);
+    world.demand_progress(PATIENCE)
+}
+
+/// Then the three die too, and the registry goes back to before the drop.
+fn after_a_forgotten_drop(world: &mut World) -> Checked<(Vec<MachineId>, Vec<MachineId>)> {
+    world.set_load(None);
+    world.run_for(SECOND)?;
+    let victims = Vec::from_iter(world.nodes().skip(3));
+    world.befall(Fate::Paused, &victims);
+    world.run_for(SECOND)?;
+    let old = copy_disks(world, world.replicas());
+    let (survivors, _) = after_a_drop(world, Fate::Killed)?;
+    world.befall(Fate::Killed, &survivors);
+    (old.iter()).for_each(|(machine, disk)| restart_from(world, *machine, disk));
+    Ok((survivors, victims))
+}
+
+#[test]
+fn a_recovery_does_not_go_on_from_the_dropped_majority() -> Checked {
+    let mut world = loaded(9, 3, 0)?;
+    let (survivors, victims) = after_a_forgotten_drop(&mut world)?;
+    order_recovery(&mut world, false);
+    world.run_for(5 * SECOND)?;
+    world.revive(&victims);
+    world.run_for(30 * SECOND)?;
+    assert!(world.admin.pending().is_some(), "the recovery has ended");
+    world.revive(&survivors);
+    world.demand_progress(PATIENCE)
+}
+
+/// The same servers would see the same after a power cut in which the other three died.
+#[test]
+#[should_panic(expected = "P2")]
+fn known_issue_dropped_nodes_serve_old_values_under_a_registry_from_before_the_drop() {
+    let mut world = loaded(9, 3, 0).unwrap();
+    let (_, victims) = after_a_forgotten_drop(&mut world).unwrap();
+    world.revive(&victims);
+    world.set_load(Some(Load::Mixed(STEP)));
+    world.run_for(10 * SECOND).unwrap();
+}
+
+/// Of 20 nodes 6 die, and then 8 are stopped with `leave_on_stop`. Returns how many of those still run.
+fn scale_in_beside_the_dead(mut world: World) -> Checked<usize> {
+    let all = Vec::from_iter(world.nodes());
+    let (dead, leavers, rest) = (&all[..6], &all[6..14], &all[14..]);
+    world.befall(Fate::Killed, dead);
+    world.run_for(2 * SECOND)?;
+    for &leaver in leavers {
+        let stop = Event::Input(
+            world.machines[leaver].running[0],
+            Input::Stop { leave: true },
+        );
+        world.after(Duration::ZERO, stop);
+    }
+    let end = world.now + 25 * SECOND;
+    while world.now < end {
+        let pause = world.await_a_write(rest)?;
+        require!(Progress, pause < 2 * SECOND, "writes paused for {pause:?}");
+    }
+    let runs = |it: &&MachineId| !world.machines[**it].running.is_empty();
+    Ok(leavers.iter().filter(runs).count())
+}
+
+#[test]
+fn a_leaver_that_the_majority_needs_stays_until_the_dead_are_dropped() -> Checked {
+    assert_eq!(scale_in_beside_the_dead(settled(20, 0)?)?, 1);
+    assert_eq!(scale_in_beside_the_dead(loaded(20, 3, 0)?)?, 0);
+    Ok(())
+}
