@@ -1,6 +1,11 @@
 //! A replica's side of its talk with key nodes.
 
-use std::{collections::BTreeMap, time::Duration};
+mod updates;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kedge_core::{
     clock::Span,
@@ -12,9 +17,9 @@ use kedge_core::{
         Confirm, Confirmed, FOLLOW_FOR, Fenced, Links, Registration, Stamp, ToNode, ToRegistry,
     },
     status::Refusal,
-    view::ViewUpdate,
 };
 
+use self::updates::{Updates, drop_overtaken};
 use crate::{
     Admit, Clock, Output, Registry,
     admin::Outsider,
@@ -31,12 +36,9 @@ use crate::{
 const AT_HOME_FOR: Duration = Duration::from_secs(1);
 /// Some 30 ms of a busy cluster's writes. The tree is seldom further behind the registry.
 const MAX_OFFERED_BYTES: usize = 128 << 10;
-const LARGE_UPDATE_BYTES: usize = 8 << 10;
-const SLOW_LINK_BYTES_A_SECOND: u64 = 4 << 20;
 
 pub(crate) struct Nodes {
-    /// The epoch of each node's last large update, and until when that may be on its way.
-    sent: BTreeMap<IncarnationId, (u64, Duration)>,
+    updates: Updates,
     nonces: Nonces,
     /// Linked processes that have or had a slot, and when each last confirmed here.
     linked: BTreeMap<IncarnationId, Option<Duration>>,
@@ -74,7 +76,7 @@ impl Nodes {
         Self {
             nonces: Nonces::new(nonce_key),
             linked: BTreeMap::new(),
-            sent: BTreeMap::new(),
+            updates: Updates::default(),
             applicants: BTreeMap::new(),
             anchorer: None,
             followers: BTreeMap::new(),
@@ -89,7 +91,7 @@ impl Nodes {
 
     pub fn disconnected(&mut self, id: &IncarnationId) {
         self.linked.remove(id);
-        self.sent.remove(id);
+        self.updates.forget(id);
         self.nonces.forget(id);
         self.applicants.remove(id);
         self.anchorer.take_if(|(anchorer, _)| anchorer == id);
@@ -336,17 +338,21 @@ impl Registry {
         }
         let now = freshness.span();
         questions.retain(|question| !self.answer_unless_confirm(question, stamp.time_ms, now));
+        drop_overtaken(&mut questions);
         let roots = questions.iter().filter_map(|question| match question.ask {
             Ask::Confirm { nonces, .. } => nonces,
             _ => None,
         });
         let mut leases = self.publisher.leases(roots.collect(), stamp.head.height);
+        let (mut updated, since_boot) = (BTreeSet::new(), self.now());
         for Question { from, ask, .. } in questions {
             if let Ask::Confirm { id, epoch, nonces } = ask {
+                let (updates, state) = (&mut self.nodes.updates, self.group.machine());
+                let update = || updates.next((from, epoch), &self.publisher, state, since_boot);
                 let confirmed = Confirmed {
                     id,
                     stamp,
-                    view: self.update_for(from, epoch),
+                    view: updated.insert(from).then(update).flatten(),
                     lease: nonces.and_then(|_| leases.next()),
                     now,
                 };
@@ -367,19 +373,6 @@ impl Registry {
         let (freshness, time) = (self.freshness(self.state().time_ms), self.time);
         self.rounds
             .release(|ask| !ask.awaits_time(freshness, &time));
-    }
-
-    /// A node's rounds overlap, and each names the same old epoch. A large update goes only with the first.
-    fn update_for(&mut self, id: IncarnationId, epoch: u64) -> Option<ViewUpdate> {
-        let (now, sent) = (self.now(), self.nodes.sent.get(&id));
-        let sent = sent.filter(|(_, until)| now < *until);
-        let after = sent.map_or(epoch, |&(sent, _)| sent.max(epoch));
-        let (update, bytes) = self.publisher.update(self.state(), after)?;
-        if bytes >= LARGE_UPDATE_BYTES {
-            let until = now + Duration::from_secs(1 + bytes as u64 / SLOW_LINK_BYTES_A_SECOND);
-            self.nodes.sent.insert(id, (self.state().view.epoch, until));
-        }
-        Some(update)
     }
 
     /// Returns false for a confirm that is to be granted.

@@ -7,6 +7,7 @@ use kedge_core::{
     ids::{ClusterId, Hash},
     lease::{Lease, LeaseTerms, MerkleTree, Roster},
     view::{SignedView, View, ViewSeal, ViewUpdate},
+    wire,
 };
 
 use crate::state::State;
@@ -17,6 +18,7 @@ pub(crate) struct Publisher {
     view: Arc<View>,
     seal: OnceCell<Signed<ViewSeal>>,
     roster: OnceCell<Hash>,
+    view_bytes: OnceCell<usize>,
 }
 
 impl Publisher {
@@ -27,6 +29,7 @@ impl Publisher {
             view,
             seal: OnceCell::new(),
             roster: OnceCell::new(),
+            view_bytes: OnceCell::new(),
         }
     }
 
@@ -44,7 +47,7 @@ impl Publisher {
         is_new
     }
 
-    /// With its size, where that can be large.
+    /// With its size in bytes.
     pub fn update(&self, state: &State, after: u64) -> Option<(ViewUpdate, usize)> {
         let behind = self.view.epoch.checked_sub(after).filter(|&it| it > 0)?;
         let seal = self
@@ -63,7 +66,8 @@ impl Publisher {
             None => {
                 let view = self.view.clone();
                 let whole = ViewUpdate::Whole(SignedView { view, seal });
-                (whole, self.view.policy.revoked_client_bytes())
+                let bytes = *self.view_bytes.get_or_init(|| wire::encode(&whole).len());
+                (whole, bytes)
             }
         })
     }

@@ -216,3 +216,32 @@ fn a_voter_that_is_only_unfit_to_lead_is_not_replaced_beside_a_dead_one() {
     let replace = kedge_registry::admin::Action::ReplaceReplica { slot, platform };
     world.must_refuse(replace, "quorum");
 }
+
+#[test]
+fn confirms_that_have_piled_up_get_one_view_and_few_answers() {
+    let mut world = World::serving(3);
+    world.run(2000);
+    world.nodes[0].boot.heard.clear();
+    let piled = ID - 999..=ID;
+    for id in piled.clone() {
+        let confirm = Confirm {
+            id,
+            epoch: 0,
+            nonces: id.is_multiple_of(2).then(|| Hash::of("nonces", &id)),
+            report: None,
+        };
+        world.send(0, ToRegistry::Confirm(confirm));
+    }
+    world.run(300);
+    let answers = world.nodes[0].boot.heard.iter().filter_map(|it| match it {
+        ToNode::Confirmed(confirmed) if piled.contains(&confirmed.id) => Some(confirmed),
+        _ => None,
+    });
+    let answers = Vec::from_iter(answers);
+    assert_eq!(answers.iter().filter(|it| it.view.is_some()).count(), 1);
+    assert!(answers.len() <= 16 && answers[0].view.is_some());
+    let [.., leased, newest] = &answers[..] else {
+        panic!("the newest confirm, or the newest with nonces, has no answer");
+    };
+    assert!(newest.id == ID && leased.id == ID - 1 && leased.lease.is_some());
+}
