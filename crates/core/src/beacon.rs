@@ -30,6 +30,9 @@ pub struct Query {
     /// The [later root](crate::roots::signer_uri) that must sign the answer.
     #[serde(with = "crate::format::since_4")]
     pub signer: Option<PublicKey>,
+    /// Whether the client reads [`Finding::pause_ms`]. It is the padding's last byte, which a replica of format 4 ignores.
+    #[serde(skip)]
+    pub takes_pause: bool,
 }
 
 /// What a replica says of itself, after a batch of queries has arrived.
@@ -64,6 +67,9 @@ pub struct Finding {
     pub members: Vec<(IncarnationId, NodeId)>,
     /// Addresses of some members, the replica's own region first.
     pub directions: Vec<String>,
+    /// How long the client is to ask no replica again. It grows with the number that ask, so their total rate does not.
+    #[serde(with = "crate::format::since_5")]
+    pub pause_ms: u32,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,12 +99,14 @@ impl Query {
     /// Padded, so that nobody can use a replica to multiply traffic.
     pub fn encode(&self) -> Vec<u8> {
         let mut datagram = wire::encode(self);
-        datagram.resize(DATAGRAM_BYTES, 0);
+        datagram.resize(DATAGRAM_BYTES - 1, 0);
+        datagram.push(self.takes_pause.into());
         datagram
     }
 
     pub fn decode(datagram: &[u8]) -> Option<Self> {
-        let (query, _): (Self, _) = wire::decode_prefix(datagram).ok()?;
+        let (mut query, _): (Self, _) = wire::decode_prefix(datagram).ok()?;
+        query.takes_pause = datagram.last() == Some(&1);
         (datagram.len() == DATAGRAM_BYTES && query.places.len() <= MAX_NODES).then_some(query)
     }
 }
@@ -160,6 +168,7 @@ mod tests {
             nonce: Nonce([nonce; 16]),
             members: vec![(IncarnationId([1; 32]), NodeId([1; 16]))],
             directions: vec![],
+            pause_ms: 0,
         }
     }
 
@@ -210,6 +219,7 @@ mod tests {
     fn a_short_query_gets_no_answer() {
         let query = Query {
             cluster: ClusterId::default(),
+            takes_pause: true,
             nonce: Nonce::default(),
             places: vec![place("a:1")],
             signer: None,

@@ -24,6 +24,7 @@ fn a_replica_answers_from_the_address_that_was_asked() {
     let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
     let query = Query {
         cluster: profile.trust_root.cluster(),
+        takes_pause: true,
         nonce: Nonce(rand::random()),
         places: Vec::new(),
         signer: None,

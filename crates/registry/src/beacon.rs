@@ -1,11 +1,12 @@
 //! A replica's answers to its [beacon](kedge_core::beacon). Only [`Registry::bearing`] runs on the
 //! replica's thread, once for a batch of queries.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kedge_core::{
     beacon::{self, Answer, DATAGRAM_BYTES, Finding, MAX_NODES, Query, Stand, Testimony},
     crypto::SigningKey,
+    format::Format,
     ids::ClusterId,
     lease::{MerkleTree, Roster, RosterEntry},
     view::View,
@@ -18,7 +19,16 @@ use crate::Registry;
 /// Keeps a Merkle path to six hashes.
 pub const MAX_BEACON_BATCH: usize = 64;
 /// What the rest of the longest answer leaves of a datagram.
-const DIRECTION_BYTES: usize = 360;
+const DIRECTION_BYTES: usize = 356;
+/// Clients that ask again are given turns this far apart.
+const TURN: Duration = Duration::from_millis(2);
+/// Between two answers of a replica that can't vouch. It is in an outage, and needs its machine to end that.
+/// It must still answer faster than it gives turns, or a crowd would never be told to wait.
+const OUTAGE_SPACING: Duration = Duration::from_micros(600);
+/// Between two answers of any other, which covers the new clients of a fleet's cold start.
+const SPACING: Duration = Duration::from_micros(200);
+/// So five replicas can spread out 150,000 clients.
+const LONGEST_LINE: Duration = Duration::from_secs(60);
 
 /// Where a replica stood at one moment.
 pub struct Bearing {
@@ -58,8 +68,20 @@ impl Bearing {
         Self { later, ..self }
     }
 
+    /// The least time from a batch of this many answers to the next.
+    pub fn time_for(&self, answers: usize) -> Duration {
+        self.stand.as_ref().map_or(OUTAGE_SPACING, |_| SPACING) * answers as u32
+    }
+
     /// A datagram for each query, in order, under one signature of each root that is asked for.
-    pub fn answer(&self, queries: &[Query], rng: &mut impl Rng) -> Vec<Vec<u8>> {
+    ///
+    /// `line` is the time until the last turn that has been given out. Each client gets the next.
+    pub fn answer(
+        &self,
+        queries: &[Query],
+        line: &mut Duration,
+        rng: &mut impl Rng,
+    ) -> Vec<Vec<u8>> {
         let mut roster = Roster::of(&self.view).0;
         let slots = self.view.slots.values();
         let leaving: Vec<_> = slots.filter(|it| it.leaving).map(|it| it.node).collect();
@@ -69,6 +91,10 @@ impl Bearing {
         let directions = self.directions(&roster);
         let find = |query: &Query| {
             let asked = (roster.iter().zip(&places)).filter(|(_, it)| query.places.contains(it));
+            let mut pause = Duration::ZERO;
+            if query.takes_pause && self.view.format >= Format::V5 {
+                pause = std::mem::replace(line, LONGEST_LINE.min(*line + TURN));
+            }
             Finding {
                 nonce: query.nonce,
                 members: asked
@@ -76,6 +102,7 @@ impl Bearing {
                     .map(|(it, _)| (it.incarnation, it.node))
                     .collect(),
                 directions: directions.clone(),
+                pause_ms: pause.as_millis() as u32,
             }
         };
         let findings: Vec<_> = queries.iter().map(find).collect();

@@ -110,6 +110,7 @@ async fn count(
         let challenge = Challenge::new();
         let asked = Query {
             cluster: trust.cluster,
+            takes_pause: true,
             nonce: challenge.nonce,
             signer: trust.signer,
             places: places.borrow_and_update().clone(),

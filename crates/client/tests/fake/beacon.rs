@@ -20,6 +20,7 @@ impl Cluster {
             let is_asked = |it: &&RosterEntry| query.places.contains(&place(&it.address));
             let members = state.roster.0.iter().filter(is_asked);
             let finding = Finding {
+                pause_ms: 0,
                 nonce: query.nonce,
                 members: members.map(|it| (it.incarnation, it.node)).collect(),
                 directions: state.roster.0.iter().map(|it| it.address.clone()).collect(),

@@ -1,5 +1,8 @@
+use std::time::Duration;
+
 use kedge_core::{
     beacon::{Answer, Query, Tally, place},
+    format::Format,
     ids::{NodeId, Nonce},
     lease::Roster,
     wire,
@@ -13,13 +16,17 @@ fn vouched(world: &World, slots: &[usize], roster: &Roster) -> Option<Vec<NodeId
     let (trust, mut tally) = (&world.keys.trust, Tally::default());
     let queries = [Query {
         cluster: trust.cluster(),
+        takes_pause: true,
         nonce: Nonce([7; 16]),
         signer: None,
         places: roster.0.iter().map(|it| place(&it.address)).collect(),
     }];
     slots.iter().find_map(|&slot| {
         let (_, replica) = world.replicas[slot].process.as_ref()?;
-        let datagrams = replica.bearing().answer(&queries, &mut rand::rng());
+        let datagrams =
+            replica
+                .bearing()
+                .answer(&queries, &mut Duration::default(), &mut rand::rng());
         let answer: Answer = wire::decode(&datagrams[0]).unwrap();
         let (testimony, finding) = answer.verify(&trust.registry, &trust.cluster()).unwrap();
         let members = &tally.record(testimony, finding)?.members;
@@ -72,4 +79,28 @@ fn a_registry_that_is_recovering_vouches_for_nobody() {
         it.leader().is_some() && it.status().recovery.is_some()
     });
     assert_eq!(vouched(&world, &[0, 1, 2, 3, 4], &roster), None);
+}
+
+#[test]
+fn a_crowd_is_given_turns_once_both_ends_have_format_5() {
+    let pauses_ms = |format, takes_pause| {
+        let world = World::at_format(3, format).with_members(3);
+        let query = Query {
+            cluster: world.keys.trust.cluster(),
+            nonce: Nonce([7; 16]),
+            signer: None,
+            places: Vec::new(),
+            takes_pause,
+        };
+        let datagram = query.encode();
+        assert!(Format(datagram[0]) <= Format::V4);
+        let queries = vec![Query::decode(&datagram).unwrap(); 3];
+        let bearing = world.replicas[0].process.as_ref().unwrap().1.bearing();
+        let answers = bearing.answer(&queries, &mut Duration::from_secs(1), &mut rand::rng());
+        let pause_ms = |it: &Vec<u8>| wire::decode::<Answer>(it).unwrap().finding.pause_ms;
+        Vec::from_iter(answers.iter().map(pause_ms))
+    };
+    assert_eq!(pauses_ms(Format::V5, true), [1000, 1002, 1004]);
+    assert_eq!(pauses_ms(Format::V5, false), [0; 3]);
+    assert_eq!(pauses_ms(Format::V4, true), [0; 3]);
 }

@@ -1,5 +1,5 @@
-//! The beacon's socket, on a background thread. A flood of queries costs the replica's own thread
-//! one message a millisecond.
+//! The beacon's socket, on a background thread. Its work is bounded whatever is asked: it rests after each
+//! batch, and meanwhile the kernel drops the queries that don't fit in its buffer.
 
 use std::{
     io::{ErrorKind, IoSliceMut},
@@ -19,11 +19,16 @@ use tokio::{
     io::Interest,
     net::UdpSocket,
     sync::{mpsc, oneshot},
+    time::{Instant, sleep},
 };
 
 use crate::{process::outwait_predecessor, replica::input::Input};
 
 const SPACING: Duration = Duration::from_millis(1);
+/// A batch waits for the replica's own thread, and for a core. The busier they are, the longer the beacon rests.
+const REST_FOR_WORK: u32 = 3;
+/// A batch that took longer met a stall, which says nothing of the next.
+const LONGEST_WORK: Duration = Duration::from_millis(30);
 
 pub(super) async fn bind(address: SocketAddr) -> Result<std::net::UdpSocket> {
     let socket = outwait_predecessor(ErrorKind::AddrInUse, || {
@@ -44,6 +49,7 @@ pub(super) async fn serve(
     let state = UdpSocketState::new((&socket).into()).ok()?;
     // The kernel may join one sender's datagrams.
     let mut joined = vec![0; DATAGRAM_BYTES * state.gro_segments()];
+    let mut line_ends = Instant::now();
     loop {
         socket.readable().await.ok()?;
         let (mut senders, mut queries) = (Vec::new(), Vec::new());
@@ -64,10 +70,13 @@ pub(super) async fn serve(
             queries.extend(ours.take(MAX_BEACON_BATCH - queries.len()));
             senders.resize(queries.len(), about);
         }
+        let (began, mut rest) = (Instant::now(), Duration::ZERO);
         if !queries.is_empty() {
             let (reply, bearing) = oneshot::channel();
             inputs.send(Input::Bearing(reply)).await.ok()?;
-            let answers = bearing.await.ok()?.answer(&queries, &mut rand::rng());
+            let (bearing, mut line) = (bearing.await.ok()?, line_ends - began);
+            let answers = bearing.answer(&queries, &mut line, &mut rand::rng());
+            line_ends = began + line;
             for (answer, sender) in answers.iter().zip(senders) {
                 let answer = Transmit {
                     destination: sender.addr,
@@ -81,7 +90,9 @@ pub(super) async fn serve(
                 let send = || state.try_send((&socket).into(), &answer);
                 let _ = socket.async_io(Interest::WRITABLE, send).await;
             }
+            rest = (began.elapsed().min(LONGEST_WORK) * REST_FOR_WORK)
+                .max(bearing.time_for(answers.len()));
         }
-        tokio::time::sleep(SPACING).await;
+        sleep(rest.max(SPACING)).await;
     }
 }
