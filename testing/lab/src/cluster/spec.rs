@@ -14,6 +14,8 @@ pub struct Spec {
     pub nodes: usize,
     pub replicas: usize,
     pub min_nodes: usize,
+    /// The floor of the workload's order, by which an outage is judged.
+    pub drop_silent_above: Option<usize>,
     /// Each has an authority.
     pub regions: Vec<String>,
     /// By the positions of two regions. What is missing is 0.
@@ -40,6 +42,7 @@ impl Spec {
             nodes,
             replicas: 3,
             min_nodes: nodes.min(3),
+            drop_silent_above: None,
             regions: vec!["local".into()],
             round_trip_ms: Vec::new(),
             hostile: true,

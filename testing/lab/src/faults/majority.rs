@@ -18,6 +18,7 @@ impl Outages {
     pub fn track<'a>(
         &mut self,
         nodes: &[Id],
+        drop_silent_above: Option<usize>,
         replicas: &[Id],
         in_force: impl Iterator<Item = (&'a Fault, &'a [Id])>,
     ) {
@@ -25,10 +26,13 @@ impl Outages {
             2 * group.iter().filter(|id| holds(id)).count() > group.len()
         };
         let (mut stopped, mut useless) = (BTreeSet::<Id>::new(), BTreeSet::<Id>::new());
+        let mut all_are_silent = true;
         for (fault, victims) in in_force {
             use Action::*;
             let is_hit = |id: &Id| victims.contains(id);
             let cut_too = if fault.nodes_only { &[] } else { replicas };
+            all_are_silent &=
+                !fault.nodes_only && fault.action != FillDisk && damage(fault.action).is_none();
             match fault.action {
                 Kill | Restart | Pause | PowerLoss => stopped.extend(victims),
                 Partition | PartitionOneWay
@@ -42,7 +46,9 @@ impl Outages {
             }
         }
         let is_up = |id: &Id| !stopped.contains(id) && !useless.contains(id);
-        let has_majorities = most(nodes, &is_up) && most(replicas, &is_up);
+        let up = nodes.iter().filter(|id| is_up(id)).count();
+        let may_shrink = all_are_silent && drop_silent_above.is_some_and(|floor| 2 * up > floor);
+        let has_majorities = (most(nodes, &is_up) || may_shrink) && most(replicas, &is_up);
         mark(&mut self.majority_down, !has_majorities);
         let none_runs = nodes.iter().all(|node| stopped.contains(node));
         mark(&mut self.all_nodes_down, none_runs);

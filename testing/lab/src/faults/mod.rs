@@ -303,8 +303,12 @@ impl<'a> Injector<'a> {
             in_force.map(|(&index, active)| (&self.strikes[index].fault, &active.victims[..]));
         let mut nodes = self.cluster.nodes();
         nodes.retain(|node| !self.spares.contains(node));
-        self.outages
-            .track(&nodes, &self.cluster.replicas(), in_force);
+        self.outages.track(
+            &nodes,
+            self.cluster.spec.drop_silent_above,
+            &self.cluster.replicas(),
+            in_force,
+        );
     }
 
     fn victims(&self, strike: &Strike) -> Result<Vec<Id>> {

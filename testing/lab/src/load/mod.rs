@@ -170,11 +170,14 @@ impl Load {
     }
 }
 
-/// Creates the apps that a workload uses, and lists the issuer of its tokens.
+/// Creates the apps that a workload uses, gives its orders, and lists the issuer of its tokens.
 pub fn admit(workload: &Workload, operator: &Operator) -> Result<()> {
     let apps = Population::of(workload).apps;
     let names = apps.iter().map(|&(app, _)| value::app_name(app));
     operator.create_apps(&Vec::from_iter(names))?;
+    if let Some(floor) = workload.drop_silent_above {
+        operator.run(&["node", "minimum", &floor.to_string(), "--drop-silent"])?;
+    }
     if workload.log_in {
         Issuer::of(&operator.folder)?.introduce(operator)?;
     }

@@ -6,7 +6,7 @@ mod like;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::num::{NonZeroU16, NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -25,6 +25,8 @@ pub struct Workload {
     #[serde(default)]
     pub seed: u64,
     pub nodes: usize,
+    /// The admins order `kedge node minimum N --drop-silent` before the load.
+    pub drop_silent_above: Option<NonZeroU16>,
     #[serde(default = "default_registries")]
     pub registries: usize,
     #[serde(default = "default_regions")]
