@@ -34,15 +34,17 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     task::JoinSet,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use zeroize::Zeroizing;
 
 use crate::{Credential, Error, Trust, driver, files, surroundings::unix_ms};
 
-/// Before a second node is asked too. It doubles, so a crowd that is slow does not grow.
-const FIRST_HEDGE: Duration = Duration::from_millis(500);
+/// How long a handshake has before another node is dialled beside it.
+const DIAL_PATIENCE: Duration = Duration::from_millis(50);
+/// How long the registry's verdict has before another node is asked too, besides what the handshake took.
+const VERDICT_PATIENCE: Duration = Duration::from_millis(200);
 const MAX_NODES_TRIED: usize = 8;
 const PUBLISH_PAUSE: Duration = Duration::from_millis(200);
 
@@ -62,6 +64,14 @@ pub struct Issued {
     pub key: Zeroizing<Vec<u8>>,
 }
 
+/// How far a node has come with a plea.
+enum Step {
+    /// With how long the handshake took.
+    Connected(Box<TlsStream<TcpStream>>, Duration),
+    /// The registry's own word.
+    Ruled(Result<Verdict, Error>),
+}
+
 type MakePlea = Arc<dyn Fn(&Envelope) -> Result<Plea, Error> + Send + Sync>;
 
 impl Notary {
@@ -72,6 +82,16 @@ impl Notary {
         token: &str,
         secret: Option<Hash>,
     ) -> Result<Issued, Error> {
+        Ok(self.trade(issuer, token, secret).await?.0)
+    }
+
+    /// Also returns the address of the node that carried the login.
+    async fn trade(
+        &self,
+        issuer: &CaName,
+        token: &str,
+        secret: Option<Hash>,
+    ) -> Result<(Issued, String), Error> {
         if token.len() > MAX_TOKEN_BYTES {
             return Err(Error::new(Code::TooLarge, "a token is at most 16 KiB"));
         }
@@ -94,13 +114,14 @@ impl Notary {
                 secret,
             })
         };
-        let credential = Credential::of(certificate(self.plead(Arc::new(plea)).await?)?, signer);
-        Ok(Issued { credential, key })
+        let (verdict, by) = self.plead(Arc::new(plea)).await?;
+        let credential = Credential::of(certificate(verdict)?, signer);
+        Ok((Issued { credential, key }, by))
     }
 
     /// A new certificate for the same key, instance, rights and lifetime.
     pub async fn renew(&self, old: &Credential) -> Result<Credential, Error> {
-        let verdict = self.plead(signed(old, Wish::Renew)).await?;
+        let (verdict, _) = self.plead(signed(old, Wish::Renew)).await?;
         let renewed = Credential::of(certificate(verdict)?, old.0.key.clone());
         // The new certificate names no more of the master secret than the old.
         Ok(Credential(renewed.0, old.1))
@@ -131,7 +152,7 @@ impl Notary {
         };
         loop {
             let verdict = self.plead(plea.clone()).await;
-            if let Verdict::Listed = verdict.map_err(|it| in_doubt(it, was_taken))? {
+            if let (Verdict::Listed, _) = verdict.map_err(|it| in_doubt(it, was_taken))? {
                 return Ok(was_taken);
             }
             if Instant::now() > end {
@@ -143,8 +164,8 @@ impl Notary {
         }
     }
 
-    /// Ends with the registry's first verdict, or once some nodes have failed to fetch one.
-    async fn plead(&self, plea: MakePlea) -> Result<Verdict, Error> {
+    /// In the order in which to try them.
+    fn nodes(&self) -> VecDeque<String> {
         let nodes = self.seeds.iter().filter(|it| !it.starts_with(SEED_PREFIX));
         let mut nodes = Vec::from_iter(nodes.cloned());
         nodes.shuffle(&mut rand::rng());
@@ -162,34 +183,69 @@ impl Notary {
                 .flatten()
                 .collect();
         }
-        let (mut nodes, mut attempts) = (VecDeque::from(nodes), JoinSet::new());
+        nodes.into()
+    }
+
+    /// Ends with the registry's first verdict and the node that fetched it, or once some nodes have failed to.
+    ///
+    /// Dials race, and only the winner carries the plea, until its verdict is late too. Each patience doubles when it
+    /// runs out, so that a crowd that is slow does not grow.
+    async fn plead(&self, plea: MakePlea) -> Result<(Verdict, String), Error> {
+        let (mut nodes, mut steps, mut connected) = (self.nodes(), JoinSet::new(), VecDeque::new());
         let replicas = Vec::from_iter(driver::replicas_among(&self.seeds));
         let mut directions = Box::pin(driver::find_nodes(&replicas, &self.trust));
         let (mut may_ask, mut has_trouble) = (!replicas.is_empty(), nodes.is_empty());
-        let (mut hedge, mut next, end) = (FIRST_HEDGE, Instant::now(), Instant::now() + DEADLINE);
+        let (mut dial_patience, mut verdict_patience) = (DIAL_PATIENCE, VERDICT_PATIENCE);
+        let began = Instant::now();
+        let (mut dial_at, mut plead_at, mut dialled) = (began, began, Vec::new());
         let (mut tried, mut failure) = (0, failed("no node answered in time"));
         loop {
-            let has_more = tried < MAX_NODES_TRIED && !nodes.is_empty();
-            if attempts.is_empty() && !has_more && !may_ask {
+            let now = Instant::now();
+            if let Some((address, stream, took)) = connected.pop_front_if(|_| now >= plead_at) {
+                let (notary, plea, address): (_, _, String) = (self.clone(), plea.clone(), address);
+                steps.spawn(async move {
+                    let ruled = notary.plead_at(&address, stream, &plea).await?;
+                    Ok((Step::Ruled(ruled), address))
+                });
+                plead_at = now + verdict_patience + took;
+                (dial_at, verdict_patience) = (plead_at, 2 * verdict_patience);
+            }
+            let may_dial = tried < MAX_NODES_TRIED && connected.is_empty() && !nodes.is_empty();
+            if let Some(address) = nodes.pop_front_if(|_| may_dial && now >= dial_at) {
+                if !steps.is_empty() {
+                    dial_patience *= 2;
+                }
+                (tried, dial_at) = (tried + 1, now + dial_patience);
+                nodes.retain(|it| *it != address);
+                dialled.push(address.clone());
+                let notary = self.clone();
+                steps.spawn(async move {
+                    let dialled = notary.dial(&address).await;
+                    Ok((
+                        dialled.map_err(|it| driver::explain(&address, &it))?,
+                        address,
+                    ))
+                });
+                continue;
+            }
+            if steps.is_empty() && !may_dial && !may_ask {
                 return Err(failure);
             }
             tokio::select! {
                 biased;
-                Some(Ok(ended)) = attempts.join_next() => match ended {
-                    Ok(verdict) => return verdict,
-                    Err(error) => (failure, next, has_trouble) = (error, Instant::now(), true),
+                Some(Ok(step)) = steps.join_next() => match step {
+                    Ok((Step::Ruled(verdict), address)) => return Ok((verdict?, address)),
+                    Ok((Step::Connected(stream, took), address)) => connected.push_back((address, stream, took)),
+                    Err(error) => (failure, dial_at, plead_at, has_trouble) = (error, now, now, true),
                 },
-                () = sleep_until(end) => return Err(failure),
+                () = sleep_until(began + DEADLINE) => return Err(failure),
                 found = &mut directions, if may_ask && has_trouble => {
-                    found.into_iter().rev().for_each(|it| nodes.push_front(it));
+                    let untried = found.into_iter().filter(|it| !dialled.contains(it));
+                    untried.rev().for_each(|it| nodes.push_front(it));
                     (may_ask, tried) = (false, tried / 2);
                 }
-                () = sleep_until(next), if has_more => {
-                    has_trouble |= tried > 0;
-                    let (notary, plea, address) = (self.clone(), plea.clone(), nodes.pop_front());
-                    attempts.spawn(async move { notary.plead_at(&address.unwrap_or_default(), &plea).await });
-                    (tried, next, hedge) = (tried + 1, Instant::now() + hedge, 2 * hedge);
-                }
+                () = sleep_until(plead_at), if !connected.is_empty() => {}
+                () = sleep_until(dial_at), if may_dial || !has_trouble => has_trouble = true,
             }
         }
     }
@@ -198,14 +254,11 @@ impl Notary {
     async fn plead_at(
         &self,
         address: &str,
+        mut stream: Box<TlsStream<TcpStream>>,
         plea: &MakePlea,
     ) -> Result<Result<Verdict, Error>, Error> {
         let explain = |error: io::Error| driver::explain(address, &error);
         let forged = || failed(format!("{address:?}: its answer is not the registry's"));
-        let dialled = timeout(DEADLINE, self.dial(address)).await;
-        let mut stream = dialled
-            .unwrap_or_else(|it| Err(it.into()))
-            .map_err(explain)?;
         let key = match self.trust.petition_key.get() {
             Some(key) => key,
             None => match ask(
@@ -240,14 +293,14 @@ impl Notary {
         }
     }
 
-    async fn dial(&self, address: &str) -> io::Result<TlsStream<TcpStream>> {
-        let tcp = connect(look_up(address).await?, self.source).await?;
+    async fn dial(&self, address: &str) -> io::Result<Step> {
+        let (found, began) = (look_up(address).await?, Instant::now());
+        let tcp = connect(found, self.source).await?;
         let connector = TlsConnector::from(self.trust.anonymous_tls());
         let name = tcp.peer_addr()?.ip().into();
-        connector
-            .with_alpn(vec![login::ALPN.into()])
-            .connect(name, tcp)
-            .await
+        let connector = connector.with_alpn(vec![login::ALPN.into()]);
+        let stream = connector.connect(name, tcp).await?;
+        Ok(Step::Connected(stream.into(), began.elapsed()))
     }
 }
 
@@ -304,12 +357,17 @@ pub struct Login {
 
 impl Login {
     pub async fn run(&self, notary: &Notary) -> Result<Issued, Error> {
+        Ok(self.trade(notary).await?.0)
+    }
+
+    /// Also returns the address of the node that carried the login.
+    pub(crate) async fn trade(&self, notary: &Notary) -> Result<(Issued, String), Error> {
         let path = self.token_file.clone();
         let token = tokio::task::spawn_blocking(move || files::read_text(&path)).await;
         let token = token
             .map_err(|it| it.to_string())
             .and_then(|it| it.map_err(|it| it.to_string()));
         let token = token.map_err(|why| Error::new(Code::Invalid, why))?;
-        notary.log_in(&self.issuer, token.trim(), self.secret).await
+        notary.trade(&self.issuer, token.trim(), self.secret).await
     }
 }

@@ -181,8 +181,8 @@ pub(crate) async fn keep_logged_in(
 ) {
     let (mut first, mut backoff) = (Some((receiver, region)), Backoff(FIRST_PAUSE));
     while commands.strong_count() > 0 {
-        let credential = match login.run(&notary).await {
-            Ok(issued) => issued.credential,
+        let (credential, by) = match login.trade(&notary).await {
+            Ok((issued, by)) => (issued.credential, by),
             Err(mut error) => {
                 error.message.insert_str(0, "cannot log in: ");
                 let pause = backoff.next(&error, &session);
@@ -206,7 +206,10 @@ pub(crate) async fn keep_logged_in(
         });
         backoff = Backoff(FIRST_PAUSE);
         if let Some((receiver, region)) = first.take() {
-            let mut config = Config::new(notary.seeds.clone(), notary.trust.clone(), credential);
+            // The node that has just answered comes first, so that no bad one is waited for twice.
+            let others = notary.seeds.iter().filter(|it| **it != by);
+            let seeds = Vec::from_iter([&by].into_iter().chain(others).cloned());
+            let mut config = Config::new(seeds, notary.trust.clone(), credential);
             (config.region, config.source) = (region, notary.source);
             driver::start(config, receiver);
         } else if let Some(commands) = commands.upgrade() {

@@ -462,3 +462,21 @@ fn an_issuer_keeps_its_audience_when_its_keys_are_listed_again() {
     admin(&cluster, &format!("ca add-issuer ci {terms} {MAP}")).ok();
     run(&cluster, "ci.toml", "derive k").ok();
 }
+
+/// A listener that accepts nothing is what a paused node's port is. The best of ten leaves out this machine's stalls.
+#[test]
+fn a_login_hardly_waits_for_a_paused_node() {
+    let (cluster, _) = with_issuer(MAP);
+    let paused = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut profile = Profile::load(cluster.path("ci.toml")).unwrap();
+    profile.seeds.retain(|it| it.starts_with("registry@"));
+    profile.seeds.push(paused.local_addr().unwrap().to_string());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let first_key = async || {
+        let (began, client) = (std::time::Instant::now(), Client::from_profile(&profile));
+        client.unwrap().derive("k", "", 32).await.unwrap();
+        began.elapsed()
+    };
+    let best = (0..10).map(|_| runtime.block_on(first_key())).min();
+    assert!(best < Some(Duration::from_millis(250)), "{best:?}");
+}
