@@ -39,7 +39,7 @@ spec:
             - --render=@billing/rates/=/run/kedge/rates
             - --signal=HUP
             - --pid-file=/run/kedge/service.pid
-            - --metrics=0.0.0.0:9464
+            - --metrics=[::]:9464
           env:
             - {name: KEDGE_PROFILE, value: /etc/kedge/kedge.toml}
           ports:

@@ -25,7 +25,7 @@ type Check = Pin<Box<dyn Future<Output = Result<(), String>> + Send>>;
 
 pub struct Monitor {
     routes: BTreeMap<&'static str, Handler>,
-    before_ready: Box<dyn Fn() -> Check + Send + Sync>,
+    before_ready: Vec<Box<dyn Fn() -> Check + Send + Sync>>,
 }
 
 impl Monitor {
@@ -42,21 +42,20 @@ impl Monitor {
         };
         let mut routes = BTreeMap::new();
         routes.insert(READYZ, Box::new(readyz) as Handler);
-        let before_ready = Box::new(|| Box::pin(async { Ok(()) }) as Check);
         Self {
             routes,
-            before_ready,
+            before_ready: Vec::new(),
         }
         .page("/healthz", TEXT, || "ok\n".into())
         .page("/metrics", OPEN_METRICS, encode)
     }
 
-    /// Each request for `/readyz` first waits for a new `check`, and fails with it.
+    /// Each request for `/readyz` first runs `check`, after any that were added before, and fails with it.
     pub fn ready_after<F>(mut self, check: impl Fn() -> F + Send + Sync + 'static) -> Self
     where
         F: Future<Output = Result<(), String>> + Send + 'static,
     {
-        self.before_ready = Box::new(move || Box::pin(check()));
+        self.before_ready.push(Box::new(move || Box::pin(check())));
         self
     }
 
@@ -114,10 +113,12 @@ impl Monitor {
     }
 
     async fn answer(&self, request: Request<Incoming>) -> Response {
-        if request.uri().path() == READYZ
-            && let Err(why) = (self.before_ready)().await
-        {
-            return verdict("ready", Err(why));
+        if request.uri().path() == READYZ {
+            for check in &self.before_ready {
+                if let Err(why) = check().await {
+                    return verdict("ready", Err(why));
+                }
+            }
         }
         match (self.routes.get(request.uri().path()), request.method()) {
             // HAProxy's checks ask with OPTIONS, unless they are told otherwise.

@@ -304,23 +304,8 @@ fn replicas_without_a_place_for_their_notes_are_named_and_trust_no_disk() {
 
 /// These fail on a machine that allows no mount namespace.
 mod in_a_mount_namespace {
-    use std::{env, thread};
-
     use super::*;
-
-    /// Runs the calling test again where it may mount, and `test` there.
-    fn unshared(test: impl FnOnce()) {
-        const INSIDE: &str = "KEDGE_TEST_MAY_MOUNT";
-        if env::var_os(INSIDE).is_some() {
-            return test();
-        }
-        let mut again = Command::new("unshare");
-        again.arg("-rm").arg(env::current_exe().unwrap());
-        again.args(["--exact", thread::current().name().unwrap()]);
-        let output = again.env(INSIDE, "1").output().unwrap();
-        let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-        assert!(said.contains("ok. 1 passed"), "{said}");
-    }
+    use crate::common::unshared;
 
     fn bind(server: &Server) {
         let paths = [&server.data.with_file_name("volume"), &server.data];
@@ -334,7 +319,7 @@ mod in_a_mount_namespace {
 
     #[test]
     fn no_write_is_taken_under_the_mount_points_of_detached_volumes() {
-        unshared(|| {
+        unshared("-rm", || {
             let mut cluster = Cluster::start();
             lose_power(&mut cluster, |server| {
                 replace(server, ["volume", "beneath"]);
@@ -356,7 +341,7 @@ mod in_a_mount_namespace {
 
     #[test]
     fn a_node_that_is_stuck_for_room_serves_again_by_the_advice_of_status() {
-        unshared(|| {
+        unshared("-rm", || {
             let mut cluster = Cluster::start();
             let restart_on_an_empty_disk = |cluster: &mut Cluster| {
                 let small = cluster.manifest.nodes[0].clone();

@@ -74,6 +74,8 @@ pub(crate) struct Rounds {
     started: u64,
     started_at: Duration,
     finished: u64,
+    /// What the leader had committed at that round.
+    committed: Option<Position>,
 }
 
 struct Round {
@@ -125,6 +127,11 @@ impl Rounds {
         self.finished >= round
     }
 
+    /// At least what the leader had committed at that round, once it has finished.
+    pub fn committed_by(&self, round: u64) -> Option<Position> {
+        self.committed.filter(|_| self.has_finished(round))
+    }
+
     pub fn is_idle(&self) -> bool {
         self.running.is_empty()
     }
@@ -173,7 +180,7 @@ impl Rounds {
             && knows(&outcome)
             && let Some(mut round) = self.pop()
         {
-            self.finished = round.number;
+            (self.finished, self.committed) = (round.number, Some(outcome.position));
             if let Some((_, earlier)) = finished.take() {
                 round.questions.splice(..0, earlier);
             }

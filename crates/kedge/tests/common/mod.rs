@@ -18,7 +18,7 @@ pub use self::{
     cluster::{App, Cluster, Manifest, Server},
     http::{Answer, Curl, metric, page},
     load::Load,
-    process::{KEDGE, Ran, Run, Running, another_build, kedge, signal},
+    process::{KEDGE, Ran, Run, Running, another_build, kedge, signal, unshared},
 };
 
 /// For a busy machine with 2 cores. A test that passes never waits this long.

@@ -32,6 +32,20 @@ pub fn another_build(path: &Path) -> PathBuf {
     path.into()
 }
 
+/// Runs the calling test again under `unshare` with these options, and `test` there.
+pub fn unshared(options: &str, test: impl FnOnce()) {
+    const INSIDE: &str = "KEDGE_TEST_IS_UNSHARED";
+    if std::env::var_os(INSIDE).is_some() {
+        return test();
+    }
+    let mut again = Command::new("unshare");
+    again.arg(options).arg(std::env::current_exe().unwrap());
+    again.args(["--exact", thread::current().name().unwrap()]);
+    let output = again.env(INSIDE, "1").output().unwrap();
+    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(said.contains("ok. 1 passed"), "{said}");
+}
+
 pub fn signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }

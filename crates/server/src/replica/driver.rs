@@ -16,7 +16,7 @@ use kedge_core::{
 use kedge_net::Network;
 use kedge_registry::{Admit, Clock, Output, Registry, admin};
 use serde::Serialize;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use super::{
     health::Health,
@@ -60,6 +60,7 @@ pub(super) struct Driver {
     health: Arc<Health>,
     /// Linked nodes whose attestation the registry has accepted.
     attested: HashSet<IncarnationId>,
+    vote_checks: Vec<(kedge_registry::VoteCheck, oneshot::Sender<bool>)>,
     cluster: ClusterId,
     last_lease: Option<Lease>,
 }
@@ -83,6 +84,7 @@ impl Driver {
             notary,
             health,
             attested: HashSet::new(),
+            vote_checks: Vec::new(),
         }
     }
 
@@ -111,6 +113,7 @@ impl Driver {
                 self.act(output);
             }
             self.report();
+            self.answer_vote_checks();
             let view = self.registry.view();
             if noted.replace(view.epoch) != Some(view.epoch) {
                 memory.note(view);
@@ -181,6 +184,7 @@ impl Driver {
                 _ = reply.send(self.registry.bearing().with_signers(self.signers()))
             }
             Input::Publish(publication) => self.registry.publish(publication),
+            Input::HasVote(reply) => self.vote_checks.push((self.registry.check_vote(), reply)),
             Input::HandOver => self.registry.hand_over(),
         }
         Ok(())
@@ -276,6 +280,16 @@ impl Driver {
 
     fn send(&self, to: IncarnationId, message: &impl Serialize) {
         self.network.reply(to, wire::encode(message).into());
+    }
+
+    fn answer_vote_checks(&mut self) {
+        for (mut check, reply) in std::mem::take(&mut self.vote_checks) {
+            match self.registry.has_vote(&mut check) {
+                Some(has_vote) => _ = reply.send(has_vote),
+                None if reply.is_closed() => {}
+                None => self.vote_checks.push((check, reply)),
+            }
+        }
     }
 
     fn report(&self) {

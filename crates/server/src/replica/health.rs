@@ -1,12 +1,14 @@
 //! What a replica's metrics port shows.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, atomic::Ordering::Relaxed};
 
 use kedge_api::monitor::Monitor;
 use kedge_net::Network;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 
 use crate::{metrics, notary::Counts, overview::page::Newest};
+
+pub(super) const NO_QUORUM: &str = "it reaches no quorum of replicas";
 
 /// What the metrics port shows.
 #[derive(Default)]
@@ -58,21 +60,21 @@ impl Health {
         self.petitions.register(&mut metrics);
         metrics.register_collector(Box::new(self.status.clone()));
         let health = self.clone();
-        let monitor = Monitor::new(metrics, move || match health.network.get() {
-            None => Err("no authority has attested it".into()),
-            Some(_) if health.held.get() == 1 => Err(kedge_legacy::HELD.into()),
-            Some(_) if health.ready.get() == 0 => Err("it reaches no quorum of replicas".into()),
-            Some(_)
-                if health
-                    .is_fetching_log
-                    .load(std::sync::atomic::Ordering::Relaxed) =>
-            {
-                Err("it is still checking or fetching the admin log's files".into())
-            }
-            // Whoever restarts replicas in turn stops the next one on this answer.
-            Some(_) if health.voting.get() == 0 => Err("it does not vote yet".into()),
-            Some(_) => Ok(()),
-        });
+        let monitor = Monitor::new(metrics, move || health.as_last_known());
         self.status.add_pages(monitor)
+    }
+
+    /// Why it is not ready, apart from its vote.
+    pub fn as_last_known(&self) -> Result<(), String> {
+        let why = match self.network.get() {
+            None => "no authority has attested it",
+            _ if self.held.get() == 1 => kedge_legacy::HELD,
+            _ if self.ready.get() == 0 => NO_QUORUM,
+            _ if self.is_fetching_log.load(Relaxed) => {
+                "it is still checking or fetching the admin log's files"
+            }
+            _ => return Ok(()),
+        };
+        Err(why.into())
     }
 }

@@ -41,6 +41,7 @@ pub(super) enum Input {
     },
     Bearing(oneshot::Sender<Bearing>),
     Publish(Box<Publication>),
+    HasVote(oneshot::Sender<bool>),
     HandOver,
 }
 
