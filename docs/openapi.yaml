@@ -294,7 +294,7 @@ paths:
                 type: object
                 properties:
                   name: {type: string}
-                  kind: {enum: [aes256, ed25519, p256]}
+                  kind: {enum: [aes256, ed25519, p256, hmac]}
                   state: {enum: [enabled, disabled, to_be_destroyed]}
                   destroy_from: {type: [integer, "null"]}
                   versions:
@@ -327,7 +327,7 @@ paths:
               required: [action]
               properties:
                 action: {enum: [create, rotate, retire, disable, enable, destroy, confirm, cancel]}
-                kind: {enum: [aes256, ed25519, p256], description: For create}
+                kind: {enum: [aes256, ed25519, p256, hmac], description: For create}
                 below: {type: integer, description: For retire}
                 wait: {type: integer, default: 604800, description: "For destroy, in seconds"}
       responses:

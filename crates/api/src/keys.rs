@@ -250,7 +250,7 @@ pub fn describe_key(name: &str, KeyInfo { state, versions }: &KeyInfo) -> Value 
 
 /// RFC 7517. A key that can't be used has none, so that nobody goes on trusting it.
 pub fn jwks(name: &str, KeyInfo { state, versions }: &KeyInfo) -> Result<Value, Error> {
-    if state.kind == Kind::Aes256 {
+    if !state.kind.signs() {
         return Err(invalid(
             "only a key of kind ed25519 or p256 has public keys",
         ));

@@ -85,6 +85,7 @@ impl Verb {
     pub fn of(action: &Action) -> Self {
         match action {
             Action::Key(change) => Self::Key(*change),
+            Action::LabelKey { .. } => Self::Key(KeyChange::Label),
             _ if action.removes() => Self::Delete,
             _ => Self::Put,
         }

@@ -38,6 +38,13 @@ pub enum Query {
     Use(KeyUses),
     /// Answered by [`Found::Timeline`], from a node's memory. Nodes before release 0.4.0 can't read this.
     Timeline(Period),
+    /// Answered by [`Found::History`], with no values: that of a key or an alias. This one and the next need format 5.
+    KeyLabels(String),
+    /// Answered by [`Found::Names`].
+    Aliases {
+        prefix: String,
+        after: Option<String>,
+    },
 }
 
 /// The changes under a prefix that are dated after a second of cluster time.
@@ -176,9 +183,13 @@ impl Found {
         }
         matches!(
             (self, query),
-            (Self::History(_), Query::History { .. })
-                | (Self::Names(_), Query::Names { .. } | Query::Keys { .. })
-                | (Self::Key(_), Query::Key(_))
+            (
+                Self::History(_),
+                Query::History { .. } | Query::KeyLabels(_)
+            ) | (
+                Self::Names(_),
+                Query::Names { .. } | Query::Keys { .. } | Query::Aliases { .. }
+            ) | (Self::Key(_), Query::Key(_))
                 | (Self::Timeline(_), Query::Timeline(_))
                 | (Self::Settings(_), Query::Settings)
                 | (Self::Secrets(_), Query::Secrets(_))
@@ -189,9 +200,13 @@ impl Found {
 impl Query {
     pub fn check(&self) -> Result<(), Error> {
         match self {
-            Self::History { name, .. } | Self::Key(name) => limits::check_name(name),
+            Self::History { name, .. } | Self::Key(name) | Self::KeyLabels(name) => {
+                limits::check_name(name)
+            }
             Self::Use(uses) => uses.check(),
-            Self::Names { prefix, after } | Self::Keys { prefix, after } => {
+            Self::Names { prefix, after }
+            | Self::Keys { prefix, after }
+            | Self::Aliases { prefix, after } => {
                 limits::check_name_part(prefix)?;
                 limits::check_name_part(after.as_deref().unwrap_or_default())
             }

@@ -65,6 +65,25 @@ pub enum Revise {
         kind: ValueKind,
         unchanged_since: u64,
     },
+    /// It needs format 5.
+    Amend(Box<Amendment>),
+}
+
+/// Adds values and replaces the labels in one block, so that no reader sees one without the other.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amendment {
+    /// Each becomes a revision, in this order. No read finds any but the last as the current value.
+    pub values: Vec<Bytes>,
+    pub labels: Bytes,
+    /// The numbers of revisions that this write does not drop, however few the secret keeps.
+    pub spared: Vec<u64>,
+    /// A [`History::version`](crate::query::History::version), or 0 for a secret with no history.
+    pub unchanged_since: u64,
+}
+
+impl Amendment {
+    pub const MAX_VALUES: usize = 2;
+    pub const MAX_SPARED: usize = 20;
 }
 
 /// What [`Revise::Add`] made.
@@ -92,11 +111,12 @@ pub struct SettingsChange {
 }
 
 impl Revise {
-    /// The bytes that it stores.
+    /// The bytes that it stores, but for [`Amendment::values`].
     pub fn value(&self) -> Option<&Bytes> {
         match self {
             Self::Add { value, .. } | Self::Adopt { value, .. } => Some(value),
             Self::Configure { labels, .. } => labels.as_ref(),
+            Self::Amend(it) => Some(&it.labels),
             _ => None,
         }
     }
@@ -135,6 +155,16 @@ impl Revise {
             {
                 invalid("a secret keeps at most 1,000 versions")
             }
+            Self::Amend(it)
+                if it.values.len() > Amendment::MAX_VALUES
+                    || it.spared.len() > Amendment::MAX_SPARED =>
+            {
+                invalid("one write adds at most 2 values, and spares at most 20")
+            }
+            Self::Amend(it) => it
+                .values
+                .iter()
+                .try_for_each(|it| limits::check_value_len(it.len())),
             _ if self.numbers().len() > MAX_KEPT as usize => {
                 invalid("one request names at most 1,000 versions")
             }

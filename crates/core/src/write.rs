@@ -9,7 +9,7 @@ use crate::{
     error::{Code, Error},
     ids::Nonce,
     limits,
-    named::{KeyChange, KeyRefusal},
+    named::{KeyChange, KeyRefusal, Kind},
     revise::{Added, Revise},
 };
 
@@ -32,6 +32,13 @@ pub enum Action {
     Revise(Revise),
     /// The write's name is a key's. It needs format 3.
     Key(KeyChange),
+    /// Replaces the labels under a key's name. A name that has labels and no key is an *alias*, which ends
+    /// with its labels. It needs format 5.
+    LabelKey {
+        labels: Bytes,
+        /// A [`History::version`](crate::query::History::version), or 0 for a name that is free.
+        unchanged_since: u64,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,7 +71,12 @@ impl Condition {
 impl Action {
     /// Release 0.4.0 can't decode it.
     pub fn needs_format_5(&self) -> bool {
-        matches!(self, Self::Revise(Revise::NoteKind { .. }))
+        matches!(
+            self,
+            Self::Revise(Revise::NoteKind { .. } | Revise::Amend(_))
+                | Self::LabelKey { .. }
+                | Self::Key(KeyChange::Create(Kind::Hmac) | KeyChange::Label)
+        )
     }
 
     /// A put with no lifetime.
@@ -78,7 +90,7 @@ impl Action {
     /// The bytes that it stores.
     pub fn value(&self) -> Option<&Bytes> {
         match self {
-            Self::Put { value, .. } => Some(value),
+            Self::Put { value, .. } | Self::LabelKey { labels: value, .. } => Some(value),
             Self::Delete | Self::Key(_) => None,
             Self::Revise(revise) => revise.value(),
         }
@@ -113,10 +125,13 @@ impl Write {
             limits::check_idempotency_key(key)?;
         }
         match &self.action {
-            Action::Key(_) if self.condition != Condition::Always => Err(Error::new(
+            Action::Key(KeyChange::Label) => Err(Error::new(
                 Code::Invalid,
-                "a change to a key takes no condition",
+                "send labels with `Action::LabelKey`",
             )),
+            Action::Key(_) | Action::LabelKey { .. } if self.condition != Condition::Always => Err(
+                Error::new(Code::Invalid, "a change to a key takes no condition"),
+            ),
             Action::Put {
                 ttl_seconds: Some(0),
                 ..
@@ -128,9 +143,12 @@ impl Write {
     /// Roughly the memory that it holds, for bounding queues.
     pub fn weight(&self) -> usize {
         let more = match &self.action {
+            Action::Revise(Revise::Amend(it)) => {
+                size_of_val(&it.spared[..]) + it.values.iter().map(Bytes::len).sum::<usize>()
+            }
             Action::Revise(revise) => size_of_val(revise.numbers()),
             // Every node rewrites the key's whole record, with up to 1,000 versions.
-            Action::Key(_) => 4096,
+            Action::Key(_) | Action::LabelKey { .. } => 4096,
             _ => 0,
         };
         256 + self.name.len() + self.action.value().map_or(0, Bytes::len) + more

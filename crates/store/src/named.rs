@@ -68,8 +68,13 @@ impl Reader {
         Ok(Some((entry.held, seeds)))
     }
 
-    /// One page of an app's keys' names.
-    pub fn key_names(&self, prefix: &Key, after: Option<&str>) -> Result<Page, ReadError> {
+    /// One page of an app's keys' names, or of its aliases, which have no versions. Either kind counts towards the page's size.
+    pub fn key_names(
+        &self,
+        prefix: &Key,
+        after: Option<&str>,
+        of_aliases: bool,
+    ) -> Result<Page, ReadError> {
         let above = after.map(|name| [pack(&Key::named(prefix.app, name)), vec![0]].concat());
         let (prefix, state) = (pack(prefix), self.verified()?);
         let mut page = Page {
@@ -77,16 +82,20 @@ impl Reader {
             next: None,
             version: state.applied.version,
         };
+        let (mut passed, mut last) = (0, String::new());
         (state.index).scan((&prefix).max(&above.unwrap_or_default()), |key, entry| {
             if !key.starts_with(&prefix) {
                 return false;
-            } else if page.secrets.len() == MAX_PAGE {
-                page.next = page.secrets.last().map(|it| it.name.clone());
+            } else if passed == MAX_PAGE {
+                page.next = Some(last.clone());
                 return false;
             }
-            let name = String::from_utf8_lossy(&key[NAME_START..]).into();
-            let version = entry.held.version;
-            page.secrets.push(Listed { name, version });
+            passed += 1;
+            last = String::from_utf8_lossy(&key[NAME_START..]).into();
+            if entry.held.revisions.is_empty() == of_aliases {
+                let (name, version) = (last.clone(), entry.held.version);
+                page.secrets.push(Listed { name, version });
+            }
             true
         });
         Ok(page)

@@ -46,7 +46,7 @@ class Keys:
         self._ask, self._write = ask, write
 
     def create(
-        self, name: str, kind: Literal["aes256", "ed25519", "p256"] = "aes256"
+        self, name: str, kind: Literal["aes256", "ed25519", "p256", "hmac"] = "aes256"
     ) -> int:
         return self._change(name, action="create", kind=kind)
 

@@ -44,6 +44,14 @@ pub enum Kind {
     Aes256,
     Ed25519,
     P256,
+    /// It does nothing else. It needs format 5.
+    Hmac,
+}
+
+impl Kind {
+    pub fn signs(self) -> bool {
+        matches!(self, Self::Ed25519 | Self::P256)
+    }
 }
 
 #[derive(
@@ -74,6 +82,8 @@ pub enum KeyChange {
     Cancel,
     /// Vault's `deletion_allowed`. Only its interface looks at it.
     AllowDeletion(bool),
+    /// How the audit trail records an [`Action::LabelKey`](crate::write::Action::LabelKey). No client sends it.
+    Label,
 }
 
 /// Why the sequencer did not make a change.
@@ -180,7 +190,7 @@ impl KeyState {
     /// A key borrows the fields of a secret's details, so every layout of a record can hold it.
     pub fn of<K>(record: &Record<K>) -> Self {
         let details = record.details.as_deref().copied().unwrap_or_default();
-        let kinds = [Kind::Aes256, Kind::Ed25519, Kind::P256];
+        let kinds = [Kind::Aes256, Kind::Ed25519, Kind::P256, Kind::Hmac];
         Self {
             kind: kinds[usize::from(details.settings.keep as u8) % kinds.len()],
             is_disabled: details.settings.must_follow,
@@ -196,6 +206,7 @@ impl KeyState {
                 must_follow: self.is_disabled,
             },
             updated_s: self.doomed_from_s.unwrap_or(0),
+            labels: record.details.as_ref().and_then(|it| it.labels),
             ..Details::default()
         }));
     }

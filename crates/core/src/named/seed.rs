@@ -43,7 +43,7 @@ impl Unlocked {
         } = asked;
         let fits = match op {
             KeyOp::Hmac | KeyOp::CheckHmac => true,
-            KeyOp::Sign | KeyOp::Verify => self.kind != Kind::Aes256,
+            KeyOp::Sign | KeyOp::Verify => self.kind.signs(),
             _ => self.kind == Kind::Aes256,
         };
         if !fits {
@@ -90,7 +90,7 @@ impl Seed {
 
     pub fn public_key(&self, kind: Kind) -> Option<Bytes> {
         match kind {
-            Kind::Aes256 => None,
+            Kind::Aes256 | Kind::Hmac => None,
             Kind::Ed25519 => Some(Bytes::copy_from_slice(self.ed25519().public_key().as_ref())),
             Kind::P256 => Some(self.p256().1),
         }

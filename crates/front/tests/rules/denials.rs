@@ -142,6 +142,11 @@ fn queries() -> Vec<Query> {
             prefix: name(),
             after,
         },
+        Query::KeyLabels(name()),
+        Query::Aliases {
+            prefix: name(),
+            after: None,
+        },
         Query::Use(KeyUses { uses, seen: (0, 0) }),
         Query::Timeline(Period {
             prefix: name(),
@@ -159,6 +164,10 @@ fn actions() -> Vec<Action> {
         Action::Delete,
         Action::Revise(Revise::Purge),
         Action::Key(KeyChange::Rotate),
+        Action::LabelKey {
+            labels: "x".into(),
+            unchanged_since: 0,
+        },
     ]
 }
 

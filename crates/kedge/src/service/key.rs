@@ -22,7 +22,7 @@ pub enum Command {
     /// Make a key from a new random seed
     Create {
         name: String,
-        /// aes256 encrypts; ed25519 and p256 sign. All make HMACs
+        /// aes256 encrypts; ed25519 and p256 sign. All make HMACs, and hmac does only that
         #[arg(long, default_value_t)]
         kind: Kind,
     },

@@ -38,6 +38,11 @@ impl Client {
             Request::List { prefix, .. } => self.denied("list", prefix, error),
             Request::Query(query) => self.denied_query(query, error),
             Request::UnreadUses(_) => self.denied("use", "", error),
+            Request::Write(Some(unsent))
+                if unsent.write.action.needs_format_5() && !self.trail_has_format_5() =>
+            {
+                self.denied("write", "", error)
+            }
             Request::Write(Some(unsent)) => {
                 let (verb, name) = (Verb::of(&unsent.write.action), &unsent.write.name);
                 self.record(Event::of_write(verb, name, Err(error.code)));
@@ -66,8 +71,10 @@ impl Client {
                     .iter()
                     .for_each(|it| self.denied("read", it, error));
             }
-            Query::Key(name) => self.denied("key_describe", name, error),
-            Query::Keys { prefix, .. } => self.denied("key_list", prefix, error),
+            Query::Key(name) | Query::KeyLabels(name) => self.denied("key_describe", name, error),
+            Query::Keys { prefix, .. } | Query::Aliases { prefix, .. } => {
+                self.denied("key_list", prefix, error)
+            }
             Query::Use(asked) if asked.uses.is_empty() => self.denied("use", "", error),
             Query::Use(asked) => self.record_uses(&asked.uses, std::iter::repeat(Err(error.code))),
             Query::Timeline(period) => self.denied("watch", &period.prefix, error),
@@ -95,9 +102,12 @@ impl Client {
     fn denied(&self, request: &str, name: &str, Error { message: why, .. }: &Error) {
         // A path may be refused before its length is checked, and must not fill the trail.
         let name = &name[..name.floor_char_boundary(MAX_PATH_BYTES)];
-        // Release 0.4.0 must be able to read the trail until the format is raised.
-        let format = self.gate().standing().view.as_ref().map(|view| view.format);
-        let name = if format >= Some(Format::V5) { name } else { "" };
+        let name = if self.trail_has_format_5() { name } else { "" };
         self.record(Event::Denied { request, why, name });
+    }
+
+    /// Release 0.4.0 must be able to read the trail until the format is raised.
+    fn trail_has_format_5(&self) -> bool {
+        self.gate().standing().view.as_ref().map(|view| view.format) >= Some(Format::V5)
     }
 }

@@ -44,7 +44,7 @@ pub(super) async fn create(client: &Client, name: &str, mut fields: Fields) -> A
     }
 }
 
-/// No key here makes only HMACs. As in Vault, one that exists stays as it is.
+/// Vault's HMAC keys have a size of their author's choice, and none here has. As in Vault, one that exists stays as it is.
 async fn for_hmacs(client: &Client, name: &str) -> Answer {
     match client.key(name).await {
         Err(error) if error.code == Code::NotFound => Err(unsupported(
@@ -142,6 +142,7 @@ fn show(name: &str, KeyInfo { state, versions }: KeyInfo) -> Answer {
             Kind::Aes256 => "aes256-gcm96",
             Kind::Ed25519 => "ed25519",
             Kind::P256 => "ecdsa-p256",
+            Kind::Hmac => "hmac",
         },
         "latest_version": keys.keys().last(),
         "min_decryption_version": keys.keys().next(),
@@ -157,7 +158,7 @@ fn show(name: &str, KeyInfo { state, versions }: KeyInfo) -> Answer {
         "supports_decryption": encrypts,
         "supports_derivation": false,
         "supports_encryption": encrypts,
-        "supports_signing": !encrypts,
+        "supports_signing": state.kind.signs(),
     })))
 }
 

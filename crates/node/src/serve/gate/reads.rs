@@ -110,10 +110,16 @@ impl Permit {
                     Found::Names(reader.names(sight, prefix, after.as_deref())?)
                 }
                 Query::Key(name) => Found::Key(judge.describe(reader, name)?),
-                Query::Keys { prefix, after } => {
+                Query::KeyLabels(name) => {
+                    let key = judge.named(Right::Describe, name)?;
+                    // † A key's values are its seeds.
+                    Found::History(reader.history(&key, Values::None)?)
+                }
+                Query::Keys { prefix, after } | Query::Aliases { prefix, after } => {
+                    let of_aliases = matches!(query, Query::Aliases { .. });
                     let prefix = judge.named(Right::Describe, prefix)?;
                     judge.touched.set(Touched::Everything);
-                    Found::Names(reader.key_names(&prefix, after.as_deref())?)
+                    Found::Names(reader.key_names(&prefix, after.as_deref(), of_aliases)?)
                 }
                 Query::Use(_) => unreachable!("uses go through `unlock`"),
                 Query::Timeline(_) => unreachable!("the store has none"),

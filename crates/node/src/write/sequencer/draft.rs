@@ -1,5 +1,6 @@
 //! Deciding writes against the state that the blocks in flight will make, and drafting blocks.
 
+mod amend;
 mod append;
 mod decided;
 mod forgotten;

@@ -94,6 +94,10 @@ fn edit(record: &mut Record, change: KeyChange, times: [u32; 2]) -> Result<(), K
     let mut state = KeyState::of(record);
     let newest = record.revisions.last().map(|it| it.number);
     match (change, newest, state.doomed_from_s) {
+        // An alias has the name.
+        (KeyChange::Create(_), None, _) if record.details.is_some() => {
+            return Err(KeyRefusal::Exists);
+        }
         (KeyChange::Create(kind), None, _) => state.kind = kind,
         (_, None, _) => return Err(KeyRefusal::Missing),
         (KeyChange::Confirm | KeyChange::Cancel, _, None) => return Err(KeyRefusal::NotDoomed),
@@ -102,7 +106,7 @@ fn edit(record: &mut Record, change: KeyChange, times: [u32; 2]) -> Result<(), K
         (KeyChange::Confirm, _, Some(from_s)) if times.iter().any(|now_s| *now_s < from_s) => {
             return Err(KeyRefusal::TooEarly);
         }
-        (KeyChange::Confirm, ..) => {}
+        (KeyChange::Confirm | KeyChange::Label, ..) => {}
         (KeyChange::Disable, ..) => state.is_disabled = true,
         (_, _, Some(_)) => return Err(KeyRefusal::Doomed),
         (KeyChange::Create(_), ..) => return Err(KeyRefusal::Exists),

@@ -2,7 +2,7 @@
 
 use kedge_core::{
     log::{Details, Record, Revision, Settings, ValueRef},
-    revise::{KEPT_BY_PUT, KEPT_BY_REVISE, SettingsChange},
+    revise::{KEPT_BY_PUT, KEPT_BY_REVISE, MAX_KEPT, SettingsChange},
 };
 
 const MAX_SKEW_S: u32 = 4;
@@ -27,6 +27,18 @@ impl Edit {
     pub fn add(&mut self, value: ValueRef, app: Settings) {
         self.details();
         self.count(value, self.kept(app));
+    }
+
+    /// Like [`Self::add`], but the revisions with these numbers stay, on top of the number that is kept.
+    pub fn add_sparing(&mut self, value: ValueRef, app: Settings, spared: &[u64]) {
+        let before = self.record.revisions.clone();
+        self.details();
+        self.count(value, self.kept(app).min(MAX_KEPT - spared.len() as u32));
+        let oldest = self.record.revisions[0].number;
+        let is_spared = |it: &Revision| it.number < oldest && spared.contains(&it.number);
+        self.record
+            .revisions
+            .insert_many(0, before.into_iter().filter(is_spared));
     }
 
     /// Whether it keeps the app's usual number, since no setting names one.

@@ -49,6 +49,9 @@ impl Draft {
         }
         let key = match write.action {
             Action::Key(change) => return self.change_key((app, quota), change, job, facts),
+            Action::LabelKey {
+                unchanged_since, ..
+            } => return Some(self.label_key((app, quota), unchanged_since, job, facts)),
             Action::Revise(Revise::ConfigureApp(_)) => Key::settings(app),
             _ => Key::secret(app, &write.name),
         };
@@ -59,6 +62,9 @@ impl Draft {
         let current = seen.and_then(Record::current).map(|it| it.version);
         if !write.condition.holds(current) {
             return Some(Outcome::VersionMismatch { current });
+        }
+        if let Action::Revise(Revise::Amend(amendment)) = &write.action {
+            return Some(self.amend((key, old), quota, amendment, job, facts));
         }
         let version = self.header.version + 1;
         let bytes = write.action.value().cloned().unwrap_or_default();
@@ -88,7 +94,7 @@ impl Draft {
             // It also erases a history whose newest value Vault's delete has hidden.
             Action::Delete if seen.is_none() => Verdict::Leave(Outcome::NotFound),
             Action::Delete => Verdict::Erase,
-            Action::Key(_) => unreachable!("it was decided above"),
+            Action::Key(_) | Action::LabelKey { .. } => unreachable!("it was decided above"),
             Action::Put {
                 ttl_seconds: Some(_),
                 ..
@@ -210,6 +216,7 @@ impl Draft {
                 edit.configure(*change);
                 true
             }
+            Revise::Amend(_) => unreachable!("it has several effects, and is decided apart"),
             Revise::Adopt { version, .. } => return self.adopt(edit, *version, whole, facts),
         };
         match differs {
