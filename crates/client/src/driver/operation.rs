@@ -140,8 +140,12 @@ impl Operation {
         date_ms: Option<u64>,
     ) -> Request<'_> {
         let tells_time = self.is_dated() && lease.format >= Some(Format::V5);
-        // A watch outlasts any one date.
-        let date_ms = date_ms.filter(|_| !matches!(self, Self::Watch { .. }));
+        // A watch outlasts any one date, so it goes by this machine's clock.
+        if let Self::Watch { .. } = self
+            && let Some(clock_ms) = unix_ms().filter(|_| tells_time)
+        {
+            link.send(0, lease.epoch(), Request::clock(clock_ms));
+        }
         let request = match self {
             Self::Derive(derive) => Request::Derive(derive.request()),
             Self::Batch(batch) => Request::Batch(batch.iter().map(Derive::request).collect()),

@@ -40,7 +40,6 @@ impl Request<'_> {
                 limit,
             },
             Self::Query(query) => Read::Query(query),
-            Self::Watch { prefix, after } => Read::Watch { prefix, after },
             other => return other,
         };
         let clock_s = seconds(clock_ms());

@@ -45,7 +45,7 @@ pub struct Watch {
 }
 
 impl Client {
-    /// This call's date replaces those with which its watches began.
+    /// All its watches go by this call's date from now on.
     pub fn date_watches(&self, call: Call) {
         *self.clock_call.lock() = Some(call.into());
     }
@@ -164,8 +164,7 @@ impl Watch {
         if app != self.app || hides || self.is_remounted(client, stored)? {
             return Err(remounted());
         }
-        let newer = client.clock_call.lock().as_deref().copied();
-        let call = newer.filter(|it| it.arrived >= self.call.arrived);
+        let call = client.clock_call.lock().as_deref().copied();
         let permit = (self.permit).dated(call.unwrap_or(self.call).present_clock_ms());
         // † Without this, the servers' clocks alone would decide when a watcher drops a secret.
         permit.check_lifetimes(caller, &self.prefix)?;
