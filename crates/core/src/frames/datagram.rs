@@ -11,6 +11,7 @@
 //!
 //! Invariants: no number seals two datagrams under one key, and none is opened twice.
 
+pub mod pacer;
 pub mod sieve;
 
 use std::{borrow::Cow, time::Duration};

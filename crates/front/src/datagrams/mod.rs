@@ -7,12 +7,14 @@
 //! An address that has not shown that it hears gets no more bytes than came from it.
 
 mod beat;
+mod call_back;
 mod reader;
 mod sessions;
 mod socket;
 mod survey;
 
 use std::{
+    collections::HashSet,
     io,
     net::{IpAddr, SocketAddr},
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -25,17 +27,22 @@ use kedge_core::{
     error::Code,
     frames::datagram::{
         self, Message, SessionId, Unopened,
+        pacer::Pacer,
         sieve::{
             Sieve,
             spared::{Pace, Spared},
         },
     },
     frames::{self, Reply, ReplyFrame},
+    ids::AppName,
 };
-use kedge_service::{Call, Client, Held, Lane, Op, Order, turns};
+use kedge_service::{Call, Held, Lane, Op, Order, turns};
 use parking_lot::Mutex;
 use quinn_udp::RecvMeta;
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
 
 pub use self::sessions::Sessions;
 use self::{
@@ -54,7 +61,13 @@ pub struct Port {
     /// The first reader's. All replies leave through it.
     socket: Arc<Socket>,
     is_behind: Notify,
-    is_sifting: Notify,
+    /// It sifts, or asks for pauses.
+    is_short: Notify,
+    owes_calls: Notify,
+    bound: Instant,
+    pacer: Mutex<Pacer>,
+    /// The apps that are asked for no pause.
+    modest: Mutex<HashSet<AppName>>,
     spared: Mutex<Arc<Spared>>,
     /// Of the datagrams that belong to no session.
     junk: Mutex<Pace>,
@@ -76,11 +89,29 @@ impl Port {
             sessions: Sessions::new(),
             socket: Socket::bind(address)?.into(),
             is_behind: Notify::new(),
-            is_sifting: Notify::new(),
+            is_short: Notify::new(),
+            owes_calls: Notify::new(),
+            bound: Instant::now(),
+            pacer: Mutex::default(),
+            modest: Mutex::default(),
             spared: Mutex::default(),
             junk: Mutex::default(),
             token_key: SecretKey::random(&mut rand::rng()),
         }))
+    }
+
+    /// The queue forms in the kernel when many apps share the load, and in an app's line when one makes it. A
+    /// refusal would cost as much as the answer, so the session gets one call once there is room.
+    fn drops(&self, remote: &mut Remote, frames: &[u8], waited: Duration) -> bool {
+        let Some(count) = datagram::stale_derives(frames, waited) else {
+            return false;
+        };
+        for _ in 0..count {
+            (remote.client).count(Op::Derive, Call::new(0), Some(Code::Unavailable));
+        }
+        remote.place.dropped(self.now());
+        self.owes_calls.notify_one();
+        true
     }
 }
 
@@ -112,6 +143,10 @@ impl Datagrams {
         if index + 1 == lanes {
             let surveyor = datagrams.clone();
             line.spawn(async move { surveyor.survey().await }).detach();
+            let caller = datagrams.clone();
+            line.spawn(async move { caller.call_back().await }).detach();
+            let caller = datagrams.clone();
+            (line.spawn(async move { caller.call_back_after_outages().await })).detach();
         }
         line.spawn(async move { sweeper.keep().await }).detach();
         Ok(datagrams)
@@ -198,15 +233,15 @@ impl Datagrams {
         }
         remote.route = Some(route);
         if let Some(Message::Frames(frames)) = message
-            && !drops(&remote.client, &frames, waited)
+            && !self.port.drops(&mut remote, &frames, waited)
         {
             // Beyond the app's share for requests, so that each is refused in words.
             let held = remote.client.hold_unsent(frames.len())?;
             let answer = answer(
                 shared.clone(),
                 (frames.into(), held),
-                waited,
-                self.beats.clone(),
+                (waited, sieve.aim()),
+                (self.port.clone(), self.beats.clone()),
             );
             remote.client.spawn(answer).detach();
         }
@@ -254,34 +289,36 @@ impl Datagrams {
     }
 }
 
-/// The queue forms in the kernel when many apps share the load, and in an app's line when one makes it. A
-/// refusal would cost as much as the answer.
-fn drops(client: &Client, frames: &[u8], waited: Duration) -> bool {
-    let count = datagram::stale_derives(frames, waited).inspect(|&count| {
-        (0..count).for_each(|_| client.count(Op::Derive, Call::new(0), Some(Code::Unavailable)));
-    });
-    count.is_some()
-}
-
-/// `waited` is how long the frames were in the kernel.
+/// `waited` is how long the frames were in the kernel, and `aim` is their reader's.
 async fn answer(
     remote: Arc<Mutex<Remote>>,
     (frames, held): (Vec<u8>, Held),
-    waited: Duration,
-    beats: Arc<Beats>,
+    (waited, aim): (Duration, Duration),
+    (port, beats): (Arc<Port>, Arc<Beats>),
 ) {
     let (client, step) = (remote.lock().client.clone(), turns::Step::current());
     let queued = step.began.saturating_duration_since(step.woken);
-    if drops(&client, &frames, queued) {
-        return;
-    }
     let mut answers = Answers::without_watches(&client);
     {
-        let stated_ms = &mut remote.lock().stated_ms;
-        answers.stated_ms = *stated_ms;
+        let mut remote = remote.lock();
+        if port.drops(&mut remote, &frames, queued) {
+            return;
+        }
+        answers.stated_ms = remote.stated_ms;
         answers.state_queue(waited + queued);
-        *stated_ms = answers.stated_ms;
+        remote.stated_ms = answers.stated_ms;
+        remote.place.answered(port.now());
+        if let Some(pause) = port.pause_for(&client, waited + queued, aim) {
+            remote.place.told(port.now(), pause);
+            answers.reply(
+                0,
+                Reply::Wait {
+                    ms: pause.as_millis() as u16,
+                },
+            );
+        }
     }
+    let hints = answers.out.len();
     let send = |answers: &mut Answers<'_>| {
         remote.lock().send_frames(&answers.out);
         answers.sent();
@@ -290,12 +327,16 @@ async fn answer(
     if client.lane.service.is_draining() {
         answers.reply(0, Reply::GoingAway);
     }
-    let mut rest = &frames[..];
+    let (mut rest, mut has_sent) = (&frames[..], false);
     while answers.answer_turn(&mut rest).await.is_ok() && answers.is_full() {
         send(&mut answers);
+        has_sent = true;
     }
     drop((frames, held));
-    send(&mut answers);
+    // Hints alone are not worth a packet, so they wait for the first answer.
+    if has_sent || answers.out.len() > hints {
+        send(&mut answers);
+    }
     if let Some(beat) = beats.of(&answers, &client.lane) {
         beat.next().await;
     }

@@ -99,14 +99,20 @@ impl Datagrams {
         let (sieve, now) = (&mut traffic.sieve, Step::current().began - traffic.began);
         let third_full = socket.holds as f32 / 3.0 / traffic.rate.max(1.0);
         let aim = sieve::QUEUE.min(Duration::from_secs_f32(third_full));
-        if !sieve.note(now, waited, aim) {
+        let (has_ended, now) = (sieve.note(now, waited, aim), self.port.now());
+        let mut pacer = self.port.pacer.lock();
+        if pacer.note(now, waited, sieve) {
+            self.port.owes_calls.notify_one();
+        }
+        drop(pacer);
+        if !has_ended {
             return;
         }
         self.lane.strangers.turns().set_backlog(sieve.backlog());
         let spared = match sieve.is_open() {
             true => sieve.spared.clone(),
             false => {
-                self.port.is_sifting.notify_one();
+                self.port.is_short.notify_one();
                 self.port.spared.lock().clone()
             }
         };

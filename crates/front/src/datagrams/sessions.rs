@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use kedge_core::frames::datagram::{
-    self, EXPORTER_LABEL, Message, Session, SessionId, Side, sieve::spared::Pace,
+    self, EXPORTER_LABEL, Message, Session, SessionId, Side, pacer::Place, sieve::spared::Pace,
 };
 use kedge_service::{Client, Held};
 use parking_lot::Mutex;
@@ -34,6 +34,7 @@ pub struct Remote {
     /// What it was last told of the queue.
     pub stated_ms: u16,
     pub pace: Pace,
+    pub place: Place,
 }
 
 /// Lasts as long as the session's connection.
@@ -63,6 +64,7 @@ impl Sessions {
             has_connection: true,
             stated_ms: 0,
             pace: Pace::default(),
+            place: Place::default(),
         };
         shard.insert(id, Arc::new(remote.into()));
         Some(Offer(self.clone(), id))
@@ -80,6 +82,11 @@ impl Sessions {
     pub fn retain(&self, shard: usize, mut keep: impl FnMut(&mut Remote) -> bool) {
         let mut shard = self.0[shard].lock();
         shard.retain(|_, remote| keep(&mut remote.lock()));
+    }
+
+    pub fn those(&self, shard: usize, test: impl Fn(&Remote) -> bool) -> Vec<Arc<Mutex<Remote>>> {
+        let shard = self.0[shard].lock();
+        (shard.values().filter(|it| test(&it.lock())).cloned()).collect()
     }
 
     fn shard(&self, id: SessionId) -> &Shard {

@@ -210,7 +210,7 @@ mod tests {
         for (place, &session) in sessions.iter().enumerate() {
             survey.add(place % 4 == 0, session, Pace::default(), 0);
         }
-        sieve.spared = survey.spared().into();
+        sieve.spared = survey.modest().1.into();
         assert_eq!(sieve.spared.marks().len(), MOST_SPARED);
         let socket = Socket::bind(([127, 0, 0, 1], 0).into()).unwrap();
         (0..2).for_each(|_| socket.sift(&sieve).unwrap());

@@ -1,4 +1,4 @@
-//! While any reader sifts, keeps the list of the sessions that it spares.
+//! While the node is short of time, keeps the lists of the apps and the sessions that it spares.
 
 use std::time::Duration;
 
@@ -10,12 +10,12 @@ use super::{Datagrams, sessions::SHARDS};
 
 const PERIOD: Duration = Duration::from_millis(500);
 /// The reader takes a turn between any two steps, so they must be few.
-const SHARDS_A_STEP: usize = 16;
+pub const SHARDS_A_STEP: usize = 16;
 
 impl Datagrams {
     pub(super) async fn survey(&self) {
         loop {
-            self.port.is_sifting.notified().await;
+            self.port.is_short.notified().await;
             let mut survey = Survey::default();
             // It counts as one more app, so that a flood of it leaves room for the real ones.
             survey.add(None, 0, *self.port.junk.lock(), self.lane.seconds());
@@ -35,7 +35,9 @@ impl Datagrams {
                     turns::pause().await;
                 }
             }
-            *self.port.spared.lock() = survey.spared().into();
+            let (modest, spared) = survey.modest();
+            *self.port.modest.lock() = modest.into_iter().flatten().collect();
+            *self.port.spared.lock() = spared.into();
             sleep(PERIOD).await;
         }
     }

@@ -10,6 +10,7 @@ use futures_util::{
 use kedge_core::{
     derive::DeriveRequest,
     error::{Code, Error},
+    format::Format,
     frames::{self, FrameError, Read, Reply, ReplyFrame, Request, RequestFrame},
     query::Query,
 };
@@ -39,6 +40,8 @@ pub struct Answers<'a> {
     /// Whether such requests have had to wait. Leases are neither.
     pub has_read: bool,
     pub has_write: bool,
+    /// It has refused something because the node does not serve, and so must say when that is over.
+    pub owes_call: bool,
     takes_watches: bool,
     client: &'a Arc<Client>,
     watches: HashMap<u64, AbortHandle>,
@@ -92,6 +95,7 @@ impl<'a> Answers<'a> {
             wants_hints: true,
             has_read: false,
             has_write: false,
+            owes_call: false,
             takes_watches: true,
             client,
             watches: HashMap::new(),
@@ -240,6 +244,9 @@ impl<'a> Answers<'a> {
 
     pub fn fail(&mut self, Asked { id, op, call }: Asked, error: Error) {
         self.client.count(op, call, Some(error.code));
+        let can_be_called = self.wants_hints && self.client.format >= Format::V5;
+        self.owes_call |=
+            can_be_called && error.code == Code::Unavailable && !self.client.lane.serves();
         if error.code == Code::TooOld {
             self.hint(id, Reply::Directions(self.client.elders()));
         }

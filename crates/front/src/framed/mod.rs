@@ -59,7 +59,7 @@ impl Connection<'_> {
     async fn run(&mut self) -> io::Result<()> {
         let mut leave = pin!(self.client.ordered(Order::Leave).fuse());
         let mut close = pin!(self.client.ordered(Order::Close));
-        let mut reading = true;
+        let (mut reading, lane) = (true, &self.client.lane);
         while reading || !self.answers.pending.is_empty() {
             self.input.reserve(IDLE_BUFFER_BYTES / 2);
             let room = (self.input.capacity() - self.input.len()).min(TURN_BYTES);
@@ -77,6 +77,11 @@ impl Connection<'_> {
                 }
                 Some(done) = self.answers.pending.next() => self.answers.finish(done),
                 () = &mut leave => self.answers.reply(0, Reply::GoingAway),
+                // Boxed, since few connections ever wait for it.
+                () = async { Box::pin(lane.until_it_serves()).await }, if self.answers.owes_call => {
+                    self.answers.owes_call = false;
+                    self.answers.reply(0, Reply::Wait { ms: 0 });
+                }
                 () = &mut close, if reading => reading = false,
             }
             self.answers.finish_ready();

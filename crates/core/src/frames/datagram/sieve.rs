@@ -31,6 +31,7 @@ pub struct Sieve {
     pub key: (u32, u32),
     pub spared: Arc<Spared>,
     share: f32,
+    aim: Duration,
     looked: Duration,
     resumed: Duration,
     /// When the window began, and the shortest wait since.
@@ -47,6 +48,7 @@ impl Sieve {
             key: (mask, factor | 1),
             spared: Arc::default(),
             share: 1.0,
+            aim: QUEUE,
             looked: Duration::ZERO,
             resumed: Duration::ZERO,
             window: (Duration::ZERO, None),
@@ -61,6 +63,11 @@ impl Sieve {
 
     pub fn share(&self) -> f32 {
         self.share
+    }
+
+    /// As [`Self::note`] was last told.
+    pub fn aim(&self) -> Duration {
+        self.aim
     }
 
     /// The last rank that passes.
@@ -96,6 +103,7 @@ impl Sieve {
     /// After each look for datagrams, also one that finds none. `aim` is [`QUEUE`], unless less fits the
     /// kernel's buffer. Returns whether a window has ended.
     pub fn note(&mut self, now: Duration, waited: Duration, aim: Duration) -> bool {
+        self.aim = aim;
         if now.saturating_sub(std::mem::replace(&mut self.looked, now)) > STALL {
             self.resumed = now;
         }
@@ -219,7 +227,7 @@ mod tests {
             }
             survey.add(session < sessions, session, pace, 3);
         }
-        node.sieve.spared = survey.spared().into();
+        node.sieve.spared = survey.modest().1.into();
         (0..sessions).all(|session| node.sieve.passes(&session.to_le_bytes()))
     }
 

@@ -76,22 +76,24 @@ impl<App: Eq + Hash> Survey<App> {
         }
     }
 
-    /// The least apps first. They get half of what is heard at most, or the sieve could not keep the queue short.
-    pub fn spared(self) -> Spared {
-        let mut apps = Vec::from_iter(self.apps.into_values());
-        apps.sort_unstable();
-        let (mut given, mut spared) = (0, Vec::new());
-        for (left, (asked, marks)) in (1..=apps.len() as u64).rev().zip(apps) {
+    /// The modest apps, and as many of their sessions as the kernel can list. The least apps come first.
+    /// They get half of what is heard at most, or the node could not keep its queue short.
+    pub fn modest(self) -> (Vec<App>, Spared) {
+        let mut apps = Vec::from_iter(self.apps);
+        apps.sort_unstable_by(|one, other| one.1.cmp(&other.1));
+        let (mut given, mut modest, mut spared) = (0, Vec::new(), Vec::new());
+        for (left, (app, (asked, marks))) in (1..=apps.len() as u64).rev().zip(apps) {
             if asked * left > self.heard - given || 2 * (given + asked) > self.heard {
                 break;
             }
             given += asked;
+            modest.push(app);
             if spared.len() + marks.len() <= MOST_SPARED {
                 spared.extend(marks);
             }
         }
         spared.sort_unstable();
-        Spared(spared)
+        (modest, Spared(spared))
     }
 }
 
@@ -109,7 +111,7 @@ mod tests {
                 survey.add(app, session << 8 | (app as u64), pace, 10);
             }
         }
-        survey.spared().0.len()
+        survey.modest().1.0.len()
     }
 
     #[test]
