@@ -251,7 +251,15 @@ impl Knowledge {
             return false;
         }
         if let Some(seen) = self.marks(known).find(|seen| stamp.mark().is_behind(seen)) {
-            self.object(stamp.era, seen, Vec::new());
+            let (line, is_void) = (Vec::new(), self.is_stranger());
+            self.object(
+                stamp.era,
+                Objection {
+                    seen,
+                    line,
+                    is_void,
+                },
+            );
         }
         if self.rolled_back.take_if(|era| stamp.era > *era).is_some() {
             self.objection = None;
@@ -262,9 +270,9 @@ impl Knowledge {
     /// † Whether the view descends from all that was known. Higher numbers don't show that.
     pub fn check_descent(&mut self, view: &View, known: &Known) -> bool {
         if let Some(seen) = self.marks(known).find(|seen| view.has_dropped(seen)) {
-            self.object(view.era, seen, Vec::new());
+            self.object_to(view, seen, Vec::new());
         } else if let Some((seen, line)) = self.given_up_admins(view, known) {
-            self.object(view.era, seen, line);
+            self.object_to(view, seen, line);
         }
         !self.is_rolled_back()
     }
@@ -285,7 +293,7 @@ impl Knowledge {
         let lacked = (known.keying.as_ref()).filter(|it| !it.is_in(view));
         let is_forgotten = |it: &Mark| it.epoch > view.epoch || view.has_dropped(it);
         if let Some(seen) = lacked.map(|it| it.given_at).filter(is_forgotten) {
-            self.object(view.era, seen, Vec::new());
+            self.object_to(view, seen, Vec::new());
         }
         !self.is_rolled_back()
     }
@@ -307,20 +315,29 @@ impl Knowledge {
             .chain(saved.map(|it| it.view.mark()))
     }
 
-    fn object(&mut self, era: u32, seen: Mark, line: Vec<Succession>) {
+    /// A joiner that refuses loses its slot, and may get no further view to tell that it is a stranger.
+    fn object_to(&mut self, view: &View, seen: Mark, line: Vec<Succession>) {
+        let is_void = view.is_stranger(&self.node, &seen, &line);
+        self.object(
+            view.era,
+            Objection {
+                seen,
+                line,
+                is_void,
+            },
+        );
+    }
+
+    fn object(&mut self, era: u32, objection: Objection) {
         if !self.is_rolled_back() {
             tracing::error!(
                 era,
-                ?seen,
+                seen = ?objection.seen,
                 "the registry has been rolled back, or has given up this node's history"
             );
         }
         self.rolled_back = self.rolled_back.max(Some(era));
-        self.objection = Some(Objection {
-            seen,
-            line,
-            is_void: self.is_stranger(),
-        });
+        self.objection = Some(objection);
     }
 
     /// Returns the view that `update` leads to, if that is newer than this node's and truly sealed.

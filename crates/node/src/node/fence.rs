@@ -47,7 +47,8 @@ impl Node {
 
     fn has_unused_keys(&self) -> bool {
         let keys = self.enrolment.disk_keys().len();
-        self.disk.ledger().is_some_and(|it| it.opened_with < keys)
+        (self.disk.ledger())
+            .is_some_and(|it| it.opened_with < keys && !it.store.unread_files().is_empty())
     }
 
     pub(super) fn answer_fence(&mut self) {

@@ -144,6 +144,19 @@ fn a_node_that_hears_of_anothers_objection_stops_at_once_and_says_why() {
 
 #[test]
 fn stored_blocks_of_a_lost_branch_do_not_take_the_acks() {
+    acks_beside_a_lost_branch(|it| it.start_cold(2 * LEAP), |it| it.start_cold(LEAP));
+}
+
+#[test]
+fn nor_if_a_recovery_has_passed_their_epoch_and_not_their_term() {
+    let lost = |it: &mut Script| {
+        it.start_cold(LEAP);
+        it.stamp.term += 1 << 41;
+    };
+    acks_beside_a_lost_branch(lost, |it| recover(it, Cause::Loss));
+}
+
+fn acks_beside_a_lost_branch(lost: fn(&mut Script), present: fn(&mut Script)) {
     let mut script = Script::serving();
     let (view, stamp) = (script.view.clone(), script.stamp);
     let first_of_term = |script: &Script| {
@@ -153,12 +166,12 @@ fn stored_blocks_of_a_lost_branch_do_not_take_the_acks() {
             ..child_of(&script.header).header().clone()
         })
     };
-    script.start_cold(2 * LEAP);
+    lost(&mut script);
     script.confirm();
     script.spread(&first_of_term(&script));
     script.pass(SECOND);
     (script.view, script.stamp) = (view, stamp);
-    script.start_cold(LEAP);
+    present(&mut script);
     script.reboot();
     script.confirm();
     script.confirm();
@@ -208,8 +221,11 @@ fn a_node_keeps_an_unknown_branch_and_is_a_stranger_to_a_later_founding_that_did
             }
             let before = script.disk.contents();
             script.confirm();
+            // A joiner that refuses loses its slot, and gets no second confirm.
+            let at_once = script.refusal();
             script.confirm();
             script.pass(SECOND);
+            assert_eq!(at_once, script.refusal());
             let refusal = match (cause, was_silent, own_founding) {
                 (Cause::Loss, true, 1000) => Refusal::Stranger,
                 _ => Refusal::RegistryRolledBack,

@@ -75,6 +75,17 @@ fn a_store_that_was_opened_with_too_few_keys_is_read_again() {
 }
 
 #[test]
+fn a_store_that_has_read_every_file_stays_open_when_more_keys_come() {
+    let mut script = Script::serving();
+    script.fence();
+    script.is_slow_to_open = true;
+    script.admit(2);
+    script.outputs.clear();
+    script.pass(SECOND);
+    assert!(reports(&script).last().unwrap().1.disk.is_some());
+}
+
+#[test]
 fn a_fenced_node_reports_to_another_replica_than_the_one_that_has_gone() {
     let mut script = Script::serving();
     let message = ToNode::Fence {

@@ -51,6 +51,51 @@ fn of_two_histories_with_writes_the_admins_name_one() {
     }
 }
 
+/// The nodes that the status offers for `--keep`.
+fn offered(world: &mut World) -> Vec<usize> {
+    waits_for_a_name(world);
+    let advice = world.status().recovery.unwrap();
+    let is_named = |it: &usize| advice.contains(&world.nodes[*it].id().to_string());
+    (0..world.nodes.len()).filter(is_named).collect()
+}
+
+#[test]
+fn only_nodes_with_a_whole_state_are_offered() {
+    for damaged in 0..3 {
+        let mut world = parted_by(|it| it.must(create(&["later"])), 20);
+        world.nodes[damaged].damaged_tip = world.nodes[damaged].tip.take();
+        let offered = offered(&mut world);
+        assert!(!offered.contains(&damaged), "{damaged}");
+        assert_eq!(offered.len(), if damaged == 2 { 1 } else { 2 });
+    }
+}
+
+#[test]
+fn so_too_of_the_nodes_with_a_history_that_was_given_up() {
+    for damaged in [1, 2] {
+        let mut world = with_app(3);
+        write_up_to(&mut world, 10);
+        let old = snapshot(&world);
+        write_up_to(&mut world, 20);
+        go_back(&mut world, &old, 0..1);
+        accept_loss(&mut world);
+        world.stop_nodes([0]);
+        (1..3).for_each(|it| drop(world.reboot(it)));
+        world.nodes[damaged].damaged_tip = world.nodes[damaged].tip.take();
+        assert_eq!(offered(&mut world), [3 - damaged]);
+    }
+}
+
+#[test]
+fn a_node_that_has_lost_its_view_can_be_kept_for_its_data() {
+    let (mut world, tips) = forked(20, 30);
+    bring_back(&mut world, 2);
+    world.nodes[0].view = None;
+    world.reboot(0);
+    keep(&mut world, 0);
+    assert_eq!(world.stamp().head, tips[1].head());
+}
+
 #[test]
 fn so_too_if_one_has_an_order_and_the_other_a_write() {
     for node in [0, 2] {
@@ -116,6 +161,26 @@ fn writes_that_a_founding_gave_up_come_back_only_by_name() {
     waits_for_a_name(&mut world);
     assert!(keep(&mut world, 2).is_some());
     assert_eq!(world.stamp().head, given_up.head());
+}
+
+#[test]
+fn the_adopted_view_stays_while_the_kept_node_reads_its_disk_again() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    write_up_to(&mut world, 20);
+    go_back(&mut world, &old, 0..2);
+    let first = accept_loss(&mut world);
+    write_up_to(&mut world, first + 5);
+    let keep = Some(world.nodes[2].id());
+    let order = world.recovery(|it| (it.accept_loss, it.keep) = (true, keep));
+    stays_pending(&mut world, &order, "is to be kept");
+    world.reboot(2);
+    assert!(matches!(world.submit(&order, 40), Answer::WouldLose(_)));
+    let adopted = world.view().epoch;
+    world.nodes[2].script.opens = false;
+    world.run(5000);
+    assert_eq!(world.view().epoch, adopted);
 }
 
 #[test]

@@ -552,3 +552,17 @@ fn a_registry_takes_no_revocation_from_admins_who_were_only_proposed() {
     assert!(why.contains("admin"), "{why}");
     assert!(world.view().policy.banned_platforms.is_empty());
 }
+
+/// A known issue: see docs/known-issues.md. A registry that has forgotten that `admin set` looks the same.
+#[test]
+#[should_panic(expected = "one who never took office revokes")]
+fn known_issue_admins_whose_set_was_signed_and_never_carried_out_can_revoke() {
+    let mut world = World::with_replicas(3);
+    let heirs = vec![key("heir", 0), key("heir", 1)];
+    let next = succession(&world, heirs.iter().map(SigningKey::public).collect());
+    let order = world.draft(Action::Revoke(Revocation::Node(NodeId([1; 16]))));
+    (world.keys.admins, world.keys.successions) = (heirs, vec![next]);
+    world.submit(&world.keys.endorse(order), 5);
+    let banned = &world.view().policy.banned_platforms;
+    assert!(banned.is_empty(), "one who never took office revokes");
+}

@@ -6,6 +6,7 @@
 mod facts;
 mod foundings;
 mod lines;
+mod loans;
 mod memory;
 mod numbers;
 mod recoveries;
@@ -30,7 +31,7 @@ pub(crate) use memory::Past;
 pub(crate) use recoveries::Ordered;
 pub(crate) use tree::name_of;
 
-use crate::world::MachineId;
+use crate::world::{MachineId, Pid};
 
 #[derive(Default)]
 pub(crate) struct Forks {
@@ -49,6 +50,8 @@ pub(crate) struct Forks {
     pub restored: BTreeSet<(NodeId, Line)>,
     /// The admins of every view so far.
     took_office: BTreeSet<Line>,
+    /// When each branch was first in a view, by its first epoch.
+    branches_seen: HashMap<u64, Duration>,
     /// By number.
     foundings: BTreeMap<u64, foundings::Founding>,
     /// The founding under which each `admin set` was signed.
@@ -59,6 +62,8 @@ pub(crate) struct Forks {
     /// Found while a machine was stopped, and reported at the next look.
     broken: Option<crate::Violation>,
     tree: tree::Tree,
+    /// By borrower, oldest first.
+    loans: HashMap<Pid, Vec<loans::Lending>>,
     facts: BTreeMap<Fact, facts::Standing>,
     nodes: BTreeMap<MachineId, memory::Memory>,
     /// When each key node last ran.

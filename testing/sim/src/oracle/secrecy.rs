@@ -88,7 +88,10 @@ impl World {
     }
 
     /// Peers send only to processes that were registered, and answer no revoked one's question.
-    pub(crate) fn see_sending(&self, from: Pid, to: Pid, envelope: &Envelope) -> Checked {
+    pub(crate) fn see_sending(&mut self, from: Pid, to: Pid, envelope: &Envelope) -> Checked {
+        if let Message::Loan { loan, .. } = &envelope.message {
+            self.see_loan(from, to, loan);
+        }
         let answer = &envelope.message;
         let (id, is_loan, has_data) = match answer {
             Message::Answer { id, answer } => (

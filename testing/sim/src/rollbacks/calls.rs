@@ -67,6 +67,22 @@ impl Stage {
         let running = self.world.running_replicas();
         let pid = running.choose(&mut self.world.rng);
         let slot = pid.map_or(0, |pid| self.world.processes[*pid].machine);
+        self.status_from(team, slot)
+    }
+
+    /// As `kedge status` does, it takes a replica's word without a quorum only if none has one.
+    pub fn best_status(&mut self, team: TeamId) -> Checked<Option<Status>> {
+        let first = self.status(team)?;
+        let leader = self.world.ready_leader().and(self.world.leader());
+        match leader.filter(|_| first.as_ref().is_some_and(|it| !it.confirmed)) {
+            Some(pid) => Ok(self
+                .status_from(team, self.world.processes[pid].machine)?
+                .or(first)),
+            None => Ok(first),
+        }
+    }
+
+    fn status_from(&mut self, team: TeamId, slot: usize) -> Checked<Option<Status>> {
         let Some(Answer::Status(status)) = self.call(team, slot, Call::Status)? else {
             return Ok(None);
         };

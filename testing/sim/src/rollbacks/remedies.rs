@@ -174,7 +174,7 @@ impl Stage {
         while self.world.now < deadline {
             self.pass(SECOND / 2)?;
             self.pursue_recovery()?;
-            let Some(status) = self.status(self.office.present)? else {
+            let Some(status) = self.best_status(self.office.present)? else {
                 self.yield_to_the_registry();
                 continue;
             };

@@ -8,7 +8,7 @@ use rand::seq::SliceRandom;
 
 use super::{
     hosts::Lot,
-    office::TeamId,
+    office::{Team, TeamId},
     stage::{SECOND, Stage},
 };
 use crate::{
@@ -34,6 +34,7 @@ impl Stage {
         let text = &self.office.incident.last_status;
         let asks_for_papers = text.contains("no member that answers")
             || text.contains("start them with an allowed release");
+        let lacks_values = text.contains("kedge node remove --accept-loss");
         for machine in self.world.nodes() {
             let world = &mut self.world;
             let pid = world.machines[machine].running.first();
@@ -61,7 +62,9 @@ impl Stage {
                     let mut slots = status.view.slots.values();
                     let has_successor =
                         slots.any(|it| it.state == SlotState::Member && !status.view.is_banned(it));
-                    if has_successor {
+                    if has_successor && lacks_values {
+                        self.order(team, Action::RemoveWithLoss(vec![node]))?;
+                    } else if has_successor {
                         self.order(team, Action::Remove(vec![node]))?;
                     } else {
                         self.restore_an_outcast(team, node)?;
@@ -178,6 +181,18 @@ impl Stage {
         let since = &mut incident.rivalled_since;
         *since = is_rivalled.then(|| since.unwrap_or(now).max(incident.ordered_at));
         if since.is_none_or(|it| now < it + RIVALRY_STANDS) {
+            return Ok(());
+        }
+        // One node runs alone already, and its disk has other admins than its last process knew.
+        let is_named = |it: &Team| {
+            incident
+                .last_status
+                .contains(&format!("{:.8}", it.admins.keys[0].public()))
+        };
+        if let Some(team) = self.office.teams.iter().position(is_named)
+            && !incident.sidelined.is_empty()
+        {
+            self.hand_the_cluster_to(team);
             return Ok(());
         }
         let mut nodes = Vec::from_iter(

@@ -60,8 +60,13 @@ impl Review<'_> {
                 "the registry has other admins than {ours}: {RIVAL_ADMINS}"
             ));
         }
-        (self.recovery.order.check_signers(&policy))
-            .map_err(|why| format!("{NEWER_ADMINS}: {why}, by running `kedge recover` again"))
+        self.recovery.order.check_signers(&policy).map_err(|why| {
+            let keys = Vec::from_iter(policy.admins.keys.iter().map(|it| format!("{it:.8}")));
+            format!(
+                "{NEWER_ADMINS}: {why}, by running `kedge recover` again. Their keys begin with {}",
+                keys.join(", ")
+            )
+        })
     }
 
     fn a_node_of(&self, view: &View) -> String {

@@ -81,24 +81,23 @@ impl<'a> Histories<'a> {
         full.max_by_key(|it| (it.1.founding(), it.1.epoch))
     }
 
-    /// The node's own view, and each that goes on from both that and its data.
+    /// The node's own view, and each that goes on from both that and its data. If it has lost its view, and no
+    /// other has its data, any will do.
     fn with_state_of(&self, node: NodeId, all: &[Sealed<'a>]) -> Result<Vec<Sealed<'a>>, String> {
-        let witness = self.panel.witnesses.get(&node);
-        let own = all
-            .iter()
-            .find(|it| witness.is_some_and(|own| own.view == Some(it.0.hash)));
-        let (witness, own) = (witness.zip(own)).ok_or_else(|| {
+        let witness = self.panel.witnesses.get(&node).ok_or_else(|| {
             format!(
                 "node {node}, which is to be kept, has shown no view: start it, or name another"
             )
         })?;
+        let is_own = |it: &Sealed| witness.view == Some(it.0.hash);
+        let own = all.iter().copied().find(is_own);
         let goes_on = |view: &View| {
             let has = |it: &Header| view.branches.has_block(it) && !view.has_given_up_block(it);
-            view.has_been_through(own.1.epoch) && witness.applied().is_none_or(has)
+            own.is_none_or(|it| view.has_been_through(it.1.epoch))
+                && witness.applied().is_none_or(has)
         };
-        Ok((all.iter().copied())
-            .filter(|it| it.0 == own.0 || goes_on(it.1))
-            .collect())
+        let fit = Vec::from_iter(all.iter().copied().filter(|it| is_own(it) || goes_on(it.1)));
+        Ok(if fit.is_empty() { all.to_vec() } else { fit })
     }
 
     /// For when the key nodes' histories conflict. It names the node that has come furthest on each branch.
@@ -115,22 +114,25 @@ impl<'a> Histories<'a> {
         self.ask_among(branches.values().rev().take(MAX_NAMED))
     }
 
-    /// It names the node that has come furthest on each side.
+    /// Of each side it names the node that has come furthest, among those that can be kept.
     pub fn ask_among<'b>(&self, sides: impl Iterator<Item = &'b Vec<&'b Witness>>) -> String {
+        // If every state is damaged, their nodes may still pool them.
+        let are_all_damaged = !self.panel.witnesses.values().any(|it| it.may_be_whole());
         let describe = |nodes: &Vec<&Witness>| {
-            let best = nodes
+            let fit = nodes
                 .iter()
-                .max_by_key(|it| it.applied().map(|it| it.height))?;
+                .filter(|it| it.may_be_whole() || are_all_damaged);
+            let Some(best) =
+                fit.max_by_key(|it| (it.applied().map(|it| it.height), it.view.is_some()))
+            else {
+                return "one of which no node has a whole state".into();
+            };
             let data = (best.applied()).map_or("data not read".into(), |it| {
                 format!("up to version {}", it.version)
             });
-            Some(format!(
-                "node {} ({} alike, {data})",
-                best.node,
-                nodes.len()
-            ))
+            format!("node {} ({} alike, {data})", best.node, nodes.len())
         };
-        let all = Vec::from_iter(sides.filter_map(describe));
+        let all = Vec::from_iter(sides.map(describe));
         format!(
             "the key nodes have served more than one history, and each may have what another lacks: {}. To choose one, {}",
             all.join("; "),

@@ -227,7 +227,7 @@ impl Review<'_> {
         let own = [&*self.recovery.own_view, &*self.cx.state().view];
         shown
             .chain(own)
-            .chain(self.panel.strangers.values().flatten().copied())
+            .chain(self.panel.strangers.iter().filter_map(|it| it.1))
     }
 
     /// † Above every founding that the signers or the servers know of. The clock covers those that nobody does.
@@ -418,14 +418,12 @@ impl Review<'_> {
             self.loses_its_keys(it)
                 || (it.applied()).is_some_and(|it| choice.view.has_given_up_block(it))
         };
-        let heard = self
-            .panel
-            .witnesses
-            .values()
-            .filter(is_given_up)
-            .map(|it| it.node);
-        let mut nodes = heard.chain(self.panel.strangers.keys().copied());
-        nodes.find(|it| self.inquiry.keep != Some(*it))
+        let heard = self.panel.witnesses.values().filter(is_given_up).copied();
+        let nodes = heard.chain(self.panel.strangers.iter().map(|it| it.0));
+        let nodes = nodes.filter(|it| it.may_be_whole() && self.inquiry.keep != Some(it.node));
+        nodes
+            .max_by_key(|it| it.tip().map(|it| it.height))
+            .map(|it| it.node)
     }
 
     /// The likeliest chain, unless it lacks an anchored block and another way loses less. With why it

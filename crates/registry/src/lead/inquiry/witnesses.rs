@@ -41,6 +41,8 @@ pub(super) struct Witness {
     pub view: Option<Hash>,
     pub stamp: Option<Stamp>,
     pub disk: Option<DiskReport>,
+    /// From this process's last report that had a disk.
+    applied: Option<Header>,
     pub keying: Option<Keying>,
 }
 
@@ -60,7 +62,7 @@ pub(super) struct Panel<'a> {
     /// The newest view of the highest founding.
     pub judge: &'a View,
     /// The nodes that it has given up, each with its view. They count as silent.
-    pub strangers: BTreeMap<NodeId, Option<&'a View>>,
+    pub strangers: Vec<(&'a Witness, Option<&'a View>)>,
     /// Of the nodes that are revoked. Only their changes of admins count, since those prove themselves.
     pub revoked_views: Vec<&'a View>,
 }
@@ -89,7 +91,12 @@ impl Witnesses {
             self.record_view(cx, node, view, false);
         }
         // A large view comes only with some of a node's reports.
-        let earlier = (self.all.get(&node)).and_then(|it| it.view.filter(|_| it.id == id));
+        let same = self.all.get(&node).filter(|it| it.id == id);
+        let earlier = same.and_then(|it| it.view);
+        // † An adoption can make it read its disk again, and must not undo what that adoption rested on.
+        let applied = (fenced.disk.as_ref())
+            .map_or(same.and_then(Witness::applied), |it| it.applied.as_ref())
+            .cloned();
         let witness = Witness {
             node,
             id,
@@ -97,6 +104,7 @@ impl Witnesses {
             view: (fenced.view).map_or(earlier, |view| self.record_view(cx, node, view, true)),
             stamp: fenced.stamp,
             disk: fenced.disk,
+            applied,
             keying: fenced.keying,
         };
         let known = self.all.get(&node);
@@ -164,16 +172,17 @@ impl Witnesses {
         let kept = keep.and_then(|it| view_of(witnesses.get(&it)?));
         let is_kept = |it: &Witness| {
             let views = kept.zip(view_of(it));
-            views.is_some_and(|(kept, it)| {
-                kept.has_been_through(it.epoch)
-                    || it.has_been_through(kept.epoch) && !judge.has_been_through(kept.epoch)
-            })
+            keep == Some(it.node)
+                || views.is_some_and(|(kept, it)| {
+                    kept.has_been_through(it.epoch)
+                        || it.has_been_through(kept.epoch) && !judge.has_been_through(kept.epoch)
+                })
         };
         // † Or the nodes that were given up could take the place of those that were kept.
         let strangers = witnesses.extract_if(.., |_, it| {
             it.is_stranger(view_of(it), judge) && !is_kept(it)
         });
-        let strangers = strangers.map(|(node, it)| (node, view_of(it))).collect();
+        let strangers = strangers.map(|(_, it)| (it, view_of(it))).collect();
         Panel {
             views: self.views_of(&witnesses),
             witnesses,
@@ -240,7 +249,12 @@ impl Witness {
     }
 
     pub fn applied(&self) -> Option<&Header> {
-        self.disk.as_ref()?.applied.as_ref()
+        self.applied.as_ref()
+    }
+
+    /// Whether `--keep` could go on from its data, as far as it has shown.
+    pub fn may_be_whole(&self) -> bool {
+        self.disk.is_none() || self.tip().is_some_and(|it| it.height > 0)
     }
 
     pub fn tip(&self) -> Option<&Header> {

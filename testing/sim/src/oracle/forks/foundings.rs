@@ -83,6 +83,17 @@ impl Forks {
         let later = foundings_of(view).filter(|it| own < Some(*it));
         (later.filter_map(|it| self.foundings.get(&it))).any(|it| it.absent.contains(&machine))
     }
+
+    /// A known issue: without its view, a node can tell only by its era that a founding is later than its own.
+    fn cannot_date_its_founding(&self, machine: MachineId, view: &View) -> bool {
+        let Memory {
+            has_lost: [has_no_view, _],
+            newest,
+            ..
+        } = &self.nodes[&machine];
+        let own = newest.iter().map(|it| it.era).max();
+        *has_no_view && view.branches.foundings().all(|it| Some(it.era) <= own)
+    }
 }
 
 impl World {
@@ -97,6 +108,11 @@ impl World {
         };
         let (view, status) = (registry.view().clone(), registry.status());
         self.forks().note_view(&view);
+        (self
+            .forks()
+            .branches_seen
+            .entry(view.branches.since_epoch()))
+        .or_insert(now);
         self.forks().generations_have_one_meaning(&view, now)?;
         if status.recovery.is_some() {
             return Ok(());
@@ -110,7 +126,8 @@ impl World {
                     Progress,
                     !objectors.contains(node)
                         || before.objectors.contains(node)
-                        || !self.known_forks().was_done_without(machine, &view),
+                        || !self.known_forks().was_done_without(machine, &view)
+                        || self.known_forks().cannot_date_its_founding(machine, &view),
                     "a node that was given up stops the cluster: machine {machine}"
                 );
             }

@@ -148,11 +148,24 @@ impl World {
             return Ok(());
         };
         let (view, goes_on) = (leader.view().clone(), leader.status().recovery.is_some());
-        let (now, recoveries) = (self.now, &mut self.forks().recoveries);
+        let (now, forks) = (self.now, self.forks());
+        let last = view
+            .branches
+            .0
+            .iter()
+            .rfind(|it| it.cause != Cause::ColdStart);
+        let seen_at = last.map(|it| *forks.branches_seen.get(&it.epoch).unwrap_or(&now));
+        let recoveries = &mut forks.recoveries;
         let Some(fence) = recoveries.fence.take_if(|_| !goes_on) else {
             (recoveries.fence.iter_mut()).for_each(|it| it.views.push(view.clone()));
             return Ok(());
         };
+        // It has not ended, but vanished: a slot that was answered for has returned with a log that ranks higher.
+        let dead = recoveries.orders[&fence.attempt].terms.dead.first();
+        if let Some(&slot) = dead.filter(|_| seen_at < Some(fence.since)) {
+            self.replica_is_harmed(slot.into(), true);
+            return Ok(());
+        }
         let mut order = recoveries.orders[&fence.attempt].clone();
         // It may have needed no leave in the end, and is then held to the stricter rules.
         if (view.branches.last()).is_none_or(|it| it.cause != Cause::Loss) {

@@ -73,13 +73,14 @@ impl World {
         self.generation_gives_one_key(pid)?;
         self.no_former_admins_order_counts(&view)?;
 
-        let applied = self
-            .forks()
-            .nodes
-            .entry(machine)
-            .or_default()
-            .writes
-            .clone();
+        let forks = self.forks();
+        let loan = forks
+            .loan_of(pid, &shown.versions, began)
+            .filter(|_| !is_write);
+        let (reader, applied) = match loan {
+            Some(it) => (it.lender, it.writes.clone()),
+            None => (pid, forks.nodes.entry(machine).or_default().writes.clone()),
+        };
         for (write, version) in &shown.versions {
             require!(
                 P2Saved,
@@ -123,6 +124,8 @@ impl World {
             self.forks().count("answers behind what none could know");
         }
 
+        let reader = &self.processes[reader];
+        let reader = reader.gate().map(|_| reader.machine);
         let (now, forks) = (self.now, self.forks());
         // The registry may have gone back while its anchor was on the way to this node.
         let is_in_registry = forks.registry.setbacks.last() < Some(&began);
@@ -137,12 +140,9 @@ impl World {
                 .entry(Fact::Write(*write))
                 .or_insert_with(|| new(*version));
         }
-        forks
-            .nodes
-            .entry(machine)
-            .or_default()
-            .answered
-            .extend(&shown.found);
+        if let Some(machine) = reader {
+            (forks.nodes.entry(machine).or_default().answered).extend(&shown.found);
+        }
         if is_write {
             // What a founding has kept after all, it must go on keeping.
             if let Some(founding) = forks.foundings.get_mut(&view.founding()) {

@@ -2,6 +2,8 @@
 
 use kedge_core::{named::KeyChange, status::Refusal};
 use kedge_registry::admin::{Action, Recover};
+use kedge_server::overview::Overview;
+use kedge_store::Disk;
 
 use super::{ANY, cluster, ends_in};
 use crate::{
@@ -9,6 +11,8 @@ use crate::{
     progress::PATIENCE,
     rollbacks::{
         go_on_without_the_site,
+        hosts::Lot,
+        office::Team,
         stage::{SECOND, Stage, change_the_key},
     },
     violation::Checked,
@@ -28,7 +32,11 @@ impl Stage {
     }
 
     fn count(&mut self, what: &str) -> u64 {
-        self.world.forks().counts.get(what).copied().unwrap_or(0)
+        let counts = self.world.forks().counts.iter();
+        counts
+            .filter(|it| it.0.starts_with(what))
+            .map(|it| it.1)
+            .sum()
     }
 }
 
@@ -198,9 +206,95 @@ fn the_admins_go_back_to_a_stranger_whose_release_they_have_revoked() -> Checked
     keep_a_stranger_after_revoking_its_release(false)
 }
 
-/// A known issue: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the recovery does not end")]
-fn known_issue_keeping_a_stranger_never_ends_if_a_restarted_registry_has_revoked_its_release() {
-    keep_a_stranger_after_revoking_its_release(true).unwrap();
+fn so_too_if_a_restarted_registry_has_revoked_it() -> Checked {
+    keep_a_stranger_after_revoking_its_release(true)
+}
+
+/// Two foundings know nothing of each other, and begin the same era. A node of the first returns without its view.
+fn return_without_a_view() -> Checked<Stage> {
+    let mut stage = cluster(3, 0)?;
+    stage.found_as(0, "bbb oob")?;
+    stage.office.teams[0] = Team::new(stage.world.keys.admins.clone());
+    stage.found_as(0, "bbb boo")?;
+    stage.lose_view(2);
+    let machine = stage.world.nodes().end - 1;
+    stage.world.forks().node_is_damaged(machine, false);
+    stage.world.forks().node_loses_files(machine, [true, false]);
+    stage.strike_as(0, "... .or");
+    stage.pass(5 * SECOND)?;
+    Ok(stage)
+}
+
+/// A known issue: see docs/known-issues.md. Its blocks do not say which of the two foundings was the later.
+#[test]
+#[should_panic(expected = "it stops the cluster")]
+fn known_issue_a_stranger_that_has_lost_its_view_can_stop_the_cluster() {
+    let mut stage = return_without_a_view().unwrap();
+    let status = stage.status(0).unwrap().unwrap();
+    assert!(status.objectors.is_empty(), "it stops the cluster");
+}
+
+#[test]
+fn a_node_that_has_lost_its_view_objects_no_more_after_one_recovery() -> Checked {
+    let mut stage = return_without_a_view()?;
+    let before = stage.count(ANY);
+    stage.demand_recovery()?;
+    stage.strike_as(0, "rrr rrr");
+    stage.demand_recovery()?;
+    assert_eq!(stage.count(ANY), before + 1);
+    Ok(())
+}
+
+#[test]
+fn status_says_that_no_state_is_whole_once_the_nodes_have_failed_to_pool_theirs() -> Checked {
+    for letters in ["rrr", "rre", "rro"] {
+        let mut stage = cluster(3, 0)?;
+        stage.pass(10 * SECOND)?;
+        stage.strike_as(0, "... ooo");
+        for machine in stage.world.nodes() {
+            let disk = &stage.world.machines[machine].disk;
+            let mut files = disk.list().unwrap();
+            files.retain(|it| it.contains("-v1-"));
+            files.pop();
+            files.iter().for_each(|it| disk.remove(it).unwrap());
+            disk.sync().unwrap();
+            stage.world.forks().node_is_damaged(machine, false);
+        }
+        // A disaster would keep one sound disk.
+        for (machine, letter) in stage
+            .world
+            .nodes()
+            .zip(letters.chars())
+            .filter(|it| it.1 != 'o')
+        {
+            stage.befall(
+                machine,
+                Lot {
+                    is_emptied: letter == 'e',
+                    ..Lot::default()
+                },
+            );
+            stage.start(machine);
+        }
+        (stage.office.incident.is_hasty, stage.unharmed_since) = (true, None);
+        while stage.count(ANY) == 0 {
+            assert!(
+                stage.world.now < 4 * PATIENCE,
+                "{}",
+                stage.office.incident.last_status
+            );
+            stage.follow_status(SECOND / 2)?;
+        }
+        for _ in 0..6 {
+            stage.pass(5 * SECOND)?;
+            let findings = Overview::of(&stage.status(0)?.unwrap()).findings;
+            let problems = Vec::from_iter(findings.iter().map(|it| &it.problem));
+            assert!(
+                problems[0].contains("no running key node has"),
+                "{letters}: {problems:?}"
+            );
+        }
+    }
+    Ok(())
 }
