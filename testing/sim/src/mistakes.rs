@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kedge_core::{genesis::Genesis, ids::Hash, policy::Fate};
 use kedge_registry::admin::{Action, Destruction, Revocation, SetTime};
+use kedge_store::Disk;
 use kedge_testkit::MemDisk;
 use rand::{
     RngExt, SeedableRng,
@@ -300,11 +301,14 @@ fn use_a_foreign_folder(world: &mut World) -> Checked {
     restart_from(world, machine, &disk);
     world.demand_progress(PATIENCE)?;
     world.run_for(2 * SECOND)?;
-    let now = world.machines[machine].disk.contents();
+    let own = &world.machines[machine].disk;
+    let labels = own.list_aside().unwrap_or_default();
+    let asides = labels.iter().filter_map(|it| own.aside(it));
+    let now = Vec::from_iter(asides.flat_map(|it| it.contents()).chain(own.contents()));
     for (name, bytes) in disk.contents() {
         require!(
             NothingLost,
-            bytes.is_empty() || name.ends_with(".new") || now.values().any(|it| *it == bytes),
+            bytes.is_empty() || name.ends_with(".new") || now.iter().any(|it| it.1 == bytes),
             "another cluster's file {name} is gone"
         );
     }

@@ -166,10 +166,13 @@ impl World {
         let memory = forks.nodes.entry(machine).or_default();
         memory.is_blank = false;
         let before = std::mem::replace(&mut memory.writes, writes.clone());
-        if Rc::ptr_eq(&before, &writes) || forks.outcasts.contains(&machine) {
+        if Rc::ptr_eq(&before, &writes) {
             return Ok(());
         }
         memory.answered.retain(|it| writes.contains_key(it));
+        if forks.outcasts.contains(&machine) {
+            return Ok(());
+        }
         // Until it has caught up, it may be on its way to them.
         let mut left = before.iter().filter(|&(write, version)| {
             !writes.contains_key(write)
