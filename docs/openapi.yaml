@@ -478,7 +478,7 @@ components:
     KedgeTime:
       name: Kedge-Time
       in: header
-      description: Now, in Unix seconds by the client's clock. With it, only a connection's first derive waits for the registry. On other requests it stands in for a missing `Date`, and tells the time of a repeated write's present attempt
+      description: Now, in Unix seconds by the client's clock. With it, only a connection's first derive, encryption or write waits for the registry to confirm the node. It also stands in for a missing `Date`, and tells the time of a repeated write's present attempt
       schema: {type: integer, minimum: 0, maximum: 4294967295}
     IdempotencyKey:
       name: Idempotency-Key

@@ -36,6 +36,8 @@ pub struct Exchange<'a> {
     client: &'a Arc<Client>,
     call: Call,
     pub is_head: bool,
+    /// Whether the client waits for `100 Continue`.
+    is_held_back: bool,
     /// `None` for a derive. Thousands wait for each round, and must still be in the cache when it comes.
     route: Option<Box<Result<Route, Rejection>>>,
 }
@@ -61,6 +63,7 @@ impl<'a> Exchange<'a> {
         if !matches!(route, Ok(Route::Derive)) {
             exchange.call = exchange.call.dated(stamp::date_ms(&head.headers));
             exchange.is_head = head.method == Method::HEAD;
+            exchange.is_held_back = head.headers.contains_key(hyper::header::EXPECT);
             exchange.route = Some(Box::new(route));
         }
         exchange
@@ -72,6 +75,7 @@ impl<'a> Exchange<'a> {
             client,
             call: Call::stamped(stamp),
             is_head: false,
+            is_held_back: false,
             route: None,
         }
     }
@@ -275,9 +279,12 @@ impl<'a> Exchange<'a> {
         let mut query = None;
         let place = &mut query;
         let request = match route {
-            KeyRoute::Use | KeyRoute::UseBatch => Request::UnreadUses(Box::pin(async move {
-                Ok(&*place.insert(expect!(parsed.await?, KeyCall::Query(query) => query)))
-            })),
+            KeyRoute::Use | KeyRoute::UseBatch => Request::UnreadUses {
+                is_held_back: self.is_held_back,
+                query: Box::pin(async move {
+                    Ok(&*place.insert(expect!(parsed.await?, KeyCall::Query(query) => query)))
+                }),
+            },
             _ => match parsed.await? {
                 KeyCall::Query(query) => Request::Query(place.insert(query)),
                 KeyCall::Write(write) => {

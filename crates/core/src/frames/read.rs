@@ -19,10 +19,6 @@ pub enum Read<'a> {
         limit: u32,
     },
     Query(Query),
-    Watch {
-        prefix: &'a str,
-        after: Option<u64>,
-    },
 }
 
 impl Request<'_> {
@@ -68,7 +64,6 @@ impl Request<'_> {
                 limit,
             },
             Read::Query(query) => Self::Query(query),
-            Read::Watch { prefix, after } => Self::Watch { prefix, after },
         };
         (request, Some(1000 * u64::from(clock_s)))
     }

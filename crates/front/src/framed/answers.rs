@@ -539,13 +539,7 @@ fn op_of(request: &Request<'_>) -> Op {
             read: Read::List { .. } | Read::Query(Query::Names { .. }),
             ..
         } => Op::List,
-        Request::Watch { .. }
-        | Request::Dated {
-            read: Read::Watch { .. },
-            ..
-        }
-        | Request::Cancel
-        | Request::Clock { .. } => Op::Watch,
+        Request::Watch { .. } | Request::Cancel | Request::Clock { .. } => Op::Watch,
         Request::Query(_) | Request::Dated { .. } => Op::Get,
         Request::Write { write, .. } if write.action.removes() => Op::Delete,
         Request::Write { .. } => Op::Put,

@@ -146,3 +146,88 @@ fn not_found_comes_with_its_version_and_only_under_a_lease_of_this_branch() {
     let stale = Err(frames::LEASE_IS_STALE.to_owned());
     assert_eq!(replies_to_a_miss(&mut port, epoch), [stale]);
 }
+
+/// A plain client on one connection, at a node that has the key `k`.
+struct Plain {
+    port: Port,
+    stream: BufReader<StreamOwned<ClientConnection, TcpStream>>,
+}
+
+impl Plain {
+    fn start() -> Self {
+        let mut port = Port::start();
+        port.script.unix_ms = u64::MAX / 2;
+        port.store_under(
+            [Key::named(caller().app.id(), "k")],
+            "a seed of just thirty-two bytes.",
+        );
+        let stream = BufReader::new(port.connect(Vec::new()));
+        Self { port, stream }
+    }
+
+    /// The body goes in a write of its own, as many clients send it.
+    fn send(&mut self, line: &str, header: &str, body: &str) {
+        let length = body.len();
+        let head = format!(
+            "{line} HTTP/1.1\r\nHost: kedge\r\nContent-Length: {length}\r\n{header}\r\n\r\n"
+        );
+        for part in [&head, body] {
+            self.stream.get_mut().write_all(part.as_bytes()).unwrap();
+            thread::sleep(script::MOMENT);
+        }
+    }
+
+    fn confirms_of(&mut self, op: &str, header: &str) -> usize {
+        let body = format!(r#"{{"op":"{op}","key":"k","data":"YQ=="}}"#);
+        self.send("POST /v1/use", header, &body);
+        let (Self { port, stream }, mut answer, mut confirms) = (self, Vec::new(), 0);
+        thread::scope(|scope| {
+            let reader = scope.spawn(|| stream.read_until(b'}', &mut answer).unwrap());
+            while !reader.is_finished() {
+                if let Ok(request) = port.requests.recv_timeout(script::MOMENT) {
+                    port.grant(request);
+                    confirms += 1;
+                }
+            }
+        });
+        let answer = String::from_utf8_lossy(&answer);
+        assert!(answer.contains("HTTP/1.1 200"), "{answer}");
+        confirms
+    }
+}
+
+#[test]
+fn a_plain_use_of_a_key_takes_one_confirm_and_a_stamped_encryption_none() {
+    let mut plain = Plain::start();
+    for (op, header, expected) in [
+        ("hmac", "Accept: */*", 1),
+        ("encrypt", "Accept: */*", 1),
+        ("hmac", "Expect: 100-continue", 2),
+        ("encrypt", "Kedge-Time: 1000", 1),
+        ("encrypt", "Kedge-Time: 1001", 0),
+        ("hmac", "Kedge-Time: 1001", 1),
+        ("encrypt", "Accept: */*", 1),
+        ("encrypt", "Kedge-Time: 1008", 1),
+    ] {
+        assert_eq!(
+            plain.confirms_of(op, header),
+            expected,
+            "{op} with {header}"
+        );
+    }
+}
+
+#[test]
+fn a_stamped_write_needs_no_confirm_only_within_a_leases_time() {
+    for (header, is_leased) in [
+        ("Kedge-Time: 1001", true),
+        ("Kedge-Time: 1008", false),
+        ("Accept: */*", false),
+    ] {
+        let mut plain = Plain::start();
+        plain.confirms_of("encrypt", "Kedge-Time: 1000");
+        plain.send("PUT /v1/secrets/a", header, "value");
+        let next = plain.port.next_request();
+        assert_eq!(matches!(next, Request::Write { .. }), is_leased, "{header}");
+    }
+}

@@ -38,11 +38,21 @@ impl Client {
                     .into(),
             ),
             Request::Query(query) => Box::pin(self.ask(query, 0, call)).await?,
-            Request::UnreadUses(unread) => {
-                // Confirmed before the body is read, so that no plaintext enters a revoked node.
-                let (call, height) = self.confirm_for_uses(call).await?;
-                let query = unread.await?;
+            Request::UnreadUses {
+                query,
+                is_held_back,
+            } => {
+                // Plaintext that has not been sent yet is kept from a revoked node.
+                let confirmed = match is_held_back {
+                    true => Some(Box::pin(self.confirm_for_uses(call)).await?),
+                    false => None,
+                };
+                let query = query.await?;
                 *request = Request::Query(query);
+                let (call, height) = match confirmed {
+                    Some(confirmed) => confirmed,
+                    None => Box::pin(self.lease_for_uses(query, call)).await?,
+                };
                 Box::pin(self.ask(query, height, call)).await?
             }
             Request::Write(writing) => Answer::Written(Box::pin(self.write(writing, call)).await?),

@@ -37,7 +37,7 @@ impl Client {
             Request::Get { name, .. } => self.denied_get(name),
             Request::List { prefix, .. } => self.denied("list", prefix, error),
             Request::Query(query) => self.denied_query(query, error),
-            Request::UnreadUses(_) => self.denied("use", "", error),
+            Request::UnreadUses { .. } => self.denied("use", "", error),
             Request::Write(Some(unsent))
                 if unsent.write.action.needs_format_5() && !self.trail_has_format_5() =>
             {

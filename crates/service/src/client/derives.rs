@@ -159,17 +159,12 @@ impl Client {
             return Ok(keys);
         }
         let keys = asked.len();
-        let confirm = |requests| self.lane.rounds.confirm_for(Need::View, requests, call);
-        let lease = |stamp| self.stamps.lock().as_mut()?.lease(stamp, || confirm(1));
-        if let Some(lease) = call.stamp.and_then(lease)
-            && let Ok(Some(keys)) = self.leased_for(asked, lease)
+        if let Some(vouched) = self.stamped(call)
+            && let Ok(Some(keys)) = self.leased_for(asked, vouched.epoch)
         {
             return Ok(keys);
         }
-        let ticket = confirm(requests);
-        if let Some(stamp) = call.stamp {
-            (self.stamps.lock().get_or_insert_default()).on_asked(stamp, &ticket);
-        }
+        let ticket = self.confirm_stamped(Need::View, requests, call);
         let permit = ticket.permit_by(call.deadline()).await?;
         call.check_lease(permit.epoch)?;
         if !self.admit_keys(keys)? {

@@ -19,8 +19,26 @@ use crate::{batches, call::Call, ticket::Need, turns};
 const FOUND_AT_ONCE: usize = 64;
 
 impl Client {
-    /// For a plain client, before its request's body is read. Returns the call and the height that
-    /// then stand in for a lease, for this one request.
+    /// The call and the height that stand in for the library's lease, in one request of a plain client.
+    pub(super) async fn lease_for_uses(
+        &self,
+        query: &Query,
+        mut call: Call,
+    ) -> Result<(Call, u64), Error> {
+        if matches!(query, Query::Use(asked) if needs_confirm(&asked.uses)) {
+            return Ok((call, 0));
+        }
+        let Some(vouched) = self.stamped(call) else {
+            return self.confirm_for_uses(call).await;
+        };
+        call.lease = vouched.epoch;
+        match self.check_branch(call) {
+            Ok(()) => Ok((call, vouched.height)),
+            Err(_) => self.confirm_for_uses(call).await,
+        }
+    }
+
+    /// The same, from a new confirm.
     pub(super) async fn confirm_for_uses(&self, mut call: Call) -> Result<(Call, u64), Error> {
         // A node that is behind does not wait for the head, and so gains no lease.
         let need = if self.gate().is_behind() {
@@ -28,11 +46,9 @@ impl Client {
         } else {
             Need::Head
         };
-        let ticket = self.lane.rounds.confirm_for(need, 1, call);
+        let ticket = self.confirm_stamped(need, 1, call);
         let permit = ticket.permit_by(call.deadline()).await?;
-        if need == Need::Head {
-            call.lease = permit.epoch;
-        }
+        call.lease = if need == Need::Head { permit.epoch } else { 0 };
         Ok((call, permit.head.1))
     }
 
@@ -46,8 +62,7 @@ impl Client {
         let uses = &asked.uses[..];
         let seen = (asked.seen.0.max(confirmed_height), asked.seen.1);
         let mut unlocked = Vec::with_capacity(uses.len());
-        // † The client names its own lease, and a revoked one can have a node that hears no news.
-        let needs_confirm = uses.iter().any(|it| it.op.needs_confirm());
+        let needs_confirm = needs_confirm(uses);
         for part in uses.chunks(FOUND_AT_ONCE).filter(|_| !needs_confirm) {
             if !unlocked.is_empty() {
                 turns::pause().await;
@@ -121,4 +136,9 @@ impl Client {
             });
         }
     }
+}
+
+fn needs_confirm(uses: &[KeyUse]) -> bool {
+    // † The client names its own lease, and a revoked one can have a node that hears no news.
+    uses.iter().any(|it| it.op.needs_confirm())
 }

@@ -38,7 +38,11 @@ pub enum Request<'a> {
     },
     Query(&'a Query),
     /// A plain client's [`Query::Use`], which may hold plaintext.
-    UnreadUses(Unread<'a, &'a Query>),
+    UnreadUses {
+        query: Unread<'a, &'a Query>,
+        /// The client sends its body only once it is asked for.
+        is_held_back: bool,
+    },
     /// Taken when it is sent on.
     Write(Option<Box<Writing<'a>>>),
     /// Without `after`, it starts now.

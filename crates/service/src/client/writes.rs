@@ -39,9 +39,15 @@ impl Client {
         } = &mut **unsent.as_mut().expect("it is sent once");
         write.check()?;
         self.check_branch(call)?;
+        let right = Verb::of(&write.action).right();
+        let allow = || self.gate().allow(&self.caller, right, &write.name);
         // † Confirmed before the value is read, so that it never enters a revoked node.
-        let floor = self.floor(call).await?;
-        (self.gate()).allow(&self.caller, Verb::of(&write.action).right(), &write.name)?;
+        let floor = match self.stamped_floor(call) {
+            // A confirm may bring the role that allows it.
+            Some(floor) if allow().is_ok() => floor,
+            _ => self.floor(call).await?,
+        };
+        allow()?;
         (self.app.account).spend(Rate::Writes, 1, Step::current().began)?;
         if let Some(body) = body.take()
             && let (body, Action::Put { value, .. }) = (body.await?, &mut write.action)
@@ -73,12 +79,25 @@ impl Client {
         self.lane.rounds.write(forward, call.deadline()).await
     }
 
+    /// The epoch of a plain client's lease.
+    fn stamped_floor(&self, mut call: Call) -> Option<u64> {
+        // A node that is cut off refuses at once, so that the client can go elsewhere without doubt.
+        call.lease = self
+            .stamped(call)
+            .filter(|_| !self.gate().is_cut_off())?
+            .epoch;
+        self.check_branch(call).ok()?;
+        // It counts as a leased key, which bounds what a frozen node takes from a client whose stamps stand still.
+        self.leased(call.lease, 1, self.unix_ms()).ok()??;
+        Some(call.lease)
+    }
+
     /// The lease's epoch, or without one a confirmed epoch.
     async fn floor(&self, call: Call) -> Result<u64, Error> {
         if (1..=self.gate().standing().epoch()).contains(&call.lease) {
             return Ok(call.lease);
         }
-        let ticket = self.lane.rounds.confirm_for(Need::View, 1, call);
+        let ticket = self.confirm_stamped(Need::View, 1, call);
         let epoch = ticket.permit().await?.epoch;
         call.check_lease(epoch).map(|()| epoch)
     }
