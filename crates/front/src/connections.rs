@@ -30,6 +30,7 @@ use tokio::{
 };
 
 use crate::{
+    admission::Progress,
     datagrams::Sessions,
     door::Door,
     framed::{self, Usage},
@@ -116,6 +117,18 @@ impl Connections {
     /// How many it has, in any state.
     pub fn load(&self) -> usize {
         self.load.load(Relaxed)
+    }
+
+    pub fn progress(threads: &[Arc<Self>]) -> Progress {
+        let mut progress = Progress::default();
+        for Self { lane, door, .. } in threads.iter().map(Arc::as_ref) {
+            progress.handshakes += lane.meters.handshakes.load(Relaxed);
+            progress.lost += lane.meters.handshakes_shed.load(Relaxed);
+            progress.lost += lane.meters.dials_turned_away.load(Relaxed);
+            let has_time = lane.strangers.turns().queue() < Need::Spare.longest_queue();
+            progress.is_idle |= has_time && door.is_empty();
+        }
+        progress
     }
 
     /// From any thread.

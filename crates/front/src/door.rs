@@ -55,6 +55,10 @@ impl Door {
         turn.await.is_ok()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().count == 0
+    }
+
     /// Must run in the same line as the handshakes. It lets few in each time that it comes to the
     /// front, so those that have begun, and news of those that have gone, come before the next.
     pub async fn keep(&self) {

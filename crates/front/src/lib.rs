@@ -4,6 +4,7 @@
 //! handshake start, `tls` and `identity` say who calls, and `http1`, `http2` or `framed` reads it.
 //! A library client that has little to ask then closes its connection, and goes on in `datagrams`.
 
+mod admission;
 mod certificates;
 mod checked;
 mod connections;

@@ -110,7 +110,7 @@ impl Front {
             stop_accepting: Arc::default(),
         };
         let _entered = runtimes[0].enter();
-        let accept = front.clone().accept(Listener::new(setup.listener)?);
+        let accept = front.clone().accept(Listener::new(setup.listener, lanes)?);
         front.threads[0].lane.strangers.spawn(accept).detach();
         Ok(front)
     }
@@ -178,7 +178,7 @@ impl Front {
         loop {
             let stream = tokio::select! {
                 biased;
-                stream = listener.accept() => stream,
+                stream = listener.accept(|| Connections::progress(&self.threads)) => stream,
                 () = self.stop_accepting.notified() => return,
             };
             let lightest = self.threads.iter().min_by_key(|it| it.load());
