@@ -100,6 +100,11 @@ impl Job {
         matches!(self.0, Work::Open { .. })
     }
 
+    /// Whether it takes in a piece of a copy, so that a simulation can make that last as long as a large one does.
+    pub fn takes_in_piece(&self) -> bool {
+        matches!(self.0, Work::CatchUp(Task::Unpack(..)))
+    }
+
     /// Whether it writes the sealed file of this name, so that a test can hold that up.
     pub fn keeps(&self, file: &str) -> bool {
         matches!(self.0, Work::Keep { name, .. } if name == file)

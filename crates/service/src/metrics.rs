@@ -314,6 +314,11 @@ impl Node {
             node.pieces_fetched.load(Relaxed),
         )?;
         counter(
+            "reads_borrowed",
+            "Reads that a peer answered, since this node was behind.",
+            node.reads_borrowed.load(Relaxed),
+        )?;
+        counter(
             "disk_damage",
             "Damaged values, frames and files found on this node's disk.",
             node.damage_found.load(Relaxed),

@@ -134,7 +134,7 @@ impl Service {
     /// Why a rolling restart must not go on to the next node.
     pub fn unreadiness(&self) -> Option<Refusal> {
         let own = self.gate.standing().refusal().cloned();
-        // A node that serves through its peers does not stand in for one of them.
+        // † A node that serves through its peers does not stand in for one of them.
         self.plain_refusal()
             .or(own.filter(|_| !self.gate.is_spare()))
     }

@@ -1,6 +1,8 @@
 //! What a large cluster costs: a cold start, an idle spell, a write load, and a storm of joins.
 
 mod catch_up;
+#[cfg(test)]
+mod first_answers;
 mod ramp;
 
 use std::{fmt, sync::atomic::Ordering::Relaxed, time::Duration};

@@ -61,6 +61,8 @@ pub fn run(seed: u64) -> Report {
     for replica in world.replicas() {
         world.machines[replica].note = seed.is_multiple_of(3).then(Default::default);
     }
+    // So that faults meet nodes that read through their peers.
+    world.piece_delay = Duration::from_millis([0, 0, 0, 100, 400][seed as usize % 5]);
     let mut nemesis = Nemesis::new(&mut world);
     nemesis.drops_silent = seed % 4 == 1;
     let mut counts = BTreeMap::new();

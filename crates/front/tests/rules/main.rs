@@ -4,6 +4,7 @@ mod branches;
 mod denials;
 mod held;
 mod leases;
+mod loans;
 mod marks;
 mod memory;
 mod truth;

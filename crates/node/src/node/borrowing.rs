@@ -1,12 +1,16 @@
 //! When this node reads through its peers, and what it asks them for.
 
-use std::{sync::atomic::Ordering::SeqCst, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
 
 use kedge_core::{ids::IncarnationId, status::Refusal};
 
 use super::Node;
 use crate::{
-    Borrowed, Lent, Loan, Permit, Reply, Wanted, serve::borrower::Outlook, write::ledger::Ledger,
+    Borrowed, Lent, Loan, Message, Permit, Reply, Wanted, serve::borrower::Outlook,
+    write::ledger::Ledger,
 };
 
 /// Between questions for seeds that the last answer lacked.
@@ -25,16 +29,27 @@ impl Node {
     }
 
     pub(super) fn on_borrow(&mut self, token: u64, permit: Permit, wanted: Option<Box<Wanted>>) {
-        // A read goes ahead on this node's own state only once its head is applied.
-        let result = if Some(permit.head.1) <= self.own_reach() && permit.head.0 == self.cx.view.era
-        {
+        let result = if permit.is_within(self.own_reach()) && permit.head.0 == self.cx.view.era {
             Ok(Borrowed::Needless(permit.for_reads()))
         } else if let Some(wanted) = wanted.filter(|_| self.published.may_borrow) {
-            return (self.borrower).add(Some((token, permit)), *wanted, 0, self.cx.now);
+            return (self.borrower).add(Some((token, permit)), *wanted, self.cx.now);
         } else {
             Err((self.published.refusal.clone()).unwrap_or(Refusal::CatchingUp))
         };
         self.cx.reply(Reply::Borrowed { token, result });
+    }
+
+    pub(super) fn on_asked(&mut self, from: IncarnationId, id: u64, wanted: Arc<Wanted>) {
+        let lacks_head = self.own_reach() < Some(self.knowledge.stamp.head.height);
+        let behind = (lacks_head && self.cx.gate.is_behind()).then_some(Refusal::CatchingUp);
+        // A refusal gives nothing away, so it need not wait for a confirm.
+        match self.published.refusal.clone().or(behind) {
+            Some(refusal) => {
+                let loan = Loan::new(Err(refusal.into()), 0).into();
+                self.cx.send_to(&from, Message::Loan { id, loan });
+            }
+            None => self.cx.reply(Reply::Asked { from, id, wanted }),
+        }
     }
 
     pub(super) fn on_loan(&mut self, from: IncarnationId, id: u64, loan: Box<Loan>) {
@@ -57,11 +72,12 @@ impl Node {
             && self.cx.every(&mut self.published.next_seeds, SEEDS_PERIOD)
             && !self.borrower.awaits_seeds()
         {
-            (self.borrower).add(None, Wanted::Seeds, 0, now);
+            (self.borrower).add(None, Wanted::Seeds, now);
         }
         let outlook = Outlook {
             readable,
             prompt: self.relay.prompt(),
+            contacts: &self.relay.contacts,
             sequencer: self.knowledge.stamp.sequencer,
         };
         (self.borrower).advance(&outlook, &mut self.rounds, &mut self.cx);

@@ -30,10 +30,10 @@ pub(super) struct Published {
     pub may_borrow: bool,
     /// When it may next ask a peer for seeds.
     pub next_seeds: Duration,
-    /// The era and the first confirmed height with which this node was last caught up.
-    caught_up_from: Option<(u32, Option<u64>)>,
-    /// The same, with which it had a majority for keys while its store was still opening.
-    began_early_from: Option<(u32, Option<u64>)>,
+    /// The era in which this node was last caught up.
+    caught_up_from: Option<u32>,
+    /// The era in which it had a majority for keys while its store was still opening.
+    began_early_from: Option<u32>,
     pub company: Company,
     pub seeds: Seeds,
     epoch: u64,
@@ -128,7 +128,8 @@ impl Node {
         let has_new_seeds = published.seeds.follow(store, &self.cx.view);
         let epoch = self.cx.view.epoch;
         // A write's outcome comes in a block, so it needs no state.
-        let helps = may_borrow && is_caught_up && !published.seeds.lacks_any(&self.cx.view);
+        let gets_blocks = is_caught_up && refusal != Some(Refusal::DataMissing);
+        let helps = may_borrow && gets_blocks && !published.seeds.lacks_any(&self.cx.view);
         let write_refusal = refusal.clone().filter(|_| !helps);
         if has_new_seeds
             || (&write_refusal, may_borrow) != (&published.write_refusal, published.may_borrow)
@@ -242,11 +243,10 @@ impl Node {
         let apart =
             (self.is_apart() || !self.has_majority_on_branch()).then_some(Refusal::NoMajority);
         let has_disk = !matches!(data, Some(Refusal::Disk(_)));
-        let lacks_only_state =
-            (data.is_none() || is_coming) && company.is_none() && apart.is_none();
+        let lacks_only_state = has_disk && company.is_none() && apart.is_none();
         let joining = (!self.cx.is_member()).then_some(Refusal::CatchingUp);
         let to_read = data.or(company).or(joining).or(apart);
-        let start = Some((self.cx.view.era, self.knowledge.first_height));
+        let start = Some(self.cx.view.era);
         if self.is_caught_up() && has_disk && for_keys.is_none() {
             self.published.caught_up_from = start;
         }

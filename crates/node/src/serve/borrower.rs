@@ -16,6 +16,7 @@ use kedge_core::{
 
 use crate::{
     Borrowed, Loan, Message, Permit, Reply, Wanted, context::Context, serve::rounds::Rounds,
+    write::relay::Contacts,
 };
 
 /// After this long a second peer is asked. The first answer still counts.
@@ -60,6 +61,7 @@ pub(crate) struct Outlook<'a> {
     pub readable: Option<u64>,
     /// Who has lately stored blocks in time.
     pub prompt: &'a Seats,
+    pub contacts: &'a Contacts,
     pub sequencer: Option<IncarnationId>,
 }
 
@@ -76,8 +78,7 @@ impl Borrower {
         readable.is_none() || now >= self.current_at + BEHIND_AFTER
     }
 
-    /// `round` is one that began after the need for it arose, or 0 if its permit shows such a round.
-    pub fn add(&mut self, read: Option<(u64, Permit)>, wanted: Wanted, round: u64, now: Duration) {
+    pub fn add(&mut self, read: Option<(u64, Permit)>, wanted: Wanted, now: Duration) {
         self.next_id += 1;
         let open = Open {
             read,
@@ -87,7 +88,7 @@ impl Borrower {
             awaited: Vec::new(),
         };
         self.open.insert(self.next_id, open);
-        self.send_after(round, self.next_id);
+        self.send_after(0, self.next_id);
     }
 
     pub fn awaits_seeds(&self) -> bool {
@@ -120,7 +121,7 @@ impl Borrower {
     pub fn advance(&mut self, outlook: &Outlook, rounds: &mut Rounds, cx: &mut Context) {
         if std::mem::replace(&mut self.searched_at, outlook.readable) != outlook.readable {
             let is_reached = |_: &u64, it: &mut Open| {
-                (it.read.as_ref()).is_some_and(|it| Some(it.1.head.1) <= outlook.readable)
+                (it.read.as_ref()).is_some_and(|it| it.1.is_within(outlook.readable))
             };
             for (token, permit) in self
                 .open
@@ -200,12 +201,17 @@ impl Borrower {
     fn rank_peers(&self, outlook: &Outlook, cx: &Context) -> Vec<Peer> {
         let members = (cx.view.incarnations())
             .filter(|(_, slot, process)| slot.state == SlotState::Member && process.id != cx.me);
+        let home = outlook.sequencer.and_then(|it| cx.seat_of(&it));
+        let home = home.map(|seat| &cx.view.slots[&seat].region);
+        let warm = outlook.contacts.warm(cx);
         let mut peers = Vec::from_iter(members.map(|(seat, slot, process)| Peer {
             id: process.id,
             rank: Rank {
                 is_resting: self.resting.contains_key(&process.id),
                 is_late: !outlook.prompt.contains(seat),
                 is_far: slot.region != cx.region,
+                is_cold: slot.region != cx.region && !warm.contains(seat),
+                is_remote: Some(&slot.region) != home,
                 is_sequencer: outlook.sequencer == Some(process.id),
             },
         }));
@@ -225,7 +231,18 @@ struct Rank {
     is_resting: bool,
     is_late: bool,
     is_far: bool,
+    /// A new link to another region takes two more round trips.
+    is_cold: bool,
+    /// The sequencer's region is near the registry's leader, so its confirms are the quickest.
+    is_remote: bool,
     is_sequencer: bool,
+}
+
+impl Permit {
+    /// † A read goes ahead on this node's own state only once its head is applied.
+    pub(crate) fn is_within(&self, readable: Option<u64>) -> bool {
+        Some(self.head.1) <= readable
+    }
 }
 
 impl Open {

@@ -67,7 +67,7 @@ impl Client {
         // Confirmed first, so that the read goes to no revoked peer.
         let ticket = self.confirm_charged(Need::View, reads, call).await?;
         let permit = ticket.permit().await?.clone();
-        // Some of a certificate's claims don't travel with its caller.
+        // † Some of a certificate's claims don't travel with its caller.
         self.gate().authorize_derives(&self.caller)?;
         let places = match &lookup {
             Lookup::Get { .. }

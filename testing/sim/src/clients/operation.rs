@@ -36,7 +36,7 @@ pub(crate) struct Operation {
     pub(super) id: Option<WriteId>,
     /// If the real library sent it.
     pub frame: Option<Frame>,
-    pub(super) attempts: usize,
+    pub attempts: usize,
     /// Attempts that the nodes said had certainly not applied.
     pub refused: usize,
 }

@@ -198,7 +198,11 @@ impl World {
     fn erasure_was_agreed(&self, effect: &Effect, block: &Block) -> Checked {
         let (key, version) = (effect.key(), effect.version());
         let mut outcomes = block.receipts().iter().map(|it| it.outcome);
-        if self.oracle.destroyed.contains(&key.app)
+        // A named key's new version is hidden at first, and a later block shows it.
+        let amends_key = key.space == Space::Key
+            && !matches!(effect, Effect::Erase { .. } | Effect::Delete { .. });
+        if amends_key
+            || self.oracle.destroyed.contains(&key.app)
             || outcomes.any(|it| it == Outcome::Done { version })
         {
             return Ok(());

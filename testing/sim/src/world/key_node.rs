@@ -208,6 +208,8 @@ impl World {
                 let (id, mut delay) = (self.queue.pushed, self.disk_delay(pid));
                 if job.opens_store() {
                     delay += self.machines[self.processes[pid].machine].open_delay;
+                } else if job.takes_in_piece() {
+                    delay += self.piece_delay;
                 }
                 self.processes[pid].node().jobs.insert(id, job);
                 self.after(delay, Event::RunJob(pid, id));

@@ -57,6 +57,8 @@ pub(crate) struct World {
     pub layout: Layout,
     /// The newest that the admin has ordered. No server may send anything newer.
     pub allowed_format: Format,
+    /// For each piece of a copied state, so that a small one takes as long as a large one.
+    pub piece_delay: Duration,
     pub keys: Keys,
     pub machines: Vec<Machine>,
     /// The dead too.
@@ -110,6 +112,7 @@ impl World {
     pub fn at_format(layout: Layout, format: Format, mut rng: ChaCha8Rng) -> Self {
         let keys = Keys::new(layout.replicas, layout.min_nodes, format, &mut rng);
         let mut world = Self {
+            piece_delay: Duration::ZERO,
             allowed_format: format,
             now: Duration::ZERO,
             machines: Vec::new(),

@@ -37,7 +37,7 @@ fn can_spare_a_member_for(joiner: Seat, heard: &Seats, view: &View) -> bool {
     let keep_majority = |counts: fn(SlotState) -> bool| {
         let all = view.slots.iter().filter(|(_, slot)| counts(slot.state));
         let staying = (all.clone()).filter(|(seat, slot)| heard.contains(**seat) && !slot.leaving);
-        // Otherwise a roll could stop the last nodes that have the data.
+        // † Otherwise a roll could stop the last nodes that have the data.
         2 * staying.count().saturating_sub(stops) > all.count()
     };
     keep_majority(|it| it == SlotState::Member) && keep_majority(|it| it != SlotState::Trial)

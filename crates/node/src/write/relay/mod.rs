@@ -17,12 +17,12 @@ use kedge_core::{
 
 use self::{
     acks::keep_newer,
-    contacts::Contacts,
     foster::{Fostering, MAX_DETOURS},
     hub::Hub,
 };
 pub(crate) use self::{
     acks::{Ack, storers},
+    contacts::Contacts,
     foster::Uplink,
     tree::STRIPES,
 };
