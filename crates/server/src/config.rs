@@ -34,6 +34,8 @@ pub struct ReplicaConfig {
     /// A [`files::SealedRoot`] for this platform.
     pub sealed_root: PathBuf,
     pub data: PathBuf,
+    // Lets a replica with a read-only folder restart unattended after a power cut. Unset, since the trust root's folder
+    // needs no second volume. Set it when that folder can't be written. See journal/one-folder-and-a-note.md.
     /// Where to note how far the log has got, if the trust root's folder is read-only. It must lie outside `data`.
     pub note_folder: Option<PathBuf>,
     pub authorities: Vec<String>,

@@ -19,6 +19,8 @@ use crate::report::Report;
 pub enum Command {
     /// Turn on this release's format, once every server runs it. Older releases can't run after that
     Raise {
+        // Migrates without one replica. Off, since that replica's log may be the newest, or it may still run the old
+        // release. Use it when the machine is destroyed. See journal/migrating-old-clusters.md.
         /// In a migration from before 0.4.0: a registry slot that is gone for good
         #[arg(long, value_name = "SLOT")]
         dead: Vec<u8>,

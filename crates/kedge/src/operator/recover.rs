@@ -26,6 +26,8 @@ pub struct Recover {
     /// Go on without silent key nodes. A loss that is certain is shown first, and needs its own signatures
     #[arg(long)]
     accept_loss: bool,
+    // Ends a recovery among histories that each have writes or orders of their own. Off, since it gives up all the
+    // others'. Use it when `kedge status` asks for it, or to go back to a history. See journal/foundings.md.
     /// Keep the history that this key node has, and give up any other. Takes its whole id, as `kedge status` shows it
     #[arg(long, value_name = "NODE", requires = "accept_loss")]
     keep: Option<NodeId>,

@@ -58,6 +58,8 @@ pub struct Restore {
     #[arg(long = "node", value_name = "REGION=HOST:PORT", requires = "out")]
     #[arg(value_parser = init::parse_placed, help_heading = "On new machines")]
     nodes: Vec<(String, Address)>,
+    // Lets the old cluster's clients move to the new one. Off, since two clusters would take writes if the old one
+    // still ran. Use it once that is destroyed or shut off. See journal/bugs/old-cluster-after-a-restore.md.
     /// Replace the old cluster, which must never serve again. Refused if the profile finds it serving
     #[arg(
         long,
@@ -66,6 +68,8 @@ pub struct Restore {
         help_heading = "On new machines"
     )]
     old_is_dead: bool,
+    // Proves a backup while the old cluster serves. Off, since a drill can never become the real cluster. Use it for
+    // every rehearsal. See journal/bugs/old-cluster-after-a-restore.md.
     /// Rehearse, while the old cluster goes on. The new one refuses its clients
     #[arg(long, requires = "out", help_heading = "On new machines")]
     drill: bool,
