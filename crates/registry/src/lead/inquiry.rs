@@ -112,13 +112,14 @@ impl Inquiry {
         }
     }
 
-    /// Once it has ended: the nodes that have no slot, and may have the head.
+    /// Once it has ended: the nodes that are no members, and may have the head. A joiner may lose its slot at once.
     pub fn holders(&self, state: &State) -> Vec<NodeId> {
         let is_holder = |it: &&Witness| {
             let disk = it.disk.as_ref();
             let tip = disk.and_then(|it| it.tip.as_ref().or(it.damaged_tip.as_ref()));
             tip.is_some_and(|tip| tip.height >= state.stored().max(1))
-                && state.view.seat_of_node(&it.node).is_none()
+                && (state.view.seat_of_node(&it.node))
+                    .is_none_or(|it| state.view.slots[&it].state != SlotState::Member)
         };
         let witnesses = self
             .witnesses

@@ -8,6 +8,7 @@ use kedge_core::{
 };
 
 use crate::{
+    branches::write_up_to,
     recovery::{
         accept_named_loss, at_rest, await_done, disks, highest_tip, restart_from, stays_pending,
     },
@@ -159,4 +160,36 @@ fn nodes_that_all_have_damaged_records_get_one_chance_to_pool_them() {
     assert_eq!(world.stamp().head, head.head());
     let order = world.recovery(|it| it.accept_loss = true);
     stays_pending(&mut world, &order, "set aside");
+}
+
+/// It has been idle for as long as the recovery took, so it is the first to be sent back to waiting.
+#[test]
+fn a_joiner_with_the_only_copy_does_not_queue_behind_others_after_a_recovery() {
+    let mut world = World::serving(3);
+    write_up_to(&mut world, 10);
+    let old = highest_tip(&world);
+    write_up_to(&mut world, 20);
+    let tip = highest_tip(&world);
+    world.script(0..3, |it| it.disk_fails = true);
+    for count in [1, 4] {
+        world.add_nodes(count);
+        world.script(3..world.nodes.len(), |it| {
+            (it.is_idle, it.anchors) = (true, false)
+        });
+        world.run(500);
+    }
+    for (number, node) in world.nodes.iter_mut().enumerate() {
+        let own = if number == 3 { &tip } else { &old };
+        (node.applied, node.tip) = (Some(own.head()), Some(own.clone()));
+    }
+    let has_slot = |it: &World| it.view().seat_of_node(&it.nodes[3].id()).is_some();
+    world.script(0..3, |it| it.opens = false);
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "shown");
+    assert!(has_slot(&world));
+    world.script(0..3, |it| it.opens = true);
+    await_done(&mut world, &order);
+    world.run(1000);
+    assert_eq!(world.stamp().head, tip.head());
+    assert!(has_slot(&world));
 }
