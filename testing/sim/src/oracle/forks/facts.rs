@@ -39,6 +39,8 @@ pub(crate) struct Standing {
     pub by: Line,
     /// Their heirs who had taken office before that, in any history.
     pub heirs: Vec<Line>,
+    /// No majority of key nodes followed the registry then, so the command says "In the registry only".
+    pub is_unsaved: bool,
     /// A majority of the replicas' disks are sure to know of it, or a recovery has just had to keep it.
     pub is_in_registry: bool,
     /// The admins out of office who have tried to undo it. That holds only where they rule.
@@ -90,6 +92,7 @@ impl Standing {
             version,
             by: Line::default(),
             heirs: Vec::new(),
+            is_unsaved: false,
             is_in_registry: true,
             undone_by: Vec::new(),
         }
@@ -133,11 +136,17 @@ impl World {
     /// The registry has said "Done". No key node need have saved it yet.
     pub(crate) fn order_is_done(&mut self, effect: Effect, by: Line) {
         let (now, is_in_registry) = (self.now, !self.may_be_outranked());
+        let is_unsaved = self.ready_leader().map(|it| it.status()).is_some_and(|it| {
+            it.recovery.is_some()
+                || !it.objectors.is_empty()
+                || it.view.branches.on_probation(it.stamp.stored).is_some()
+        });
         let forks = self.forks();
         let heirs = forks.took_office.iter().filter(|it| it.succeeds(&by));
         let standing = Standing {
             heirs: heirs.cloned().collect(),
             by,
+            is_unsaved,
             is_in_registry,
             ..Standing::new(now, 0)
         };

@@ -282,7 +282,11 @@ impl Forks {
                 let were_given_up =
                     !line.includes(&standing.by) && !self.must_obey(view, &standing.by);
                 let mut shown = hearing.ran.iter().flat_map(|it| &self.nodes[it].newest);
-                let have_left = standing.heirs.iter().any(|it| line.includes(it))
+                // Old disks do not show whether such an order came before its signers left, or after.
+                let is_undated = standing.is_unsaved
+                    && self.registry.setbacks.last() > Some(&standing.done_at)
+                    && line.succeeds(&standing.by);
+                let have_left = (is_undated || standing.heirs.iter().any(|it| line.includes(it)))
                     && shown.any(|it| Line::in_office(it).succeeds(&standing.by));
                 witness.is_none() && (were_given_up || have_left)
             }

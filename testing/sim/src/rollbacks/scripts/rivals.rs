@@ -111,3 +111,27 @@ fn known_issue_an_order_in_the_registry_only_is_lost_to_a_replica_with_a_later_l
     };
     assert!(play().unwrap(), "the revocation is gone");
 }
+
+/// The same limit. It looks like what former admins have ordered on old disks.
+#[test]
+#[should_panic(expected = "the revocation is gone")]
+fn known_issue_an_order_in_the_registry_only_is_lost_once_its_admins_have_left() {
+    let play = || {
+        let mut stage = cluster(3, 0)?;
+        stage.strike_as(0, "ooo ooo");
+        let before = stage.mark();
+        stage.strike_as(0, "rrr ooo");
+        stage.pass(2 * SECOND)?;
+        stage.revoke_a_client()?;
+        let revoked = stage.mark();
+        stage.strike_as(before, "bbb rrr");
+        stage.goes_on()?;
+        stage.replace_admins()?;
+        stage.pass(2 * SECOND)?;
+        stage.strike_as(revoked, "bbb ...");
+        stage.demand_recovery()?;
+        let view = stage.status(1)?.unwrap().view;
+        Checked::Ok(stage.office.revoked[0].1.is_in(&view))
+    };
+    assert!(play().unwrap(), "the revocation is gone");
+}
