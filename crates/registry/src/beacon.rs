@@ -84,7 +84,10 @@ impl Bearing {
     ) -> Vec<Vec<u8>> {
         let mut roster = Roster::of(&self.view).0;
         let slots = self.view.slots.values();
-        let leaving: Vec<_> = slots.filter(|it| it.leaving).map(|it| it.node).collect();
+        let leaving: Vec<_> = slots
+            .filter(|it| it.leaving || it.is_silent)
+            .map(|it| it.node)
+            .collect();
         roster.retain(|it| !leaving.contains(&it.node));
         roster.shuffle(rng);
         let places: Vec<_> = roster.iter().map(|it| beacon::place(&it.address)).collect();
