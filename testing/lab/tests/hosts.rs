@@ -68,3 +68,15 @@ fn a_clone_takes_the_slot_of_its_original() -> Result<()> {
     assert!(cluster.serves(Id::Node(0)).is_err());
     Ok(())
 }
+
+#[test]
+fn a_planned_stop_of_a_starting_server_is_no_crash() -> Result<()> {
+    let (mut cluster, node) = (Cluster::start(Spec::new(1))?, Id::Node(0));
+    for _ in 0..5 {
+        cluster[node].stop()?;
+        cluster[node].start()?;
+    }
+    cluster.wait_serving(&[node])?;
+    assert_eq!(cluster.check()?.violation_count, 0);
+    Ok(())
+}

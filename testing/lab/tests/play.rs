@@ -23,7 +23,7 @@ const ROLES: [&str; 9] = [
 ];
 
 /// The output of each machine, the check's first. The last machine gets `last_options` too.
-fn play(last_options: &[&str]) -> Vec<Output> {
+fn play(workload: &str, last_options: &[&str]) -> Vec<Output> {
     let folder = tempfile::tempdir().unwrap();
     let (subnet, _claim) = Subnet::claim().unwrap();
     let host = |number| subnet.server(0, number).unwrap();
@@ -38,7 +38,7 @@ fn play(last_options: &[&str]) -> Vec<Output> {
     };
     let hosts: String = ROLES.iter().enumerate().map(line).collect();
     fs::write(folder.path().join("hosts"), hosts).unwrap();
-    fs::write(folder.path().join("w.toml"), WORKLOAD).unwrap();
+    fs::write(folder.path().join("w.toml"), workload).unwrap();
     let start = |number| {
         let me = host(number);
         let args =
@@ -60,7 +60,7 @@ fn play(last_options: &[&str]) -> Vec<Output> {
 
 #[test]
 fn machines_share_a_load_and_its_faults_and_one_checks_them_with_measured_clocks() {
-    let outputs = play(&[]);
+    let outputs = play(WORKLOAD, &[]);
     assert!(outputs.iter().all(|it| it.status.success()), "{outputs:#?}");
     let report: Value = serde_json::from_slice(&outputs[0].stdout).unwrap();
     assert!(
@@ -81,11 +81,32 @@ fn machines_share_a_load_and_its_faults_and_one_checks_them_with_measured_clocks
 
 #[test]
 fn a_machine_with_another_workload_ends_the_run_everywhere() {
-    let outputs = play(&["--seed", "2"]);
+    let outputs = play(WORKLOAD, &["--seed", "2"]);
     assert!(
         outputs.iter().all(|it| it.status.code() == Some(3)),
         "{outputs:#?}"
     );
     let said = String::from_utf8_lossy(&outputs[0].stderr);
     assert!(said.contains("are not the check's"), "{said}");
+}
+
+/// Each restart ends a term, so the sequencer changes while the next is looked up.
+#[test]
+fn all_machines_strike_the_same_sequencer_while_it_keeps_changing() {
+    let (mut workload, restarts) = (WORKLOAD.split("[[fault]]").next().unwrap().to_owned(), 8);
+    for number in 0..restarts {
+        let at_s = 1.0 + 0.7 * f64::from(number);
+        workload += &format!("[[fault]]\nat_s = {at_s}\ndo = 'restart'\ntarget = 'sequencer'\n");
+    }
+    let outputs = play(&workload, &[]);
+    assert!(outputs.iter().all(|it| it.status.success()), "{outputs:#?}");
+    let struck = |output: &Output| {
+        let said = String::from_utf8_lossy(&output.stderr);
+        let victims = said.lines().filter_map(|it| it.split_once("sequencer ("));
+        Vec::from_iter(victims.map(|(_, victim)| victim.to_owned()))
+    };
+    assert_eq!(struck(&outputs[0]).len(), restarts as usize, "{outputs:#?}");
+    for server in &outputs[3..8] {
+        assert_eq!(struck(server), struck(&outputs[0]));
+    }
 }

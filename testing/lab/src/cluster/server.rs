@@ -22,7 +22,9 @@ use crate::host::shim::Shim;
 use crate::layout::{CONFIG, KeyNode};
 
 /// Names a server by its kind and number. Those of a kind take the regions in turn.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
 pub enum Id {
     Authority(usize),
     Replica(usize),
@@ -193,6 +195,11 @@ impl Server {
     /// SIGTERM, and waits until it has ended.
     pub fn stop(&mut self) -> Result<()> {
         self.resume();
+        // Any sooner, the signal would kill a starting server, which could not be told from a crash.
+        let can_stop = |it: &Process| it.catches(Signal::TERM) || it.has_ended();
+        crate::wait::until(&format!("{} handles SIGTERM", self.id), || {
+            self.process.iter().all(can_stop)
+        })?;
         self.process
             .iter()
             .for_each(|process| process.signal(Signal::TERM));

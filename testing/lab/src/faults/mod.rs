@@ -30,6 +30,8 @@ use crate::workload::{Action, Target};
 
 pub struct Injector<'a> {
     cluster: &'a mut Cluster,
+    /// `None` on one machine.
+    accord: Option<Box<dyn Accord>>,
     strikes: Vec<Strike>,
     start: Micros,
     /// The faults in force, by their position in `strikes`.
@@ -57,8 +59,14 @@ struct Watch {
     served: JoinHandle<Micros>,
 }
 
-/// Machines each look up who leads this long before they strike, so that none sees another's blow.
-const LOOK_AHEAD: Micros = 2 * SECOND;
+/// How the machines of one run come to strike the same servers when the target is whoever leads.
+pub trait Accord {
+    /// The checking machine gives what it has `found` for this strike. The others give nothing, and wait for that.
+    fn victims(&mut self, strike: usize, found: Option<Vec<Id>>) -> Result<Vec<Id>>;
+}
+
+/// On many machines, the time for one to look up who leads and for the others to hear it.
+const LOOK_AHEAD: Micros = SECOND;
 const UPGRADE_STEP: Micros = SECOND / 50;
 
 impl<'a> Injector<'a> {
@@ -78,6 +86,7 @@ impl<'a> Injector<'a> {
         let spares = cluster.prepare_nodes(added_nodes(&strikes))?;
         Ok(Self {
             cluster,
+            accord: None,
             strikes,
             start: 0,
             active: BTreeMap::new(),
@@ -88,6 +97,11 @@ impl<'a> Injector<'a> {
             outages: Outages::default(),
             struck: BTreeMap::new(),
         })
+    }
+
+    pub fn in_accord(mut self, accord: impl Accord + 'static) -> Self {
+        self.accord = Some(Box::new(accord));
+        self
     }
 
     pub fn cluster(&self) -> &Cluster {
@@ -197,8 +211,8 @@ impl<'a> Injector<'a> {
     }
 
     fn begin(&mut self, index: usize, due: Micros) -> Result<()> {
-        self.wait_until(due - LOOK_AHEAD * u64::from(self.cluster.spans_machines()))?;
-        let victims = self.victims(&self.strikes[index])?;
+        self.wait_until(due - LOOK_AHEAD * u64::from(self.accord.is_some()))?;
+        let victims = self.agreed_victims(index)?;
         self.wait_until(due)?;
         let fault = self.strikes[index].fault.clone();
         if fault.action == Action::RaiseFormat && self.active.is_empty() {
@@ -309,6 +323,16 @@ impl<'a> Injector<'a> {
             &self.cluster.replicas(),
             in_force,
         );
+    }
+
+    fn agreed_victims(&mut self, index: usize) -> Result<Vec<Id>> {
+        let strike = &self.strikes[index];
+        let is_planned = strike.victims.is_some();
+        let found = (is_planned || self.cluster.gives_orders()).then(|| self.victims(strike));
+        match (found.transpose()?, &mut self.accord) {
+            (found, Some(accord)) if !is_planned => accord.victims(index, found),
+            (found, _) => found.context("no machine says who leads"),
+        }
     }
 
     fn victims(&self, strike: &Strike) -> Result<Vec<Id>> {

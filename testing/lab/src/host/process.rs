@@ -146,6 +146,13 @@ impl Process {
         _ = kill_process(Pid::from_child(&self.child), signal);
     }
 
+    /// Whether it has a handler for the signal yet.
+    pub fn catches(&self, signal: Signal) -> bool {
+        let mask =
+            status_field(self.id(), "SigCgt:").and_then(|it| u64::from_str_radix(&it, 16).ok());
+        mask.is_some_and(|mask| mask >> (signal.as_raw() - 1) & 1 == 1)
+    }
+
     pub fn has_ended(&self) -> bool {
         let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         !matches!(
@@ -244,10 +251,14 @@ pub fn usage_of(pid: u32) -> Usage {
 }
 
 fn memory_bytes(pid: u32, field: &str) -> u64 {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-    let line = status.lines().find_map(|line| line.strip_prefix(field));
-    let kib = line.and_then(|line| line.split_whitespace().next()?.parse().ok());
+    let kib = status_field(pid, field).and_then(|it| it.parse().ok());
     kib.unwrap_or(0_u64) * 1024
+}
+
+fn status_field(pid: u32, field: &str) -> Option<String> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix(field))?;
+    line.split_whitespace().next().map(Into::into)
 }
 
 impl std::iter::Sum for Footprint {

@@ -1,8 +1,8 @@
 //! Where the machines of a run wait for each other, fetch the cluster's files, and hand in their results.
 //!
-//! It carries times and files only. What a machine does comes from its own workload and list of hosts.
+//! It carries only times, files and who leads. What a machine does comes from its own workload and list of hosts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -15,6 +15,8 @@ use parking_lot::{Condvar, Mutex};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::Id;
+use crate::faults::Accord;
 use crate::host::disk;
 use crate::record::{self, Micros};
 use crate::wait;
@@ -36,6 +38,8 @@ struct Meeting {
     waiting: usize,
     /// When each meeting so far was complete.
     held: Vec<Micros>,
+    /// By strike, as the checking machine has found them.
+    victims: BTreeMap<usize, Vec<Id>>,
     failure: Option<String>,
 }
 
@@ -46,6 +50,7 @@ pub struct Seat(BufReader<TcpStream>);
 enum Message {
     Hello { machine: String, play: String },
     Meet,
+    Victims(usize, Option<Vec<Id>>),
     Fetch,
     HandIn,
     Failed(String),
@@ -104,12 +109,23 @@ impl Board {
         loop {
             match seat.hear()? {
                 Message::Meet => seat.tell(&self.meet())?,
+                Message::Victims(strike, found) => seat.tell(&self.victims(strike, found))?,
                 Message::Fetch => seat.send(&self.handed_out)?,
                 Message::HandIn => seat.receive(&self.handed_in.join(machine))?,
                 Message::Failed(why) => bail!(why),
                 Message::Hello { .. } => bail!("it greeted twice"),
             }
         }
+    }
+
+    fn victims(&self, strike: usize, found: Option<Vec<Id>>) -> Result<Vec<Id>, String> {
+        let mut meeting = self.meeting.lock();
+        meeting.victims.extend(found.map(|it| (strike, it)));
+        self.met.notify_all();
+        let is_open = |it: &mut Meeting| !it.victims.contains_key(&strike) && it.failure.is_none();
+        self.met.wait_while(&mut meeting, is_open);
+        let victims = meeting.victims.get(&strike).cloned();
+        victims.ok_or_else(|| meeting.failure.clone().unwrap_or_default())
     }
 
     fn meet(&self) -> Result<Micros, String> {
@@ -136,6 +152,14 @@ impl Board {
     }
 }
 
+impl Accord for Seat {
+    fn victims(&mut self, strike: usize, found: Option<Vec<Id>>) -> Result<Vec<Id>> {
+        self.tell(&Message::Victims(strike, found))?;
+        let victims: Result<Vec<Id>, String> = self.hear()?;
+        victims.map_err(|why| anyhow!("the run failed on {why}"))
+    }
+}
+
 impl Seat {
     pub fn take(board: SocketAddr, machine: &str, play: &str) -> Result<Self> {
         let stream = wait::for_ok("the checking machine listens", || {
@@ -146,6 +170,11 @@ impl Seat {
         let (machine, play) = (machine.into(), play.into());
         seat.tell(&Message::Hello { machine, play })?;
         Ok(seat)
+    }
+
+    /// A second handle for the same thread. The board only answers, so neither reads the other's line.
+    pub fn share(&self) -> Result<Self> {
+        Ok(Self(BufReader::new(self.0.get_ref().try_clone()?)))
     }
 
     /// Returns once every machine has come this far, with the common clock's time of that.

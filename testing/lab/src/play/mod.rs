@@ -146,7 +146,7 @@ impl Player<'_> {
         } else {
             Vec::new()
         };
-        let mut injector = Injector::new(&mut cluster, strikes)?;
+        let mut injector = Injector::new(&mut cluster, strikes)?.in_accord(seat.share()?);
         seat.meet()?;
         load.iter_mut().try_for_each(Load::connect)?;
         let common_start = (seat.meet()? + COUNTDOWN).next_multiple_of(SECOND);
