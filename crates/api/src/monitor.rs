@@ -2,7 +2,16 @@
 //!
 //! It asks for no credential, so nothing on it may show a secret's name, a value or a key.
 
-use std::{collections::BTreeMap, convert::Infallible, pin::Pin, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use hyper::{Method, Request, StatusCode, body::Incoming, service::service_fn};
 use hyper_util::rt::TokioIo;
@@ -17,6 +26,8 @@ const MAX_CONNECTIONS: u32 = 128;
 /// Each connection answers one request, so a silent one holds its place no longer than this.
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(5);
 const READYZ: &str = "/readyz";
+/// HAProxy takes 404 from a check to mean "no new connections, but let the present ones finish".
+const STOPPING_AS_404: &str = "stopping=404";
 const TEXT: &str = "text/plain; charset=utf-8";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -26,6 +37,7 @@ type Check = Pin<Box<dyn Future<Output = Result<(), String>> + Send>>;
 pub struct Monitor {
     routes: BTreeMap<&'static str, Handler>,
     before_ready: Vec<Box<dyn Fn() -> Check + Send + Sync>>,
+    is_stopping: Arc<AtomicBool>,
 }
 
 impl Monitor {
@@ -45,6 +57,7 @@ impl Monitor {
         Self {
             routes,
             before_ready: Vec::new(),
+            is_stopping: Arc::default(),
         }
         .page("/healthz", TEXT, || "ok\n".into())
         .page("/metrics", OPEN_METRICS, encode)
@@ -76,6 +89,12 @@ impl Monitor {
     ) -> Self {
         self.routes
             .insert("/servingz", Box::new(move || verdict("serving", ok())));
+        self
+    }
+
+    /// Once `flag` is set, a probe with the query `stopping=404` gets that status.
+    pub fn stopping_once(mut self, flag: Arc<AtomicBool>) -> Self {
+        self.is_stopping = flag;
         self
     }
 
@@ -113,6 +132,15 @@ impl Monitor {
     }
 
     async fn answer(&self, request: Request<Incoming>) -> Response {
+        let wants_404 = request.uri().query() == Some(STOPPING_AS_404);
+        let response = self.route(request).await;
+        match wants_404 && self.is_stopping.load(SeqCst) {
+            true => render::with_status(StatusCode::NOT_FOUND, response),
+            false => response,
+        }
+    }
+
+    async fn route(&self, request: Request<Incoming>) -> Response {
         if request.uri().path() == READYZ {
             for check in &self.before_ready {
                 if let Err(why) = check().await {
