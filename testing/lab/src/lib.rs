@@ -22,6 +22,7 @@ pub mod play;
 pub mod record;
 pub mod reference;
 pub mod run;
+mod stalls;
 pub mod timeline;
 mod toll;
 pub mod traffic;

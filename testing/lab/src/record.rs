@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::value::Content;
 
-const FORMAT: &[u8] = b"kedge-lab record 3\n";
+const FORMAT: &[u8] = b"kedge-lab record 4\n";
 
 /// Microseconds since the Unix epoch, on the clients' clock.
 pub type Micros = u64;
@@ -26,6 +26,8 @@ pub struct Record {
     pub lag: u32,
     /// Microseconds from `due` until the answer, or until the client gave up.
     pub wait: u32,
+    /// Microseconds between the request and its answer in which the load itself could not run.
+    pub stalled: u32,
     pub stage: Stage,
     pub client: ClientKind,
     pub app: u32,
@@ -46,6 +48,8 @@ pub enum ClientKind {
     Recipe,
     /// Plain, and behind `deploy/haproxy.cfg`.
     Proxied,
+    /// Plain, but goes to the first node in `Link` once its region refuses, and stays wherever it is answered.
+    Steady,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,6 +127,11 @@ impl Record {
 
     pub fn ended(&self) -> Micros {
         self.due + u64::from(self.wait)
+    }
+
+    /// The answer is known to have come no sooner than this. It may have lain unread while the load stalled.
+    pub fn answered_after(&self) -> Micros {
+        self.sent().max(self.ended() - u64::from(self.stalled))
     }
 }
 
@@ -212,6 +221,7 @@ mod tests {
             due: now(),
             lag: 100,
             wait: 900,
+            stalled: 0,
             stage: Stage::Measured,
             client: ClientKind::Library,
             app: 1500,
@@ -233,7 +243,7 @@ mod tests {
         assert_eq!(records, vec![record; 100]);
 
         let bytes = std::fs::read(&path).unwrap();
-        assert!(bytes.len() < 100 * 40);
+        assert!(bytes.len() < 100 * 41);
         std::fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
         assert!(read(&path, drop).is_err());
     }

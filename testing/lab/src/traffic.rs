@@ -133,6 +133,7 @@ impl Population {
                 (ClientKind::Plain, workload.plain_share),
                 (ClientKind::Recipe, workload.recipe_share),
                 (ClientKind::Proxied, workload.proxied_share),
+                (ClientKind::Steady, workload.steady_share),
             ];
             let drawn = shares.into_iter().find(|(_, share)| {
                 draw -= share;

@@ -2,6 +2,7 @@
 
 mod http;
 mod plain;
+mod pools;
 mod recipe;
 mod reply;
 

@@ -1,5 +1,6 @@
 //! A client that knows only the HTTP interface. With several nodes it stays with one near node until that fails,
-//! then tries others. With one node it asks once. Or else it follows the manual's [`Recipe`].
+//! then tries others. With one node it asks once. Its [`ClientKind`] can make it steadier, or have it follow the
+//! manual's [`Recipe`].
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -234,7 +235,7 @@ impl Plain {
         }
         let deadline = Instant::now() + self.timeout;
         if let Some(recipe) = &self.recipe {
-            return Box::pin(recipe.call(request, deadline, if_lost)).await;
+            return Box::pin(recipe.call(request, deadline.into(), if_lost)).await;
         }
         let alone = self.nodes.len() == 1;
         let (mut uncertain, mut failures) = (None, 0);
@@ -260,7 +261,7 @@ impl Plain {
             } else {
                 left.min(ATTEMPT_TIMEOUT)
             };
-            let mut sent = false;
+            let (mut sent, mut refuge) = (false, None);
             let attempt = timeout(
                 limit,
                 self.attempt(node, idle, dial, request.clone(), &mut sent),
@@ -268,7 +269,10 @@ impl Plain {
             .await;
             let error = match attempt.map_err(anyhow::Error::from).flatten() {
                 Ok(reply) if reply.response.status().is_success() => return Ok(reply),
-                Ok(reply) => reply.error(),
+                Ok(reply) => {
+                    refuge = reply.linked(&self.nodes).first().copied();
+                    reply.error()
+                }
                 Err(cause) => {
                     let (code, fate) = match sent {
                         true => (if_lost, "no answer"),
@@ -284,7 +288,7 @@ impl Plain {
                 _ => return Err(error),
             }
             failures += 1;
-            self.leave(node, failures);
+            self.leave(node, failures, refuge);
             let pause = RETRY_PAUSE * (failures - 1);
             if alone || Instant::now() + pause >= deadline {
                 return Err(uncertain.unwrap_or(error));
@@ -335,17 +339,20 @@ impl Plain {
 
     fn route(&self) -> (usize, Option<Connection>) {
         let mut route = self.route.lock();
-        if self.nodes[route.node].site.region != self.region && route.since.elapsed() > STAY_AWAY {
+        let is_away = self.nodes[route.node].site.region != self.region;
+        if is_away && self.kind != ClientKind::Steady && route.since.elapsed() > STAY_AWAY {
             *route = Route::to(pick(&self.nodes, Some(&self.region), None));
         }
         (route.node, route.idle.pop())
     }
 
-    fn leave(&self, failed: usize, failures: u32) {
+    /// `refuge` is the node that the failed one named first.
+    fn leave(&self, failed: usize, failures: u32, refuge: Option<usize>) {
         let mut route = self.route.lock();
         if route.node == failed {
             let region = (failures < NEAR_ATTEMPTS).then_some(self.region.as_str());
-            *route = Route::to(pick(&self.nodes, region, Some(failed)));
+            let refuge = refuge.filter(|_| self.kind == ClientKind::Steady && region.is_none());
+            *route = Route::to(refuge.unwrap_or_else(|| pick(&self.nodes, region, Some(failed))));
         }
     }
 }

@@ -1,67 +1,71 @@
 //! A plain client's choice of node, by the recipe in `docs/api.md`, whose steps the comments number.
 
-use std::net::IpAddr;
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures_util::future::select_ok;
-use hyper::{Request, Response, header::LINK};
+use futures_util::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use hyper::Request;
 use kedge_client::{Code, Error};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use rustls::ClientConfig;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::{
-    http::{Connection, Protocol},
+    pools::{Dial, Pools},
     reply::{NOT_SENT, Reply},
 };
 use crate::layout::KeyNode;
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
-const REST_FACTOR: u32 = 10;
+const HEDGE_AFTER: Duration = Duration::from_millis(30);
+/// The hedges that a client can save up, and what an answer and a second each earn.
+const MOST_HEDGES: f32 = 10.0;
+const HEDGES_AN_ANSWER: f32 = 0.1;
+const HEDGES_A_SECOND: f32 = 0.2;
+/// So many nearby nodes must refuse a request or stay silent before it goes to another region.
+const NEAR_FAILURES: usize = 2;
 const ROUND_PAUSE: Duration = Duration::from_millis(50);
-const FIRST_UPKEEP: Duration = Duration::from_secs(1);
+const TICK: Duration = Duration::from_secs(1);
 const UPKEEP: Duration = Duration::from_secs(50);
 /// To the standby, over HTTP/1.1.
 const STANDBY_CONNECTIONS: usize = 3;
-const MAX_IDLE: usize = 16;
-
-pub(super) type Dial = (Arc<ClientConfig>, Protocol, Option<IpAddr>);
 
 pub(super) struct Recipe {
-    dial: Dial,
-    nodes: Arc<[KeyNode]>,
-    /// Home, the standby, and then the rest.
-    order: Mutex<Vec<Peer>>,
+    pools: Pools,
+    order: Mutex<Order>,
 }
 
-struct Peer {
-    node: usize,
-    idle: Vec<Connection>,
-    rests_until: Instant,
+struct Order {
+    /// Home first.
+    near: Vec<usize>,
+    /// The standby first.
+    far: Vec<usize>,
+    /// No request goes to a nearby node first, until one has answered a probe.
+    is_away: bool,
+    /// What `Retry-After` has asked for.
+    avoided_until: BTreeMap<usize, Instant>,
+    hedges: f32,
 }
 
 impl Recipe {
     pub fn new(dial: Dial, nodes: Arc<[KeyNode]>, home: usize) -> Arc<Self> {
-        let mut order: Vec<_> = (0..nodes.len()).collect();
-        order.shuffle(&mut rand::rng());
-        order.sort_by_key(|&node| {
-            (
-                node != home,
-                nodes[node].site.region != nodes[home].site.region,
-            )
+        let mut all = Vec::from_iter(0..nodes.len());
+        all.shuffle(&mut rand::rng());
+        let is_near = |node: &usize| nodes[*node].site.region == nodes[home].site.region;
+        let (near, far) = all.into_iter().partition(is_near);
+        let order = Mutex::new(Order {
+            near,
+            far,
+            is_away: false,
+            avoided_until: BTreeMap::new(),
+            hedges: MOST_HEDGES,
         });
-        let peer = |node| Peer {
-            node,
-            idle: Vec::new(),
-            rests_until: Instant::now(),
-        };
-        let order = Mutex::new(order.into_iter().map(peer).collect());
-        let recipe = Arc::new(Self { dial, nodes, order });
-        tokio::spawn(keep_standby(Arc::downgrade(&recipe)));
+        let pools = Pools::new(dial, nodes);
+        let recipe = Arc::new(Self { pools, order });
+        tokio::spawn(keep_up(Arc::downgrade(&recipe)));
         recipe
     }
 
@@ -71,132 +75,185 @@ impl Recipe {
         deadline: Instant,
         if_lost: Code,
     ) -> Result<Reply, Error> {
-        let (mut tried, mut trouble) = (Vec::new(), Error::new(Code::Unavailable, NOT_SENT));
-        while let Some(left) = deadline.checked_duration_since(Instant::now()) {
-            let Some(node) = self.next(&tried) else {
-                tried.clear();
-                sleep(ROUND_PAUSE).await;
-                continue;
-            };
-            tried.push(node);
-            let began = Instant::now();
-            let asked = timeout(left.min(ATTEMPT_TIMEOUT), self.ask(node, request.clone())).await;
-            let error = match asked.map_err(anyhow::Error::from).flatten() {
-                Ok(response) => match (Reply {
-                    response,
-                    node: self.nodes[node].id,
-                }) {
-                    reply if reply.response.status().is_success() => return Ok(reply),
-                    reply => reply.error(),
-                },
-                Err(cause) => Error::new(if_lost, format!("no answer: {cause:#}")),
-            };
-            if !matches!(
-                error.code,
-                Code::Unavailable | Code::Overloaded | Code::OutcomeUnknown
-            ) {
-                return Err(error);
-            }
-            // Step 3.
-            let rest = error.retry_after().unwrap_or(began.elapsed() * REST_FACTOR);
-            self.with(node, |peer| peer.rests_until = Instant::now() + rest);
-            if trouble.code != Code::OutcomeUnknown {
-                trouble = error;
+        let mut trouble = Error::new(Code::Unavailable, NOT_SENT);
+        while Instant::now() < deadline {
+            match self.round(&request, deadline, if_lost, &mut trouble).await {
+                Some(reply) if reply.response.status().is_success() => return Ok(reply),
+                Some(reply) => return Err(reply.error()),
+                None => sleep_until(deadline.min(Instant::now() + ROUND_PAUSE)).await,
             }
         }
         Err(trouble)
     }
 
-    /// Step 2. A node that rests comes last.
-    fn next(&self, tried: &[usize]) -> Option<usize> {
-        let (order, now) = (self.order.lock(), Instant::now());
-        let untried = order.iter().filter(|peer| !tried.contains(&peer.node));
-        Some(untried.min_by_key(|peer| peer.rests_until.max(now))?.node)
-    }
-
-    async fn ask(&self, node: usize, request: Request<Bytes>) -> Result<Response<Bytes>> {
-        let take = |peer: &mut Peer| peer.idle.last()?.share().or_else(|| peer.idle.pop());
-        let mut connection = loop {
-            let Some(mut idle) = self.with(node, take) else {
-                break self.open(node).await?;
-            };
-            if idle.ready().await {
-                break idle;
-            }
-            self.with(node, |peer| peer.idle.clear());
+    /// Asks each node at most once, until one gives an answer that no other would better.
+    async fn round(
+        &self,
+        request: &Request<Bytes>,
+        deadline: Instant,
+        if_lost: Code,
+        trouble: &mut Error,
+    ) -> Option<Reply> {
+        let ask = |node| async move {
+            let end = deadline.min(Instant::now() + ATTEMPT_TIMEOUT);
+            (
+                node,
+                timeout_at(end, self.pools.ask(node, request.clone())).await,
+            )
         };
-        let response = connection
-            .send(&self.nodes[node].site.address, request)
-            .await?;
-        let is_shared = self.dial.1 == Protocol::Http2;
-        self.with(node, |peer| {
-            if peer.idle.len() < if is_shared { 1 } else { MAX_IDLE } {
-                peer.idle.push(connection);
+        let mut may_hedge = request.uri().path() == "/v1/derive";
+        // `silent` has those that have not answered, in the order in which they were asked.
+        let (mut asked, mut tried, mut silent) = (FuturesUnordered::new(), Vec::new(), Vec::new());
+        let mut refusals = 0;
+        loop {
+            let next = self.order.lock().next(&tried, refusals + silent.len());
+            if let Some(node) = next.filter(|_| Instant::now() < deadline) {
+                tried.push(node);
+                silent.push(node);
+                asked.push(ask(node));
             }
-        });
-        Ok(response)
+            let hedge = async {
+                sleep(HEDGE_AFTER).await;
+                self.order.lock().spend_hedge()
+            };
+            let (node, outcome) = tokio::select! {
+                biased;
+                ended = asked.next() => ended?,
+                true = hedge, if may_hedge => {
+                    may_hedge = false;
+                    continue;
+                }
+            };
+            let error = match outcome {
+                Ok(Ok(reply)) => {
+                    let Some(error) = reply.passing_error() else {
+                        let overtaken = silent.split(|it| *it == node).next()?;
+                        self.order.lock().answered(node, overtaken);
+                        return Some(reply);
+                    };
+                    let until = error
+                        .retry_after()
+                        .map(|wait| (node, Instant::now() + wait));
+                    self.order.lock().avoided_until.extend(until);
+                    silent.retain(|it| *it != node);
+                    refusals += 1;
+                    error
+                }
+                Ok(Err(cause)) => {
+                    silent.retain(|it| *it != node);
+                    self.order.lock().put_last(node);
+                    Error::new(if_lost, format!("no answer: {cause:#}"))
+                }
+                Err(_) => Error::new(if_lost, "no answer in time"),
+            };
+            if trouble.code != Code::OutcomeUnknown {
+                *trouble = error;
+            }
+        }
     }
 
-    async fn open(&self, node: usize) -> Result<Connection> {
-        let (tls, protocol, source) = self.dial.clone();
-        Connection::open(tls, protocol, source, &self.nodes[node].site.address).await
-    }
-
-    async fn status(&self, node: usize) -> Result<Response<Bytes>> {
+    async fn status(&self, node: usize) -> Result<Reply> {
         let request = Request::get("/v1/status").body(Bytes::new())?;
-        timeout(ATTEMPT_TIMEOUT, self.ask(node, request)).await?
+        timeout(ATTEMPT_TIMEOUT, self.pools.ask(node, request)).await?
     }
 
-    /// Step 1.
-    async fn choose_standby(&self) -> Result<usize> {
-        let home = self.order.lock()[0].node;
-        let status = self.status(home).await?;
-        let links = status
-            .headers()
-            .get(LINK)
-            .map_or(Ok(""), |it| it.to_str())?;
-        let is_linked =
-            |node: &usize| links.contains(&format!("<https://{}>", self.nodes[*node].site.address));
-        let ask = |node| Box::pin(async move { self.status(node).await.map(|_| node) });
-        let asked: Vec<_> = (0..self.nodes.len()).filter(is_linked).map(ask).collect();
-        anyhow::ensure!(!asked.is_empty(), "it names no other node");
-        let (standby, _) = select_ok(asked).await?;
-        self.order
-            .lock()
-            .sort_by_key(|peer| (peer.node != home, peer.node != standby));
-        Ok(standby)
+    /// Step 5. The nearby nodes take turns until one answers.
+    async fn probe_home(&self) -> Option<Reply> {
+        let home = self.order.lock().near[0];
+        let status = self.status(home).await.ok();
+        match status {
+            Some(_) => self.order.lock().is_away = false,
+            None => self.order.lock().put_last(home),
+        }
+        status
     }
 
-    fn with<T>(&self, node: usize, change: impl FnOnce(&mut Peer) -> T) -> T {
-        let mut order = self.order.lock();
-        change(
-            order
-                .iter_mut()
-                .find(|peer| peer.node == node)
-                .expect("every node is a peer"),
-        )
+    /// Step 1. It stays with `old` while that answers.
+    async fn keep_standby(&self, old: Option<usize>) -> Option<usize> {
+        let status = self.probe_home().await;
+        let linked = status.map_or(Vec::new(), |it| it.linked(&self.pools.nodes));
+        for node in old.into_iter().chain(linked) {
+            let asked = (0..STANDBY_CONNECTIONS).map(|_| self.status(node));
+            if try_join_all(asked).await.is_ok() {
+                self.order.lock().far.sort_by_key(|it| *it != node);
+                return Some(node);
+            }
+        }
+        None
     }
 }
 
-async fn keep_standby(recipe: Weak<Recipe>) -> Option<()> {
-    let (mut standby, mut pause) = (None, FIRST_UPKEEP);
-    loop {
-        sleep(pause.mul_f64(rand::random_range(1.0..1.2))).await;
-        let recipe = recipe.upgrade()?;
-        if standby.is_none() {
-            standby = recipe.choose_standby().await.ok();
-        }
-        if let Some(node) = standby {
-            let asked = (0..STANDBY_CONNECTIONS).map(|_| recipe.status(node));
-            standby = futures_util::future::try_join_all(asked)
-                .await
-                .ok()
-                .and(standby);
-        }
-        pause = if standby.is_some() {
-            UPKEEP
-        } else {
-            UPKEEP / 10
-        };
+impl Order {
+    /// Step 2. A node that has asked for a pause comes last.
+    fn next(&self, tried: &[usize], failures: usize) -> Option<usize> {
+        let goes_abroad = self.is_away || failures >= NEAR_FAILURES;
+        let standby = self.far.first().filter(|_| goes_abroad);
+        let all = standby.into_iter().chain(&self.near).chain(&self.far);
+        let now = Instant::now();
+        let free_at = |node: &usize| self.avoided_until.get(node).filter(|it| **it > now);
+        all.copied()
+            .filter(|it| !tried.contains(it))
+            .min_by_key(free_at)
     }
+
+    /// Step 3.
+    fn spend_hedge(&mut self) -> bool {
+        let has_one = self.hedges >= 1.0;
+        self.hedges -= f32::from(has_one);
+        has_one
+    }
+
+    fn earn_hedges(&mut self, share: f32) {
+        self.hedges = MOST_HEDGES.min(self.hedges + share);
+    }
+
+    /// Steps 4 and 5. `overtaken` were asked before `node`, and have not answered.
+    fn answered(&mut self, node: usize, overtaken: &[usize]) {
+        self.earn_hedges(HEDGES_AN_ANSWER);
+        for silent in overtaken {
+            self.is_away |= self.near.contains(silent) && !self.near.contains(&node);
+            self.put_last(*silent);
+        }
+    }
+
+    fn put_last(&mut self, node: usize) {
+        for nodes in [&mut self.near, &mut self.far] {
+            nodes.sort_by_key(|it| *it == node);
+        }
+    }
+}
+
+async fn keep_up(recipe: Weak<Recipe>) -> Option<()> {
+    let (mut standby, mut due) = (None, Instant::now());
+    loop {
+        sleep(TICK.mul_f64(rand::random_range(0.9..1.1))).await;
+        let recipe = recipe.upgrade()?;
+        recipe.order.lock().earn_hedges(HEDGES_A_SECOND);
+        if Instant::now() >= due {
+            standby = Box::pin(recipe.keep_standby(standby)).await;
+            due = Instant::now() + standby.map_or(UPKEEP / 10, |_| UPKEEP);
+        } else if recipe.order.lock().is_away {
+            Box::pin(recipe.probe_home()).await;
+        }
+    }
+}
+
+#[test]
+fn one_bad_node_sends_nobody_abroad_and_no_request_tests_a_silent_region() {
+    let mut order = Order {
+        near: vec![0, 1, 2],
+        far: vec![3, 4],
+        is_away: false,
+        avoided_until: BTreeMap::new(),
+        hedges: 0.0,
+    };
+    assert_eq!(order.next(&[0], 1), Some(1));
+    order.answered(1, &[0]);
+    assert_eq!(order.next(&[], 0), Some(1));
+    assert_eq!(order.next(&[1, 2], 2), Some(3));
+    // After refusals, home is still asked first, since it may have a lease.
+    order.answered(3, &[]);
+    assert_eq!(order.next(&[], 0), Some(1));
+    order.answered(3, &[1, 2]);
+    assert_eq!(order.next(&[], 0), Some(3));
 }

@@ -2,10 +2,12 @@
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use hyper::Response;
+use hyper::{Response, header::LINK};
 use kedge_client::{Code, Error};
 use kedge_core::ids::NodeId;
 use serde::{Deserialize, de::DeserializeOwned};
+
+use crate::layout::KeyNode;
 
 /// Derived keys, joined in the order asked.
 #[derive(Clone, Debug)]
@@ -38,6 +40,34 @@ impl Reply {
             bytes,
             node: self.node,
         })
+    }
+
+    /// Its error, if another node or a later try may do better.
+    pub fn passing_error(&self) -> Option<Error> {
+        let error = (!self.response.status().is_success()).then(|| self.error())?;
+        matches!(
+            error.code,
+            Code::Unavailable | Code::Overloaded | Code::OutcomeUnknown
+        )
+        .then_some(error)
+    }
+
+    /// The positions among `nodes` of those in its `Link`, nearest first.
+    pub fn linked(&self, nodes: &[KeyNode]) -> Vec<usize> {
+        let links = self
+            .response
+            .headers()
+            .get(LINK)
+            .and_then(|it| it.to_str().ok());
+        let position = |link: &str| {
+            let (address, _) = link.split_once('>')?;
+            nodes.iter().position(|it| it.site.address == address)
+        };
+        links
+            .unwrap_or_default()
+            .split("<https://")
+            .filter_map(position)
+            .collect()
     }
 
     pub fn error(&self) -> Error {

@@ -85,7 +85,7 @@ impl Waits {
     pub fn add(&mut self, record: &Record) {
         if record.answer.is_answer() {
             let last = self.last_answer.entry(record.node).or_default();
-            *last = record.ended().max(*last);
+            *last = record.answered_after().max(*last);
         }
         let class = match (record.stage, record.request) {
             (Stage::Unmeasured, _) => return,

@@ -15,6 +15,7 @@ use crate::caller::Plain;
 use crate::check::{Checker, Report};
 use crate::load::{self, Load, Placement};
 use crate::record::{self, Micros};
+use crate::stalls::counting_stalls;
 use crate::timeline::{Revocation, ServerUsage, Timeline};
 use crate::traffic::Shard;
 use crate::wait;
@@ -131,8 +132,11 @@ impl Cluster {
         let probe = self.probe(node)?;
         self.runtime.spawn(async move {
             loop {
-                if probe.derive("probe", "").await.is_ok() || read(&probe).await.is_ok() {
-                    last_served.store(record::now(), Ordering::Relaxed);
+                let sent = record::now();
+                let ask =
+                    async { probe.derive("probe", "").await.is_ok() || read(&probe).await.is_ok() };
+                if let (true, stalled) = counting_stalls(std::pin::pin!(ask)).await {
+                    last_served.store(sent.max(record::now() - stalled), Ordering::Relaxed);
                 }
                 tokio::time::sleep(PROBE_PAUSE * 5).await;
             }

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::path::Path;
+use std::pin::pin;
 
 use anyhow::Result;
 use kedge_client::{Code, Error, Listing, Which};
@@ -9,7 +10,7 @@ use kedge_core::ids::NodeId;
 
 use crate::caller::Caller;
 use crate::record::{self, Answer, Condition, Micros, Page, Record, RecordWriter, Request, Stage};
-use crate::value;
+use crate::{stalls::counting_stalls, value};
 
 pub struct Recorder {
     writer: RefCell<RecordWriter>,
@@ -65,7 +66,8 @@ impl Recorder {
 
     pub async fn ask(&self, caller: &Caller, ask: Ask) -> Answer {
         let sent = record::now();
-        let (answer, node) = send(caller, ask).await.unwrap_or_else(|error| {
+        let (outcome, stalled) = counting_stalls(pin!(send(caller, ask))).await;
+        let (answer, node) = outcome.unwrap_or_else(|error| {
             let answer = match error.code {
                 Code::NotFound => Answer::NotFound,
                 Code::VersionMismatch => Answer::Mismatch,
@@ -78,7 +80,7 @@ impl Recorder {
             }
             (answer, error.node)
         });
-        self.note(caller, ask, sent, answer.clone(), node);
+        self.note(caller, ask, (sent, stalled), answer.clone(), node);
         answer
     }
 
@@ -87,7 +89,7 @@ impl Recorder {
         &self,
         caller: &Caller,
         ask: Ask,
-        sent: Micros,
+        (sent, stalled): (Micros, Micros),
         answer: Answer,
         node: Option<NodeId>,
     ) {
@@ -96,6 +98,7 @@ impl Recorder {
             due: ask.due,
             lag: since_due(sent),
             wait: since_due(record::now()),
+            stalled: stalled.min(u32::MAX.into()) as u32,
             stage: ask.stage,
             client: caller.kind(),
             app: ask.app,

@@ -248,7 +248,7 @@ impl Worker {
                     Answer::NotFound => Condition::Absent,
                     _ => {
                         let never_sent = ask(recorder.put(key, Condition::Absent), bytes);
-                        return recorder.note(caller, never_sent, due, Answer::Refused, None);
+                        return recorder.note(caller, never_sent, (due, 0), Answer::Refused, None);
                     }
                 };
                 Ask {

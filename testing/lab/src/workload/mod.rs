@@ -45,11 +45,13 @@ pub struct Workload {
     /// The share of clients that use plain HTTP instead of the library.
     #[serde(default)]
     pub plain_share: f64,
-    /// Further shares: plain clients that follow the manual's recipe, and those behind HAProxy.
+    /// Further shares: plain clients that follow the manual's recipe, those behind HAProxy, and steady ones.
     #[serde(default)]
     pub recipe_share: f64,
     #[serde(default)]
     pub proxied_share: f64,
+    #[serde(default)]
+    pub steady_share: f64,
     /// Library clients start with a token, and log in for their certificates.
     #[serde(default)]
     pub log_in: bool,
@@ -321,13 +323,15 @@ impl Workload {
         );
         within("app_skew", self.app_skew, 10.0)?;
         within("plain_share", self.plain_share, 1.0)?;
-        let left = 1.0 + f64::EPSILON - self.plain_share;
-        within("recipe_share", self.recipe_share, left)?;
-        within(
-            "proxied_share",
-            self.proxied_share,
-            left - self.recipe_share,
-        )?;
+        let mut left = 1.0 + f64::EPSILON - self.plain_share;
+        for (name, share) in [
+            ("recipe_share", self.recipe_share),
+            ("proxied_share", self.proxied_share),
+            ("steady_share", self.steady_share),
+        ] {
+            within(name, share, left)?;
+            left -= share;
+        }
         let ValueBytes { min, median, max } = self.value_bytes;
         ensure!(
             value::MIN_BYTES <= min && min <= median && median <= max && max <= value::MAX_BYTES,

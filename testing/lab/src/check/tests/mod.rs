@@ -61,6 +61,7 @@ fn at(ms: u64, wait_ms: u32, request: Request, answer: Answer) -> Record {
     Record {
         due: START + ms * 1000,
         lag: 0,
+        stalled: 0,
         wait: wait_ms * 1000,
         stage: Stage::Measured,
         client: crate::record::ClientKind::Library,
@@ -447,5 +448,36 @@ fn a_revoked_node_must_fall_silent_within_ten_seconds() {
     assert_eq!(
         [run(3000, 1), run(11_000, 1), run(0, 12)],
         [(0, Some(3.0)), (1, Some(11.0)), (1, Some(12.0))]
+    );
+}
+
+#[test]
+fn only_the_loads_own_stall_excuses_a_revoked_nodes_slow_answer() {
+    let exit_code = |sent_ms, stalled_ms: u32| {
+        let revocation = Revocation {
+            node: NodeId([1; 16]),
+            last_served: 0,
+            acknowledged: START,
+            last_sent_to: START,
+        };
+        let record = Record {
+            node: node_tag(revocation.node),
+            stalled: stalled_ms * 1000,
+            ..at(sent_ms, 6000, GET, Answer::NotFound)
+        };
+        let timeline = Timeline {
+            revocations: vec![revocation],
+            ..Timeline::default()
+        };
+        report([record], &timeline, &[]).exit_code()
+    };
+    assert_eq!(exit_code(7000, 5500), 0);
+    assert_eq!(
+        [
+            exit_code(7000, 0),
+            exit_code(7000, 2000),
+            exit_code(10_500, 7000)
+        ],
+        [1; 3]
     );
 }
