@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import kedge
 from conftest import KEDGE, PATIENCE, wait_until
@@ -15,17 +16,38 @@ def test_a_client_of_one_node_learns_of_a_standby_and_outlives_that_node(cluster
         home["url"], ca=cluster["ca"], cert=pem, timeout=PATIENCE
     ) as client:
         key, servers = client.derive("a"), client._transport._servers
-        wait_until(lambda: client.derive("a") == key and servers._standby)
-        assert servers._standby.idle
+        wait_until(lambda: client.derive("a") == key and servers.standby)
+        assert servers.standby.idle
         os.kill(home["pid"], signal.SIGSTOP)
         try:
             assert client.derive("a") == key
-            # Home now rests, so these do not each wait for it.
+            # Home now counts as silent, so these do not each wait for it.
             began = time.monotonic()
             assert all(client.derive("a") == key for _ in range(8))
             assert time.monotonic() - began < 6
         finally:
             os.kill(home["pid"], signal.SIGCONT)
+
+
+def test_a_neighbour_takes_a_late_derive_and_becomes_home(cluster, direct):
+    key, servers = direct.derive("a"), direct._transport._servers
+    waits = []
+    for _ in range(3):
+        wait_until(lambda: direct.derive("a") and not servers.silent())
+        home = servers.all()[0]
+        (pid,) = (it["pid"] for it in cluster["nodes"] if it["url"] == home.url)
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            wait_until(lambda pid=pid: " T " in Path(f"/proc/{pid}/stat").read_text())
+            began = time.monotonic()
+            assert all(direct.derive("a") == key for _ in range(5))
+            direct.list("nothing/")
+            waits.append(time.monotonic() - began)
+            assert servers.all()[0] is not home
+        finally:
+            os.kill(pid, signal.SIGCONT)
+    # The best leaves out this machine's own stalls.
+    assert min(waits) < 0.25
 
 
 def test_so_does_one_that_only_watches(cluster, folder, direct):
@@ -35,7 +57,7 @@ def test_so_does_one_that_only_watches(cluster, folder, direct):
     ) as client:
         changes, servers = client.watch(folder), client._transport._servers
         wait_until(
-            lambda: direct.put(folder, "x") and next(changes) and servers._standby
+            lambda: direct.put(folder, "x") and next(changes) and servers.standby
         )
 
 

@@ -10,11 +10,11 @@ from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from email.utils import formatdate
 from functools import partial
-from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any, Literal, Self
 from urllib.parse import quote, urlencode, urlsplit
 
+from ._addresses import TcpConnection
 from ._errors import Invalid, TooOld
 from ._exchange import UnixConnection
 from ._keys import Keys
@@ -117,7 +117,7 @@ class Client:
         headers = {"Authorization": f"Bearer {token}"}
         return cls(
             Transport(
-                [url], lambda it: HTTPConnection(urlsplit(it).netloc), headers, timeout
+                [url], lambda it: TcpConnection(urlsplit(it).netloc), headers, timeout
             )
         )
 
@@ -133,7 +133,7 @@ class Client:
     ) -> Self:
         """Straight to nearby key nodes, with a certificate. Its key is in the same PEM, or in `key`.
 
-        It follows those files. It holds no lease, so each derive waits for the registry, and it does not hedge.
+        It follows those files. Give it two or more nodes, so that one's failure does not send it to another region.
         It learns of nodes in other regions, and keeps a connection to one for when its own is cut off.
         """
         urls = [urls] if isinstance(urls, str) else urls

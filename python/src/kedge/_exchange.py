@@ -34,19 +34,18 @@ class UnixConnection(HTTPConnection):
         self.sock.connect(self._path)
 
 
-def exchange(
+def send(
     connection: HTTPConnection,
     limit: Limit,
     method: str,
     target: str,
     body: bytes | None,
     headers: Mapping[str, str],
-) -> HTTPResponse:
-    """The limit also holds while the caller reads the body."""
+) -> None:
+    """The limit also holds while the caller reads the answer."""
     connection.sock.settimeout(limit.next_wait())
     connection.request(method, target, body, headers)
     connection.response_class = partial(_response, limit)  # type: ignore[assignment]
-    return connection.getresponse()
 
 
 def _response(

@@ -15,6 +15,8 @@ IDLE_SECONDS = 60.0
 _MAX_IDLE_CONNECTIONS = 32
 # Besides those given.
 _MAX_LEARNT = 8
+# So many of those given must refuse or be silent before the standby is asked.
+_NEAR = 2
 
 Dialer = Callable[[str], HTTPConnection]
 
@@ -23,6 +25,8 @@ Dialer = Callable[[str], HTTPConnection]
 class Server:
     url: str
     rests_until: float = 0.0
+    # It has left a request unanswered, and has answered nothing since.
+    is_silent: bool = False
     # By kind of request, since an app has a rate for each. Asking sooner is of no use.
     past_rate_until: dict[str, float] = field(default_factory=dict)
     # With the process that made each, and since when it is idle.
@@ -30,28 +34,51 @@ class Server:
 
 
 class Servers:
-    """In order: home, the standby, the others that were given, and those that nodes have named."""
+    """In order: home, its neighbour, the standby, the others that were given, and those that nodes have named."""
 
     def __init__(self, urls: Sequence[str]) -> None:
         self._order = [Server(url) for url in random.sample(urls, len(urls))]
         self._learnt: list[Server] = []
-        self._standby: Server | None = None
+        self.standby: Server | None = None
         self._given = urls
+        self._silences = 0
 
     def all(self) -> list[Server]:
-        standby = [self._standby] if self._standby else []
-        home, *others = self._order
-        return list(dict.fromkeys([home, *standby, *others, *self._learnt]))
+        standby = [self.standby] if self.standby else []
+        order = self._order
+        return list(dict.fromkeys([*order[:_NEAR], *standby, *order, *self._learnt]))
 
     def next(self, tried: Collection[Server], kind: str) -> Server | None:
-        """The first that does not rest, or else the one that will stop resting first."""
-        now = time.monotonic()
+        """The first that is not silent and does not rest, or else the one that will stop resting first."""
+        now, servers = time.monotonic(), self.all()
+        if (standby := self.standby) and self.is_away():
+            servers.insert(0, standby)
         left = (
             server
-            for server in self.all()
+            for server in servers
             if server not in tried and server.past_rate_until.get(kind, 0) <= now
         )
-        return min(left, key=lambda it: max(it.rests_until, now), default=None)
+        return min(
+            left, key=lambda it: (it.is_silent, max(it.rests_until, now)), default=None
+        )
+
+    def silent(self) -> list[Server]:
+        """Of those given, the one that has been so for the longest first."""
+        return [server for server in self._order if server.is_silent]
+
+    def is_away(self) -> bool:
+        """Whether the whole region seems silent: two of its nodes have fallen so since any last answered."""
+        return self._silences >= _NEAR
+
+    def fell_silent(self, server: Server) -> None:
+        self._silences += not server.is_silent and server in self._order
+        server.is_silent = True
+        self.put_last(server)
+
+    def answered(self, server: Server) -> None:
+        server.is_silent = False
+        if server in self._order:
+            self._silences = 0
 
     def asked_wait(self, kind: str) -> float:
         """Until the first server will take such a request again."""
@@ -80,9 +107,6 @@ class Servers:
         new = [server for server in named if server.url not in known]
         self._learnt = (new + self._learnt)[:_MAX_LEARNT]
         return named
-
-    def set_standby(self, server: Server | None) -> None:
-        self._standby = server
 
     def take(self, server: Server) -> HTTPConnection | None:
         """Never another process's, with which two would read each other's answers."""

@@ -13,6 +13,7 @@ from http.client import HTTPSConnection
 from typing import Any
 from urllib.parse import urlsplit
 
+from ._addresses import connect
 from ._errors import Invalid
 
 FilePath = str | os.PathLike[str]
@@ -28,6 +29,10 @@ class Connection(HTTPSConnection):
     def __init__(self, url: str, current: Callable[[], ssl.SSLContext]) -> None:
         self._current, self._context = current, current()
         super().__init__(urlsplit(url).netloc, context=self._context)
+
+    def connect(self) -> None:
+        self.sock = connect(self.host, self.port, self.timeout or 0)
+        self.sock = self._context.wrap_socket(self.sock, server_hostname=self.host)
 
     def is_outdated(self) -> bool:
         return self._context is not self._current()

@@ -2,6 +2,7 @@
 
 import math
 import random
+import socket
 import ssl
 import threading
 import time
@@ -9,9 +10,11 @@ from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager, suppress
 from email.utils import formatdate
 from functools import partial
-from http.client import HTTPConnection, HTTPException, HTTPResponse
-from typing import Protocol, TypeVar
+from http.client import HTTPS_PORT, HTTPConnection, HTTPException, HTTPResponse
+from typing import NamedTuple, Protocol, TypeVar
+from urllib.parse import urlsplit
 
+from ._addresses import begin_look_up
 from ._budget import Budget
 from ._errors import (
     Conflict,
@@ -25,8 +28,9 @@ from ._errors import (
     may_pass,
     parse_error,
 )
-from ._exchange import Limit, exchange
+from ._exchange import Limit, send
 from ._forks import PerProcess, Process, this_process
+from ._hedge import answers_within, race
 from ._servers import IDLE_SECONDS, Dialer, Server, Servers
 from ._tls import Connection
 
@@ -40,15 +44,19 @@ _ATTEMPT_TIMEOUT = 1.0
 _SHORTEST_ATTEMPT = 0.1
 # A node that has just restarted remembers fewer changes than the others.
 _MOST_TOO_OLD = 4
-# A server that has failed is passed over for this many times as long as that took.
-_REST_FACTOR = 10
+# A derive that has no answer by then goes to the next node too.
+_HEDGE_AFTER = 0.03
+# A second try may meet a closed node, and one that refuses, before it reaches the standby.
+_HEDGE_TRIES = 3
 # How often a later page waits out the app's rate, beyond its time-out.
 _PAGE_WAITS = 8
 # A program that asks once and ends needs no standby.
 _FIRST_UPKEEP = 1.0
 _UPKEEP = IDLE_SECONDS * 0.8
-# While a server takes no connection.
+# While a server is silent, or takes no connection.
 _URGENT_UPKEEP = 10.0
+# While requests go to another region for that reason.
+_AWAY_UPKEEP = 1.0
 # Before all are asked again. It doubles each time.
 _PAUSE = 0.01
 _LONGEST_PAUSE = 0.5
@@ -64,6 +72,16 @@ _REFUSED_CERTIFICATE = (
     "ALERT_CERTIFICATE_UNKNOWN",
     "CERTIFICATE_EXPIRED",
 )
+
+
+Answer = tuple[HTTPResponse, bytes]
+
+
+class Request(NamedTuple):
+    method: str
+    target: str
+    body: bytes | None = None
+    headers: Mapping[str, str] | None = None
 
 
 class Directory(Protocol):
@@ -102,7 +120,9 @@ class Transport:
         self._headers = headers
         self._timeout = timeout
         self._directory = directory
-        self._budget = PerProcess(Budget)
+        # Apart, so that hedges can't use up what a retry needs.
+        self._budget, self._hedges = PerProcess(Budget), PerProcess(Budget.for_hedges)
+        self._upkeeper = threading.Thread()
         self._is_direct = urls[0].startswith("https://")
         self._upkept, self._upkeep_pause = time.monotonic(), _FIRST_UPKEEP
 
@@ -117,10 +137,13 @@ class Transport:
         """A write must carry an idempotency key, since it may be sent more than once."""
         if len(target) > _LONGEST_TARGET:
             raise Invalid("a name or a prefix is too long")
-        attempt = partial(
-            self._attempt, method=method, target=target, body=body, headers=headers
-        )
         kind, waits = _kind(target, headers), _PAGE_WAITS * is_later_page
+        ask = (
+            self._hedged
+            if self._is_direct and target == "/v1/derive"
+            else self._attempt
+        )
+        attempt = partial(ask, request=Request(method, target, body, headers))
         return self._retry(attempt, kind, time.monotonic() + self._timeout, waits)
 
     def lines(
@@ -214,84 +237,128 @@ class Transport:
     def _begin(self) -> None:
         if self._directory:
             self._servers.give(self._directory.urls)
-        if self._is_direct and time.monotonic() >= self._upkept + self._upkeep_pause:
+        is_due = time.monotonic() >= self._upkept + self._upkeep_pause
+        if self._is_direct and is_due and not self._upkeeper.is_alive():
             self._upkept, self._upkeep_pause = time.monotonic(), _UPKEEP
             # Python starts no thread while it exits.
             with suppress(RuntimeError):
-                threading.Thread(target=self._keep_standby, daemon=True).start()
+                self._upkeeper = threading.Thread(target=self._keep_up, daemon=True)
+                self._upkeeper.start()
 
     def _doubt(self) -> None:
         if self._directory:
             self._directory.doubt()
             self._servers.give(self._directory.urls)
 
-    def _keep_standby(self) -> None:
-        """Of the nodes that home names, it keeps a connection to the one that answers soonest.
+    def _keep_up(self) -> None:
+        """Probes the silent nodes, and keeps a connection to the first that answers of those which home names.
 
         If home is gone, the first server that answers stands in for it.
         """
+        servers = self._servers
+        for server in servers.silent():
+            self._links_of(server)
+        if servers.silent():
+            self._keep_up_soon()
+        homes = sorted(servers.all(), key=lambda it: it.is_silent)
+        links = next((it for it in map(self._links_of, homes) if it is not None), "")
+        named = filter(None, [servers.standby, *servers.learn(links)])
+        answering = (it for it in named if self._links_of(it) is not None)
+        servers.standby = next(answering, None)
 
-        def status(server: Server) -> HTTPResponse:
-            limit = self._limit(_ATTEMPT_TIMEOUT)
-            return self._attempt(server, limit, "GET", "/v1/status")[0]
+    def _keep_up_soon(self) -> None:
+        is_away = self._servers.next([], "read") is self._servers.standby
+        pause = _AWAY_UPKEEP if is_away else _URGENT_UPKEEP
+        self._upkeep_pause = min(self._upkeep_pause, pause)
 
-        for home in self._servers.all():
-            with suppress(KedgeError):
-                links = status(home).headers.get("Link", "")
-                break
+    def _links_of(self, server: Server) -> str | None:
+        """None if it does not answer."""
+        limit, status = self._limit(_ATTEMPT_TIMEOUT), Request("GET", "/v1/status")
+        with suppress(KedgeError):
+            return self._attempt(server, limit, status)[0].headers.get("Link", "")
+        return None
+
+    def _hedged(self, server: Server, limit: Limit, request: Request) -> Answer:
+        def elsewhere() -> Answer:
+            tried, kind = [server], _kind(request.target, request.headers)
+            for _ in range(_HEDGE_TRIES):
+                other = self._servers.next(tried, kind)
+                if other and self._hedges.get().spend():
+                    tried.append(other)
+                    with suppress(KedgeError):
+                        return self._attempt(other, limit, request)
+            raise Unavailable("no other node answered")
+
+        if connection := self._servers.take(server):
+            first, after = self._send(server, connection, limit, request), 0.0
+            is_on_time = answers_within(connection.sock, _HEDGE_AFTER)
         else:
-            return
-        took: dict[Server, float] = {}
-        for server in self._servers.learn(links):
-            with suppress(KedgeError):
-                status(server)
-                # Only now is it known to have a connection.
-                began = time.monotonic()
-                status(server)
-                took[server] = time.monotonic() - began
-        standby = min(took, key=took.__getitem__, default=None)
-        self._servers.set_standby(standby)
-        for server in took.keys() - {standby}:
-            self._servers.close(server)
+            first, after = partial(self._attempt, server, limit, request), _HEDGE_AFTER
+            is_on_time = False
+        self._hedges.get().earn(was_retried=False)
+        if is_on_time:
+            return first()
+        answer, was_overtaken = race(first, elsewhere, after)
+        if was_overtaken:
+            self._fail(server, is_silent=True)
+        return answer
 
-    def _attempt(
-        self,
-        server: Server,
-        limit: Limit,
-        method: str,
-        target: str,
-        body: bytes | None = None,
-        headers: Mapping[str, str] | None = None,
-    ) -> tuple[HTTPResponse, bytes]:
-        process = this_process()
-        headers = {**self._headers, **_clock(_kind(target, headers)), **(headers or {})}
-        with _resting_after_failure(server):
-            connection = self._servers.take(server) or self._connect(server, limit)
+    def _attempt(self, server: Server, limit: Limit, request: Request) -> Answer:
+        connection = self._servers.take(server) or self._connect(server, limit)
+        return self._send(server, connection, limit, request)()
+
+    def _send(
+        self, server: Server, connection: HTTPConnection, limit: Limit, request: Request
+    ) -> Callable[[], Answer]:
+        """Returns what awaits the answer."""
+        process, kind = this_process(), _kind(request.target, request.headers)
+        headers = {**self._headers, **_clock(kind), **(request.headers or {})}
+        with self._talking(server, connection):
+            send(
+                connection, limit, request.method, request.target, request.body, headers
+            )
+
+        def receive() -> Answer:
             with self._talking(server, connection):
-                response = exchange(connection, limit, method, target, body, headers)
+                response = connection.getresponse()
                 content = response.read()
+            self._servers.answered(server)
             if response.will_close:
                 connection.close()
+                self._servers.put_last(server)
             else:
                 self._servers.keep(server, connection, process)
             if response.status != 200:
-                raise self._refusal(server, _kind(target, headers), response, content)
+                raise self._refusal(server, kind, response, content)
             return response, content
+
+        return receive
 
     def _open(
         self, server: Server, limit: Limit, target: str
     ) -> tuple[Server, HTTPConnection, HTTPResponse]:
         """A stream. Its connection is new, since older ones may be a former app's."""
-        with _resting_after_failure(server):
-            connection = self._connect(server, limit)
-            with self._talking(server, connection):
-                headers = {**self._headers, **_clock("watch")}
-                response = exchange(connection, limit, "GET", target, None, headers)
-                if response.status != 200:
-                    with closing(connection):
-                        raise self._refusal(server, "watch", response, response.read())
-            limit.silence = SOCKET_TIMEOUT
-            return server, connection, response
+        connection = self._connect(server, limit)
+        with self._talking(server, connection):
+            send(
+                connection,
+                limit,
+                "GET",
+                target,
+                None,
+                {**self._headers, **_clock("watch")},
+            )
+            response = connection.getresponse()
+            self._servers.answered(server)
+            if response.status != 200:
+                with closing(connection):
+                    raise self._refusal(server, "watch", response, response.read())
+        limit.silence = SOCKET_TIMEOUT
+        return server, connection, response
+
+    def _fail(self, server: Server, is_silent: bool) -> None:
+        (self._servers.fell_silent if is_silent else self._servers.put_last)(server)
+        self._keep_up_soon()
 
     @contextmanager
     def _talking(self, server: Server, connection: HTTPConnection) -> Iterator[None]:
@@ -300,6 +367,7 @@ class Transport:
         except (OSError, HTTPException) as error:
             connection.close()
             self._servers.close(server)
+            self._fail(server, isinstance(error, TimeoutError))
             raise self._explain(error, OutcomeUnknown, server) from None
 
     def _refusal(
@@ -323,8 +391,11 @@ class Transport:
             connection.connect()
         except OSError as error:
             connection.close()
-            self._servers.put_last(server)
-            self._upkeep_pause = min(self._upkeep_pause, _URGENT_UPKEEP)
+            self._fail(server, isinstance(error, TimeoutError))
+            if isinstance(error, socket.gaierror):
+                # A dead name server makes each name as slow, so all of them wait it out at once.
+                for url in (urlsplit(it.url) for it in self._servers.all()):
+                    begin_look_up(url.hostname or "", url.port or HTTPS_PORT)
             raise self._explain(error, Unavailable, server) from None
         return connection
 
@@ -341,19 +412,6 @@ class Transport:
         return otherwise(
             f"no answer from {server.url} ({error}); check that it is running"
         )
-
-
-@contextmanager
-def _resting_after_failure(server: Server) -> Iterator[None]:
-    """Unless the server itself has said how long to pass it over."""
-    began = time.monotonic()
-    try:
-        yield
-    except KedgeError as error:
-        if may_pass(error) and error.retry_after is None:
-            now = time.monotonic()
-            server.rests_until = now + (now - began) * _REST_FACTOR
-        raise
 
 
 def _is_usable(connection: HTTPConnection, process: Process) -> bool:
