@@ -27,6 +27,9 @@ use crate::{cache::Cache, token};
 const CACHED_KEYS: usize = 65_536;
 /// At most 256 MiB of the longest values.
 const CACHED_SECRETS: usize = 4096;
+/// An encryption by an alias would otherwise wait for the registry each time. AWS's aliases lag too.
+const ALIAS_LIFETIME: Duration = Duration::from_secs(1);
+const CACHED_ALIASES: usize = 4096;
 /// After this a patch goes ahead without one.
 const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_secs(30);
 /// A `Date` this close to the agent's time is taken to come from the same clock.
@@ -64,6 +67,7 @@ pub(crate) struct Backend {
     keys: Cached<Hash, Key>,
     secrets: Cached<String, Secret>,
     histories: Cached<String, Option<History>>,
+    aliases: Arc<Cache<(u64, String), String>>,
     turns: Arc<parking_lot::Mutex<HashMap<String, Weak<Mutex<Outage>>>>>,
 }
 
@@ -78,6 +82,7 @@ impl Backend {
             keys: (caching.keys).map(|lifetime| Cache::new(lifetime, CACHED_KEYS).into()),
             secrets: (caching.secrets).map(|lifetime| Cache::new(lifetime, CACHED_SECRETS).into()),
             histories: (caching.secrets).map(|it| Cache::new(it, CACHED_SECRETS).into()),
+            aliases: Cache::new(ALIAS_LIFETIME, CACHED_ALIASES).into(),
             turns: Default::default(),
         }
     }
@@ -143,6 +148,15 @@ impl Backend {
         Ok(history)
     }
 
+    /// The name of the key that an alias points to, as `fetch` found it a moment ago.
+    pub async fn recent_target<E>(
+        &self,
+        alias: &str,
+        fetch: impl Future<Output = Result<String, E>>,
+    ) -> Result<String, E> {
+        self.aliases.get_or(self.for_app(alias.into()), fetch).await
+    }
+
     /// Patches of one secret that run together would make each other start over. Those that wait share an outage's error.
     pub async fn turn_to_patch(&self, name: &str) -> Result<Turn, Error> {
         let came = Instant::now();
@@ -172,6 +186,7 @@ impl Backend {
         let age_s = date_ms.map_or(0, |it| token::now_s().saturating_sub(it / 1000));
         let caches = self.secrets.as_ref().zip(self.histories.as_ref());
         let cached = caches.map(|caches| (caches, write.name.clone()));
+        let alias = matches!(write.action, Action::LabelKey { .. }).then(|| write.name.clone());
         let written = match self.client.write(write).await {
             Err(error)
                 if error.code == Code::Unavailable && age_s >= IDEMPOTENCY_WINDOW.as_secs() =>
@@ -182,6 +197,9 @@ impl Backend {
             }
             written => written,
         };
+        if let Some(alias) = alias {
+            self.aliases.invalidate(&self.for_app(alias));
+        }
         if let Some(((secrets, histories), name)) = cached {
             let name = self.for_app(name);
             secrets.invalidate(&name);

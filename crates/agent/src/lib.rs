@@ -1,16 +1,21 @@
 //! The agent gives programs in any language the client library's leases, hedging and fail-over. It
-//! serves Kedge's HTTP interface and Vault's KV v2 on a local socket, as one app.
+//! serves Kedge's HTTP interface, Vault's and AWS's on a local socket, as one app.
 //!
-//! Start at [`serve`]. A request comes from the `listener`, shows its `token`, is parsed by `native` or
-//! `vault`, and reaches the library through `backend`.
+//! Start at [`serve`]. A request comes from the `listener`, shows its `token`, is parsed by `native`,
+//! `vault` or `aws`, and reaches the library through `backend`.
 
+pub mod asn1;
+pub mod aws;
 mod backend;
 mod cache;
 pub mod document;
 mod duties;
+mod editing;
 mod folders;
+mod labels;
 mod listener;
 mod local;
+mod marks;
 mod native;
 mod telling;
 mod token;
@@ -128,6 +133,16 @@ impl Agent {
     }
 
     async fn answer(&self, head: &Parts, body: &mut Caller, place: &Place) -> Response {
+        if aws::is_meant(head) {
+            return Box::pin(aws::answer(
+                &self.backend,
+                self.token.as_ref(),
+                head,
+                body,
+                place,
+            ))
+            .await;
+        }
         let admitted = (self.token.as_ref()).map_or(Ok(None), |token| token.admit(&head.headers));
         if admitted.is_ok() {
             place.keep();

@@ -59,6 +59,11 @@ impl Token {
         is_good.then_some(&self.text)
     }
 
+    /// What AWS's clients sign with.
+    pub fn secret(&self) -> &str {
+        &self.text
+    }
+
     /// One that ends at this Unix second. It needs no memory, so it outlives a restart.
     pub fn child(&self, end_s: u64) -> String {
         let seal = blake3::keyed_hash(self.hash.as_bytes(), &end_s.to_be_bytes());

@@ -50,14 +50,18 @@ fn bodies(wire: &[u8], part_bytes: usize) -> Vec<Vec<u8>> {
 }
 
 /// The input is `METHOD TARGET`, then one header a line.
-pub fn http_head(input: &[u8]) {
+pub(crate) fn request(input: &[u8]) -> Option<hyper::Request<()>> {
     let mut lines = input.split(|&byte| byte == b'\n');
     let (method, target) = split_at_first(lines.next().unwrap_or_default(), b' ');
     let mut request = hyper::Request::builder().method(method).uri(target);
     for (name, value) in lines.map(|line| split_at_first(line, b':')) {
         request = request.header(name, value);
     }
-    let Ok(request) = request.body(()) else {
+    request.body(()).ok()
+}
+
+pub fn http_head(input: &[u8]) {
+    let Some(request) = request(input) else {
         return;
     };
     match Route::parse(&request.into_parts().0) {

@@ -3,6 +3,7 @@
 //!
 //! On any input, a target must neither panic nor use much memory. Most also check what they parsed.
 
+mod aws;
 mod backup;
 mod datagrams;
 mod files;
@@ -47,6 +48,9 @@ targets! {
     http::http_head from head_seeds,
     http::http_body from body_seeds,
     http::client_uri from uri_seeds,
+    aws::aws_signature from signature_seeds,
+    aws::aws_input from input_seeds,
+    aws::aws_names from name_seeds,
     login::petition from petition_seeds,
     login::token from token_seeds,
     login::anchors from anchor_seeds,

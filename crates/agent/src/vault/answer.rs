@@ -103,20 +103,6 @@ pub(super) fn mismatch() -> Failure {
     Failure(Error::new(Code::VersionMismatch, ""))
 }
 
-/// A patch starts over this often when another write comes between its read and its write.
-pub(super) const PATCH_ATTEMPTS: usize = 16;
-
-/// Patches that start over together would meet again.
-pub(super) async fn give_way(attempt: usize) {
-    let longest = Duration::from_millis(25 * attempt as u64);
-    tokio::time::sleep(longest.mul_f64(rand::random())).await;
-}
-
-pub(super) fn contended() -> Failure {
-    let why = "other writes keep changing this secret; nothing was patched, so try again";
-    Failure(Error::new(Code::Overloaded, why))
-}
-
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         Self(error)

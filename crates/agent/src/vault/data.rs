@@ -13,12 +13,14 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::{
-    answer::{self, Answer, Failure, PATCH_ATTEMPTS, invalid, mismatch, missing},
+    answer::{self, Answer, Failure, invalid, mismatch, missing},
     fields::Fields,
     metadata, plain,
 };
 use crate::backend::Backend;
 use crate::document::{self, Document};
+use crate::editing::{PATCH_ATTEMPTS, contended, give_way};
+use crate::labels;
 
 struct Put {
     document: Document,
@@ -104,11 +106,11 @@ pub(super) async fn patch(backend: &Backend, name: &str, fields: Fields) -> Answ
         };
         let unchanged = Condition::Version(newest.version);
         match store(backend, name, value, patch.cas, unchanged).await {
-            Err(error) if error.code == Code::VersionMismatch => answer::give_way(attempt).await,
+            Err(error) if error.code == Code::VersionMismatch => give_way(attempt).await,
             stored => return Ok(stored?.answer(backend, name, &patch.ignored).await),
         }
     }
-    Err(answer::contended())
+    Err(contended().into())
 }
 
 impl Put {
@@ -175,7 +177,7 @@ async fn store(
 fn describe(revision: &Kept, history: &History) -> Value {
     let mut described = metadata::of_revision(revision);
     described["version"] = revision.number.into();
-    described["custom_metadata"] = metadata::labels(history);
+    described["custom_metadata"] = labels::without_note(history);
     described
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use kedge_client::{Code, patiently};
+use kedge_client::{Action, Code, patiently};
 use kedge_core::{
     limits,
     query::{History, Kept, Values},
@@ -12,19 +12,18 @@ use kedge_core::{
 use serde_json::{Value, json};
 
 use super::{
-    answer::{self, Answer, Failure, PATCH_ATTEMPTS, invalid, missing, time, unsupported},
+    answer::{self, Answer, Failure, invalid, missing, time, unsupported},
     fields::Fields,
-    marks,
 };
 use crate::backend::Backend;
 use crate::document::Document;
+use crate::editing::{PATCH_ATTEMPTS, contended, edit, give_way};
+use crate::labels::{self, Labels, Tags};
 
 /// Vault's limits on custom metadata.
 const MAX_LABELS: usize = 64;
 const MAX_LABEL_NAME_BYTES: usize = 128;
 const MAX_LABEL_BYTES: usize = 512;
-
-type Labels = BTreeMap<String, String>;
 
 pub(super) async fn read(backend: &Backend, name: &str) -> Answer {
     let history = backend.client.history(name, Values::None).await?;
@@ -42,7 +41,7 @@ pub(super) async fn read(backend: &Backend, name: &str) -> Answer {
         "cas_required": history.settings.is_some_and(|it| it.must_follow),
         "created_time": time(history.created_s),
         "current_version": versions.keys().last().unwrap_or(&0),
-        "custom_metadata": labels(&history),
+        "custom_metadata": labels::without_note(&history),
         "delete_version_after": "0s",
         "max_versions": history.settings.map_or(usual, |it| it.keep),
         // Vault gives 0 until it has dropped a version.
@@ -54,7 +53,7 @@ pub(super) async fn read(backend: &Backend, name: &str) -> Answer {
 
 pub(super) async fn write(backend: &Backend, name: &str, mut fields: Fields) -> Answer {
     let labels = given_labels(&mut fields)?
-        .map(|given| merge(Labels::new(), &given.unwrap_or_default()))
+        .map(|given| merge(Tags::new(), &given.unwrap_or_default()))
         .transpose()?;
     let change = settings(fields)?;
     if labels.is_none() && change == SettingsChange::default() {
@@ -70,45 +69,49 @@ pub(super) async fn write(backend: &Backend, name: &str, mut fields: Fields) -> 
             Some(turn) => turn.share(backend.client.history(name, Values::None).await)?,
             None => None,
         };
-        let marked = (labels.as_ref().zip(history.as_ref())).map(|it| marks::keep(it.0, it.1));
         let configure = Revise::Configure {
             change,
-            labels: marked.or(labels.clone()),
-            // At format 4 a destroy may mark the labels meanwhile. But a secret that is written without pause must get them too.
-            unchanged_since: (history.map(|it| it.version)).filter(|_| attempt < PATCH_ATTEMPTS),
+            labels: (labels.clone())
+                .map(|it| retagged(history.as_ref().unwrap_or(&History::default()), it)),
+            // The labels also hold what other writes keep there. A secret that is written without pause must get
+            // them too, so the last attempt has no condition, unless that could undo a change to AWS's versions.
+            unchanged_since: history
+                .filter(|it| attempt < PATCH_ATTEMPTS || Labels::of(it).has_note())
+                .map(|it| it.version),
         };
         match backend.revise(name, configure).await {
-            Err(error) if error.code == Code::VersionMismatch => answer::give_way(attempt).await,
+            Err(error) if error.code == Code::VersionMismatch => give_way(attempt).await,
             written => return Ok(written.map(|_| answer::done())?),
         }
     }
-    Err(answer::contended())
+    Err(contended().into())
 }
 
 pub(super) async fn patch(backend: &Backend, name: &str, mut fields: Fields) -> Answer {
     let given = given_labels(&mut fields)?;
     let change = settings(fields)?;
-    let mut turn = backend.turn_to_patch(name).await?;
-    for attempt in 1..=PATCH_ATTEMPTS {
-        let history = turn.share(backend.client.history(name, Values::None).await)?;
+    let read = || backend.client.history(name, Values::None);
+    edit(backend, name, read, |history| {
         let history = history.ok_or_else(missing)?;
-        let old = serde_json::from_slice(&history.labels).unwrap_or_default();
-        let labels = match &given {
+        let tags = match &given {
             None => None,
-            Some(None) => Some(Bytes::new()),
-            Some(Some(given)) => Some(merge(old, given)?),
+            Some(None) => Some(Tags::new()),
+            Some(Some(given)) => Some(merge(Labels::of(&history).tags, given)?),
         };
         let configure = Revise::Configure {
             change,
-            labels: labels.map(|it| marks::keep(&it, &history)),
+            labels: tags.map(|it| retagged(&history, it)),
             unchanged_since: Some(history.version),
         };
-        match backend.revise(name, configure).await {
-            Err(error) if error.code == Code::VersionMismatch => answer::give_way(attempt).await,
-            written => return Ok(written.map(|_| answer::done())?),
-        }
-    }
-    Err(answer::contended())
+        Ok((Some(Action::Revise(configure)), answer::done()))
+    })
+    .await
+}
+
+fn retagged(history: &History, tags: Tags) -> Bytes {
+    let mut labels = Labels::of(history);
+    labels.tags = tags;
+    labels.replacing(history)
 }
 
 pub(super) async fn read_config(backend: &Backend) -> Answer {
@@ -168,10 +171,6 @@ pub(super) fn of_revision(revision: &Kept) -> Value {
     })
 }
 
-pub(super) fn labels(history: &History) -> Value {
-    serde_json::from_slice(&history.labels).unwrap_or_default()
-}
-
 /// `Some(None)` is `null`, which removes them all.
 fn given_labels(fields: &mut Fields) -> Result<Option<Option<Document>>, Failure> {
     let given = fields.take("custom_metadata");
@@ -203,7 +202,7 @@ fn settings(mut fields: Fields) -> Result<SettingsChange, Failure> {
 }
 
 /// `null` removes a label. Numbers and flags become text.
-fn merge(mut labels: Labels, given: &Document) -> Result<Bytes, Failure> {
+fn merge(mut labels: Tags, given: &Document) -> Result<Tags, Failure> {
     let refused = || {
         invalid(
             "custom_metadata has up to 64 names of 1 to 128 bytes, each with 1 to 512 bytes of printable text",
@@ -227,8 +226,7 @@ fn merge(mut labels: Labels, given: &Document) -> Result<Bytes, Failure> {
         labels.insert(name.clone(), text);
     }
     match labels.len() {
-        0 => Ok(Bytes::new()),
-        1..=MAX_LABELS => Ok(json!(labels).to_string().into()),
+        ..=MAX_LABELS => Ok(labels),
         _ => Err(refused()),
     }
 }

@@ -4,7 +4,6 @@ mod answer;
 mod auth;
 mod data;
 mod fields;
-mod marks;
 mod metadata;
 mod plain;
 mod system;

@@ -15,13 +15,12 @@ use kedge_core::{
     revise::Revise,
 };
 
-use super::{
-    answer::{Failure, PATCH_ATTEMPTS, contended, give_way, invalid},
-    marks,
-};
+use super::answer::{Failure, invalid};
 use crate::{
     backend::Backend,
     document::{self, BINARY_FIELD, Document, TEXT_FIELD},
+    editing::{PATCH_ATTEMPTS, contended, give_way},
+    marks,
 };
 
 /// Whether the document looks like a plain value.
@@ -118,7 +117,7 @@ pub(super) async fn remember(
             noted => return Ok(noted.map(drop)?),
         }
     }
-    Err(contended())
+    Err(contended().into())
 }
 
 /// What the secret's readers expect: by the newest value, or else by its mark, or else by the newest that can be read.

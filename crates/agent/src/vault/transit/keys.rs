@@ -7,13 +7,11 @@ use kedge_client::{Client, Code, KeyChange, KeyInfo, KeyVersion, Kind};
 use kedge_core::named::DEFAULT_WAIT_SECONDS;
 use serde_json::{Value, json};
 
+use crate::asn1::public_key_info;
 use crate::vault::{
     answer::{self, Answer, Failure, invalid, missing, refused, time, unsupported},
     fields::Fields,
 };
-
-/// What comes before the point in a P-256 key's `SubjectPublicKeyInfo` (RFC 5480).
-const P256_INFO: &str = "3059301306072a8648ce3d020106082a8648ce3d030107034200";
 
 pub(super) async fn create(client: &Client, name: &str, mut fields: Fields) -> Answer {
     refuse_options(&mut fields, &["derived", "convergent_encryption"])?;
@@ -168,8 +166,7 @@ fn describe(kind: Kind, version: &KeyVersion) -> Value {
     };
     let (name, text) = match kind {
         Kind::P256 => {
-            let info = [&hex::decode(P256_INFO).expect("it is hex")[..], public].concat();
-            let text = BASE64_STANDARD.encode(info);
+            let text = BASE64_STANDARD.encode(public_key_info(kind, public));
             let (first, second) = text.split_at(64);
             (
                 "P-256",

@@ -10,6 +10,7 @@ use kedge_client::{Client, Code, Error, KeyChange, KeyOp, KeyUse, Kind, Used};
 use kedge_core::named::version_of;
 use serde_json::{Value, json};
 
+use crate::asn1::{from_asn1, to_asn1};
 use crate::vault::{
     answer::{self, Answer, Failure, invalid, refused, unsupported},
     fields::Fields,
@@ -258,39 +259,4 @@ fn unmark(text: &str, is_url_safe: bool) -> Result<(u32, Vec<u8>), Failure> {
         parts.and_then(|(version, text)| Some((version.parse().ok()?, engine.decode(text).ok()?)));
     parts
         .ok_or_else(|| invalid("this is not of the form vault:v1:BASE64, or it has been cut short"))
-}
-
-/// A sequence of two integers (RFC 3279), each with no needless zero in front.
-fn to_asn1(fixed: &[u8]) -> Vec<u8> {
-    let integer = |half: &[u8]| {
-        let padded = [&[0], half].concat();
-        let is_needed = |pair: &[u8]| pair[0] != 0 || pair[1] >= 0x80;
-        let digits = &padded[padded.windows(2).position(is_needed).unwrap_or(half.len())..];
-        [&[2, digits.len() as u8], digits].concat()
-    };
-    let body = Vec::from_iter(fixed.chunks(32).flat_map(integer));
-    [&[0x30, body.len() as u8], &body[..]].concat()
-}
-
-fn from_asn1(der: &[u8]) -> Option<Vec<u8>> {
-    let (mut rest, mut fixed) = (der.get(2..)?, Vec::new());
-    for _ in 0..2 {
-        let digits;
-        (digits, rest) = rest.get(2..)?.split_at_checked(usize::from(rest[1]))?;
-        let padded = [&[0; 32], digits].concat();
-        fixed.extend_from_slice(&padded[digits.len()..]);
-    }
-    // So only the one right encoding is taken.
-    (to_asn1(&fixed) == der).then_some(fixed)
-}
-
-#[test]
-fn a_signature_has_one_encoding_whatever_its_numbers_start_with() {
-    for (zeros, first) in [(0, 0x7f), (0, 0x80), (1, 0x80), (2, 1), (31, 0)] {
-        let half = [vec![0; zeros], vec![first; 32 - zeros]].concat();
-        let (fixed, digits) = (half.repeat(2), 32 - zeros + usize::from(first >= 0x80));
-        let der = to_asn1(&fixed);
-        assert_eq!((der.len(), from_asn1(&der)), (6 + 2 * digits, Some(fixed)));
-        assert!((0..der.len()).all(|cut| from_asn1(&der[..cut]).is_none()));
-    }
 }

@@ -9,12 +9,12 @@ use kedge_core::{
     revise::{Revise, SettingsChange},
 };
 
-pub(super) fn read(history: &History) -> Option<ValueKind> {
+pub(crate) fn read(history: &History) -> Option<ValueKind> {
     let mut kinds = [ValueKind::Plain, ValueKind::JsonObject].into_iter();
     kinds.find(|it| history.labels.last() == Some(&byte(*it)))
 }
 
-pub(super) fn write(history: &History, kind: ValueKind) -> Revise {
+pub(crate) fn write(history: &History, kind: ValueKind) -> Revise {
     Revise::Configure {
         change: SettingsChange::default(),
         labels: Some(marked(&history.labels, kind)),
@@ -23,7 +23,7 @@ pub(super) fn write(history: &History, kind: ValueKind) -> Revise {
 }
 
 /// New labels, with the mark that the old ones had.
-pub(super) fn keep(labels: &Bytes, history: &History) -> Bytes {
+pub(crate) fn keep(labels: &Bytes, history: &History) -> Bytes {
     read(history).map_or_else(|| labels.clone(), |kind| marked(labels, kind))
 }
 

@@ -1,0 +1,64 @@
+//! What every operation needs to know of its request, besides the input.
+
+use hyper::http::request::Parts;
+use kedge_core::format::Format;
+
+use super::{arn::Scope, failure::Failure, signature::Signature};
+use crate::backend::Backend;
+
+pub(super) struct Call<'a> {
+    pub backend: &'a Backend,
+    pub scope: Scope,
+    head: &'a Parts,
+    body: &'a [u8],
+}
+
+impl<'a> Call<'a> {
+    pub fn new(
+        backend: &'a Backend,
+        head: &'a Parts,
+        body: &'a [u8],
+        signature: Option<Signature<'_>>,
+    ) -> Self {
+        let mut scope = Scope::default();
+        if let Some(Signature {
+            region, access_key, ..
+        }) = signature
+        {
+            scope.region = region.into();
+            if access_key.len() == 12 && access_key.bytes().all(|it| it.is_ascii_digit()) {
+                scope.account = access_key.into();
+            }
+        }
+        Self {
+            backend,
+            scope,
+            head,
+            body,
+        }
+    }
+
+    /// The same for each retry of one call, if the SDK marks those. Otherwise it is random.
+    pub fn identity(&self) -> u128 {
+        let Some(id) = self.head.headers.get("amz-sdk-invocation-id") else {
+            return rand::random();
+        };
+        let hash = blake3::keyed_hash(blake3::hash(id.as_bytes()).as_bytes(), self.body);
+        u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"))
+    }
+
+    /// Call it before sending what a node of release 0.4.0 can't read.
+    pub async fn needs_format_5(&self, what: &str) -> Result<(), Failure> {
+        let client = &self.backend.client;
+        if client.format() < Some(Format::V5) {
+            // Any read tells the client the format.
+            client.settings().await?;
+        }
+        match client.format() >= Some(Format::V5) {
+            true => Ok(()),
+            false => Err(Failure::Unsupported(format!(
+                "{what} until an admin has run `kedge format raise`"
+            ))),
+        }
+    }
+}

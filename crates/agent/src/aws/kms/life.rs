@@ -1,0 +1,142 @@
+//! Making and changing keys.
+
+use kedge_client::{KeyChange, Kind};
+use kedge_core::named::KeyRefusal;
+use serde_json::json;
+
+use super::{
+    key::{Key, check_enabled, check_not_doomed},
+    notes::{self, KeyNote, NEED_LABELS, TAGS},
+    specs, views,
+};
+use crate::{
+    aws::{
+        arn::uuid,
+        call::Call,
+        failure::{Answer, Failure},
+        input::Input,
+        tags,
+    },
+    labels::Labels,
+};
+
+const MAX_DESCRIPTION: usize = 8192;
+const DAY_S: u32 = 24 * 60 * 60;
+
+pub(super) async fn create(call: &Call<'_>, mut input: Input) -> Answer {
+    let kind = specs::wanted_kind(&mut input)?;
+    input.choice("Origin", &["AWS_KMS"])?;
+    let description = input
+        .text("Description", 0..=MAX_DESCRIPTION)
+        .or_default()?;
+    let tags = tags::Change::first(&mut input, &TAGS)?;
+    input.finish()?;
+    let has_labels = !description.is_empty() || !tags.is_empty();
+    if has_labels || kind == Kind::Hmac {
+        call.needs_format_5(NEED_LABELS).await?;
+    }
+    // A retry arrives at the same name, and so finishes what a failed attempt began.
+    let key = Key::named(call, &uuid(call.identity()));
+    key.change(KeyChange::Create(kind)).await?;
+    if has_labels {
+        relabel(call, &key, Some(description), tags).await?;
+    }
+    views::metadata(call, &key).await
+}
+
+pub(super) async fn enable(call: &Call<'_>, input: Input) -> Answer {
+    Key::to_manage(call, input)?
+        .change(KeyChange::Enable)
+        .await?;
+    Ok(json!({}))
+}
+
+pub(super) async fn disable(call: &Call<'_>, input: Input) -> Answer {
+    let key = Key::to_manage(call, input)?;
+    check_not_doomed(key.info().await?.state)?;
+    key.change(KeyChange::Disable).await?;
+    Ok(json!({}))
+}
+
+pub(super) async fn rotate(call: &Call<'_>, input: Input) -> Answer {
+    let key = Key::to_manage(call, input)?;
+    let state = key.info().await?.state;
+    check_enabled(state)?;
+    // AWS's clients count on a public key, and on a message's MAC, to stay the same.
+    if state.kind != Kind::Aes256 {
+        return Err(Failure::Unsupported(
+            "rotating this kind of key here; use `kedge keys rotate`".into(),
+        ));
+    }
+    key.change(KeyChange::Rotate).await?;
+    Ok(json!({"KeyId": key.id.id()}))
+}
+
+pub(super) async fn schedule_deletion(call: &Call<'_>, mut input: Input) -> Answer {
+    let days = input
+        .number("PendingWindowInDays", 7..=30)
+        .optional()?
+        .unwrap_or(30);
+    let key = Key::to_manage(call, input)?;
+    key.change(KeyChange::Destroy(days as u32 * DAY_S)).await?;
+    Ok(json!({
+        "KeyId": key.id.arn(),
+        "DeletionDate": key.info().await?.state.doomed_from_s,
+        "KeyState": "PendingDeletion",
+        "PendingWindowInDays": days,
+    }))
+}
+
+/// As in AWS, the key is then disabled.
+pub(super) async fn cancel_deletion(call: &Call<'_>, input: Input) -> Answer {
+    let key = Key::to_manage(call, input)?;
+    (key.info().await?.state.doomed_from_s).ok_or(KeyRefusal::NotDoomed)?;
+    key.change(KeyChange::Disable).await?;
+    key.change(KeyChange::Cancel).await?;
+    Ok(json!({"KeyId": key.id.arn()}))
+}
+
+pub(super) async fn set_description(call: &Call<'_>, mut input: Input) -> Answer {
+    let description = input.text("Description", 0..=MAX_DESCRIPTION).required()?;
+    change_labels(call, input, Some(description), tags::Change::default()).await
+}
+
+pub(super) async fn tag(call: &Call<'_>, mut input: Input) -> Answer {
+    let tags = tags::Change::setting(&mut input, &TAGS)?;
+    change_labels(call, input, None, tags).await
+}
+
+pub(super) async fn untag(call: &Call<'_>, mut input: Input) -> Answer {
+    let tags = tags::Change::removing(&mut input)?;
+    change_labels(call, input, None, tags).await
+}
+
+async fn change_labels(
+    call: &Call<'_>,
+    input: Input,
+    description: Option<String>,
+    tags: tags::Change,
+) -> Answer {
+    let key = Key::to_manage(call, input)?;
+    check_not_doomed(key.info().await?.state)?;
+    relabel(call, &key, description, tags).await?;
+    Ok(json!({}))
+}
+
+async fn relabel(
+    call: &Call<'_>,
+    key: &Key<'_>,
+    description: Option<String>,
+    tags: tags::Change,
+) -> Result<(), Failure> {
+    notes::edit(call, &key.id.name, |history| {
+        history.revisions.last().ok_or(KeyRefusal::Missing)?;
+        let mut labels = Labels::of(history);
+        tags.apply(&mut labels.tags, &TAGS)?;
+        if let Some(description) = description.clone() {
+            labels.set_note(&KeyNote { description });
+        }
+        Ok(labels.replacing(history))
+    })
+    .await
+}

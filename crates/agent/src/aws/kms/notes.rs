@@ -1,0 +1,80 @@
+//! What KMS keeps in the labels under a key's name: a key's description and tags, or an alias's target.
+
+use bytes::Bytes;
+use kedge_client::{Action, Client, Error, History};
+use kedge_core::query::{Found, Query};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    aws::{call::Call, failure::Failure, tags::Form},
+    editing,
+    labels::Labels,
+};
+
+pub(super) const TAGS: Form = Form {
+    key: "TagKey",
+    value: "TagValue",
+    excess: "LimitExceededException",
+};
+pub(super) const NEED_LABELS: &str = "aliases, descriptions, tags or HMAC keys";
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct KeyNote {
+    pub description: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Alias {
+    /// The key's name.
+    pub target: String,
+    pub created_s: u64,
+    pub updated_s: u64,
+}
+
+impl Alias {
+    pub fn of(history: &History) -> Result<Self, Failure> {
+        let alias: Option<Self> = Labels::of(history).note();
+        alias.ok_or_else(|| Failure::new("NotFoundException", "no alias has this name"))
+    }
+}
+
+/// Empty if the name is free, or if the cluster can't have labels yet.
+pub(super) async fn read(call: &Call<'_>, name: &str) -> Result<History, Failure> {
+    match are_possible(call).await? {
+        true => Ok(fetch(&call.backend.client, name).await?.unwrap_or_default()),
+        false => Ok(History::default()),
+    }
+}
+
+pub(super) async fn are_possible(call: &Call<'_>) -> Result<bool, Failure> {
+    match call.needs_format_5(NEED_LABELS).await {
+        Err(Failure::Unsupported(_)) => Ok(false),
+        result => result.map(|()| true),
+    }
+}
+
+/// `decide` gives the new labels.
+pub(super) async fn edit(
+    call: &Call<'_>,
+    name: &str,
+    decide: impl Fn(&History) -> Result<Bytes, Failure>,
+) -> Result<(), Failure> {
+    call.needs_format_5(NEED_LABELS).await?;
+    let read = || fetch(&call.backend.client, name);
+    editing::edit(call.backend, name, read, |history| {
+        let history = history.unwrap_or_default();
+        let action = Action::LabelKey {
+            labels: decide(&history)?,
+            unchanged_since: history.version,
+        };
+        Ok((Some(action), ()))
+    })
+    .await
+}
+
+async fn fetch(client: &Client, name: &str) -> Result<Option<History>, Error> {
+    match client.query(Query::KeyLabels(name.into())).await? {
+        Found::History(history) => Ok(history),
+        _ => unreachable!("the client matches answers to queries"),
+    }
+}

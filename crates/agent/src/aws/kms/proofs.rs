@@ -1,0 +1,123 @@
+//! Making and checking signatures and MACs, which differ only in their names.
+
+use bytes::Bytes;
+use kedge_client::{Code, KeyInfo, KeyOp, KeyUse};
+use serde_json::json;
+
+use super::{
+    key::{Key, check_fit},
+    specs::{self, MAKES_MACS, MESSAGE_TYPES, SIGNS, Usage},
+};
+use crate::aws::{
+    call::Call,
+    failure::{Answer, Failure, invalid},
+    input::{Input, base64},
+};
+
+/// So many of the longest messages fit in one batch.
+const VERSIONS_AT_ONCE: usize = 64;
+
+pub(super) struct Proof {
+    usage: Usage,
+    make: KeyOp,
+    check: KeyOp,
+    field: &'static str,
+    algorithm_field: &'static str,
+    verdict_field: &'static str,
+    mismatch: &'static str,
+}
+
+pub(super) const SIGNATURE: Proof = Proof {
+    usage: SIGNS,
+    make: KeyOp::Sign,
+    check: KeyOp::Verify,
+    field: "Signature",
+    algorithm_field: "SigningAlgorithm",
+    verdict_field: "SignatureValid",
+    mismatch: "KMSInvalidSignatureException",
+};
+
+pub(super) const MAC: Proof = Proof {
+    usage: MAKES_MACS,
+    make: KeyOp::Hmac,
+    check: KeyOp::CheckHmac,
+    field: "Mac",
+    algorithm_field: "MacAlgorithm",
+    verdict_field: "MacValid",
+    mismatch: "KMSInvalidMacException",
+};
+
+/// A request whose key has its algorithm.
+struct Asked<'a> {
+    key: Key<'a>,
+    info: KeyInfo,
+    message: Bytes,
+    algorithm: String,
+}
+
+impl<'a> Asked<'a> {
+    async fn parse(call: &'a Call<'a>, mut input: Input, proof: &Proof) -> Result<Self, Failure> {
+        let message = input.bytes("Message", 1..=4096).required()?.into();
+        if proof.usage == SIGNS {
+            input.choice("MessageType", &MESSAGE_TYPES)?;
+        }
+        let algorithm = proof.usage.algorithm(&mut input, proof.algorithm_field)?;
+        let algorithm =
+            algorithm.ok_or_else(|| invalid(format!("{} is missing", proof.algorithm_field)))?;
+        let key = Key::to_use(call, input).await?;
+        let info = key.info().await?;
+        check_fit(info.state, &algorithm)?;
+        Ok(Self {
+            key,
+            info,
+            message,
+            algorithm,
+        })
+    }
+}
+
+pub(super) async fn make(call: &Call<'_>, input: Input, proof: &Proof) -> Answer {
+    let Asked {
+        key,
+        message,
+        algorithm,
+        ..
+    } = Asked::parse(call, input, proof).await?;
+    let made = key.run(proof.make, &algorithm, message, Vec::new()).await?;
+    Ok(json!({
+        "KeyId": key.id.arn(),
+        proof.field: base64(specs::to_aws(&algorithm, &made.data)),
+        proof.algorithm_field: algorithm,
+    }))
+}
+
+/// AWS's proofs name no version, since it rotates no such key. So after the newest, each that is not retired is tried.
+pub(super) async fn check(call: &Call<'_>, mut input: Input, proof: &Proof) -> Answer {
+    let given = input.bytes(proof.field, 1..=6144).required()?;
+    let asked = Asked::parse(call, input, proof).await?;
+    let mismatch = || {
+        Failure::new(
+            proof.mismatch,
+            "it does not match this message and this key",
+        )
+    };
+    let given = Bytes::from(specs::from_aws(&asked.algorithm, given).ok_or_else(mismatch)?);
+    let check = KeyUse::new(proof.check, &asked.key.id.name, asked.message, given);
+    let live = asked.info.versions.iter().rev().filter(|it| !it.is_retired);
+    let uses = Vec::from_iter(live.map(|it| check.clone().at(it.number)));
+    let (newest, older) = uses.split_at(uses.len().min(1));
+    for batch in [newest].into_iter().chain(older.chunks(VERSIONS_AT_ONCE)) {
+        for result in call.backend.client.use_keys(batch.into()).await? {
+            match result {
+                Err(error) if error.code == Code::VersionMismatch => continue,
+                result => result?,
+            };
+            return Ok(json!({
+                "KeyId": asked.key.id.arn(),
+                proof.verdict_field: true,
+                proof.algorithm_field: asked.algorithm,
+            }));
+        }
+    }
+    Err(mismatch())
+}

@@ -1,0 +1,49 @@
+//! Writes that depend on a read, and start over if another write comes between.
+
+use std::time::Duration;
+
+use kedge_client::{Action, Code, Condition, Error, History, Write};
+
+use crate::backend::Backend;
+
+/// A patch starts over this often when another write comes between its read and its write.
+pub(crate) const PATCH_ATTEMPTS: usize = 16;
+
+/// Patches that start over together would meet again.
+pub(crate) async fn give_way(attempt: usize) {
+    let longest = Duration::from_millis(25 * attempt as u64);
+    tokio::time::sleep(longest.mul_f64(rand::random())).await;
+}
+
+pub(crate) fn contended() -> Error {
+    let why = "other writes keep changing this secret; nothing was patched, so try again";
+    Error::new(Code::Overloaded, why)
+}
+
+/// `decide` turns what `read` found into an answer, and perhaps a write. That must fail with
+/// [`Code::VersionMismatch`] if what it rests on has changed.
+pub(crate) async fn edit<T, E: From<Error>, F>(
+    backend: &Backend,
+    name: &str,
+    read: impl Fn() -> F,
+    decide: impl Fn(Option<History>) -> Result<(Option<Action>, T), E>,
+) -> Result<T, E>
+where
+    F: Future<Output = Result<Option<History>, Error>>,
+{
+    let mut turn = backend.turn_to_patch(name).await?;
+    for attempt in 1..=PATCH_ATTEMPTS {
+        let (action, answer) = decide(turn.share(read().await)?)?;
+        let Some(action) = action else {
+            return Ok(answer);
+        };
+        match backend
+            .write(Write::new(name, action, Condition::Always))
+            .await
+        {
+            Err(error) if error.code == Code::VersionMismatch => give_way(attempt).await,
+            written => return Ok(written.map(|_| answer)?),
+        }
+    }
+    Err(contended().into())
+}

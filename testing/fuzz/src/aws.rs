@@ -1,0 +1,73 @@
+//! What a caller of the agent controls in AWS's protocols.
+
+use std::time::UNIX_EPOCH;
+
+use kedge_agent::{
+    asn1::{from_asn1, to_asn1},
+    aws::{Input, KeyId, Paging, Scope, Signature, blob},
+};
+
+use crate::{http::request, seeds::texts};
+
+pub fn aws_signature(input: &[u8]) {
+    if let Some((head, ())) = request(input).map(|it| it.into_parts())
+        && let Ok(signature) = Signature::parse(&head)
+    {
+        assert!(signature.check(b"{}", "unguessed", UNIX_EPOCH).is_err());
+    }
+}
+
+pub fn signature_seeds() -> Vec<Vec<u8>> {
+    texts(&[
+        "POST /a/../b?c=%20&d\nhost:a\nx-amz-target:a.b\nx-amz-date:19700101T000000Z\n\
+        authorization:AWS4-HMAC-SHA256 Credential=a/19700101/b/kms/aws4_request, \
+        SignedHeaders=host;x-amz-date;x-amz-target, Signature=00",
+    ])
+}
+
+/// Reads a field of each type. What is read is within its limits.
+pub fn aws_input(input: &[u8]) {
+    let Ok(mut input) = Input::parse(input) else {
+        return;
+    };
+    let sizes = [
+        input
+            .text("t", 1..=3)
+            .required()
+            .map(|it| it.chars().count()),
+        input.bytes("b", 1..=3).required().map(|it| it.len()),
+        input.number("n", 1..=3).required(),
+        input.texts("l", 1..=3, 0..=9).required().map(|it| it.len()),
+        input.objects("o", 1..=3).required().map(|it| it.len()),
+    ];
+    assert!(sizes.iter().flatten().all(|it| (1..=3).contains(it)));
+    if let Ok(context) = input.pairs("p").required() {
+        assert_eq!(blob::bind(&context).is_empty(), context.is_empty());
+    }
+    let _ = input.finish();
+}
+
+pub fn input_seeds() -> Vec<Vec<u8>> {
+    texts(&[r#"{"t": "é", "b": "YQ==", "n": 2, "l": ["a"], "o": [{}], "p": {"a": "b"}, "x": []}"#])
+}
+
+/// A blob, a signature, a key's id or a page's token. What parses is written back with the same meaning.
+pub fn aws_names(input: &[u8]) {
+    if let Some((key, ciphertext)) = blob::unwrap(input) {
+        assert_eq!(blob::wrap(key, ciphertext), input);
+    }
+    if let Some(fixed) = from_asn1(input) {
+        assert_eq!(to_asn1(&fixed), input);
+    }
+    let text = String::from_utf8_lossy(input);
+    if let Some(id) = KeyId::parse(&text, &Scope::default()) {
+        assert_eq!(KeyId::parse(&id.arn(), &Scope::default()), Some(id));
+    }
+    let _ = Paging::new(1, Some(text.into()), "");
+}
+
+pub fn name_seeds() -> Vec<Vec<u8>> {
+    let mut seeds = texts(&["arn:aws:kms:a:1:key/b%2Fc", "alias/a", "YWZ0ZXIgYQ"]);
+    seeds.extend([blob::wrap("a/b", &[1; 50]), to_asn1(&[0x80; 64])]);
+    seeds
+}
