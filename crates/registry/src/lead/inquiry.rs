@@ -17,7 +17,7 @@ use kedge_core::{
     ids::{Hash, IncarnationId, NodeId, Nonce},
     keying::Keying,
     session::{DiskReport, Fenced},
-    view::{SlotState, View, ViewSeal},
+    view::{Slot, SlotState, View, ViewSeal},
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -309,14 +309,13 @@ impl Review<'_> {
         let (count, needed) = (members.len(), members.len() / 2 + 1);
         let progress = format!("{vouching} of {count} members have {what}, and {needed} must");
         let all_answered = members.iter().all(|it| it.is_some_and(|it| answered(it)));
-        let is_heard = |node| {
-            self.panel
-                .witnesses
-                .get(&node)
-                .is_some_and(|it| vouches(it))
+        // A joiner need have no data. One that had gone on as a member would have shown that view.
+        let is_heard = |slot: &Slot| {
+            (self.panel.witnesses.get(&slot.node))
+                .is_some_and(|it| slot.state != SlotState::Member || vouches(it))
         };
         // † The majority that answers may be the very nodes that were dropped, and know nothing of it.
-        if vouching >= needed && view.could_go_on_alone(|slot| !is_heard(slot.node)) {
+        if vouching >= needed && view.could_go_on_alone(|slot| !is_heard(slot)) {
             self.accept_loss(format!(
                 "{vouching} of {count} members have {what}, but the others could have dropped \
                  them as silent, and gone on: start the others"

@@ -177,6 +177,23 @@ fn a_block_from_before_a_joiners_slot_does_not_make_it_a_member() {
 }
 
 #[test]
+fn a_recovery_waits_for_silent_joiners_and_not_for_their_data() {
+    let mut world = dropping(World::serving(12), 3);
+    world.add_nodes(2);
+    world.script(12..14, |it| it.copy_ms = 600_000);
+    world.until(2000, |it| it.view().slots.len() == 14);
+    world.run(1000);
+    world.stop_nodes(12..14);
+    let order = world.recovery(|_| {});
+    let answer = world.submit(&order, 8);
+    let waits = matches!(&answer, Answer::Pending(why) if why.contains("could have dropped"));
+    assert!(waits, "{answer:?}");
+    wake(&mut world, 12..14);
+    let answer = world.submit(&order, 8);
+    assert!(matches!(answer, Answer::Done { .. }), "{answer:?}");
+}
+
+#[test]
 fn the_dead_do_not_fill_their_issuers_cap() {
     for floor in [3, 9] {
         let (world, issuer) = scaled();
