@@ -115,7 +115,7 @@ Shorter timers in the product would save more, and would test another product.
 
 ## 20,000 seeds
 On 9290ed2d, 26 of the seeds 0 to 19,999 failed. `kedge-sim --rollbacks replay SEED` shows each on that commit; any change to the product moves them.
-Except as said above they are not traced, so each may be the product's fault or the oracle's. Seed 972 offers an accepted loss a shorter chain than one node has.
+[The next section](#tracing-them) has their causes.
 
 | The oracle's message | Seeds |
 |---|---|
@@ -126,3 +126,33 @@ Except as said above they are not traced, so each may be the product's fault or 
 | a recovery drops an order | 7591, 10658, 19950 |
 | a value that was read can be undone | 4539, 11916, 15664 |
 | an answer lacks what is known | 972, 15762 |
+
+## Tracing them
+All were traced on that commit, by the traces and by logging the recovery's candidates. Of the 26, 22 were the product's, with eleven causes. The messages were poor guides: the three about marks had nothing to do with marks.
+
+| Seeds | Cause |
+|---|---|
+| 972, 13586, 15133, 15762 | [A recovery passed over a whole node's writes](bugs/a-recovery-passed-over-a-nodes-writes.md), in three ways |
+| 4539, 11916, 15664 | [Unread files came back with their key](bugs/unread-files-came-back.md) |
+| 7591, 10658 | [A dropped history's revocations](bugs/a-dropped-historys-revocations.md) |
+| 2436, 4049, 10143, 11306, 14745 | [`--keep` refused the nodes that were offered](bugs/keep-was-offered-nodes-that-it-refused.md), for two reasons |
+| 6239, 9637 | [Two views were adopted in turn](bugs/keeping-a-stranger-never-ended.md) |
+| 7039; 6974, 11847, 14620, 17407 | [Two foundings of one era](bugs/two-foundings-of-one-era.md). The second cause is open |
+| 15537 | [A stranger that did not know it](bugs/joiners-after-a-recovery.md) |
+
+The other four were the harness's, as were four of the fresh seeds that ran during this work:
+
+| Seed | Fault | Change |
+|---|---|---|
+| 19950, 23803 | An order was required although the command would have said "In the registry only" | [Two narrow excuses](bugs/a-dropped-historys-revocations.md#seed-19950-was-the-oracles), each with an expected failure |
+| 3111 | The admin read one replica's status at a time, and one of them had no quorum. `kedge status` asks until one has | She asks the leader then. Her orders still go to any replica |
+| 9802 | She went on with the admins of a node's last view, which it had not saved | The status now names the admins' keys, and she follows it |
+| 18143 | The status said `node remove --accept-loss`, and she did not | She does |
+| 20874 | A slot that was named with `--dead` returned with a higher log, which is a stated limit. The oracle took the recovery's vanishing for its end | It counts as a rollback of the registry |
+| 22048 | A node that the admins meant to revoke kept a given-up write among those that it had shown | It drops it, as other nodes do |
+| 24568 | The oracle guessed which recovery the signers had seen | It takes the name from their status |
+
+Reads through a peer came in meanwhile. The oracle judges such an answer by the lender's state, and requires the mark on the lender's disk.
+
+A note from the first runs said that, after an accepted loss, the status could say only "wait" although no member had a whole state. I could not bring that about, in three scripts and 40 runs with random damage to every disk.
+Each run served again, or ended with a status that named the missing data or a recovery. The three scripts stay as a test, which was therefore never seen to fail.

@@ -24,4 +24,7 @@ All five replicas went back, and one then got a later disk of the true history. 
 That is right: it is the only replica that was not rolled back. The command says "In the registry only" for such an order, and tells the admin to repeat it after a recovery.
 The oracle now counts on the registry for an order only if no replica has another history's log that may outrank the leader's. It still requires the order if a key node has it.
 
+Seed 23803 of a later build was of the same kind. The registry took a revocation on probation, its admins were replaced in another history, and the old disks came back.
+That is just what a former admin's order on old disks looks like. Keeping it would let one former admin and the replicas' hosts alone revoke anything, so it stays dropped.
+
 **Tests.** `a_node_that_former_admins_revoked_is_heard_…` and the one before it in `registry/tests/rules/foundings.rs`; `a_revocation_outlasts_its_history_…` and `known_issue_an_order_in_the_registry_only_…` in the simulator's scripts.

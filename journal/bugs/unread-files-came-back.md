@@ -16,6 +16,8 @@ A node already [set its disk aside](keys-that-no-view-led-to.md) for this reason
 - Starting empty whenever there is such a file, as for a note. A stray file in each node's folder would then stop the cluster.
 - Moving them at the open. A recovery may yet give the key, and they may be the only copy.
 
+**Cost.** A node can't tell its own unread files from planted ones, so it moves those too. I missed that the ordinary seeds look for another cluster's files in the folder itself, and one in 25 failed until they looked in `set-aside` too.
+
 **What stays.** If the node stops before the move and the key is made before it starts again, it opens the old files. That is one disk's rollback, which a majority masks.
 
 **Test.** `files_that_a_node_could_not_read_do_not_come_back_with_their_keys`.

@@ -135,6 +135,7 @@ impl Stage {
             at: world.now,
             arrives_at: world.now + delay,
             saw_recovery: status.recovery.is_some(),
+            under_way: status.under_way,
             era_seen: team.era_seen,
             last_founding,
         };

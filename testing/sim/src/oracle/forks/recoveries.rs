@@ -26,6 +26,8 @@ pub(crate) struct Ordered {
     pub arrives_at: Duration,
     /// Whether the status that it was made from showed a recovery under way.
     pub saw_recovery: bool,
+    /// That one, if the status named it.
+    pub under_way: Option<Nonce>,
     /// The highest that a status had shown them.
     pub era_seen: u32,
     /// The highest that had ended anywhere.
@@ -71,7 +73,7 @@ impl Recoveries {
     fn was_overtaken(&self, attempt: Nonce) -> bool {
         let own = &self.orders[&attempt];
         let held = Some(own.at)..self.first_began(attempt);
-        // A status shows one recovery and does not name it. A later order takes over from an earlier one.
+        // At format 4 a status does not name its recovery. A later order takes over from an earlier one.
         let others = self.orders.iter().filter(|it| *it.0 != attempt);
         let arrived = others
             .clone()
@@ -79,7 +81,7 @@ impl Recoveries {
         let seen = arrived
             .max_by_key(|it| (it.1.arrives_at, it.0))
             .map(|it| it.0);
-        let mut unseen = others.filter(|it| Some(it.0) != seen);
+        let mut unseen = others.filter(|it| Some(it.0) != own.under_way.as_ref().or(seen));
         unseen.any(|(other, _)| held.contains(&self.first_began(*other)))
     }
 }
