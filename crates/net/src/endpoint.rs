@@ -11,7 +11,6 @@ use kedge_core::{
     trust::ReplicaPass,
     wire,
 };
-use kedge_sockets::{connect, look_up};
 use rcgen::{CertificateParams, CustomExtension, KeyPair, PublicKeyData, SanType};
 use rustls::{
     CommonState,
@@ -25,7 +24,7 @@ use tokio::{io::BufReader, net::TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use x509_parser::{extensions::GeneralName, oid_registry::Oid, parse_x509_certificate};
 
-use crate::tls;
+use crate::{knock, tls};
 
 const BADGE_URI: &str = "kedge-badge:";
 /// Under the arc that anyone may use without registering.
@@ -207,7 +206,7 @@ impl Endpoint {
         address: &str,
         lane: Lane,
     ) -> Result<(Stream, Peer), LinkError> {
-        let socket = connect(look_up(address).await?, self.source).await?;
+        let socket = knock::open(address, self.source).await?;
         avoid_bbr(&socket, lane);
         let connector = match lane {
             Lane::Fast => &self.fast,

@@ -11,6 +11,7 @@ mod endpoint;
 mod frame;
 mod handshakes;
 mod inbox;
+mod knock;
 mod link;
 mod network;
 mod shared;
