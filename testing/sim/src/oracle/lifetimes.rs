@@ -198,10 +198,9 @@ impl World {
     fn erasure_was_agreed(&self, effect: &Effect, block: &Block) -> Checked {
         let (key, version) = (effect.key(), effect.version());
         let mut outcomes = block.receipts().iter().map(|it| it.outcome);
-        // A named key's new version is hidden at first, and a later block shows it.
-        let amends_key = key.space == Space::Key
-            && !matches!(effect, Effect::Erase { .. } | Effect::Delete { .. });
-        if amends_key
+        // A named key's reservation of numbers goes once it is used.
+        let is_reservation = key.space == Space::Settings && key.name.starts_with('#');
+        if is_reservation
             || self.oracle.destroyed.contains(&key.app)
             || outcomes.any(|it| it == Outcome::Done { version })
         {

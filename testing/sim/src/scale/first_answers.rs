@@ -162,6 +162,7 @@ fn a_joiner_answers_queries_and_uses_named_keys_as_a_member_does() -> Checked {
     world.set_load(None);
     let member = world.sequencer().expect("the cluster serves");
     let joiner = world.start_slow_joiner();
+    world.first_answers(&[(joiner, PUT)])?;
     // Until the load's short lifetimes have ended.
     world.run_for(10 * SECOND)?;
     world.change_key(joiner, KeyChange::Create(named::Kind::Aes256))?;
