@@ -108,14 +108,16 @@ impl Volume {
                 "a file that is not Kedge's has a secret's name; give a folder of its own"
             );
         }
-        let (is_new, was_empty) = (!holds(folder, &files), !folder.join(CURRENT).exists());
+        let mut old = Files::new();
+        let holds = read_all(&folder.join(CURRENT), "", &mut old).is_ok() && old == files;
+        let (is_new, was_empty) = (!holds, !folder.join(CURRENT).exists());
         let current =
             || fs::read_link(folder.join(CURRENT)).map(|it| it.to_string_lossy().into_owned());
         let found = current().ok();
         if is_new {
             // What a killed renderer left may have the room.
             self.remove_other_versions()?;
-            self.replace(&files)?;
+            self.replace(&old, &files)?;
         }
         link(folder, &files)?;
         self.remove_other_versions()?;
@@ -126,10 +128,7 @@ impl Volume {
             }
         }
         let version = current()?;
-        let inner = files
-            .keys()
-            .flat_map(|it| Path::new(it).ancestors().skip(1));
-        let inner = inner.map(|it| folder.join(CURRENT).join(it));
+        let inner = (inner_folders(&files).into_iter()).map(|it| folder.join(CURRENT).join(it));
         let stamped = inner
             .chain([folder.clone(), folder.join(CURRENT)])
             .collect();
@@ -160,7 +159,7 @@ impl Volume {
         Ok(())
     }
 
-    fn replace(&self, files: &Files) -> io::Result<()> {
+    fn replace(&self, old: &Files, files: &Files) -> io::Result<()> {
         let (folder, version) = (
             &self.folder,
             format!("{VERSION}{:016x}{}", rand::random::<u64>(), self.ending),
@@ -169,9 +168,17 @@ impl Volume {
         let write = |(name, value): (&String, &Bytes)| {
             let path = folder.join(&version).join(name);
             make(path.parent().unwrap_or(folder))?;
-            files::replace(&path, value, FILE_MODE)
+            // A link needs no sync of its own. Some file systems have none, and another user's file may allow none.
+            let is_linked = old.get(name) == Some(value)
+                && fs::hard_link(folder.join(CURRENT).join(name), &path).is_ok();
+            match is_linked {
+                true => Ok(()),
+                false => files::replace(&path, value, FILE_MODE),
+            }
         };
+        let sync = |inner| File::open(folder.join(&version).join(inner))?.sync_all();
         (files.iter().try_for_each(write))
+            .and_then(|()| inner_folders(files).into_iter().try_for_each(sync))
             .inspect_err(|_| _ = fs::remove_dir_all(folder.join(&version)))?;
         // New names lead nowhere until the rename, which so shows them with the rest.
         link(folder, files)?;
@@ -247,6 +254,15 @@ fn tops(files: &Files) -> BTreeSet<&str> {
     BTreeSet::from_iter(files.keys().filter_map(|it| it.split('/').next()))
 }
 
+/// The empty path is one of them, if there are any files.
+fn inner_folders(files: &Files) -> BTreeSet<&Path> {
+    BTreeSet::from_iter(
+        files
+            .keys()
+            .flat_map(|it| Path::new(it).ancestors().skip(1)),
+    )
+}
+
 fn link(folder: &Path, files: &Files) -> io::Result<()> {
     let mut missing = tops(files)
         .into_iter()
@@ -256,11 +272,6 @@ fn link(folder: &Path, files: &Files) -> io::Result<()> {
 
 fn is_own_link(folder: &Path, name: &str) -> bool {
     fs::read_link(folder.join(name)).is_ok_and(|it| it.starts_with(CURRENT))
-}
-
-fn holds(folder: &Path, files: &Files) -> bool {
-    let mut found = Files::new();
-    read_all(&folder.join(CURRENT), "", &mut found).is_ok() && found == *files
 }
 
 fn stamps(folders: &BTreeSet<PathBuf>) -> Stamps {
@@ -352,6 +363,25 @@ mod tests {
             [None, Some("3".into()), Some("mine".into())]
         );
         assert_eq!(fs::read_dir(path).unwrap().count(), 5);
+    }
+
+    #[test]
+    fn only_the_files_that_differ_are_written_anew() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, names) = (folder.path(), ["same/file", "changed", "altered"]);
+        let inodes = || names.map(|it| path.join(it).metadata().unwrap().ino());
+        let mut all = files(&names.map(|it| (it, "1")));
+        install(path, &all).unwrap();
+        let before = inodes();
+        fs::write(path.join("altered"), "by the service").unwrap();
+        all.insert("changed".into(), "2".into());
+        install(path, &all).unwrap();
+        let kept = std::iter::zip(before, inodes()).map(|(old, new)| old == new);
+        assert_eq!(Vec::from_iter(kept), [true, false, false]);
+        assert_eq!(
+            names.map(|it| fs::read(path.join(it)).unwrap()),
+            [b"1", b"2", b"1"]
+        );
     }
 
     #[test]
