@@ -6,7 +6,7 @@ use kedge_core::{
     branches::Mark,
     crypto::{BadSeal, Sealed, SecretKey, UnsealKey},
     custody::Escrow,
-    format::since_4,
+    format::{since_4, since_5},
     ids::{ClusterId, Hash, Nonce, PublicKey},
 };
 use rand::CryptoRng;
@@ -37,16 +37,23 @@ pub struct Label {
     /// How many values its node had lost. Their versions are saved as destroyed.
     #[serde(with = "kedge_core::format::since_4")]
     pub lost_values: u64,
+    /// Of its [outline](crate::mean_stretch), which is its last body. 0 if it has none.
+    #[serde(with = "since_5")]
+    pub mean_stretch: u64,
 }
 
 /// What a key node must know of a backup, to make the increment that follows it.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Base {
     pub id: Nonce,
     pub era: u32,
     pub version: u64,
     #[serde(with = "since_4")]
     pub mark: Option<Mark>,
+    #[serde(with = "since_5")]
+    pub mean_stretch: u64,
+    #[serde(with = "since_5")]
+    pub outline: Vec<u8>,
 }
 
 /// One holder's part of one file's key.
@@ -59,12 +66,14 @@ pub struct Share {
 }
 
 impl Label {
-    pub fn as_base(&self) -> Base {
+    pub fn as_base(&self, outline: Vec<u8>) -> Base {
         Base {
             id: self.id,
             era: self.era,
             version: self.version,
             mark: self.mark,
+            mean_stretch: self.mean_stretch,
+            outline,
         }
     }
 

@@ -2,9 +2,11 @@
 //!
 //! `frames` shows damage to anyone. `label` says what the file is, and splits its key among the
 //! escrow holders. `write` seals the contents, and `read` opens a full backup with its increments.
+//! `outline` keeps an increment as small as its changes.
 
 mod frames;
 mod label;
+mod outline;
 mod read;
 mod write;
 
@@ -15,10 +17,11 @@ use kedge_core::{
     crypto::{Cipher, SecretKey},
     derive::MasterSecret,
     ids::AppId,
-    log::{Record, Space},
+    log::{Key, Record, Space},
     policy::Policy,
 };
 pub use label::{Base, Label, Share};
+pub use outline::mean_stretch;
 pub use read::{Contents, File};
 use serde::{Deserialize, Serialize};
 pub use write::Writer;
@@ -67,6 +70,11 @@ enum Item {
         rest: Vec<u8>,
     },
     End,
+    /// After [`Self::Unchanged`]: so are the next `count` records of the backup before, through `last`.
+    Run {
+        count: u64,
+        last: Key,
+    },
 }
 
 /// Anyone can seal a file to the escrow holders, but only a key node knows the master secret.

@@ -13,7 +13,7 @@ use kedge_core::{
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
-use crate::{Error, Item, Label, Saved, Share, contents_cipher, frames::FrameReader};
+use crate::{Base, Error, Item, Label, Saved, Share, contents_cipher, frames::FrameReader};
 
 /// A backup whose label has been read.
 pub struct File<R> {
@@ -41,6 +41,9 @@ struct Items<R> {
     /// How much of `plain` has been read.
     used: usize,
     last_unchanged: Vec<u8>,
+    /// What is left of an [`Item::Run`].
+    run: Option<(u64, Key)>,
+    has_outline: bool,
     is_over: bool,
 }
 
@@ -48,6 +51,8 @@ struct Items<R> {
 enum Next {
     Saved(Saved),
     Unchanged(Key),
+    /// The next of the backup before. The last of a run has its key.
+    Following(Option<Key>),
 }
 
 impl<R: Read> File<R> {
@@ -62,10 +67,14 @@ impl<R: Read> File<R> {
         })
     }
 
-    /// Reads it all against its checksums, which takes no key.
-    pub fn check(mut self) -> Result<(), Error> {
-        while self.frames.next()?.is_some() {}
-        Ok(())
+    /// Reads it all against its checksums, which takes no key. Returns what an increment needs of it.
+    pub fn check(mut self) -> Result<Base, Error> {
+        let mut last = Vec::new();
+        while let Some(body) = self.frames.next()? {
+            last = body;
+        }
+        let outline = Some(last).filter(|_| self.label.mean_stretch > 0);
+        Ok(self.label.as_base(outline.unwrap_or_default()))
     }
 
     /// `None` if the key is no holder's.
@@ -89,6 +98,8 @@ impl<R: Read> File<R> {
             plain: Vec::new(),
             used: 0,
             last_unchanged: Vec::new(),
+            run: None,
+            has_outline: self.label.mean_stretch > 0,
             is_over: false,
         };
         match items.item()? {
@@ -134,36 +145,44 @@ impl<R: Read> Contents<R> {
 
     /// In the order of their keys. Only `None` shows that every file was whole.
     pub fn next_record(&mut self) -> Result<Option<Saved>, Error> {
+        let next = self.merge_next()?;
+        if next.is_none() {
+            for (place, file) in self.files.iter_mut().enumerate() {
+                while file.next().map_err(in_file(place))?.is_some() {}
+            }
+        }
+        Ok(next)
+    }
+
+    fn merge_next(&mut self) -> Result<Option<Saved>, Error> {
         let newest = self.files.len() - 1;
-        match self.next_in(newest)? {
-            Some(Next::Saved(saved)) => Ok(Some(saved)),
-            Some(Next::Unchanged(key)) => self.find_before(newest, &key).map(Some),
-            None => {
-                for place in 0..newest {
-                    while self.next_in(place)?.is_some() {}
+        // What each file after `place` wants from the one before it. A long line of increments would overflow a recursion.
+        let (mut place, mut wishes) = (newest, Vec::new());
+        loop {
+            let saved = match self.files[place].next().map_err(in_file(place))? {
+                Some(Next::Saved(saved)) => saved,
+                Some(wish) if place > 0 => {
+                    wishes.push(wish);
+                    place -= 1;
+                    continue;
                 }
-                Ok(None)
-            }
-        }
-    }
-
-    /// What is passed over has been changed or deleted since.
-    fn find_before(&mut self, place: usize, key: &Key) -> Result<Saved, Error> {
-        for earlier in (0..place).rev() {
+                Some(_) => return Err(in_file(place)(Error::Altered)),
+                None if place == newest => return Ok(None),
+                None => return Err(in_file(place + 1)(Error::Altered)),
+            };
             loop {
-                match self.next_in(earlier)? {
-                    Some(Next::Saved(saved)) if saved.0.key == *key => return Ok(saved),
-                    Some(Next::Unchanged(found)) if found == *key => break,
-                    Some(_) => {}
-                    None => return Err(in_file(place)(Error::Altered)),
+                match wishes.last() {
+                    None => return Ok(Some(saved)),
+                    // It has been changed or deleted since.
+                    Some(Next::Unchanged(key)) if *key != saved.0.key => break,
+                    Some(Next::Following(Some(key))) if *key != saved.0.key => {
+                        return Err(in_file(place + 1)(Error::Altered));
+                    }
+                    Some(_) => drop(wishes.pop()),
                 }
+                place += 1;
             }
         }
-        Err(in_file(place)(Error::Altered))
-    }
-
-    fn next_in(&mut self, place: usize) -> Result<Option<Next>, Error> {
-        self.files[place].next().map_err(in_file(place))
     }
 }
 
@@ -172,7 +191,19 @@ impl<R: Read> Items<R> {
         if self.is_over {
             return Ok(None);
         }
+        if let Some((left, _)) = &mut self.run {
+            *left -= 1;
+            let last = self.run.take_if(|it| it.0 == 0);
+            return Ok(Some(Next::Following(last.map(|it| it.1))));
+        }
         match self.item()? {
+            Item::Run {
+                count: count @ 1..,
+                last,
+            } => {
+                self.run = Some((count, last));
+                self.next()
+            }
             Item::Record(record, values) if record.values().count() == values.len() => {
                 Ok(Some(Next::Saved((record, values))))
             }
@@ -188,12 +219,17 @@ impl<R: Read> Items<R> {
                 let name = name.into();
                 Ok(Some(Next::Unchanged(Key { app, space, name })))
             }
-            Item::End if self.used == self.plain.len() && self.frames.next()?.is_none() => {
+            Item::End if self.used == self.plain.len() && self.ends_here()? => {
                 self.is_over = true;
                 Ok(None)
             }
             _ => Err(Error::Altered),
         }
+    }
+
+    fn ends_here(&mut self) -> Result<bool, Error> {
+        let lacks_outline = self.has_outline && self.frames.next()?.is_none();
+        Ok(!lacks_outline && self.frames.next()?.is_none())
     }
 
     fn item(&mut self) -> Result<Item, Error> {

@@ -14,8 +14,9 @@ use kedge_core::{
 use rand::CryptoRng;
 
 use crate::{
-    Item, Label, contents_cipher,
+    Base, Item, Label, contents_cipher,
     frames::{CHUNK_BYTES, FrameWriter},
+    outline::Outliner,
 };
 
 pub struct Writer {
@@ -26,11 +27,24 @@ pub struct Writer {
     /// Items, each after its length, that are not yet sealed.
     plain: Vec<u8>,
     last_unchanged: Box<str>,
+    outliner: Option<Outliner>,
+    /// The records of the present stretch, until it is known whether the base has the same keys.
+    held: Vec<Held>,
+    held_bytes: usize,
+    /// If the last record was unchanged: how many such have not been named, and that last one.
+    run: Option<(u64, Key)>,
+}
+
+enum Held {
+    /// An encoded [`Item::Record`].
+    Changed(Vec<u8>),
+    Unchanged(Key),
 }
 
 impl Writer {
     pub fn new(
         label: &Label,
+        base: Option<&Base>,
         secret: &MasterSecret,
         policy: Arc<Policy>,
         rng: &mut impl CryptoRng,
@@ -46,6 +60,11 @@ impl Writer {
             chunks: 0,
             plain: Vec::new(),
             last_unchanged: "".into(),
+            outliner: (label.mean_stretch > 0)
+                .then(|| Outliner::new(secret, label.id, label.mean_stretch, base)),
+            held: Vec::new(),
+            held_bytes: 0,
+            run: None,
         };
         writer.push(&Item::Policy(policy));
         Ok(writer)
@@ -53,10 +72,60 @@ impl Writer {
 
     /// Records come in the order of their keys, here or as [`Self::add_unchanged`].
     pub fn add(&mut self, record: Record, values: Vec<Bytes>) {
-        self.push(&Item::Record(record, values));
+        let is_known = self.outline(&record.key);
+        let item = Item::Record(record, values);
+        if self.held.is_empty() {
+            self.end_run();
+            self.push(&item);
+        } else {
+            let bytes = append(&item, Vec::new());
+            self.held_bytes += bytes.len();
+            self.held.push(Held::Changed(bytes));
+        }
+        // Beside so many values, the names are little.
+        if let Some(is_known) = is_known.or((self.held_bytes > CHUNK_BYTES).then_some(false)) {
+            self.release(is_known);
+        }
     }
 
-    pub fn add_unchanged(&mut self, Key { app, space, name }: Key) {
+    pub fn add_unchanged(&mut self, key: Key) {
+        let is_known = self.outline(&key);
+        self.held.push(Held::Unchanged(key));
+        if let Some(is_known) = is_known {
+            self.release(is_known);
+        }
+    }
+
+    /// Whether the base has just the keys that are held and this one. `None` until the stretch ends.
+    fn outline(&mut self, key: &Key) -> Option<bool> {
+        (self.outliner.as_mut()).map_or(Some(false), |it| it.add(key))
+    }
+
+    fn release(&mut self, is_known: bool) {
+        self.held_bytes = 0;
+        for held in std::mem::take(&mut self.held) {
+            match (held, &mut self.run) {
+                (Held::Unchanged(key), Some(run)) if is_known => *run = (run.0 + 1, key),
+                (Held::Unchanged(key), _) => {
+                    self.end_run();
+                    self.name(key.clone());
+                    self.run = Some((0, key));
+                }
+                (Held::Changed(bytes), _) => {
+                    self.end_run();
+                    self.plain.extend(bytes);
+                }
+            }
+        }
+    }
+
+    fn end_run(&mut self) {
+        if let Some((count @ 1.., last)) = self.run.take() {
+            self.push(&Item::Run { count, last });
+        }
+    }
+
+    fn name(&mut self, Key { app, space, name }: Key) {
         let pairs = name.bytes().zip(self.last_unchanged.bytes());
         let shared = pairs.take_while(|(a, b)| a == b).count();
         self.push(&Item::Unchanged {
@@ -78,20 +147,22 @@ impl Writer {
 
     /// The rest of the file.
     pub fn finish(mut self) -> Vec<u8> {
+        let is_known = self.outliner.as_mut().is_some_and(Outliner::end_stretch);
+        self.release(is_known);
+        self.end_run();
         self.push(&Item::End);
         while !self.plain.is_empty() {
             self.seal_chunk();
+        }
+        if let Some(outliner) = &self.outliner {
+            self.frames.add(outliner.outline());
         }
         self.frames.add(&[]);
         self.frames.bytes
     }
 
     fn push(&mut self, item: &Item) {
-        let start = self.plain.len();
-        self.plain.extend([0; 4]);
-        self.plain = wire::encode_onto(item, std::mem::take(&mut self.plain));
-        let len = u32::try_from(self.plain.len() - start - 4).expect("an item is below 4 GiB");
-        self.plain[start..][..4].copy_from_slice(&len.to_le_bytes());
+        self.plain = append(item, std::mem::take(&mut self.plain));
     }
 
     fn seal_chunk(&mut self) {
@@ -102,4 +173,13 @@ impl Writer {
         self.plain.clear();
         self.plain.extend_from_slice(&rest);
     }
+}
+
+fn append(item: &Item, mut bytes: Vec<u8>) -> Vec<u8> {
+    let start = bytes.len();
+    bytes.extend([0; 4]);
+    bytes = wire::encode_onto(item, bytes);
+    let len = u32::try_from(bytes.len() - start - 4).expect("an item is below 4 GiB");
+    bytes[start..][..4].copy_from_slice(&len.to_le_bytes());
+    bytes
 }

@@ -1,9 +1,9 @@
 //! What opens a backup, and what is refused.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use kedge_backup::{Contents, Error, File, Label, Saved, Share, Writer};
+use kedge_backup::{Base, Contents, Error, File, Label, Saved, Share, Writer};
 use kedge_core::{
     crypto::{SecretKey, SigningKey, UnsealKey},
     custody::Escrow,
@@ -13,6 +13,7 @@ use kedge_core::{
     policy::Policy,
     trust::TrustRoot,
 };
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 fn holder(number: u8) -> UnsealKey {
     UnsealKey::of_signer(&SecretKey::from_bytes([number; 32]))
@@ -26,6 +27,7 @@ fn label(id: u8, base: Option<u8>, threshold: u8) -> Label {
     Label {
         mark: None,
         lost_values: 0,
+        mean_stretch: 0,
         id: Nonce([id; 16]),
         cluster: Default::default(),
         secret: secret(0).hash(),
@@ -57,8 +59,18 @@ fn saved(name: &str, version: u64, len: usize) -> Saved {
 
 /// Those up to version `since` are only named.
 fn write(label: &Label, secret: &MasterSecret, records: &[Saved], since: u64) -> Vec<u8> {
+    write_after(None, label, secret, records, since)
+}
+
+fn write_after(
+    base: Option<&Base>,
+    label: &Label,
+    secret: &MasterSecret,
+    records: &[Saved],
+    since: u64,
+) -> Vec<u8> {
     let policy = Policy::first(&TrustRoot::empty(Default::default()));
-    let mut writer = Writer::new(label, secret, Arc::new(policy), &mut rand::rng()).unwrap();
+    let mut writer = Writer::new(label, base, secret, Arc::new(policy), &mut rand::rng()).unwrap();
     let mut bytes = Vec::new();
     for (record, values) in records.iter().cloned() {
         match record.version > since {
@@ -186,4 +198,79 @@ fn increments_add_change_and_delete_in_their_order_only() {
     assert!(why(read(&[&full, &full], &[1, 2])).contains("only increments"));
     let cut = read(&[&full[..full.len() - 1], &one, &two], &[1, 2, 3]);
     assert!(matches!(cut, Err(Error::InFile(0, _))));
+}
+
+/// A state, and its backups with outlines.
+#[derive(Default)]
+struct Line {
+    state: BTreeMap<u32, Saved>,
+    files: Vec<Vec<u8>>,
+}
+
+impl Line {
+    fn put(&mut self, number: u32) {
+        let name = format!("{number:06}/{}", blake3::hash(&number.to_le_bytes()));
+        (self.state).insert(number, saved(&name, self.files.len() as u64 + 1, 3));
+    }
+
+    /// Returns the new file's size, once all the files have given the state back.
+    fn back_up(&mut self, mean_stretch: u64, tamper: impl FnOnce(&mut Base)) -> usize {
+        let number = self.files.len() as u8;
+        let label = Label {
+            mean_stretch,
+            ..label(number, number.checked_sub(1), 1)
+        };
+        let mut base = self.files.last().map(|it| base_of(it));
+        base.as_mut().map(tamper);
+        let records = Vec::from_iter(self.state.values().cloned());
+        let file = write_after(base.as_ref(), &label, &secret(0), &records, number.into());
+        self.files.push(file);
+        let files = Vec::from_iter(self.files.iter().map(|it| &it[..]));
+        assert!(
+            read(&files, &[1]).unwrap() == records,
+            "backup {number} differs"
+        );
+        files[files.len() - 1].len()
+    }
+}
+
+fn base_of(file: &[u8]) -> Base {
+    File::open(file).unwrap().check().unwrap()
+}
+
+#[test]
+fn increments_give_back_any_mix_of_puts_and_deletes() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for mean_stretch in [1, 2, 5, 40, 5000] {
+        let mut line = Line::default();
+        for _ in 0..25 {
+            for _ in 0..rng.random_range(0..6) {
+                let (first, is_put) = (rng.random_range(0..300), rng.random_bool(0.6));
+                for number in first..first + [1, 3, 60][rng.random_range(0..3)] {
+                    match is_put {
+                        true => line.put(number),
+                        false => drop(line.state.remove(&number)),
+                    }
+                }
+            }
+            line.back_up(mean_stretch, |_| ());
+        }
+    }
+}
+
+#[test]
+fn an_increment_grows_with_its_changes_and_trusts_no_other_backups_outline() {
+    let mut line = Line::default();
+    (0..20_000).for_each(|it| line.put(2 * it));
+    let mean_stretch = kedge_backup::mean_stretch(20_000, None);
+    let full = line.back_up(mean_stretch, |_| ());
+    line.put(100);
+    line.put(20_001);
+    line.state.remove(&30_000);
+    let increment = line.back_up(mean_stretch, |_| ());
+    assert!(increment < full / 50, "{increment} of {full}");
+
+    let first = base_of(&line.files[0]);
+    let named = line.back_up(mean_stretch, |base| base.outline = first.outline);
+    assert!(named > full / 3, "{named} of {full}");
 }

@@ -26,6 +26,7 @@ const DISK_READERS: usize = 16;
 
 pub struct Snapshot {
     pub header: Header,
+    pub records: u64,
     shared: Arc<Shared>,
     unread: Arc<Mutex<Unread>>,
     digest_key: DigestKey,
@@ -46,13 +47,18 @@ impl Reader {
 
     pub fn snapshot(&self, digest_key: DigestKey) -> Result<Snapshot, ReadError> {
         let mut snapshots = self.0.snapshots.lock();
-        let (header, lost) = self
-            .verified()
-            .map(|it| (it.applied.clone(), it.lost_values()))?;
+        let (header, lost, records) = self.verified().map(|it| {
+            (
+                it.applied.clone(),
+                it.lost_values(),
+                it.index.totals().records,
+            )
+        })?;
         let unread = Arc::default();
         snapshots.0.push(Arc::downgrade(&unread));
         Ok(Snapshot {
             header,
+            records,
             shared: self.0.clone(),
             unread,
             digest_key,

@@ -37,6 +37,7 @@ pub fn backup_seeds() -> Vec<Vec<u8>> {
     let label = Label {
         mark: None,
         lost_values: 0,
+        mean_stretch: 1,
         id: Default::default(),
         cluster: KEYS.trust.cluster(),
         secret: secret.hash(),
@@ -53,7 +54,7 @@ pub fn backup_seeds() -> Vec<Vec<u8>> {
         },
     };
     let policy = Arc::new(Policy::first(&KEYS.trust));
-    let mut writer = Writer::new(&label, &secret, policy, &mut rng()).unwrap();
+    let mut writer = Writer::new(&label, None, &secret, policy, &mut rng()).unwrap();
     writer.add(record(), Vec::new());
     vec![writer.finish()]
 }

@@ -1,7 +1,7 @@
 //! A backup of this node's state, which leaves the process only sealed to the escrow holders.
 
 use kedge_backup::{Base, Label, Writer};
-use kedge_core::{branches::Mark, ids::Nonce, trust::TrustRoot};
+use kedge_core::{branches::Mark, format::Format, ids::Nonce, trust::TrustRoot};
 use kedge_store::Snapshot;
 use rand::CryptoRng;
 
@@ -60,11 +60,15 @@ impl Gate {
             height: header.height,
             version: header.version,
             time_ms: self.time_ms(),
-            base: base.map(|it| it.id),
+            base: base.as_ref().map(|it| it.id),
+            mean_stretch: match view.format >= Format::V5 {
+                true => kedge_backup::mean_stretch(snapshot.records, base.as_ref()),
+                false => 0,
+            },
             escrow,
             lost_values: snapshot.leave_out_lost(),
         };
-        let writer = Writer::new(&label, secret, view.policy.clone(), rng);
+        let writer = Writer::new(&label, base.as_ref(), secret, view.policy.clone(), rng);
         Ok(Some(Backup {
             writer: Some(writer.map_err(|_| "one of the escrow's keys is not valid")?),
             since: base.map_or(0, |it| it.version),

@@ -72,8 +72,11 @@ fn the_registry_cannot_name_who_opens_a_backup() {
 #[test]
 fn no_increment_follows_a_backup_from_another_era() {
     let mut script = Script::serving();
-    let base = label(&mut script, None).unwrap().as_base();
-    assert_eq!(label(&mut script, Some(base)).unwrap().base, Some(base.id));
+    let base = label(&mut script, None).unwrap().as_base(Vec::new());
+    assert_eq!(
+        label(&mut script, Some(base.clone())).unwrap().base,
+        Some(base.id)
+    );
     assert_eq!(
         label(&mut script, Some(Base { era: 1, ..base }))
             .unwrap()
@@ -89,7 +92,7 @@ fn no_increment_follows_a_backup_of_another_history() {
         let mut script = Script::serving();
         script.commit();
         script.confirm();
-        let mut base = label(&mut script, None).unwrap().as_base();
+        let mut base = label(&mut script, None).unwrap().as_base(Vec::new());
         let mark = base.mark.as_mut().unwrap();
         (mark.head.height, mark.epoch) = (mark.head.height + blocks, mark.epoch + epochs);
         let goes_back = blocks + epochs > 0;

@@ -113,8 +113,9 @@ impl Desk {
                     pieces.map(move |piece| piece.map_err(failed)),
                 )))
             }
-            Errand::Backup { height, base } => {
-                let backup = (self.gate).backup(&self.trust, height, base, &mut rand::rng())?;
+            Errand::Backup { height, ref base } => {
+                let backup =
+                    (self.gate).backup(&self.trust, height, base.clone(), &mut rand::rng())?;
                 Ok(backup.map(|it| Box::new(it) as Answer))
             }
         }

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
-use kedge_backup::{Contents, Error, File, Label, Saved, Share};
+use kedge_backup::{Base, Contents, Error, File, Label, Saved, Share};
 use kedge_client::Profile;
 use kedge_core::log::Space;
 use kedge_server::files::Stored;
@@ -62,10 +62,12 @@ pub fn file(path: &Path) -> Result<File<fs::File>> {
 }
 
 /// Reads it all against its checksums.
-pub fn checked(path: &Path) -> Result<Label> {
+pub fn checked(path: &Path) -> Result<(Label, Base)> {
     let file = file(path)?;
     let label = file.label.clone();
-    file.check().with_context(|| refusal(path)).map(|()| label)
+    file.check()
+        .with_context(|| refusal(path))
+        .map(|base| (label, base))
 }
 
 fn refusal(path: &Path) -> String {

@@ -31,7 +31,8 @@ pub fn take(operator: &Operator, out: &Path, after: Option<&Path>) -> Result<Rep
         "{} exists, and may be a backup; choose a new path",
         out.display()
     );
-    let base = after.map(|path| base_in(operator, path)).transpose()?;
+    let earlier = after.map(|path| base_in(operator, path)).transpose()?;
+    let (base, for_node) = earlier.unzip();
     let registry = Registry::connect(operator)?;
     let mut members = registry.members()?;
     let is_far = |it: &Member| Some(&it.region) != operator.profile.region.as_ref();
@@ -47,7 +48,7 @@ pub fn take(operator: &Operator, out: &Path, after: Option<&Path>) -> Result<Rep
     // A lost value may have come back, and an increment would go on without it.
     let lacks_values = base.as_ref().is_some_and(|it| it.lost_values > 0);
     let flaw = lacks_values.then_some("the earlier one lacks values");
-    let mut draft = fetch(base.as_ref().filter(|_| flaw.is_none()).map(Label::as_base))?;
+    let mut draft = fetch(for_node.filter(|_| flaw.is_none()))?;
     let mut why_full =
         flaw.unwrap_or("the cluster was recovered, rolled back or raised after the earlier one");
     let first = open::file(draft.path())?.label;
@@ -86,14 +87,14 @@ fn has_same_holders(Label { escrow: a, .. }: &Label, Label { escrow: b, .. }: &L
 }
 
 /// An increment is worth nothing without its base, so that must be whole.
-fn base_in(operator: &Operator, path: &Path) -> Result<Label> {
-    let label = open::checked(path)?;
+fn base_in(operator: &Operator, path: &Path) -> Result<(Label, Base)> {
+    let (label, base) = open::checked(path)?;
     ensure!(
         label.cluster == operator.trust().cluster(),
         "{} is a backup of another cluster; take a full one of this cluster first",
         path.display()
     );
-    Ok(label)
+    Ok((label, base))
 }
 
 /// A node that fails is replaced by the next, from the start.
@@ -107,7 +108,10 @@ fn fetch(
     let (height, mut failures) = (members.height, String::new());
     for member in members.nodes.iter().take(MAX_TRIES) {
         let mut draft = new_draft()?;
-        let errand = Errand::Backup { height, base };
+        let errand = Errand::Backup {
+            height,
+            base: base.clone(),
+        };
         let write = |piece: &[u8]| Ok(draft.write_all(piece)?);
         match registry.errand(operator, (members, member), errand, write)? {
             Ok(()) => return Ok(draft),
