@@ -1,6 +1,6 @@
 # When most key nodes are killed outright, the rest wait for an admin
 
-**Found by** a model tester, from the project's own records. **Still open, and it can't be mended within the promises.**
+**Found by** a model tester, from the project's own records. It can't be mended without the admins' word, as this entry shows. They can now [give that word ahead of time](../dropping-silent-members.md), with a floor.
 
 **How it shows.** 140 nodes of a spike are ended without a planned stop. The other 60 are no majority, and refuse until `node remove`.
 
@@ -17,4 +17,4 @@ If M ever acknowledges a write in the first run without an admin, it does so in 
 **Why `leave_on_stop` is not the default for an issuer's nodes.** It would not help here, since a killed node runs no code. Issuers also certify machines that stay. With it, every upgrade or reboot of those gives up the slot, a reboot of all shrinks the cluster to `min_nodes`, and after `admin set` a node that has left can't return.
 The command that `platform delegate` prints for an autoscaler has the flag, and so has the installation guide's.
 
-**Test.** `known_issue_when_most_nodes_are_killed_outright…` in `registry/tests/rules/joining.rs`.
+**Tests.** `when_most_nodes_are_killed_outright_the_rest_go_on` with the order, and `silence_removes_no_member…` without it, in `registry/tests/rules`.
