@@ -33,6 +33,7 @@ pub enum Rate {
 
 pub struct Account {
     pub connections: Share,
+    pub watches: Share,
     pub disk: Arc<Semaphore>,
     pub loans: Semaphore,
     pub allowances: Allowances,
@@ -51,9 +52,10 @@ struct Spending {
 }
 
 impl Account {
-    pub fn new(connections: Share) -> Self {
+    pub fn new(connections: Share, watches: Share) -> Self {
         Self {
             connections,
+            watches,
             disk: Arc::new(Semaphore::new(aside::READS_AN_APP)),
             loans: Semaphore::new(LOANS_AN_APP),
             allowances: Allowances::default(),
@@ -154,7 +156,7 @@ mod tests {
     use crate::shares::Pool;
 
     fn account() -> Account {
-        Account::new(Pool::new(1).share())
+        Account::new(Pool::new(1).share(), Pool::new(1).share())
     }
 
     #[test]

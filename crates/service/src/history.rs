@@ -150,11 +150,26 @@ impl History {
             .subscribe()
     }
 
+    /// The newest version.
+    pub fn through(&self) -> u64 {
+        self.0.read().through
+    }
+
     pub fn since(&self, app: AppId, prefix: &str, after: u64) -> Result<Changes, Error> {
+        self.between(app, prefix, after, u64::MAX)
+    }
+
+    pub fn between(
+        &self,
+        app: AppId,
+        prefix: &str,
+        after: u64,
+        last: u64,
+    ) -> Result<Changes, Error> {
         let recent = self.0.read();
         let mut found = Changes {
             changes: Vec::new(),
-            through: after.max(recent.through),
+            through: after.max(recent.through.min(last)),
             more: false,
         };
         let app = recent.apps.get(&app);
@@ -172,7 +187,8 @@ impl History {
         };
         let start = changes.partition_point(|change| change.version <= after);
         let mut bytes = 0;
-        for (scanned, change) in changes.range(start..).enumerate() {
+        let is_wanted = |change: &&Noted| change.version <= last;
+        for (scanned, change) in changes.range(start..).take_while(is_wanted).enumerate() {
             if app.name(change).take(prefix.len()).eq(prefix.as_bytes()) {
                 bytes += weight(change);
                 found.changes.push(app.change(change));
@@ -343,15 +359,15 @@ fn weight(change: &Noted) -> usize {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use kedge_core::log::{Effect, Header, Key};
 
     use super::*;
 
-    const BUSY: AppId = AppId([1; 8]);
+    pub const BUSY: AppId = AppId([1; 8]);
     const QUIET: AppId = AppId([2; 8]);
 
-    fn block_after(parent: &Header, deletes: &[(AppId, &str)]) -> Block {
+    pub fn block_after(parent: &Header, deletes: &[(AppId, &str)]) -> Block {
         let versions = parent.version + 1..;
         let effects = deletes
             .iter()

@@ -18,7 +18,7 @@ use kedge_core::{
 };
 use kedge_node::Wanted;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 
 use crate::{
     Leasing, Service,
@@ -26,10 +26,11 @@ use crate::{
     audit::Log,
     batches::Batches,
     metrics::Meters,
+    relay::{Relay, Subscription},
     rounds::{Lend, Rounds},
     shares::Share,
     stalls,
-    turns::{Line, Task},
+    turns::Line,
 };
 
 pub struct Lane {
@@ -58,7 +59,6 @@ pub(crate) struct App {
     relays: Mutex<HashMap<AppId, Relay>>,
 }
 
-type Relay = (watch::Receiver<()>, Task<()>);
 /// The type of [`lend`](crate::lend), which is built on lanes.
 type LendOn = fn(Arc<Lane>, (IncarnationId, u64), Arc<Wanted>);
 
@@ -180,21 +180,11 @@ fn lender(lane: Weak<Lane>, lend: LendOn) -> Lend {
 }
 
 impl App {
-    /// Tells of changes to the secrets of app `id`. The node's thread wakes one task on this lane, which
-    /// wakes the watches in this app's own time.
-    pub fn changes(&self, service: &Service, id: AppId) -> watch::Receiver<()> {
+    /// Tells of changes to the secrets that app `id` stores under `prefix`.
+    pub fn subscribe(&self, service: &Arc<Service>, id: AppId, prefix: &str) -> Subscription {
         let mut relays = self.relays.lock();
-        let (changes, _) = relays.entry(id).or_insert_with(|| {
-            let (mut from_node, (tell, changes)) =
-                (service.history.subscribe(id), watch::channel(()));
-            let relay = async move {
-                while from_node.changed().await.is_ok() {
-                    tell.send_replace(());
-                }
-            };
-            (changes, self.line.spawn(relay))
-        });
-        changes.clone()
+        let start = || Relay::start(service.clone(), id, &self.line);
+        (relays.entry(id).or_insert_with(start)).subscribe(&service.history, prefix)
     }
 
     fn settle(&self) {

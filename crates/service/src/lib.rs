@@ -20,6 +20,7 @@ mod mailbox;
 mod metrics;
 mod petitions;
 mod recent;
+mod relay;
 mod rounds;
 mod service;
 mod shares;

@@ -25,6 +25,7 @@ use tokio::{
 };
 
 use crate::{
+    Watch,
     account::Account,
     aside,
     audit::Audited,
@@ -64,6 +65,7 @@ pub struct Service {
     pub(crate) trail: Option<Trail>,
     pub(crate) host: Arc<dyn Host>,
     pub(crate) connections: Pool,
+    pub(crate) watches: Pool,
     pub(crate) disk: Arc<Semaphore>,
     pub(crate) parser: Arc<Semaphore>,
     pub(crate) petitions: Petitions,
@@ -87,6 +89,7 @@ impl Service {
             trail: setup.audit.map(start_trail).transpose()?,
             host: setup.host,
             connections: Pool::new(setup.connections),
+            watches: Pool::new(Watch::MOST_ON_A_NODE),
             disk: Arc::new(Semaphore::new(aside::READ_THREADS)),
             parser: Arc::new(Semaphore::new(aside::PARSE_THREADS)),
 
@@ -164,7 +167,7 @@ impl Service {
     pub(crate) fn account(&self, app: Option<&AppName>) -> Arc<Account> {
         let mut accounts = self.accounts.lock();
         let open = |app: &Option<AppName>| {
-            let account = Account::new(self.connections.share());
+            let account = Account::new(self.connections.share(), self.watches.share());
             self.set_rates(app, &account);
             Arc::new(account)
         };

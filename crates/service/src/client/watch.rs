@@ -13,18 +13,21 @@ use kedge_core::{
     status::Refusal,
 };
 use kedge_node::Permit;
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep_until},
-};
+use tokio::time::{Instant, sleep_until};
 
 use super::{Client, Order};
-use crate::{account::Rate, call::Call, history::Changes, shares::Held, ticket::Need, turns};
+use crate::{
+    account::Rate,
+    call::Call,
+    history::Changes,
+    relay::Subscription,
+    shares::{Held, overloaded},
+    ticket::Need,
+    turns,
+};
 
 /// Leaves time for a confirm within the promised interval.
 const HEARTBEAT: Duration = WATCH_HEARTBEAT.saturating_sub(Duration::from_millis(200));
-/// One reply being sent, which each watch may have.
-const WATCH_BYTES: usize = 16 << 10;
 const CHANGES_A_READ: usize = 100;
 
 pub struct Watch {
@@ -33,7 +36,9 @@ pub struct Watch {
     /// Of the prefix's [`Place::mount`].
     mount_bytes: usize,
     after: u64,
-    changed: watch::Receiver<()>,
+    /// It tells the changes up to this version before it looks for more.
+    goal: u64,
+    subscription: Subscription,
     /// The request that began it.
     call: Call,
     /// Of its last confirm.
@@ -106,6 +111,9 @@ fn remounted() -> Error {
 }
 
 impl Watch {
+    /// Watches last, so they have a pool of their own, and take no memory from requests.
+    pub(crate) const MOST_ON_A_NODE: usize = 200_000;
+
     pub(super) async fn start(
         client: &Client,
         prefix: &str,
@@ -113,7 +121,7 @@ impl Watch {
         call: Call,
     ) -> Result<Self, Error> {
         limits::check_name_part(prefix)?;
-        let held = client.hold(WATCH_BYTES)?;
+        let held = client.app.account.watches.hold(1).ok_or_else(overloaded)?;
         let service = &client.lane.service;
         let round = client.confirm_read(1, call).await?;
         let permit = round.permit().await?;
@@ -127,7 +135,8 @@ impl Watch {
         }
         service.history.check_current(permit.head)?;
         let watch = Self {
-            changed: client.app.changes(service, app),
+            subscription: client.app.subscribe(service, app, &prefix[mount_bytes..]),
+            goal: after,
             mount_bytes,
             app,
             prefix: prefix.into(),
@@ -138,7 +147,7 @@ impl Watch {
             owes_heartbeat: true,
             _held: held,
         };
-        watch.changes(client)?;
+        watch.changes(client, after)?;
         client.record(Event::Watch { prefix });
         Ok(watch)
     }
@@ -152,11 +161,11 @@ impl Watch {
         &self.prefix
     }
 
-    /// The next that the client may learn of.
-    fn changes(&self, client: &Client) -> Result<Changes, Error> {
+    /// The next that the client may learn of, given that none lies before `from`.
+    fn changes(&self, client: &Client, from: u64) -> Result<Changes, Error> {
         let (service, caller) = (&client.lane.service, &client.caller);
         let stored = &self.prefix[self.mount_bytes..];
-        let mut found = service.history.since(self.app, stored, self.after);
+        let mut found = service.history.between(self.app, stored, from, self.goal);
         let mut none = Vec::new();
         let changes = found.as_mut().map_or(&mut none, |it| &mut it.changes);
         // † After the history was read, so by a view no older than the floor of these changes.
@@ -189,6 +198,21 @@ impl Watch {
         Ok(false)
     }
 
+    /// Aims at the newest version. Returns the version up to which it has nothing to tell.
+    async fn set_goal(&mut self, client: &Client) -> Result<u64, Error> {
+        let service = &client.lane.service;
+        // The relay speaks only of the changes since the last goal was set.
+        let quiet = self
+            .subscription
+            .take_quiet()
+            .filter(|_| self.after >= self.goal);
+        let goal = service.history.through();
+        // † A rollback could undo an unmarked change unnoticed.
+        service.gate.marked().await?;
+        self.goal = goal;
+        Ok(self.after.max(quiet.unwrap_or(0)))
+    }
+
     /// The next changes, or none as a heartbeat, and the version through which all have been told.
     pub(super) async fn next(&mut self, client: &Client) -> Result<(Vec<Change>, u64), Error> {
         let service = &client.lane.service;
@@ -197,7 +221,8 @@ impl Watch {
                 service.gate.authorize(&client.caller)?;
                 return Err(Refusal::Stopping.into());
             }
-            if Instant::now() >= self.confirm_at {
+            let is_due = Instant::now() >= self.confirm_at;
+            if is_due {
                 self.confirm_at = Instant::now() + HEARTBEAT;
                 // † A heartbeat says that nothing was missed, which only a new confirm can show.
                 let round = client.lane.rounds.confirm(Need::Head);
@@ -205,13 +230,14 @@ impl Watch {
                 service.history.check_current(self.permit.head)?;
                 self.owes_heartbeat = true;
             }
+            let from = match is_due || self.after >= self.goal {
+                true => self.set_goal(client).await?,
+                false => self.after,
+            };
             turns::pause().await;
-            self.changed.mark_unchanged();
-            let found = self.changes(client)?;
+            let found = self.changes(client, from)?;
             self.after = found.through;
             if !found.changes.is_empty() || (self.owes_heartbeat && !found.more) {
-                // † A rollback could undo an unmarked change unnoticed.
-                service.gate.marked().await?;
                 self.owes_heartbeat &= found.more;
                 client.touch();
                 return Ok((found.changes, found.through));
@@ -221,7 +247,7 @@ impl Watch {
             }
             tokio::select! {
                 () = client.ordered(Order::Leave) => {}
-                _ = self.changed.changed() => {}
+                () = self.subscription.concerned() => {}
                 () = sleep_until(self.confirm_at) => {}
             }
         }
