@@ -1,9 +1,13 @@
 //! What lasts as long as the process, shared by the parts of a replica.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
+use strum::VariantNames;
 
 use crate::{
     BadSnapshot, Event, Incarnation, Message, Peer, Position, Slot, StateMachine,
@@ -14,6 +18,18 @@ use crate::{
     message::Body,
     peers::Peers,
 };
+
+/// Why a leader hands over.
+#[derive(Clone, Copy, VariantNames)]
+#[strum(serialize_all = "snake_case")]
+pub(crate) enum Motive {
+    Stopping,
+    BadLinks,
+    FrozenClock,
+    HungDisk,
+    Starved,
+    Distance,
+}
 
 pub(crate) struct Context<M: StateMachine> {
     pub me: Peer,
@@ -31,6 +47,8 @@ pub(crate) struct Context<M: StateMachine> {
     pub leavers: [Option<Incarnation>; MAX_SLOTS],
     pub has_bad_links: bool,
     pub is_borne_out: bool,
+    pub handicaps: BTreeMap<Incarnation, Duration>,
+    pub hand_overs: [u64; Motive::VARIANTS.len()],
     /// Each input adds a bounded number, and the caller drains them after each batch.
     pub events: VecDeque<Event<M::Output>>,
     /// Messages to this very process, drained within a poll.
@@ -43,10 +61,21 @@ impl<M: StateMachine> Context<M> {
     }
 
     pub fn fit_to_lead(&self) -> bool {
-        !self.retiring
-            && !self.has_bad_links
-            && !self.clock.is_frozen()
-            && !self.disk.is_stalled(self.now())
+        self.unfitness().is_none()
+    }
+
+    pub fn unfitness(&self) -> Option<Motive> {
+        let faults = [
+            (self.retiring, Motive::Stopping),
+            (self.has_bad_links, Motive::BadLinks),
+            (self.clock.is_frozen(), Motive::FrozenClock),
+            (self.disk.is_stalled(self.now()), Motive::HungDisk),
+        ];
+        (faults.into_iter()).find_map(|(holds, motive)| holds.then_some(motive))
+    }
+
+    pub fn handicap(&self, peer: Peer) -> Duration {
+        (self.handicaps.get(&peer.incarnation).copied()).unwrap_or_default()
     }
 
     /// Whether it has answered a ping from this long after this process began to retire. One that has just hung is not

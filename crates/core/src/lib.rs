@@ -33,6 +33,7 @@ pub mod guard;
 pub mod hello;
 pub mod ids;
 pub mod keying;
+pub mod lag;
 pub mod lease;
 pub mod limits;
 pub mod log;

@@ -17,6 +17,7 @@ use crate::{
     format::{since_2, since_3, since_4},
     ids::{Hash, IncarnationId, Nonce},
     keying::Keying,
+    lag::Starved,
     lease::Lease,
     log::{Head, Header},
     login::{Petition, Ruling},
@@ -251,6 +252,8 @@ pub struct Confirmed {
     /// Unless `stamp.time_ms` is current.
     #[serde(with = "since_4")]
     pub now: Option<Span>,
+    #[serde(with = "crate::format::since_5")]
+    pub starved: Starved,
 }
 
 /// The registry's state in a few numbers. Within an era, none of epoch, term and height ever falls.

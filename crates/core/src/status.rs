@@ -194,6 +194,9 @@ pub struct Report {
     /// Whether it is a joiner that is copying or catching up, and does not acknowledge new blocks in time meanwhile.
     #[serde(with = "crate::format::since_5")]
     pub is_idle: bool,
+    /// See [`crate::lag`].
+    #[serde(with = "crate::format::since_5")]
+    pub lag: Option<std::time::Duration>,
 }
 
 impl Report {
@@ -203,6 +206,7 @@ impl Report {
         if format < Format::V5 && std::mem::take(&mut self.is_idle) {
             self.refusal = Some(Refusal::Opening);
         }
+        self.lag.take_if(|_| format < Format::V5);
         self
     }
 }

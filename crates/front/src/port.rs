@@ -138,7 +138,13 @@ impl Front {
 
     /// Why clients should go elsewhere, if they should.
     pub fn serving(&self) -> Result<(), String> {
-        verdict(self.service.plain_refusal().as_ref())
+        verdict(self.service.plain_refusal().as_ref())?;
+        match self.service.gate.is_starved() {
+            true => {
+                Err("its CPU or disk is far slower than those of its region's other nodes".into())
+            }
+            false => Ok(()),
+        }
     }
 
     /// Why a rolling restart must wait for this node, if it must.

@@ -12,7 +12,8 @@ use std::{
 use kedge_core::{
     crypto::SecretKey,
     ids::{ClusterId, IncarnationId},
-    seats::Seat,
+    lag::Starved,
+    seats::{Seat, Seats},
     session::ToRegistry,
     view::{SlotState, View},
 };
@@ -41,6 +42,8 @@ pub(crate) struct Context {
     /// This process's own, while it is in the view.
     pub seat: Option<Seat>,
     seats: HashMap<IncarnationId, Seat>,
+    /// As the last confirm had it.
+    pub starved: Starved,
     /// When a block last came by a stripe. Those overtake each other.
     pub striped_at: Option<Duration>,
     pub outputs: VecDeque<Output>,
@@ -68,6 +71,7 @@ impl Context {
             }),
             seat: None,
             seats: HashMap::new(),
+            starved: Starved::default(),
             striped_at: None,
             outputs: VecDeque::new(),
             wake: Duration::ZERO,
@@ -113,6 +117,19 @@ impl Context {
             }
         }
         old
+    }
+
+    /// A starved node sends its clients elsewhere only while at least half of its region's members can take them.
+    pub fn set_starved(&mut self, starved: Starved, prompt: &Seats) {
+        let is_spared = self.seat.is_some_and(|it| starved.nodes.contains(it)) && {
+            let slots = self.view.slots.iter();
+            let near =
+                slots.filter(|(_, it)| it.region == self.region && it.state == SlotState::Member);
+            let is_well = |seat| prompt.contains(seat) && !starved.nodes.contains(seat);
+            2 * near.clone().filter(|(seat, _)| is_well(**seat)).count() >= near.count()
+        };
+        self.gate.is_starved.store(is_spared, Relaxed);
+        self.starved = starved;
     }
 
     pub fn seat_of(&self, process: &IncarnationId) -> Option<Seat> {

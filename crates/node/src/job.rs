@@ -95,6 +95,11 @@ impl Job {
         matches!(self.0, Work::Sync(_) | Work::Recall(_) | Work::Pack(_))
     }
 
+    /// Whether its time counts towards the node's [lag](kedge_core::lag).
+    pub fn syncs_log(&self) -> bool {
+        matches!(self.0, Work::Sync(_))
+    }
+
     /// Whether it reads the whole store, so that a simulation can make it take as long as a large one does.
     pub fn opens_store(&self) -> bool {
         matches!(self.0, Work::Open { .. })

@@ -42,6 +42,7 @@ struct Replica {
     ready: bool,
     /// Its last pong said that it could not confirm.
     is_excused: bool,
+    is_starved: bool,
     failed: Option<Duration>,
 }
 
@@ -72,12 +73,17 @@ impl Replicas {
         let order = (0..self.slots.len()).map(|step| (self.offset + step) % self.slots.len());
         let best = order.min_by_key(|&slot| {
             let replica = &self.slots[slot];
-            match is_near(replica) {
-                true => None,
-                false => Some((replica.failed, replica.nonce.is_none(), replica.round_trip)),
-            }
+            let drawbacks = (replica.failed, replica.nonce.is_none(), replica.round_trip);
+            ((!is_near(replica)).then_some(drawbacks), replica.is_starved)
         });
         best.unwrap_or(0) as u8
+    }
+
+    /// These are passed over only for one that is as near, since another region costs more than they do.
+    pub fn set_starved(&mut self, slots: &[u8]) {
+        for (slot, replica) in (0..).zip(&mut self.slots) {
+            replica.is_starved = slots.contains(&slot);
+        }
     }
 
     pub fn nonce(&self, slot: u8) -> Option<Nonce> {

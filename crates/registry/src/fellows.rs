@@ -10,6 +10,7 @@ use kedge_core::{
     format::Format,
     ids::{Hash, IncarnationId, NodeId, PublicKey},
     policy::{Policy, ReleaseState},
+    timing::LIVE_FOR,
     trust::TrustRoot,
     view::View,
 };
@@ -54,6 +55,8 @@ pub(crate) struct Fellow {
     pub timer_ms: u64,
     /// At most how long its last readings were on their way, by this replica's timer, which goes on if its clock stands.
     pub lag_ms: u64,
+    /// Its machine's [lag](kedge_core::lag), and when that was heard.
+    pub measured: Option<(Duration, Duration)>,
     /// Its last vote was well ahead of this replica's.
     is_ahead: bool,
     /// When it last made the other votes lapse.
@@ -61,6 +64,11 @@ pub(crate) struct Fellow {
 }
 
 impl Fellow {
+    pub fn machine_lag(&self, now: Duration) -> Option<Duration> {
+        let (lag, at) = self.measured?;
+        (now < at + LIVE_FOR).then_some(lag)
+    }
+
     pub fn is_revoked(&self, policy: &Policy) -> bool {
         policy.releases.get(&self.release) == Some(&ReleaseState::Revoked)
     }
@@ -85,6 +93,7 @@ impl Fellow {
             wall: None,
             timer_ms: 0,
             lag_ms: 0,
+            measured: None,
             is_ahead: false,
             leapt_at: None,
         })
@@ -245,6 +254,10 @@ impl Fellows {
             fellow.timer_ms = timers.own_ms;
             fellow.lag_ms = (now.as_millis() as u64).saturating_sub(timers.echo_ms);
         }
+    }
+
+    pub fn record_machine_lag(&mut self, id: &IncarnationId, lag: Option<Duration>, now: Duration) {
+        (self.attested.entry(*id)).and_modify(|it| it.measured = lag.map(|lag| (lag, now)));
     }
 
     pub fn forget_votes(&mut self) {

@@ -76,6 +76,9 @@ pub(crate) struct Gossip {
     /// It can't note its log's rank outside its data folder.
     #[serde(with = "kedge_core::format::since_5")]
     pub lacks_note: bool,
+    /// See [`kedge_core::lag`].
+    #[serde(with = "kedge_core::format::since_5")]
+    pub lag: Option<std::time::Duration>,
 }
 
 /// From these the receiver learns how late a message may be.

@@ -355,6 +355,10 @@ impl Registry {
                     view: updated.insert(from).then(update).flatten(),
                     lease: nonces.and_then(|_| leases.next()),
                     now,
+                    starved: match self.state().view.format >= Format::V5 {
+                        true => self.starvation.starved.clone(),
+                        false => Default::default(),
+                    },
                 };
                 self.tell(from, ToNode::Confirmed(Box::new(confirmed)));
             }

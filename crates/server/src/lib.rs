@@ -15,6 +15,7 @@ pub mod errand;
 pub mod files;
 pub mod genesis;
 pub mod keyring;
+mod lag;
 mod log_lines;
 pub mod memory;
 mod metrics;

@@ -17,7 +17,7 @@ use prometheus_client::{
 };
 use tokio::net::TcpListener;
 
-use crate::process;
+use crate::{lag, process};
 
 static UNREADABLE: LazyLock<Counter> = LazyLock::new(Counter::default);
 
@@ -35,6 +35,7 @@ pub(crate) fn note_unreadable(Peer { id, role }: Peer, error: &DecodeError) {
 pub(crate) fn registry(traffic: impl Fn() -> Traffic + Send + Sync + 'static) -> Registry {
     let mut registry = Registry::with_prefix("kedge");
     registry.register_collector(Box::new(Links(traffic)));
+    registry.register_collector(Box::new(Lag));
     let help = "Messages from other servers that this release can't read";
     registry.register("link_unreadable_messages", help, UNREADABLE.clone());
     registry
@@ -44,6 +45,17 @@ pub(crate) async fn listen(address: Option<SocketAddr>) -> Result<Option<TcpList
     match address {
         Some(address) => process::listen("metrics", address).await.map(Some),
         None => Ok(None),
+    }
+}
+
+#[derive(Debug)]
+struct Lag;
+
+impl Collector for Lag {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let help = "What a write waits for this machine: four wake-ups and a sync";
+        let metric = encoder.encode_descriptor("lag_seconds", help, None, MetricType::Gauge)?;
+        ConstGauge::new(lag::current().as_secs_f64()).encode(metric)
     }
 }
 

@@ -327,7 +327,13 @@ impl Node {
             "blocks_carried",
             "Blocks given to the registry to carry.",
             node.blocks_carried.load(Relaxed),
-        )
+        )?;
+        let help = "Terms that this node gave up as the sequencer.";
+        let mut family =
+            encoder.encode_descriptor("resignations", help, None, MetricType::Counter)?;
+        node.resignations().try_for_each(|(reason, count)| {
+            ConstCounter::new(count).encode(family.encode_family(&[("reason", reason)])?)
+        })
     }
 
     fn encode_gauges(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
@@ -345,6 +351,16 @@ impl Node {
             "serving",
             "1 while the node answers clients.",
             u64::from(service.refusal().is_none()),
+        )?;
+        gauge(
+            "starved",
+            "1 while it is far slower than its peers, and asks clients to prefer those.",
+            u64::from(service.gate.is_starved()),
+        )?;
+        gauge(
+            "write_window_bytes",
+            "The writes that the sequencer lets all nodes have on their way.",
+            node.window_bytes.load(Relaxed),
         )?;
         gauge(
             "epoch",

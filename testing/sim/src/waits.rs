@@ -1,6 +1,7 @@
 //! How long requests take from each region, in simulated time.
 
 mod floods;
+mod grey;
 
 use std::time::Duration;
 
@@ -17,18 +18,20 @@ use crate::{
 const STEP: Duration = Duration::from_micros(250);
 
 impl World {
-    /// The sorted waits of each region's client, at nodes of its own region.
+    /// The sorted waits of each region's client, at the nodes of its own region that do not send it elsewhere.
     fn time_requests(&mut self, kind: impl Fn(&Self) -> Kind) -> Checked<[Vec<Duration>; 3]> {
         let (mut open, mut waits) = (Vec::new(), [const { Vec::new() }; 3]);
         for step in 0..6000 {
             if step % 13 == 0 && step < 4000 {
                 let region = step % 3;
-                let machine = *self
-                    .sides(region)
-                    .0
-                    .choose(&mut self.rng)
-                    .expect("it has nodes");
-                let node = self.machines[machine].running[0];
+                let near = self.sides(region).0.into_iter();
+                let mut nodes = Vec::from_iter(near.map(|it| self.machines[it].running[0]));
+                nodes.retain(|&it| {
+                    self.processes[it]
+                        .gate()
+                        .is_some_and(|gate| !gate.is_starved())
+                });
+                let node = *nodes.choose(&mut self.rng).expect("it has nodes");
                 open.push((
                     region,
                     self.begin(REGIONS_LIBRARIES[region], kind(self), Some(node)),

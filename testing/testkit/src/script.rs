@@ -324,6 +324,7 @@ impl Script {
             view: Some(ViewUpdate::Whole(self.signed_view(&key(2)))),
             lease: None,
             now: None,
+            starved: Default::default(),
         }
     }
 

@@ -192,7 +192,7 @@ impl Group {
         self.leader = Some(leader);
     }
 
-    fn beat<M: StateMachine>(&mut self, cx: &Context<M>, leader: &mut Leader) {
+    fn beat<M: StateMachine>(&mut self, cx: &mut Context<M>, leader: &mut Leader) {
         let (now, me) = (cx.now(), self.raft.id);
         let time_out = QUORUM_TIME_OUT * self.election.patience();
         let is_heard = |id| id == me || leader.silence(id, now) < time_out;
@@ -207,11 +207,12 @@ impl Group {
         let better = leader
             .placement
             .review(cx, &self.membership, me, |id| self.is_caught_up(id));
-        (leader.hand_over).take_if(|running| better.is_some_and(|to| to != running.to));
+        (leader.hand_over).take_if(|running| better.is_some_and(|(to, _)| to != running.to));
         if !leader.announced || leader.hand_over.is_some() {
             return;
         }
-        if let Some(to) = better {
+        if let Some((to, motive)) = better {
+            cx.hand_overs[motive as usize] += 1;
             leader.hand_over = Some(HandOver {
                 to,
                 until: now + HAND_OVER_TIME_OUT,

@@ -1,10 +1,10 @@
-//! Which voter should lead, judged by measured round trips.
+//! Which voter should lead, judged by measured round trips and by how slow its machine is.
 
 use std::time::Duration;
 
 use crate::{
     StateMachine,
-    context::Context,
+    context::{Context, Motive},
     membership::{MAX_SLOTS, Membership, NodeId, slot_of},
 };
 
@@ -39,7 +39,7 @@ impl Placement {
         membership: &Membership,
         me: NodeId,
         is_caught_up: impl Fn(NodeId) -> bool,
-    ) -> Option<NodeId> {
+    ) -> Option<(NodeId, Motive)> {
         let now = cx.now();
         let others = || {
             membership
@@ -51,7 +51,8 @@ impl Placement {
             .map(|report| (report.id, report.round_trips))
             .collect();
         measured.push((me, cx.peers.round_trips()));
-        let cost_of = |id| cost(id, &measured, cx.slots);
+        let handicap = |id| cx.handicap(cx.peers.with_id(id).map_or(cx.me, |(peer, _)| peer));
+        let cost_of = |id| Some(cost(id, &measured, cx.slots)?.saturating_add(handicap(id)));
 
         let fit = others().filter(|report| report.fit_to_lead && is_caught_up(report.id));
         self.successors = fit
@@ -66,10 +67,15 @@ impl Placement {
         }
         let best = self.successors.first().copied();
         let is_beaten = best
+            .filter(|&(_, id)| handicap(id).is_zero())
             .zip(cost_of(me))
-            .is_some_and(|((best, _), own)| best + MARGIN + own / 20 < own);
+            .is_some_and(|((best, _), own)| best.saturating_add(MARGIN + own / 20) < own);
         self.beaten_since = is_beaten.then(|| self.beaten_since.unwrap_or(now));
-        let settled = self.beaten_since.is_some_and(|since| now >= since + SETTLE);
+        let (motive, settle) = match handicap(me).is_zero() {
+            true => (Motive::Distance, SETTLE),
+            false => (Motive::Starved, Duration::ZERO),
+        };
+        let settled = self.beaten_since.is_some_and(|since| now >= since + settle);
         // Of three slots, only a leader that stays can carry the registry through this one's restart.
         let last_resort = || {
             let mut staying = others().map(|report| report.id);
@@ -80,7 +86,7 @@ impl Placement {
             .filter(|_| (settled || !cx.fit_to_lead()) && now >= self.retry_at)?;
         self.beaten_since = None;
         (self.retry_at, self.tried) = (now + RETRY_AFTER, best.map(|(_, id)| id));
-        Some(successor)
+        Some((successor, cx.unfitness().unwrap_or(motive)))
     }
 }
 

@@ -134,6 +134,7 @@ impl Node {
             view,
             lease,
             now,
+            starved,
         }: Confirmed,
     ) {
         let Some(round) = self.rounds.close(id, self.cx.now) else {
@@ -171,7 +172,13 @@ impl Node {
         self.borrower
             .on_confirmed(stamp.head.height, round.started_at);
         self.rounds.vouch(&round);
+        let sequencer = stamp.sequencer.and_then(|it| self.cx.seat_of(&it));
+        let prompt = self.relay.prompt().iter().chain(sequencer).collect();
+        self.replicas.set_starved(&starved.replicas);
+        self.cx.set_starved(starved, &prompt);
         self.cx.count(|counters| &counters.confirms, 1);
+        let window = self.relay.route().credit.window;
+        (self.cx.gate.counters.window_bytes).store(window.into(), Relaxed);
         self.permits.on_confirmed(
             id,
             (&stamp, now),

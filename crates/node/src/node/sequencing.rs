@@ -1,6 +1,6 @@
 //! Taking up a term, and handing it over at a planned stop.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use kedge_core::{ids::IncarnationId, seats::Seats, session::ToRegistry};
 
@@ -8,6 +8,7 @@ use super::{Node, role::Role};
 use crate::{
     Output,
     join::secret::Secret,
+    serve::gate::Resignation,
     write::sequencer::{Facts, Sequencer},
 };
 
@@ -79,10 +80,19 @@ impl Node {
             self.role.sequencer().is_none_or(Sequencer::is_drained)
                 || self.cx.now >= stop.since + DRAIN
         };
-        if self.sequencing_height().is_none()
-            || is_ill_linked
-            || self.stop.as_ref().is_some_and(is_drained)
-        {
+        let reasons = [
+            (self.sequencing_height().is_none(), Resignation::Unfit),
+            (is_ill_linked, Resignation::LostLinks),
+            (
+                self.stop.as_ref().is_some_and(is_drained),
+                Resignation::Stopping,
+            ),
+        ];
+        if let Some((_, reason)) = reasons.into_iter().find(|(holds, _)| *holds) {
+            if self.role.sequencer().is_some() || self.succession.spent_term != stamp.term {
+                tracing::info!(term = stamp.term, ?reason, "resigning");
+                self.cx.gate.counters.resignations[reason as usize].fetch_add(1, Relaxed);
+            }
             self.role.step_down();
             self.succession.spent_term = stamp.term;
         } else if self.succession.spent_term < stamp.term {

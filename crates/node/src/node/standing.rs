@@ -182,6 +182,7 @@ impl Node {
             waits: waits.unwrap_or_default(),
             refusal: refusal.map(|it| it.at(self.knowledge.offered_format)),
             is_idle: is_idle && is_behind,
+            lag: self.cx.gate.counters.lag(),
             seed: (self.published.seeds)
                 .report(&self.cx.view, self.marks.limit(self.knowledge.stamp.stored)),
             height: self.offered_height().filter(|_| !is_idle),

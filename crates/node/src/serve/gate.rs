@@ -9,7 +9,10 @@ use std::{
     fmt,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst},
+        atomic::{
+            AtomicBool, AtomicI64, AtomicU64,
+            Ordering::{Relaxed, SeqCst},
+        },
     },
     time::Duration,
 };
@@ -33,6 +36,7 @@ use kedge_core::{
     write::Write,
 };
 use kedge_store::{PastBlocks, Reader};
+use strum::VariantNames;
 
 use crate::{
     serve::unmarked::{Touched, Unmarked},
@@ -61,6 +65,7 @@ pub struct Gate {
     /// When, on the same clock, that will be set unless a confirm comes.
     pub(crate) in_touch_until_ms: AtomicU64,
     pub(crate) is_cut_off: AtomicBool,
+    pub(crate) is_starved: AtomicBool,
     pub(crate) is_behind: AtomicBool,
     pub(crate) is_spare: AtomicBool,
     pub(crate) is_verdict_wanted: AtomicBool,
@@ -97,6 +102,38 @@ pub struct Counters {
     pub damage_found: AtomicU64,
     pub disk_room: AtomicU64,
     pub disk_used: AtomicU64,
+    /// The sequencer's, as last heard.
+    pub window_bytes: AtomicU64,
+    /// This process's [lag](kedge_core::lag), which its driver measures and the node reports. 0 if it is unknown.
+    pub lag_micros: AtomicU64,
+    pub(crate) resignations: [AtomicU64; Resignation::VARIANTS.len()],
+}
+
+/// Why a sequencer gives up its term.
+#[derive(Debug, Clone, Copy, VariantNames)]
+#[strum(serialize_all = "snake_case")]
+pub(crate) enum Resignation {
+    /// Its disk has failed, its state is not whole, or it may not vote.
+    Unfit,
+    LostLinks,
+    Stopping,
+}
+
+impl Counters {
+    pub fn set_lag(&self, lag: std::time::Duration) {
+        self.lag_micros.store(lag.as_micros() as u64, Relaxed);
+    }
+
+    pub fn lag(&self) -> Option<std::time::Duration> {
+        let micros = self.lag_micros.load(Relaxed);
+        (micros > 0).then_some(std::time::Duration::from_micros(micros))
+    }
+
+    /// How many terms this node has given up, for each reason.
+    pub fn resignations(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        let counts = self.resignations.iter().map(|it| it.load(Relaxed));
+        Resignation::VARIANTS.iter().copied().zip(counts)
+    }
 }
 
 pub struct Standing {
@@ -177,6 +214,11 @@ impl Standing {
 }
 
 impl Gate {
+    /// Whether clients would be served sooner by another node of this region. It still serves those that stay.
+    pub fn is_starved(&self) -> bool {
+        self.is_starved.load(Relaxed)
+    }
+
     pub(crate) fn new(node: NodeId) -> Self {
         let unmarked = Arc::new(Unmarked::new());
         let standing = Standing {
@@ -200,6 +242,7 @@ impl Gate {
             lapses_ms: AtomicU64::new(0),
             out_of_touch: AtomicBool::new(false),
             in_touch_until_ms: AtomicU64::new(0),
+            is_starved: false.into(),
             is_cut_off: AtomicBool::new(false),
             is_behind: AtomicBool::new(false),
             is_spare: AtomicBool::new(false),

@@ -8,6 +8,8 @@ use kedge_core::{genesis::Genesis as Known, trust::TrustRoot, wire};
 use crate::{
     census::Census,
     fellows::{Fellow, Fellows},
+    lead::ended::EndedTerms,
+    starvation::Starvation,
     state::{Command, State},
 };
 
@@ -15,6 +17,8 @@ use crate::{
 pub(crate) struct Context<'a> {
     pub group: &'a mut Replica<State>,
     pub census: &'a Census,
+    pub starvation: &'a Starvation,
+    pub ended_terms: &'a mut EndedTerms,
     pub fellows: &'a Fellows,
     pub me: &'a Fellow,
     pub trust: &'a TrustRoot,

@@ -3,6 +3,7 @@
 mod chains;
 mod context;
 mod departures;
+mod ended;
 mod genesis;
 mod inquiry;
 mod judging;
@@ -18,6 +19,7 @@ use std::{
 };
 
 use departures::Departures;
+pub(crate) use ended::EndedTerms;
 use genesis::Genesis;
 use inquiry::Inquiry;
 use judging::Judging;
@@ -100,6 +102,8 @@ impl Registry {
         Context {
             group: &mut self.group,
             census: &self.census,
+            starvation: &self.starvation,
+            ended_terms: &mut self.ended_terms,
             fellows: &self.fellows,
             me: &self.me,
             trust: &self.trust,
@@ -250,10 +254,10 @@ impl Leader {
                 recovery.map(|it| Inquiry::new(it, Nonce::random(&mut self.rng), cx.now));
         }
         if cx.needs_branch() {
-            return self.decide(cx, Lane::Branch, Self::branch);
+            return self.decide(cx, Lane::Branch, |it, cx| it.branch(cx));
         }
-        self.decide(cx, Lane::Audit, Self::audit_heads);
-        self.decide(cx, Lane::Slots, Self::slot_changes);
+        self.decide(cx, Lane::Audit, |it, cx| it.audit_heads(cx));
+        self.decide(cx, Lane::Slots, |it, cx| it.slot_changes(cx));
         if cx.state().is_open() {
             self.decide(cx, Lane::Term, |it, cx| it.terms.review(cx, it.since));
             self.decide(cx, Lane::Term, |it, cx| it.judging.review(cx));
@@ -269,7 +273,7 @@ impl Leader {
         &mut self,
         cx: &mut Context,
         lane: Lane,
-        choose: impl FnOnce(&mut Self, &Context) -> Option<Command>,
+        choose: impl FnOnce(&mut Self, &mut Context) -> Option<Command>,
     ) {
         if !self.in_flight.contains_key(&lane)
             && let Some(command) = choose(self, cx)

@@ -11,7 +11,7 @@ use kedge_core::{
 
 use crate::{
     census::{Census, Seated},
-    lead::context::Context,
+    lead::{context::Context, ended::Reason},
     state::{Command, State},
 };
 
@@ -51,22 +51,10 @@ pub(super) struct Terms {
     troubled_at: Duration,
 }
 
-#[derive(Debug, PartialEq)]
-enum Reason {
-    Vacant,
-    Resigned,
-    CutOff,
-    LostWithLeader,
-    Silent,
-    Slow,
-    Stalls,
-    FarFromLeader,
-}
-
 /// Ends the term along with an election, if nothing has come from the sequencer's region since the
 /// last leader fell silent, or its link is gone. A mistake costs little: the sequencer would soon be moved here anyway.
-pub(super) fn after_lost_region(cx: &Context, is_linked: bool) -> Option<Command> {
-    let state = cx.state();
+pub(super) fn after_lost_region(cx: &mut Context, is_linked: bool) -> Option<Command> {
+    let (state, term) = (cx.state(), cx.state().term);
     let region = &cx.census.seated.get(&state.sequencer?)?.slot.region;
     let is_heard =
         |node: &Seated| node.slot.region == *region && node.silence(cx.now) < UNLINKED_FOR;
@@ -79,15 +67,17 @@ pub(super) fn after_lost_region(cx: &Context, is_linked: bool) -> Option<Command
             node.slot.region == cx.me.region && node.silence(cx.now) < SEQUENCER_SILENT_FOR;
         let rank = (
             !node.slot.leaving,
+            Reverse(cx.starvation.handicap(&id, cx.now)),
             report.height?,
             Reverse(node.silence(cx.now)),
         );
         is_fit.then_some((rank, id, node.slot.node))
     });
     let (_, id, next) = near.max()?;
-    tracing::info!(term = state.term, reason = ?Reason::LostWithLeader, ?next, "ending a term");
+    cx.ended_terms
+        .note(term, Reason::LostWithLeader, Some(next));
     Some(Command::Term {
-        after: state.term,
+        after: term,
         sequencer: Some(id),
     })
 }
@@ -126,7 +116,7 @@ impl Terms {
         }
     }
 
-    pub fn review(&mut self, cx: &Context, leading_since: Duration) -> Option<Command> {
+    pub fn review(&mut self, cx: &mut Context, leading_since: Duration) -> Option<Command> {
         let state = cx.state();
         if state.term != self.term {
             (self.term, self.sequencer) = (state.term, state.sequencer);
@@ -145,11 +135,12 @@ impl Terms {
             Some(_) if cx.since(leading_since) < NEW_LEADER_GRACE => return None,
             Some(current) => self.complaint(cx, current, leading_since)?,
         };
-        if let Some(current) = current.filter(|_| reason != Reason::FarFromLeader) {
+        let has_failed = !matches!(reason, Reason::FarFromLeader | Reason::Starved);
+        if let Some(current) = current.filter(|_| has_failed) {
             self.failed_at.insert(current.slot.node, cx.now);
         }
         let next = self.choose(cx);
-        let is_gain = |(_, next): (_, &Seated)| {
+        let is_gain = |(id, next): (_, &Seated)| {
             // One that has just come back may have much to catch up on.
             let is_settled = (cx.census.graph.stuck_at(next.seat))
                 .is_none_or(|at| cx.since(at) >= MOVE_AFTER)
@@ -158,11 +149,12 @@ impl Terms {
                     .is_some_and(|it| it.refusal.is_none());
             next.slot.region == cx.me.region
                 && is_settled
+                && cx.starvation.handicap(&id, cx.now).is_zero()
                 && !self.failed_at.contains_key(&next.slot.node)
         };
         match reason {
             Reason::FarFromLeader if !next.is_some_and(is_gain) => return None,
-            Reason::FarFromLeader | Reason::Resigned => {}
+            Reason::FarFromLeader | Reason::Resigned | Reason::Starved => {}
             _ if next.is_none() => return None,
             Reason::Vacant | Reason::LostWithLeader => {}
             Reason::CutOff | Reason::Silent | Reason::Slow | Reason::Stalls => {
@@ -170,7 +162,7 @@ impl Terms {
             }
         }
         let node = next.map(|(_, next)| next.slot.node);
-        tracing::info!(term = self.term, ?reason, next = ?node, "ending a term");
+        cx.ended_terms.note(self.term, reason, node);
         Some(Command::Term {
             after: self.term,
             sequencer: next.map(|(id, _)| id),
@@ -236,11 +228,30 @@ impl Terms {
             Some(Reason::Slow)
         } else if is_stalled && age >= slow_for {
             Some(Reason::Stalls)
+        } else if self.is_outdone(cx, current) {
+            Some(Reason::Starved)
         } else {
             let is_far = current.slot.region != cx.me.region;
             let is_calm = age.min(cx.since(self.troubled_at)) >= MOVE_AFTER;
             (is_far && is_calm).then_some(Reason::FarFromLeader)
         }
+    }
+
+    /// Whether the sequencer is starved, and writes would be quicker under a node that is not.
+    fn is_outdone(&self, cx: &Context, current: &Seated) -> bool {
+        let handicap = |id| cx.starvation.handicap(&id, cx.now);
+        let own = self.sequencer.map(handicap).unwrap_or_default();
+        if own.is_zero() || !cx.starvation.sequencer.may_end(cx.now) {
+            return false;
+        }
+        let distance = distances(cx);
+        self.choose(cx).is_some_and(|(id, next)| {
+            let serves = (next.live_report(cx.now)).is_some_and(|it| it.refusal.is_none());
+            serves
+                && next.silence(cx.now) < SEQUENCER_SILENT_FOR
+                && handicap(id).is_zero()
+                && distance(next) < distance(current).saturating_add(own)
+        })
     }
 
     /// Whether a majority reach each other, and not the sequencer.
@@ -265,15 +276,8 @@ impl Terms {
         cx.since((self.excused_at).max(cx.census.anchored_at.unwrap_or_default()))
     }
 
-    fn choose<'a>(&self, cx: &'a Context) -> Option<(IncarnationId, &'a Seated)> {
-        let mut distances = BTreeMap::from([(cx.me.region.as_str(), Duration::ZERO)]);
-        for process in cx.group.status().processes {
-            if let Some(fellow) = cx.fellows.get(&IncarnationId(process.peer.incarnation))
-                && let Some(round_trip) = process.round_trip
-            {
-                distances.entry(&fellow.region).or_insert(round_trip);
-            }
-        }
+    fn choose<'a>(&self, cx: &Context<'a>) -> Option<(IncarnationId, &'a Seated)> {
+        let distance = distances(cx);
         let is_moving =
             (cx.census.anchored_at).is_some_and(|at| cx.since(at) < SEQUENCER_SILENT_FOR);
         let ranked = cx.census.members().filter_map(|(&id, node)| {
@@ -282,7 +286,6 @@ impl Terms {
             let is_caught_up = report.refusal.is_none() || height >= cx.state().head.height;
             let has_resigned = self.resigned == Some(self.term) && self.sequencer == Some(id);
             let is_willing = !has_resigned && report.refusal != Some(Refusal::Stopping);
-            let distance = distances.get(node.slot.region.as_str()).copied();
             let graph = &cx.census.graph;
             let is_apart = match graph.majority() {
                 Some(seats) => !seats.contains(node.seat),
@@ -293,7 +296,7 @@ impl Terms {
                 node.silence(cx.now) >= SEQUENCER_SILENT_FOR,
                 self.failed_at.get(&node.slot.node),
                 node.slot.leaving,
-                distance.unwrap_or(Duration::MAX),
+                distance(node).saturating_add(cx.starvation.handicap(&id, cx.now)),
                 Reverse(graph.majority().map(|_| graph.degree(node.seat))),
                 Reverse(height),
                 node.silence(cx.now),
@@ -302,5 +305,22 @@ impl Terms {
         });
         let (_, id, node) = ranked.min_by_key(|&(rank, ..)| rank)?;
         Some((id, node))
+    }
+}
+
+/// The round trip from this replica to a node's region.
+fn distances<'a>(cx: &Context<'a>) -> impl Fn(&Seated) -> Duration + use<'a> {
+    let mut distances = BTreeMap::from([(cx.me.region.as_str(), Duration::ZERO)]);
+    for process in cx.group.status().processes {
+        if let Some(fellow) = cx.fellows.get(&IncarnationId(process.peer.incarnation))
+            && let Some(round_trip) = process.round_trip
+        {
+            distances.entry(&fellow.region).or_insert(round_trip);
+        }
+    }
+    move |node| {
+        *distances
+            .get(node.slot.region.as_str())
+            .unwrap_or(&Duration::MAX)
     }
 }

@@ -181,6 +181,7 @@ mod tests {
             view: Some(ViewUpdate::Whole(SignedView { view, seal })),
             lease: None,
             now: Default::default(),
+            starved: Default::default(),
         }))
     }
 

@@ -40,7 +40,7 @@ use crate::{
 /// How long a plain client can take a revoked node for a good one. A node renews every hour, and at once after an outage,
 /// so only clocks need room: a client's certificate is good a day early, and a wrong time zone adds up to 14 hours.
 const CERTIFICATE_LIFETIME_MS: u64 = 2 * 24 * 3_600_000;
-const ROOTS_CHECK: Duration = Duration::from_millis(100);
+const UPKEEP_PERIOD: Duration = Duration::from_millis(100);
 const LINK_CHECK: Duration = Duration::from_millis(100);
 const AUTHORITY_CHECK: Duration = Duration::from_secs(1);
 
@@ -96,7 +96,7 @@ impl Driver {
         vetting: Arc<Vetting>,
     ) -> anyhow::Error {
         let (mut timer, mut batch) = (Timer::new(), Vec::new());
-        let (mut status_due, mut roots_due, mut noted) = (Duration::ZERO, Duration::ZERO, None);
+        let (mut status_due, mut upkeep_due, mut noted) = (Duration::ZERO, Duration::ZERO, None);
         let mut sleeps = Sleeps::new();
         loop {
             if let Some(slept) = sleeps.take() {
@@ -119,9 +119,11 @@ impl Driver {
                 memory.note(view);
                 vetting.note(&memory);
             }
-            if clock.since_boot >= roots_due {
-                roots_due = clock.since_boot + ROOTS_CHECK;
+            if clock.since_boot >= upkeep_due {
+                upkeep_due = clock.since_boot + UPKEEP_PERIOD;
                 self.tend_roots();
+                self.registry.set_lag(crate::lag::current());
+                self.health.follow_roles(&self.registry);
             }
             if clock.since_boot >= status_due {
                 status_due = clock.since_boot + page::REFRESH;

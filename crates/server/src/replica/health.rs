@@ -4,11 +4,14 @@ use std::sync::{Arc, OnceLock, atomic::Ordering::Relaxed};
 
 use kedge_api::monitor::Monitor;
 use kedge_net::Network;
-use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use kedge_registry::Registry;
+use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
 
 use crate::{metrics, notary::Counts, overview::page::Newest};
 
 pub(super) const NO_QUORUM: &str = "it reaches no quorum of replicas";
+
+type ByReason = Family<[(&'static str, &'static str); 1], Counter>;
 
 /// What the metrics port shows.
 #[derive(Default)]
@@ -23,11 +26,25 @@ pub(super) struct Health {
     /// Not shown: 1 while it waits for the order to migrate.
     pub held: Gauge,
     pub log_writes: Counter,
+    pub ended_terms: ByReason,
+    pub hand_overs: ByReason,
+    pub starved: Gauge,
     pub petitions: Counts,
     pub status: Newest,
 }
 
 impl Health {
+    pub fn follow_roles(&self, registry: &Registry) {
+        let raise = |family: &ByReason, (reason, count): (_, u64)| {
+            let counter = family.get_or_create(&[("reason", reason)]);
+            counter.inc_by(count - counter.get());
+        };
+        (registry.ended_terms()).for_each(|it| raise(&self.ended_terms, it));
+        (registry.hand_overs()).for_each(|it| raise(&self.hand_overs, it));
+        let starved = registry.starved();
+        (self.starved).set((starved.nodes.len() + starved.replicas.len()) as i64);
+    }
+
     pub fn monitor(self: &Arc<Self>) -> Monitor {
         let health = self.clone();
         let mut metrics = metrics::registry(move || {
@@ -56,6 +73,21 @@ impl Health {
             "registry_log_writes",
             "Synced writes to the log",
             self.log_writes.clone(),
+        );
+        metrics.register(
+            "registry_terms_ended",
+            "Sequencers' terms that this replica has ended as the leader",
+            self.ended_terms.clone(),
+        );
+        metrics.register(
+            "registry_hand_overs",
+            "Times that this replica has begun to hand over the lead",
+            self.hand_overs.clone(),
+        );
+        metrics.register(
+            "registry_starved_servers",
+            "Key nodes and replicas that are far slower than their peers",
+            self.starved.clone(),
         );
         self.petitions.register(&mut metrics);
         metrics.register_collector(Box::new(self.status.clone()));

@@ -1,5 +1,7 @@
 //! A process's life: boot, steps, pauses and death.
 
+mod lag;
+
 use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
@@ -35,6 +37,7 @@ pub(crate) struct Process {
     pub received: Traffic,
     /// While it is paused.
     pub backlog: Option<Vec<Input>>,
+    pub cpu: lag::Cpu,
     pub(super) program: Program,
     /// The host's monotonic clock at the boot.
     boot_reading: Duration,
@@ -79,6 +82,7 @@ impl World {
             sent: Traffic::default(),
             received: Traffic::default(),
             backlog: None,
+            cpu: lag::Cpu::default(),
             program: Program::Dead,
             boot_reading: host.clock.monotonic(self.now),
             wake_at: None,
@@ -158,6 +162,18 @@ impl World {
         if let Some(backlog) = &mut process.backlog {
             backlog.push(input);
             return Ok(());
+        }
+        let wait = process.cpu.wait(self.now);
+        if !wait.is_zero() {
+            self.after(wait, Event::Input(pid, input));
+            return Ok(());
+        }
+        let sync = self.machines[process.machine].disk_delay / 2;
+        let lag = process.cpu.lag(sync, self.now);
+        match &mut process.program {
+            Program::Node(node) => node.gate.counters.set_lag(lag),
+            Program::Replica(replica) => replica.registry.set_lag(lag),
+            Program::Dead => {}
         }
         if let Input::Message { bytes, .. } = &input {
             process.received.count(bytes.len() + OVERHEAD_BYTES);

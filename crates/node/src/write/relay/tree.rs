@@ -110,6 +110,9 @@ pub(crate) fn stripe_root(route: &Route, region: &str, view: &View) -> Option<(S
         .filter(|&seat| route.prompt.contains(seat))
         .filter(is_near)
         .collect();
+    if near.iter().any(|&seat| !route.shaky.contains(seat)) {
+        near.retain(|&seat| !route.shaky.contains(seat));
+    }
     near.sort_by_key(|&seat| rank(seat, 0));
     let root = near[usize::from(route.stripe).checked_rem(near.len())?];
     Some((

@@ -197,6 +197,7 @@ impl Sequencer {
             self.stirred_at = cx.now;
         }
         self.tally.review(landed, &cx.view, cx.now);
+        self.tally.route.shaky.extend(cx.starved.nodes.iter());
         let mut block = self.next_block(cx);
         if let Some(inbox) = inbox.filter(|_| block.is_none()) {
             self.decide(inbox, facts, cx);

@@ -292,6 +292,7 @@ impl Node {
                 lacks_newest: false,
                 asides: 0,
                 is_idle: self.script.is_idle,
+                lag: None,
                 unheard: Default::default(),
                 clock_ms: unix_ms + self.script.clock_ahead_ms,
                 stalled_term: self.script.stalled_term,
