@@ -3,6 +3,10 @@
 //! Reads wait for the head, so a queue on any link or disk delays every app. The window therefore grows only
 //! while blocks land almost as soon as they do in a quiet cluster, and the excess waits at the nodes.
 
+mod quiet;
+#[cfg(test)]
+mod tests;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -10,6 +14,7 @@ use std::{
 
 use kedge_core::{ids::AppName, seats::Seat, timing::MAX_BLOCK_WAIT};
 
+use self::quiet::{Landing, QuietWait};
 use crate::{message::Credit, write::admission::ASK_PERIOD};
 
 /// Enough for 120 MB/s at the waits of a heavy load across regions.
@@ -25,18 +30,16 @@ const FIRST_BYTES: usize = 4 << 20;
 const WARM_UP: Duration = Duration::from_secs(2);
 /// Small enough that no block holds up a link for long.
 const MAX_BLOCK_BYTES: usize = 1 << 20;
-/// Beyond half of the quiet wait again. Inside one region, it is what filling the blocks takes.
-const SLACK: Duration = Duration::from_millis(30);
 
 pub(crate) const MAX_FLIGHT_BLOCKS: usize = 512;
 
 pub(super) struct Window {
     size: usize,
     used: usize,
-    sent_at: VecDeque<Duration>,
+    /// When each block in flight was sent, and what was in use with it.
+    sent: VecDeque<(Duration, usize)>,
     warm_at: Duration,
-    /// How long a block takes to land with no queue before it.
-    quiet_wait: Duration,
+    quiet: QuietWait,
     round: Round,
     /// Of the round before.
     last_dominant: Option<AppName>,
@@ -60,9 +63,9 @@ impl Window {
         Self {
             size: FIRST_BYTES,
             used: 0,
-            sent_at: VecDeque::new(),
+            sent: VecDeque::new(),
             warm_at: now + WARM_UP,
-            quiet_wait: MAX_BLOCK_WAIT,
+            quiet: QuietWait::new(),
             round: Round::new(now, 0),
             last_dominant: None,
             wanting: BTreeMap::new(),
@@ -117,26 +120,28 @@ impl Window {
     pub fn on_sent(&mut self, bytes: usize, now: Duration) {
         self.used += bytes;
         self.round.most_used = self.round.most_used.max(self.used);
-        self.sent_at.push_back(now);
+        self.sent.push_back((now, self.used));
     }
 
     pub fn on_landed(&mut self, bytes: usize, now: Duration) {
-        let sent_at = self.sent_at.pop_front().unwrap_or(now);
+        let (sent_at, flight) = self.sent.pop_front().unwrap_or((now, bytes));
+        let landing = Landing {
+            wait: now - sent_at,
+            flight,
+            was_light: flight <= MIN_BYTES.max(self.size / 3),
+        };
+        self.quiet.on_landed(landing);
         self.used -= bytes;
-        self.round.least_wait = self.round.least_wait.min(now - sent_at);
+        self.round.least_wait = self.round.least_wait.min(landing.wait);
         if sent_at < self.round.began {
             return;
         }
         let round = std::mem::replace(&mut self.round, Round::new(now, self.used));
         self.last_dominant = round.dominant().cloned();
         let wait = round.least_wait;
-        if wait < self.quiet_wait {
-            self.quiet_wait = wait;
-        } else if round.most_used <= MIN_BYTES || self.size == MIN_BYTES {
-            // The majority may have moved further away.
-            self.quiet_wait += (wait - self.quiet_wait) / 4;
-        }
-        let target = MAX_BLOCK_WAIT.min(self.quiet_wait * 3 / 2 + SLACK);
+        let is_least = round.most_used <= MIN_BYTES || self.size == MIN_BYTES;
+        self.quiet.on_round(wait, landing, is_least);
+        let target = self.quiet.target();
         let least = if sent_at < self.warm_at { 1.0 } else { 0.7 };
         // What is not in use shrinks, or the next flood would take it all at once. Nor does one app's flood
         // get more beside other apps, whose writes would then be too many for the registry to carry.
