@@ -249,6 +249,10 @@ impl<'a> Answers<'a> {
             can_be_called && error.code == Code::Unavailable && !self.client.lane.serves();
         if error.code == Code::TooOld {
             self.hint(id, Reply::Directions(self.client.elders()));
+        } else if matches!((op, error.code), (Op::Watch, Code::Unavailable))
+            && let Some(member) = self.client.stand_in()
+        {
+            self.hint(id, Reply::Directions(vec![member]));
         }
         self.reply(id, Reply::Error(error));
     }

@@ -7,9 +7,10 @@ use kedge_core::{
     error::{Code, Error},
     frames::Which,
     policy::{Caller, Grant, Right, Role},
+    view::{Change, Slot, SlotState},
 };
 use kedge_node::{Lent, Loan, Lookup, Message, Wanted};
-use kedge_testkit::script::{OTHER, SECOND};
+use kedge_testkit::script::{ME, OTHER, SECOND};
 
 use super::*;
 
@@ -187,4 +188,33 @@ fn a_borrower_that_has_lost_its_slot_gets_nothing() {
 
     port.hear_of_a_get(caller(), "a");
     assert_eq!(port.loan(), Some(Ok("v".into())));
+}
+
+#[test]
+fn a_joiner_sends_a_watch_to_a_member() {
+    let mut port = Port::start();
+    let slot = Slot {
+        state: SlotState::Joining,
+        ..Slot::clone(&port.script.view.slots[&ME])
+    };
+    port.script.change(Change::Slot(ME, slot.into()));
+    port.script.confirm();
+    let mut stream = port.connect(Hello::new(None, Need::Only).protocols());
+    let (id, epoch, mut bytes) = (1, port.script.view.epoch, Vec::new());
+    let request = frames::Request::Watch {
+        prefix: "",
+        after: None,
+    };
+    frames::encode(&frames::RequestFrame { id, epoch, request }, &mut bytes);
+    stream.write_all(&bytes).unwrap();
+    loop {
+        let mut length = [0; 4];
+        stream.read_exact(&mut length).unwrap();
+        let mut body = vec![0; u32::from_le_bytes(length) as usize];
+        stream.read_exact(&mut body).unwrap();
+        let frame = wire::decode::<frames::ReplyFrame>(&body).unwrap();
+        if frame.id == id {
+            return assert!(matches!(frame.reply, frames::Reply::Directions(it) if it.len() == 1));
+        }
+    }
 }

@@ -24,6 +24,14 @@ impl Client {
         refuges_among(self.others())
     }
 
+    /// For what only a whole state can answer, if this node serves without one: a member, in this region if there is one.
+    pub fn stand_in(&self) -> Option<String> {
+        let standing = self.gate().standing();
+        let borrows = standing.refusal().is_some() && standing.service_refusal().is_none();
+        let others = borrows.then(|| self.others())?.into_iter();
+        Some(others.max_by_key(|(is_near, _)| *is_near)?.1)
+    }
+
     fn others(&self) -> Vec<(bool, String)> {
         let may_know = view_for(self.gate(), &self.caller).is_ok() || self.why_unsure().is_some();
         let view = self.gate().standing().view.clone().filter(|_| may_know);
