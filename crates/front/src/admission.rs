@@ -2,7 +2,8 @@
 //!
 //! A caller that is turned away, or that gives up while it waits, has cost about ten packets and a socket. A crowd that
 //! dials again each time can fill the machine with that alone. So each caller takes a *place*, and each handshake gives
-//! back two. With none left, the kernel ignores requests to connect, which costs one packet each, and callers repeat them.
+//! back two. The more places are owed, the more requests to connect the kernel ignores. Each of those costs one packet,
+//! and its caller's TCP repeats it.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -11,24 +12,31 @@ use std::{
 };
 
 pub const TICK: Duration = Duration::from_millis(20);
-/// For each thread: about half a second of handshakes. A shorter wait is better than a request repeated after a second.
-const BURST: i64 = 1024;
+/// For each thread: about a quarter of a second of handshakes. That wait is better than a request repeated after a second.
+const BURST: i64 = 512;
 /// More than one, so that the door always has a newcomer to choose.
 const PLACES_A_HANDSHAKE: i64 = 2;
-/// For each thread, before callers are let in again. It bounds how often the kernel's filter changes.
-const REOPENS_AT: i64 = 8;
+/// Owed for each thread, this many halve the share that comes in. A caller is seen only a round trip
+/// after it was let in, so a steeper slope would swing between all and none.
+const HALVING: i64 = 128;
+const MOST_HALVINGS: i64 = 10;
+/// The share moves in steps, since each change costs the kernel a new filter.
+const STEPS_A_HALVING: i64 = 4;
+/// After so many ticks in which the kernel's queue was never empty, each further one is a step down.
+const STANDING_TICKS: u32 = 5;
 const RECENT_CALLERS: usize = 256;
-/// An address is a flood if it has this many of the recent callers, and a quarter as many as any other.
+/// An address is a flood if it has this many of the recent callers, and sends a quarter as much as any other.
 const FLOOD: usize = 4;
-/// The filter jumps over its list, by at most 255 instructions.
-const MOST_FLOODS: usize = 128;
+// The kernel's filter jumps over its list of floods, by at most 255 instructions.
+const _: () = assert!(RECENT_CALLERS / FLOOD < 255);
 
-/// Whose requests to connect the kernel ignores.
-#[derive(Debug, PartialEq)]
-pub enum Ignored {
-    Nobody,
-    Addresses(BTreeSet<IpAddr>),
-    Everyone,
+/// Which requests to connect the kernel lets in.
+#[derive(Debug)]
+pub struct Limit {
+    /// Drawn at random.
+    pub share: f32,
+    /// Only these addresses are limited. `None` means all.
+    pub floods: Option<BTreeSet<IpAddr>>,
 }
 
 /// What all threads have done with their callers so far.
@@ -44,12 +52,14 @@ pub struct Progress {
 pub struct Admission {
     threads: i64,
     places: i64,
-    recent: VecDeque<IpAddr>,
-    arrivals: usize,
-    ignored: Ignored,
+    /// Each with the number of requests to connect that it stands for, ignored ones included.
+    recent: VecDeque<(IpAddr, f32)>,
+    step: i64,
+    limit: Limit,
     progress: Progress,
     /// In a row.
     calm_ticks: u32,
+    standing_ticks: u32,
 }
 
 impl Admission {
@@ -58,75 +68,87 @@ impl Admission {
             threads: threads as i64,
             places: BURST * threads as i64,
             recent: VecDeque::new(),
-            arrivals: 0,
-            ignored: Ignored::Nobody,
+            step: 0,
+            limit: Limit {
+                share: 1.0,
+                floods: None,
+            },
             progress: Progress::default(),
             calm_ticks: 0,
+            standing_ticks: 0,
         }
     }
 
-    /// Returns whom to ignore from now on, if that has changed.
-    pub fn arrived(&mut self, from: IpAddr) -> Option<&Ignored> {
-        self.add(-1);
+    /// Returns the limit from now on, if that has changed.
+    pub fn arrived(&mut self, from: IpAddr) -> Option<&Limit> {
         if self.recent.len() == RECENT_CALLERS {
             self.recent.pop_front();
         }
-        self.recent.push_back(from);
-        self.arrivals += 1;
-        let is_due = match self.ignored {
-            Ignored::Nobody => true,
-            // The others may be too many as well.
-            Ignored::Addresses(_) => self.arrivals.is_multiple_of(RECENT_CALLERS),
-            Ignored::Everyone => false,
-        };
-        if self.places > 0 || !is_due {
-            return None;
-        }
-        let mut counts = BTreeMap::<_, usize>::new();
-        for &address in &self.recent {
-            *counts.entry(address).or_default() += 1;
-        }
-        let most = counts.values().copied().max().unwrap_or(0);
-        counts.retain(|_, count| *count >= FLOOD.max(most / 4));
-        let are_few = 2 * counts.values().sum::<usize>() > RECENT_CALLERS;
-        let mut floods = BTreeSet::from_iter(counts.into_keys());
-        if let Ignored::Addresses(earlier) = &self.ignored {
-            floods.extend(earlier);
-        }
-        self.ignore(match are_few && floods.len() <= MOST_FLOODS {
-            true => Ignored::Addresses(floods),
-            false => Ignored::Everyone,
-        })
+        self.recent
+            .push_back((from, self.limit.share_of(from).recip()));
+        self.add(-1)
     }
 
     /// Each [`TICK`], until it [is full](Self::is_full). Returns as [`Self::arrived`] does.
+    /// `was_emptied` is about the kernel's queue of new connections.
     ///
     /// There is no telling how much room an idle node has, so places come back ever faster while it stays idle.
-    pub fn tick(&mut self, now: Progress) -> Option<&Ignored> {
+    pub fn tick(&mut self, now: Progress, was_emptied: bool) -> Option<&Limit> {
         let before = std::mem::replace(&mut self.progress, now);
-        self.add(PLACES_A_HANDSHAKE * (now.handshakes - before.handshakes) as i64);
-        let is_calm = now.is_idle && now.lost == before.lost;
-        self.calm_ticks = if is_calm {
-            BURST.ilog2().min(self.calm_ticks + 1)
-        } else {
+        self.standing_ticks = if was_emptied {
             0
+        } else {
+            self.standing_ticks.saturating_add(1)
         };
-        self.add(self.threads << self.calm_ticks);
-        (self.places >= REOPENS_AT * self.threads).then(|| self.ignore(Ignored::Nobody))?
+        // Callers in that queue have cost their packets, and have yet to be counted.
+        if self.standing_ticks >= STANDING_TICKS {
+            return self.add(-self.places.max(0) - HALVING / STEPS_A_HALVING * self.threads);
+        }
+        self.calm_ticks = match now.is_idle && now.lost == before.lost {
+            true => BURST.ilog2().min(self.calm_ticks + 1),
+            false => 0,
+        };
+        let earned = PLACES_A_HANDSHAKE * (now.handshakes - before.handshakes) as i64;
+        self.add(earned + (self.threads << self.calm_ticks))
     }
 
     pub fn is_full(&self) -> bool {
-        self.places == BURST * self.threads && self.ignored == Ignored::Nobody
+        self.places == BURST * self.threads
     }
 
-    fn add(&mut self, places: i64) {
-        let most = BURST * self.threads;
-        // After a stall the kernel holds thousands who have gone. Those who come next are not to blame.
-        self.places = (self.places + places).clamp(-most / 8, most);
+    fn add(&mut self, places: i64) -> Option<&Limit> {
+        let halving = HALVING * self.threads;
+        self.places = (self.places + places).clamp(-MOST_HALVINGS * halving, BURST * self.threads);
+        let step = (-self.places * STEPS_A_HALVING / halving).max(0);
+        if std::mem::replace(&mut self.step, step) == step {
+            return None;
+        }
+        self.limit = Limit {
+            share: (-step as f32 / STEPS_A_HALVING as f32).exp2(),
+            floods: self.floods(),
+        };
+        Some(&self.limit)
     }
 
-    fn ignore(&mut self, ignored: Ignored) -> Option<&Ignored> {
-        (std::mem::replace(&mut self.ignored, ignored) != self.ignored).then_some(&self.ignored)
+    /// `None` unless a few addresses send most of the requests to connect.
+    fn floods(&self) -> Option<BTreeSet<IpAddr>> {
+        let mut by_address = BTreeMap::<_, (usize, f32)>::new();
+        for &(address, requests) in &self.recent {
+            let (callers, sent) = by_address.entry(address).or_default();
+            (*callers, *sent) = (*callers + 1, *sent + requests);
+        }
+        let sum = |of: &BTreeMap<_, (usize, f32)>| of.values().map(|it| it.1).sum::<f32>();
+        let all = sum(&by_address);
+        let most = by_address.values().map(|it| it.1).fold(0.0, f32::max);
+        by_address.retain(|_, &mut (callers, sent)| callers >= FLOOD && sent >= most / 4.0);
+        (2.0 * sum(&by_address) > all).then(|| by_address.into_keys().collect())
+    }
+}
+
+impl Limit {
+    fn share_of(&self, address: IpAddr) -> f32 {
+        let is_limited = self.floods.as_ref().is_none_or(|it| it.contains(&address));
+        if is_limited { self.share } else { 1.0 }
     }
 }
 
@@ -134,57 +156,67 @@ impl Admission {
 mod tests {
     use super::*;
 
-    /// For 1,000 ticks these callers come in each, to a node that can finish ten handshakes in one.
-    /// Returns how many came in from each address in the second half.
-    fn crowd(admission: &mut Admission, callers: impl Fn(u32) -> Vec<u32>) -> BTreeMap<u32, usize> {
-        let (mut progress, mut let_in) = (Progress::default(), BTreeMap::new());
+    /// For 1,000 ticks these callers come in each, from a round trip of 5 ticks away, to a node that can finish
+    /// ten handshakes in one. Returns who came in, in each tick of the second half.
+    fn crowd(callers: impl Fn(u32) -> Vec<u32>) -> Vec<Vec<u32>> {
+        let (mut admission, mut progress) = (Admission::new(1), Progress::default());
+        let (mut let_in, mut luck) = (vec![Vec::new(); 5], 0.0_f32);
         for tick in 0..1000 {
-            let mut came = 0;
-            for caller in callers(tick) {
-                let from = IpAddr::V4(caller.into());
-                match &admission.ignored {
-                    Ignored::Everyone => continue,
-                    Ignored::Addresses(floods) if floods.contains(&from) => continue,
-                    _ => admission.arrived(from),
-                };
-                came += 1;
-                *let_in.entry(caller).or_default() += usize::from(tick >= 500);
-            }
-            progress.handshakes += came.min(10);
-            progress.lost += came.saturating_sub(10);
-            admission.tick(progress);
+            let mut passing = callers(tick);
+            passing.retain(|&caller| {
+                luck = luck.fract() + admission.limit.share_of(IpAddr::V4(caller.into()));
+                luck >= 1.0
+            });
+            let_in.push(passing);
+            let came = &let_in[tick as usize];
+            came.iter()
+                .for_each(|&it| _ = admission.arrived(IpAddr::V4(it.into())));
+            progress.handshakes += came.len().min(10) as u64;
+            progress.lost += came.len().saturating_sub(10) as u64;
+            admission.tick(progress, true);
         }
-        let_in
+        let_in[500..1000].into()
     }
 
     #[test]
-    fn a_crowd_comes_in_at_about_twice_the_pace_of_handshakes_and_a_small_one_at_its_own() {
-        for (each_tick, let_in) in [(10, 10..=10), (50, 20..=22), (500, 20..=22)] {
-            let fresh = |tick| (tick * each_tick..(tick + 1) * each_tick).collect();
-            let all: usize = crowd(&mut Admission::new(1), fresh).values().sum();
-            assert!(let_in.contains(&(all / 500)), "{all} of {each_tick}");
+    fn a_crowd_comes_in_steadily_at_twice_the_pace_of_handshakes_and_a_small_one_at_its_own() {
+        for (each_tick, expected) in [(10, 10..=10), (50, 16..=26), (500, 16..=27)] {
+            let let_in = crowd(|tick| (tick * each_tick..(tick + 1) * each_tick).collect());
+            let counts = Vec::from_iter(let_in.iter().map(Vec::len));
+            assert!(counts.iter().all(|it| expected.contains(it)), "{counts:?}");
         }
     }
 
     #[test]
     fn a_flood_from_a_few_addresses_keeps_nobody_else_out() {
-        let callers = |_| (0..300).map(|it| 1 + it % 3).chain([9]).collect();
-        let let_in = crowd(&mut Admission::new(1), callers);
-        assert_eq!(let_in[&9], 500);
-        assert!(let_in[&1] < 10 * 500);
+        let let_in = crowd(|_| (0..300).map(|it| 1 + it % 3).chain([9]).collect());
+        assert!(let_in.iter().all(|it| it.contains(&9) && it.len() < 30));
+    }
+
+    #[test]
+    fn a_queue_that_stands_in_the_kernel_lowers_the_share_before_its_callers_are_seen() {
+        let mut admission = Admission::new(1);
+        let mut stand = |ticks| {
+            (0..ticks).for_each(|_| _ = admission.tick(Progress::default(), false));
+            admission.limit.share
+        };
+        assert_eq!([stand(STANDING_TICKS - 1), stand(8)], [1.0, 0.25]);
     }
 
     #[test]
     fn an_idle_node_soon_has_all_its_places_again() {
         let mut admission = Admission::new(4);
         (0..100_000).for_each(|it| _ = admission.arrived(IpAddr::V4(it.into())));
-        assert_eq!(admission.ignored, Ignored::Everyone);
+        assert!(admission.limit.share < 0.001 && admission.limit.floods.is_none());
         for _ in 0..12 {
-            admission.tick(Progress {
-                is_idle: true,
-                ..Progress::default()
-            });
+            admission.tick(
+                Progress {
+                    is_idle: true,
+                    ..Progress::default()
+                },
+                true,
+            );
         }
-        assert!(admission.is_full());
+        assert!(admission.is_full() && admission.limit.share == 1.0);
     }
 }

@@ -1,20 +1,24 @@
 //! The client port's listening socket, whose kernel filter lets in only the callers that [`Admission`] has places for.
 
-use std::{collections::BTreeSet, io, net::IpAddr};
+use std::{io, net::IpAddr};
 
+use futures_util::FutureExt as _;
 use kedge_api::listen;
 use socket2::{SockFilter, SockRef};
 use tokio::{
     net::{TcpListener, TcpStream},
+    task::coop,
     time::{Interval, MissedTickBehavior, interval},
 };
 
-use crate::admission::{Admission, Ignored, Progress, TICK};
+use crate::admission::{Admission, Limit, Progress, TICK};
 
 pub struct Listener {
     tcp: TcpListener,
     admission: Admission,
     ticks: Interval,
+    /// Whether the kernel's queue of new connections was, in this tick.
+    was_emptied: bool,
 }
 
 impl Listener {
@@ -26,6 +30,7 @@ impl Listener {
             tcp: TcpListener::from_std(tcp)?,
             admission: Admission::new(threads),
             ticks,
+            was_emptied: true,
         })
     }
 
@@ -34,11 +39,12 @@ impl Listener {
             tokio::select! {
                 biased;
                 _ = self.ticks.tick(), if !self.admission.is_full() => {
-                    ignore(&self.tcp, self.admission.tick(progress()));
+                    let was_emptied = std::mem::take(&mut self.was_emptied);
+                    impose(&self.tcp, self.admission.tick(progress(), was_emptied));
                 }
-                stream = listen::accept(&self.tcp) => {
+                stream = next(&self.tcp, &mut self.was_emptied) => {
                     if let Ok(from) = stream.peer_addr() {
-                        ignore(&self.tcp, self.admission.arrived(from.ip()));
+                        impose(&self.tcp, self.admission.arrived(from.ip()));
                         return stream;
                     }
                 }
@@ -47,20 +53,27 @@ impl Listener {
     }
 }
 
-fn ignore(tcp: &TcpListener, change: Option<&Ignored>) {
-    let socket = SockRef::from(tcp);
+async fn next(tcp: &TcpListener, was_emptied: &mut bool) -> TcpStream {
+    if let Some(stream) = coop::unconstrained(listen::accept(tcp)).now_or_never() {
+        return stream;
+    }
+    *was_emptied = true;
+    listen::accept(tcp).await
+}
+
+fn impose(tcp: &TcpListener, change: Option<&Limit>) {
     // If the kernel has no memory for a filter, callers come in as before, and the door turns them away.
     let _ = match change {
         None => return,
-        Some(Ignored::Nobody) => socket.detach_filter(),
-        Some(Ignored::Addresses(addresses)) => socket.attach_filter(&filter(Some(addresses))),
-        Some(Ignored::Everyone) => socket.attach_filter(&filter(None)),
+        Some(Limit { share: 1.0.., .. }) => SockRef::from(tcp).detach_filter(),
+        Some(limit) => SockRef::from(tcp).attach_filter(&filter(limit)),
     };
 }
 
-/// Classic BPF, as in the kernel's `networking/filter.rst`, which drops the SYNs of these addresses, or of all.
-/// It drops nothing else, since connections inherit it. An address is known by its last four bytes.
-fn filter(addresses: Option<&BTreeSet<IpAddr>>) -> Vec<SockFilter> {
+/// Classic BPF, as in the kernel's `networking/filter.rst`. It drops only SYNs, since connections inherit it.
+/// An address is known by its last four bytes.
+fn filter(limit: &Limit) -> Vec<SockFilter> {
+    const JUMP_IF_ABOVE: u16 = 0x25;
     const LOAD_BYTE: u16 = 0x30;
     const LOAD_WORD: u16 = 0x20;
     const JUMP: u16 = 0x05;
@@ -71,6 +84,8 @@ fn filter(addresses: Option<&BTreeSet<IpAddr>>) -> Vec<SockFilter> {
     const SYN: u32 = 0x02;
     /// `SKF_NET_OFF`
     const IP_HEADER: u32 = (-0x10_0000_i32).cast_unsigned();
+    /// `SKF_AD_OFF + SKF_AD_RANDOM`
+    const RANDOM: u32 = (-0x1000_i32 + 56).cast_unsigned();
     const VERSION_IS_6: u32 = 0x20;
     let plain = |code, value| SockFilter::new(code, 0, 0, value);
     let mut program = vec![
@@ -78,7 +93,7 @@ fn filter(addresses: Option<&BTreeSet<IpAddr>>) -> Vec<SockFilter> {
         SockFilter::new(JUMP_IF_ANY_BIT, 1, 0, SYN),
         plain(KEEP_BYTES, u32::MAX),
     ];
-    if let Some(addresses) = addresses {
+    if let Some(addresses) = &limit.floods {
         program.extend([
             plain(LOAD_BYTE, IP_HEADER),
             SockFilter::new(JUMP_IF_ANY_BIT, 2, 0, VERSION_IS_6),
@@ -95,7 +110,12 @@ fn filter(addresses: Option<&BTreeSet<IpAddr>>) -> Vec<SockFilter> {
         }
         program.push(plain(KEEP_BYTES, u32::MAX));
     }
-    program.push(plain(KEEP_BYTES, 0));
+    program.extend([
+        plain(LOAD_WORD, RANDOM),
+        SockFilter::new(JUMP_IF_ABOVE, 1, 0, (limit.share * u32::MAX as f32) as u32),
+        plain(KEEP_BYTES, u32::MAX),
+        plain(KEEP_BYTES, 0),
+    ]);
     program
 }
 
@@ -129,14 +149,18 @@ mod tests {
         let tcp = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = tcp.local_addr().unwrap();
         let floods = [[10, 0, 0, 1].into(), flood, [192, 0, 2, 1].into()];
-        ignore(&tcp, Some(&Ignored::Addresses(floods.into())));
+        let limit = |share, floods| impose(&tcp, Some(&Limit { share, floods }));
+        limit(0.0, Some(floods.into()));
         assert!(dial(flood, address).await.is_none());
         let mut connected = dial(other, address).await.unwrap();
-        ignore(&tcp, Some(&Ignored::Everyone));
+        limit(0.0, None);
         assert!(dial(other, address).await.is_none());
         connected.write_u8(7).await.unwrap();
         assert_eq!(tcp.accept().await.unwrap().0.read_u8().await.unwrap(), 7);
-        ignore(&tcp, Some(&Ignored::Nobody));
+        limit(0.5, None);
+        let dials = futures_util::future::join_all((0..100).map(|_| dial(other, address))).await;
+        assert!((20..80).contains(&dials.iter().flatten().count()));
+        limit(1.0, None);
         assert!(dial(flood, address).await.is_some());
     }
 
