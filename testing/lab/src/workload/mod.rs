@@ -26,6 +26,7 @@ pub struct Workload {
     pub seed: u64,
     pub nodes: usize,
     /// The admins order `kedge node minimum N --drop-silent` before the load.
+    #[serde(default, skip_serializing)]
     pub drop_silent_above: Option<NonZeroU16>,
     #[serde(default = "default_registries")]
     pub registries: usize,
@@ -33,7 +34,7 @@ pub struct Workload {
     pub regions: Vec<String>,
     #[serde(default)]
     pub round_trip_ms: BTreeMap<String, f64>,
-    /// The load's processes are not told of these two, since an earlier release's would refuse them.
+    /// The load's processes are not told of keys that they don't need, which an earlier release's would refuse.
     #[serde(default, skip_serializing)]
     pub toll: Option<Toll>,
     #[serde(skip)]
