@@ -39,6 +39,13 @@ SERVED = {
             "GenerateDataKeyWithoutPlaintext",
         ]
     },
+    "secretsmanager": {
+        name: {}
+        for name in """GetSecretValue BatchGetSecretValue PutSecretValue CreateSecret UpdateSecret DescribeSecret
+        ListSecrets DeleteSecret RestoreSecret ListSecretVersionIds UpdateSecretVersionStage UntagResource
+        GetRandomPassword""".split()  # noqa: SIM905
+    }
+    | {"TagResource": {"Tags": [{"Key": "a"}]}},
 }
 
 

@@ -128,3 +128,58 @@ fn an_agent_with_a_role_is_denied_nothing_that_it_was_not_asked_for() {
     });
     assert!(denied.iter().all(|it| it == "get"), "{denied:?}");
 }
+
+#[test]
+fn aws_clients_store_nothing_new_at_format_4_and_what_they_store_after_outlasts_a_restart() {
+    let ask = |agent: &Curl, target: &str, input: &Value| -> Value {
+        let (target, body) = (format!("X-Amz-Target: {target}"), input.to_string());
+        serde_json::from_slice(&agent.request("POST", "/", &[&target], body.as_bytes()).body)
+            .unwrap()
+    };
+    let mut cluster = archive::open(&archive::archives().join("0.4.0.tar.gz"));
+    let (running, curl) = agent(&cluster, &[]);
+    let key = &ask(&curl, "TrentService.CreateKey", &json!({}))["KeyMetadata"]["Arn"];
+    let get = |curl: &Curl, stage| {
+        let input = json!({"SecretId": "up", "VersionStage": stage});
+        ask(curl, "secretsmanager.GetSecretValue", &input)["SecretString"].take()
+    };
+    assert_eq!(get(&curl, "AWSCURRENT"), "yes");
+    let writes = [
+        (
+            "TrentService.CreateAlias",
+            json!({"AliasName": "alias/a", "TargetKeyId": key}),
+        ),
+        (
+            "TrentService.UpdateKeyDescription",
+            json!({"KeyId": key, "Description": "cards"}),
+        ),
+        (
+            "TrentService.CreateKey",
+            json!({"KeySpec": "HMAC_256", "KeyUsage": "GENERATE_VERIFY_MAC"}),
+        ),
+        (
+            "secretsmanager.PutSecretValue",
+            json!({"SecretId": "up", "SecretString": "next", "VersionStages": ["AWSPENDING"]}),
+        ),
+    ];
+    for (target, input) in &writes {
+        let refusal = ask(&curl, target, input).to_string();
+        assert!(refusal.contains("kedge format raise"), "{refusal}");
+    }
+
+    cluster.admin(&["format", "raise"]).ok();
+    for (target, input) in &writes {
+        wait_until(target, || ask(&curl, target, input)["__type"].is_null());
+    }
+    drop(running);
+    cluster.dev.stop(rustix::process::Signal::TERM);
+    cluster.run_again(common::KEDGE);
+    let (_running, curl) = agent(&cluster, &[]);
+    let described = ask(
+        &curl,
+        "TrentService.DescribeKey",
+        &json!({"KeyId": "alias/a"}),
+    );
+    assert_eq!(described["KeyMetadata"]["Description"], "cards");
+    assert_eq!(get(&curl, "AWSPENDING"), "next");
+}

@@ -4,8 +4,9 @@ use std::time::UNIX_EPOCH;
 
 use kedge_agent::{
     asn1::{from_asn1, to_asn1},
-    aws::{Input, KeyId, Paging, Scope, Signature, blob},
+    aws::{Input, KeyId, Paging, Scope, Secret, SecretId, Signature, blob},
 };
+use kedge_client::{Action, History, Kept, Revise};
 
 use crate::{http::request, seeds::texts};
 
@@ -51,7 +52,7 @@ pub fn input_seeds() -> Vec<Vec<u8>> {
     texts(&[r#"{"t": "é", "b": "YQ==", "n": 2, "l": ["a"], "o": [{}], "p": {"a": "b"}, "x": []}"#])
 }
 
-/// A blob, a signature, a key's id or a page's token. What parses is written back with the same meaning.
+/// A blob, a signature, a key's or a secret's id, or a page's token. What parses is written back with the same meaning.
 pub fn aws_names(input: &[u8]) {
     if let Some((key, ciphertext)) = blob::unwrap(input) {
         assert_eq!(blob::wrap(key, ciphertext), input);
@@ -63,11 +64,46 @@ pub fn aws_names(input: &[u8]) {
     if let Some(id) = KeyId::parse(&text, &Scope::default()) {
         assert_eq!(KeyId::parse(&id.arn(), &Scope::default()), Some(id));
     }
+    let id = SecretId::parse(&text, &Scope::default());
+    assert_eq!(SecretId::parse(&id.arn(), &Scope::default()), id);
     let _ = Paging::new(1, Some(text.into()), "");
 }
 
 pub fn name_seeds() -> Vec<Vec<u8>> {
-    let mut seeds = texts(&["arn:aws:kms:a:1:key/b%2Fc", "alias/a", "YWZ0ZXIgYQ"]);
+    let mut seeds = texts(&[
+        "arn:aws:kms:a:1:key/b%2Fc",
+        "alias/a",
+        "arn:aws:secretsmanager:a:1:secret:/b/../c-Kedge0",
+        "YWZ0ZXIgYQ",
+    ]);
     seeds.extend([blob::wrap("a/b", &[1; 50]), to_asn1(&[0x80; 64])]);
     seeds
+}
+
+/// The input is a secret's labels, which any of its writers can set. A new version is stored whatever they say.
+pub fn aws_versions(input: &[u8]) {
+    let revision = |number| Kept {
+        number,
+        version: number,
+        value: Some("old".into()),
+        ..Kept::default()
+    };
+    let mut secret = Secret::of(History {
+        revisions: [2, 4, 5].map(revision).into(),
+        labels: input.to_vec().into(),
+        ..History::default()
+    });
+    if secret.has_used("new") {
+        return;
+    }
+    secret.add("new", "new".into(), false, &["AWSPENDING".into()]);
+    if let Ok(Action::Revise(Revise::Amend(amendment))) = secret.into_action() {
+        assert_eq!(amendment.values[0], "new");
+        assert!(amendment.spared.contains(&6));
+    }
+}
+
+pub fn version_seeds() -> Vec<Vec<u8>> {
+    let note = r#"{"newest":4,"versions":[{"id":"a","number":4,"is_binary":true,"stages":["AWSCURRENT"]}]}"#;
+    texts(&[&serde_json::json!({"": note, "team": "a"}).to_string()])
 }

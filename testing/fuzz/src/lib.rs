@@ -51,6 +51,7 @@ targets! {
     aws::aws_signature from signature_seeds,
     aws::aws_input from input_seeds,
     aws::aws_names from name_seeds,
+    aws::aws_versions from version_seeds,
     login::petition from petition_seeds,
     login::token from token_seeds,
     login::anchors from anchor_seeds,

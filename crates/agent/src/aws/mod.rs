@@ -9,6 +9,7 @@ mod failure;
 mod input;
 mod kms;
 mod paging;
+mod secrets;
 mod signature;
 mod tags;
 
@@ -22,6 +23,7 @@ pub use input::Input;
 use kedge_api::{Response, check_coding, places::Place, render};
 pub use kms::{blob, ids::KeyId};
 pub use paging::Paging;
+pub use secrets::{names::SecretId, secret::Secret};
 pub use signature::Signature;
 
 use crate::{backend::Backend, listener::Caller, native::read_body, token::Token};
@@ -61,9 +63,12 @@ pub(crate) async fn answer(
         let call = Call::new(backend, head, &body, signature.ok());
         match service {
             Some(Service::Kms) => kms::answer(&call, operation, Input::parse(&body)?).await,
-            _ => Err(Failure::new(
+            Some(Service::SecretsManager) => {
+                secrets::answer(&call, operation, Input::parse(&body)?).await
+            }
+            None => Err(Failure::new(
                 "UnknownOperationException",
-                "the Kedge agent does not serve this one of AWS's services",
+                "of AWS's services, the Kedge agent has only KMS and Secrets Manager",
             )),
         }
     }

@@ -1,0 +1,70 @@
+//! Deleting and restoring. A delete hides the newest value, as Vault's does, so no interface reads it.
+
+use kedge_client::{Action, Revise, Values};
+use serde_json::json;
+
+use super::{
+    secret::Secret,
+    store::{self, bad_parameter, no_secret},
+};
+use crate::{
+    aws::{
+        call::Call,
+        failure::{Answer, Failure},
+        input::Input,
+    },
+    token::now_s,
+};
+
+const DAY_S: u64 = 24 * 60 * 60;
+
+pub(super) async fn delete(call: &Call<'_>, mut input: Input) -> Answer {
+    let days = input
+        .number("RecoveryWindowInDays", 0..=u32::MAX as usize)
+        .optional()?;
+    let is_forced = input.flag("ForceDeleteWithoutRecovery").or_default()?;
+    let id = store::named(call, input)?;
+    let end_s = match (days, is_forced) {
+        (Some(_), true) => {
+            return Err(bad_parameter(
+                "give RecoveryWindowInDays or ForceDeleteWithoutRecovery, not both",
+            ));
+        }
+        (None, true) => call
+            .backend
+            .revise(&id.stored, Revise::Purge)
+            .await
+            .map(|_| now_s())?,
+        (None | Some(7..=30), false) => {
+            let deleted_s = store::edit(call, &id, Values::None, |secret| {
+                let secret = secret.ok_or_else(no_secret)?;
+                let deleted_s = secret.deleted_s().unwrap_or(now_s() as u32);
+                Ok((set_deleted(secret, Some(deleted_s))?, deleted_s))
+            });
+            u64::from(deleted_s.await?) + days.unwrap_or(30) as u64 * DAY_S
+        }
+        (Some(_), false) => return Err(bad_parameter("RecoveryWindowInDays must be 7 to 30")),
+    };
+    Ok(id.describe(json!({"DeletionDate": end_s})))
+}
+
+pub(super) async fn restore(call: &Call<'_>, input: Input) -> Answer {
+    let id = store::named(call, input)?;
+    store::edit(call, &id, Values::None, |secret| {
+        Ok((set_deleted(secret.ok_or_else(no_secret)?, None)?, ()))
+    })
+    .await?;
+    Ok(id.describe(json!({})))
+}
+
+fn set_deleted(mut secret: Secret, deleted_s: Option<u32>) -> Result<Option<Action>, Failure> {
+    if secret.deleted_s() == deleted_s {
+        return Ok(None);
+    }
+    secret.note.deleted_s = deleted_s;
+    Ok(Some(match (secret.newest(), deleted_s) {
+        (Some(_), Some(_)) => Action::Revise(Revise::Delete(None)),
+        (Some(newest), None) => Action::Revise(Revise::Undelete(vec![newest.number])),
+        (None, _) => secret.into_action()?,
+    }))
+}

@@ -1,0 +1,217 @@
+//! A secret's history as AWS's versions and stages. It does no I/O.
+//!
+//! `AWSCURRENT` is always the newest revision, since that is what the other interfaces read. So a version
+//! that is not to be current is followed by a copy of the current one, and one that becomes current is
+//! copied to the top. The note in the labels says which revision now holds each version.
+
+use bytes::Bytes;
+use kedge_client::{Action, History, Kept, Revise};
+use kedge_core::revise::Amendment;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    aws::{arn::uuid, failure::Failure, tags::Form},
+    labels::Labels,
+};
+
+pub(super) const CURRENT: &str = "AWSCURRENT";
+const PREVIOUS: &str = "AWSPREVIOUS";
+pub(super) const TAGS: Form = Form {
+    key: "Key",
+    value: "Value",
+    excess: "InvalidParameterException",
+};
+/// AWS's limits for one secret. They also keep the note within the labels' size.
+const MAX_STAGES: usize = Amendment::MAX_SPARED;
+const MAX_VERSIONS: usize = 100;
+
+pub struct Secret {
+    pub history: History,
+    pub labels: Labels,
+    pub note: Note,
+    /// The revisions to add.
+    added: Vec<Bytes>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Note {
+    pub description: String,
+    /// The token of its `CreateSecret`, by which a retry is known.
+    pub creation: Option<String>,
+    /// For a secret that had no value to hide.
+    pub deleted_s: Option<u32>,
+    /// The last revision that this note knows of. Later ones came through other interfaces.
+    newest: u64,
+    /// Oldest first.
+    versions: Vec<Version>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Version {
+    pub id: String,
+    /// Of its revision.
+    pub number: u64,
+    /// A copy has a date of its own, so this is the first revision's, once that is known.
+    pub created_s: Option<u32>,
+    /// Other values are text if they are UTF-8.
+    pub is_binary: bool,
+    pub stages: Vec<String>,
+}
+
+impl Secret {
+    pub fn of(history: History) -> Self {
+        let labels = Labels::of(&history);
+        let mut note: Note = labels.note();
+        let known = note.newest;
+        for revision in history.revisions.iter().filter(|it| it.number > known) {
+            let id = uuid(revision.version.into());
+            note.push(&id, revision.number, false);
+            note.attach(CURRENT, &id);
+            note.deleted_s = None;
+        }
+        note.newest = history.revisions.last().map_or(0, |it| it.number);
+        note.versions.retain_mut(|version| {
+            let kept = revision(&history, version).filter(|it| !it.is_destroyed);
+            version.created_s = version.created_s.or(kept.map(|it| it.created_s));
+            kept.is_some()
+        });
+        Self {
+            history,
+            labels,
+            note,
+            added: Vec::new(),
+        }
+    }
+
+    /// A secret is deleted while its newest value is hidden, whichever interface hid it.
+    pub fn deleted_s(&self) -> Option<u32> {
+        self.newest().map_or(self.note.deleted_s, |it| it.deleted_s)
+    }
+
+    /// The newest revision, unless it has been destroyed.
+    pub fn newest(&self) -> Option<&Kept> {
+        self.history.revisions.last().filter(|it| !it.is_destroyed)
+    }
+
+    /// Without the older ones that Vault's delete has hidden.
+    pub fn versions(&self) -> impl Iterator<Item = &Version> {
+        let is_hidden =
+            |version| revision(&self.history, version).is_some_and(|it| it.deleted_s.is_some());
+        (self.note.versions.iter())
+            .filter(move |it| it.number == self.note.newest || !is_hidden(it))
+    }
+
+    pub fn version(&self, id: &str) -> Option<&Version> {
+        self.versions().find(|it| it.id == id)
+    }
+
+    /// Even for a version that is hidden.
+    pub fn has_used(&self, id: &str) -> bool {
+        self.note.versions.iter().any(|it| it.id == id)
+    }
+
+    pub fn staged(&self, stage: &str) -> Option<&Version> {
+        self.versions().find(|it| it.has(stage))
+    }
+
+    /// If it was read with the history.
+    pub fn value(&self, version: &Version) -> Option<Bytes> {
+        revision(&self.history, version)?.value.clone()
+    }
+
+    /// Unless it is to be current, the history must have been read with its newest value.
+    pub fn add(&mut self, id: &str, value: Bytes, is_binary: bool, stages: &[String]) {
+        let stays = self
+            .staged(CURRENT)
+            .filter(|_| !stages.iter().any(|it| it == CURRENT));
+        let stays = stays.and_then(|it| Some((it.id.clone(), self.value(it)?)));
+        let number = self.append(value);
+        self.note.push(id, number, is_binary);
+        match stays {
+            Some((current, value)) => self.make_current(&current, value),
+            None => self.note.attach(CURRENT, id),
+        }
+        stages.iter().for_each(|it| self.note.attach(it, id));
+    }
+
+    pub fn make_current(&mut self, id: &str, value: Bytes) {
+        let number = self.append(value);
+        let version = self.note.versions.iter_mut().filter(|it| it.id == id);
+        version.for_each(|it| it.number = number);
+        self.note.attach(CURRENT, id);
+    }
+
+    /// The one write that makes all the changes, unless another has come first.
+    pub fn into_action(mut self) -> Result<Action, Failure> {
+        let versions = &mut self.note.versions;
+        if versions.iter().map(|it| it.stages.len()).sum::<usize>() > MAX_STAGES {
+            return Err(Failure::new(
+                "LimitExceededException",
+                "a secret's versions have at most 20 stages in all",
+            ));
+        }
+        let excess = versions.len().saturating_sub(MAX_VERSIONS);
+        versions
+            .extract_if(.., |it| it.stages.is_empty())
+            .take(excess)
+            .for_each(drop);
+        let staged = versions.iter().filter(|it| !it.stages.is_empty());
+        let spared = staged.map(|it| it.number).collect();
+        self.labels.set_note(&self.note);
+        Ok(Action::Revise(Revise::Amend(Box::new(Amendment {
+            values: self.added,
+            labels: self.labels.replacing(&self.history),
+            spared,
+            unchanged_since: self.history.version,
+        }))))
+    }
+
+    fn append(&mut self, value: Bytes) -> u64 {
+        self.added.push(value);
+        self.note.newest += 1;
+        self.note.newest
+    }
+}
+
+impl Note {
+    /// Takes the stage from whichever version has it. For `AWSCURRENT`, use [`Secret::make_current`].
+    pub fn attach(&mut self, stage: &str, id: &str) {
+        let former = self.versions.iter().find(|it| it.has(stage) && it.id != id);
+        if let Some(former) = former.filter(|_| stage == CURRENT) {
+            self.attach(PREVIOUS, &former.id.clone());
+        }
+        self.detach(stage);
+        let version = self.versions.iter_mut().filter(|it| it.id == id);
+        version.for_each(|it| it.stages.push(stage.into()));
+    }
+
+    pub fn detach(&mut self, stage: &str) {
+        for version in &mut self.versions {
+            version.stages.retain(|it| it != stage);
+        }
+    }
+
+    fn push(&mut self, id: &str, number: u64, is_binary: bool) {
+        self.versions.push(Version {
+            id: id.into(),
+            number,
+            created_s: None,
+            is_binary,
+            stages: Vec::new(),
+        });
+    }
+}
+
+impl Version {
+    pub fn has(&self, stage: &str) -> bool {
+        self.stages.iter().any(|it| it == stage)
+    }
+}
+
+fn revision<'a>(history: &'a History, version: &Version) -> Option<&'a Kept> {
+    let at = history
+        .revisions
+        .binary_search_by_key(&version.number, |it| it.number);
+    history.revisions.get(at.ok()?)
+}
