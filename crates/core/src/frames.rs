@@ -174,6 +174,8 @@ pub enum Reply<'a> {
     Wait {
         ms: u16,
     },
+    /// Likewise: this node is [starved](crate::lag), so prefer another of its region.
+    Starved,
 }
 
 impl ReplyFrame<'_> {

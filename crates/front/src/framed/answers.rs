@@ -124,6 +124,9 @@ impl<'a> Answers<'a> {
         if self.stated_ms >= LEAST_STATED_MS {
             self.hint(0, Reply::Queue { ms });
         }
+        if self.client.lane.service.gate.is_starved() && self.client.format >= Format::V5 {
+            self.hint(0, Reply::Starved);
+        }
     }
 
     /// Takes frames off `input` until no whole one is left, or it is time to write.
