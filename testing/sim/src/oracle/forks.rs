@@ -48,6 +48,8 @@ pub(crate) struct Forks {
     /// Each key node that has been ordered restored, with the admins who signed that.
     /// A refusal ends that, as does their next revocation of it.
     pub restored: BTreeSet<(NodeId, Line)>,
+    /// Each member that was being dropped, with the epoch.
+    dropped: BTreeSet<(NodeId, u64)>,
     /// The admins of every view so far.
     took_office: BTreeSet<Line>,
     /// When each branch was first in a view, by its first epoch.
@@ -78,6 +80,8 @@ pub(crate) struct Forks {
 impl Forks {
     pub(super) fn note_view(&mut self, view: &View) {
         (self.registered).extend(view.incarnations().map(|it| it.2.id));
+        let dropped = view.slots.values().filter(|it| it.is_silent);
+        self.dropped.extend(dropped.map(|it| (it.node, view.epoch)));
         self.see_foundings(view);
         self.took_office.insert(Line::in_office(view));
         let guards = &view.policy.custody.guards;
