@@ -2,16 +2,7 @@
 //!
 //! It asks for no credential, so nothing on it may show a secret's name, a value or a key.
 
-use std::{
-    collections::BTreeMap,
-    convert::Infallible,
-    pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeMap, convert::Infallible, pin::Pin, sync::Arc, time::Duration};
 
 use hyper::{Method, Request, StatusCode, body::Incoming, service::service_fn};
 use hyper_util::rt::TokioIo;
@@ -37,7 +28,7 @@ type Check = Pin<Box<dyn Future<Output = Result<(), String>> + Send>>;
 pub struct Monitor {
     routes: BTreeMap<&'static str, Handler>,
     before_ready: Vec<Box<dyn Fn() -> Check + Send + Sync>>,
-    is_stopping: Arc<AtomicBool>,
+    is_draining: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
 impl Monitor {
@@ -57,7 +48,7 @@ impl Monitor {
         Self {
             routes,
             before_ready: Vec::new(),
-            is_stopping: Arc::default(),
+            is_draining: Box::new(|| false),
         }
         .page("/healthz", TEXT, || "ok\n".into())
         .page("/metrics", OPEN_METRICS, encode)
@@ -92,9 +83,12 @@ impl Monitor {
         self
     }
 
-    /// Once `flag` is set, a probe with the query `stopping=404` gets that status.
-    pub fn stopping_once(mut self, flag: Arc<AtomicBool>) -> Self {
-        self.is_stopping = flag;
+    /// While `is_draining`, a probe with the query `stopping=404` gets that status.
+    pub fn draining_while(
+        mut self,
+        is_draining: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Self {
+        self.is_draining = Box::new(is_draining);
         self
     }
 
@@ -134,7 +128,7 @@ impl Monitor {
     async fn answer(&self, request: Request<Incoming>) -> Response {
         let wants_404 = request.uri().query() == Some(STOPPING_AS_404);
         let response = self.route(request).await;
-        match wants_404 && self.is_stopping.load(SeqCst) {
+        match wants_404 && (self.is_draining)() {
             true => render::with_status(StatusCode::NOT_FOUND, response),
             false => response,
         }
