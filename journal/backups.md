@@ -33,6 +33,20 @@ There are no tombstones, so an increment must say what is still there. A list of
 having a version of its own. Front-coded names rest on nothing. After a recovery that lost writes, an old record can be back that the base
 did not have, so a base counts only in its own era.
 
+Names made one change among 10 million secrets a file of 368 MB. So each backup now ends with an outline: tags of its keys, in about 4,096 stretches that are cut where a keyed hash of a key says.
+A stretch that the base has too is counted, and not named. The reader checks the key at which each run ends.
+
+| Option | Why not |
+|---|---|
+| Tombstones in the store | Every node would keep them for a backup that may never come, or an increment would fail once they are gone |
+| The node reads the base | Only the escrow holders can open it |
+| A sketch from which the restore works out the deletes | Smallest, but it can fail to decode, and would do so only on the day of the restore |
+| Tags of keys and versions | An overwrite would then have its whole stretch named, although versions already tell of it |
+| Stretches of a fixed mean length | The outline would outgrow the 128 KiB that a node takes from an admin |
+
+A tag covers the key before its stretch too. Otherwise two stretches would pass for neighbours after all between them had been deleted.
+The node still walks all its records, so an increment is smaller, and no quicker. Thousands of scattered creations or deletes touch most stretches, and it is then as large as before.
+
 ## Speed
 The first run copied 200,000 secrets in 4.5 s, which would have been 110 s for five million. The data was on tmpfs, which I take to refuse reads that must not wait, so
 every value counted as cold, and 16 threads were started for each 512 records. With pages of 8 MiB, a million took 4.5 s there. Both runs were unoptimised builds on a busy machine.

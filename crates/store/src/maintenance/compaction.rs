@@ -5,10 +5,6 @@ use std::sync::Arc;
 use super::jobs::{Sweep, Task};
 use crate::{Store, file::DataFile, index::PackedKey, state::State};
 
-/// Compaction starts when garbage is over a quarter of what is in use.
-const GARBAGE_DIVISOR: u64 = 4;
-/// Until there is as much garbage as data, or the disk can't afford more, it waits for segments to be two thirds empty.
-const SPARSE_DIVISOR: u64 = 3;
 /// A round walks the whole index, so it takes on an eighth of the log at once.
 const ROUND_DIVISOR: u64 = 8;
 
@@ -123,13 +119,12 @@ impl Store {
             .map(|segment| cost(segment).saturating_sub(used(&state, segment.id)))
             .sum();
         let in_use: u64 = state.index.totals().by_segment.values().sum();
-        let usual = self.shared.tuning.slack_bytes.max(in_use / GARBAGE_DIVISOR);
-        if garbage <= usual.max(in_use).min(allowance.garbage) {
+        // The emptier a segment has become, the less there is to move. A disk with little room allows less.
+        let usual = self.shared.tuning.slack_bytes.max(in_use);
+        if garbage <= usual.min(allowance.garbage) {
             let has_many = old.iter().filter(|it| it.size() < tiny).count() > MAX_TINY_SEGMENTS;
             let due = &self.maintenance.turnover.due;
-            let is_cheap =
-                |it: &DataFile| garbage > usual && used(&state, it.id) <= cost(it) / SPARSE_DIVISOR;
-            old.retain(|it| due.contains(&it.id) || (has_many && it.size() < tiny) || is_cheap(it));
+            old.retain(|it| due.contains(&it.id) || (has_many && it.size() < tiny));
         }
         old.sort_by_key(|segment| {
             (

@@ -145,7 +145,18 @@ fn a_full_disk_loses_nothing_and_heals() {
 
 #[test]
 fn overwrites_leave_bounded_garbage() {
+    let (tight, roomy) = (after_overwrites(2_500_000), after_overwrites(1 << 30));
+    assert!(tight.disk_bytes < tight.value_bytes * 3 / 2, "{tight:?}");
+    assert!(roomy.disk_bytes < roomy.value_bytes * 5 / 2, "{roomy:?}");
+    assert!(
+        (1..tight.compacted_bytes / 2).contains(&roomy.compacted_bytes),
+        "{roomy:?}"
+    );
+}
+
+fn after_overwrites(disk_bytes: u64) -> kedge_store::Stats {
     let (mut truth, mut node) = (Truth::default(), Node::new(1));
+    node.disk.set_size(disk_bytes);
     for round in 0..600 {
         // A cold key in every block keeps each segment partly in use.
         let hot = (0..9).map(|n| Write::Put((round * 9 + n) % 100, 1000));
@@ -159,13 +170,10 @@ fn overwrites_leave_bounded_garbage() {
     node.settle();
     let stats = node.store.stats();
     assert_eq!(stats.disk_bytes, node.disk.used_bytes());
-    assert!(
-        stats.compacted_bytes > 0 && stats.disk_bytes < stats.value_bytes * 3 / 2,
-        "{stats:?}"
-    );
     node.crash();
     node.follow(&truth);
     node.assert_holds(&truth);
+    stats
 }
 
 #[test]

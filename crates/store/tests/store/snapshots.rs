@@ -12,6 +12,8 @@ fn snapshot(node: &Node) -> Snapshot {
 fn a_snapshot_keeps_its_height_through_writes_deletes_and_compaction() {
     let mut truth = history(3000, 2);
     let (mut node, mut copy, then) = (Node::with(1, &truth), Node::new(2), truth.clone());
+    // So that compaction does not wait.
+    node.disk.set_size(4 * node.disk.used_bytes());
     let (mut snapshot, mut found, mut round) = (snapshot(&node), Vec::new(), 0);
     while let Some(page) = snapshot.next_page(0, 0).unwrap() {
         copy.store.load(&page).unwrap();
