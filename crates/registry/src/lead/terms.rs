@@ -21,6 +21,8 @@ const UNLINKED_FOR: Duration = Duration::from_millis(300);
 /// sequencer is no better, the cause is load, and takeovers add to it.
 const STEADY_AFTER: Duration = Duration::from_secs(5);
 const MAX_DOUBLINGS: u32 = 4;
+/// Callers that gave up in a report's few seconds. A few do so at any time.
+const SWAMPED_BY_CALLERS: u64 = 100;
 /// For the links of a sequencer that was merely stalled with everyone else to be reported too.
 const APART_FOR: Duration = Duration::from_millis(100);
 /// Longer than the links of nodes that are no longer stuck are remembered.
@@ -82,6 +84,15 @@ pub(super) fn after_lost_region(cx: &mut Context, is_linked: bool) -> Option<Com
     })
 }
 
+/// Whether most members have more clients than they can take. Links then lose packets under any sequencer.
+fn is_swamped(census: &Census) -> bool {
+    let reports = census.members().filter_map(|(_, it)| it.report.as_ref());
+    let served = reports.filter_map(|(report, _)| report.served.as_ref());
+    let swamped =
+        served.filter(|it| it.ignored_percent > 0 || it.handshakes_shed >= SWAMPED_BY_CALLERS);
+    2 * swamped.count() > census.members().count()
+}
+
 impl Terms {
     pub fn new(state: &State, census: &Census, now: Duration) -> Self {
         Self {
@@ -135,6 +146,13 @@ impl Terms {
             Some(_) if cx.since(leading_since) < NEW_LEADER_GRACE => return None,
             Some(current) => self.complaint(cx, current, leading_since)?,
         };
+        if matches!(
+            reason,
+            Reason::CutOff | Reason::Silent | Reason::Slow | Reason::Stalls
+        ) && current.is_some_and(|it| self.is_excused_by_load(cx, it))
+        {
+            return None;
+        }
         let has_failed = !matches!(reason, Reason::FarFromLeader | Reason::Starved);
         if let Some(current) = current.filter(|_| has_failed) {
             self.failed_at.insert(current.slot.node, cx.now);
@@ -270,6 +288,15 @@ impl Terms {
             self.term == self.inherited && current.silence(cx.now) >= SEQUENCER_SILENT_FOR;
         let wait = if is_stuck { APART_FOR } else { OUTLIVED_FOR };
         is_gone || cx.since(since) >= wait * patience
+    }
+
+    /// In a swamped cluster, a takeover helps only if the sequencer is gone, or has not anchored for very long.
+    fn is_excused_by_load(&self, cx: &Context, current: &Seated) -> bool {
+        let (quiet, silence) = (self.quiet(cx), current.silence(cx.now));
+        let is_unlinked = self.unlinked_at.is_some_and(|at| cx.since(at) <= silence);
+        let is_gone = is_unlinked || quiet.min(silence) >= MAX_SEQUENCER_SLOW_FOR / 2;
+        let can_anchor = self.doomed != Some(self.term) && quiet < MAX_SEQUENCER_SLOW_FOR;
+        !is_gone && can_anchor && is_swamped(cx.census)
     }
 
     fn quiet(&self, cx: &Context) -> Duration {

@@ -50,6 +50,22 @@ fn failed_sequencers_go_last_and_terms_slow_down_when_all_fail() {
 }
 
 #[test]
+fn a_swamped_cluster_keeps_a_late_sequencer_and_replaces_a_dead_one_as_soon() {
+    let mut world = World::serving(9);
+    let (sequencer, term) = (world.sequencer().unwrap(), world.stamp().term);
+    world.script(0..9, |it| it.is_swamped = true);
+    world.run(1000);
+    world.script([sequencer], |it| it.anchors = false);
+    world.run(4000);
+    world.script([sequencer], |it| it.anchors = true);
+    world.run(1000);
+    assert_eq!(world.stamp().term, term);
+    world.stop_nodes([sequencer]);
+    world.disconnect(world.nodes[sequencer].boot.id);
+    world.until(800, |it| it.stamp().term == term + 1);
+}
+
+#[test]
 fn a_third_of_the_members_can_end_a_term_whose_anchors_go_on() {
     let mut world = World::serving(9);
     let term = world.stamp().term;

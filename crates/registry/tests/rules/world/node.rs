@@ -49,6 +49,8 @@ pub struct Script {
     pub holds: bool,
     pub acks: bool,
     pub is_idle: bool,
+    /// Whether it reports that it ignores some of its clients.
+    pub is_swamped: bool,
     pub opens: bool,
     /// It confirms every 10 ms, as under load.
     pub is_eager: bool,
@@ -95,6 +97,7 @@ impl Default for Script {
             holds: true,
             acks: true,
             is_idle: false,
+            is_swamped: false,
             opens: true,
             is_eager: false,
             anchors: true,
@@ -281,7 +284,12 @@ impl Node {
             let height = self.boot.stamp.map(|it| it.head.height);
             let report = Report {
                 seed: self.script.seed,
-                served: None,
+                served: self.script.is_swamped.then(|| {
+                    Box::new(kedge_core::status::Served {
+                        ignored_percent: 50,
+                        ..Default::default()
+                    })
+                }),
                 waits: Default::default(),
                 disk: None,
                 height: height.filter(|_| progress.is_none()),
