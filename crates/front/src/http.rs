@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use hyper::{Method, http::request::Parts};
+use hyper::{Method, header::RETRY_AFTER, http::request::Parts};
 use kedge_api::{
     Body, BodyReader, DeriveJson, KeyCall, KeyRoute, MAX_DERIVE_BODY_BYTES, Rejection, Response,
     Route, render, stamp,
@@ -365,11 +365,16 @@ struct Waiting<'a> {
 
 impl Waiting<'_> {
     fn count(mut self, answer: Result<Response, Error>) -> Response {
-        if let Some(op) = self.op.take() {
-            self.client
-                .count(op, self.call, answer.as_ref().err().map(|it| it.code));
-        }
-        answer.unwrap_or_else(|error| failure(self.client, &error))
+        let (client, op) = (self.client, self.op.take().expect("it is counted once"));
+        client.count(op, self.call, answer.as_ref().err().map(|it| it.code));
+        answer.unwrap_or_else(|error| {
+            let mut response = failure(client, &error);
+            if error.code == Code::Overloaded && error.reason.is_none() {
+                let wait_s = client.retry_after(op).as_secs();
+                response.headers_mut().insert(RETRY_AFTER, wait_s.into());
+            }
+            response
+        })
     }
 }
 

@@ -25,7 +25,8 @@ use crate::{
     account::Account,
     audit::Log,
     batches::Batches,
-    metrics::Meters,
+    excess::Excess,
+    metrics::{Meters, Op},
     relay::{Relay, Subscription},
     rounds::{Lend, Rounds},
     shares::Share,
@@ -55,6 +56,8 @@ pub(crate) struct App {
     pub line: Arc<Line>,
     pub parser: Arc<Semaphore>,
     pub batches: Batches,
+    /// By [`Op`].
+    pub excess: [Excess; Op::Other as usize + 1],
     /// For itself, and each app that shares with it.
     relays: Mutex<HashMap<AppId, Relay>>,
 }
@@ -166,6 +169,7 @@ impl Lane {
                 sessions: self.meters.sessions.0.share(),
                 batches: Batches::new(line.clone()),
                 line,
+                excess: Default::default(),
                 parser: Arc::new(Semaphore::new(1)),
                 relays: Mutex::default(),
             });
@@ -188,6 +192,7 @@ impl App {
     }
 
     fn settle(&self) {
+        self.excess.iter().for_each(Excess::settle);
         let busy_us = self.line.take_busy().as_micros() as u64;
         self.account.busy_us.fetch_add(busy_us, Relaxed);
     }

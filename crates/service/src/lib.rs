@@ -12,6 +12,7 @@ mod audit;
 mod batches;
 mod call;
 mod client;
+mod excess;
 mod gather;
 pub mod history;
 mod host;

@@ -225,9 +225,16 @@ impl Client {
     pub fn count(&self, op: Op, call: Call, failure: Option<Code>) {
         let waited = Step::current().began - call.arrived;
         self.lane.meters.count(op, waited, failure);
-        if failure == Some(Code::Overloaded) {
+        let is_refused = failure == Some(Code::Overloaded);
+        self.app.excess[op as usize].count(is_refused);
+        if is_refused {
             self.app.account.refused.fetch_add(1, Relaxed);
         }
+    }
+
+    /// How long a request of this kind should wait after it was refused as one too many.
+    pub fn retry_after(&self, op: Op) -> std::time::Duration {
+        self.app.excess[op as usize].wait()
     }
 
     pub fn record_derives(&self) {
