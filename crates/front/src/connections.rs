@@ -35,6 +35,7 @@ use crate::{
     door::Door,
     framed::{self, Usage},
     http1, http2,
+    priority::yield_to_links,
     tls::{Accepted, Tls},
 };
 
@@ -107,6 +108,7 @@ impl Connections {
             clients: Mutex::default(),
             hand: AtomicU64::new(0),
         });
+        tokio::spawn(async { yield_to_links() });
         let (keeper, sweeper) = (connections.clone(), connections.clone());
         let line = &connections.lane.strangers;
         line.spawn(async move { keeper.door.keep().await }).detach();

@@ -18,8 +18,10 @@ pub mod identity;
 mod listener;
 mod login;
 mod port;
+mod priority;
 mod socket;
 mod tls;
 mod unjudged;
 
 pub use port::{Front, Setup};
+pub use priority::yield_to_links;
