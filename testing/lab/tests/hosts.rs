@@ -80,3 +80,39 @@ fn a_planned_stop_of_a_starting_server_is_no_crash() -> Result<()> {
     assert_eq!(cluster.check()?.violation_count, 0);
     Ok(())
 }
+
+#[test]
+fn a_node_names_the_nearest_other_region_first() -> Result<()> {
+    let mut spec = Spec::in_three_regions(3, 20.0);
+    (spec.round_trip_ms[0][1], spec.round_trip_ms[1][0]) = (120.0, 120.0);
+    let cluster = Cluster::start(spec)?;
+    let pem = cluster.folder().join("billing.pem");
+    std::fs::write(&pem, &cluster.app("billing")?.instance.pem)?;
+    let url = |node| {
+        format!(
+            "https://{}",
+            cluster[Id::Node(node)].node.as_ref().unwrap().site.address
+        )
+    };
+    let names_first = |asked, first| {
+        let mut curl = std::process::Command::new("curl");
+        curl.args([
+            "-si",
+            "--noproxy",
+            "*",
+            &(url(asked) + "/v1/status"),
+            "--cert",
+        ])
+        .arg(&pem);
+        let answer = curl
+            .arg("--cacert")
+            .arg(cluster.folder().join("ca.pem"))
+            .output()
+            .unwrap();
+        String::from_utf8_lossy(&answer.stdout).contains(&format!("link: <{}>", url(first)))
+    };
+    wait::until(
+        "both name the region between them first, every time",
+        || (0..24).all(|it| names_first(it % 2, 2)),
+    )
+}

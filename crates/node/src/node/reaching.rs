@@ -225,6 +225,10 @@ impl Node {
         detours: Option<u8>,
     ) {
         let asked_at = Duration::from_micros(id);
+        if let Some(seat) = self.cx.seat_of(&from) {
+            let took = self.cx.now.saturating_sub(asked_at);
+            (self.cx.gate.distances).note(&self.cx.view.slots[&seat].region, took);
+        }
         if let Some(at) = self.relay.contacts.on_answer(&from, asked_at, anchors) {
             self.published.company.prove(at.saturating_sub(ANCHOR_LAG));
         }

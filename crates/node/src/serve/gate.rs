@@ -65,6 +65,7 @@ pub struct Gate {
     /// When, on the same clock, that will be set unless a confirm comes.
     pub(crate) in_touch_until_ms: AtomicU64,
     pub(crate) is_cut_off: AtomicBool,
+    pub distances: super::distances::Distances,
     pub(crate) is_starved: AtomicBool,
     pub(crate) is_behind: AtomicBool,
     pub(crate) is_spare: AtomicBool,
@@ -249,6 +250,7 @@ impl Gate {
             is_verdict_wanted: AtomicBool::new(false),
             audit_keys: ArcSwap::default(),
             past_blocks: Mutex::default(),
+            distances: Default::default(),
             served: ArcSwapOption::empty(),
             unmarked,
             audit_predecessor: ArcSwapOption::empty(),

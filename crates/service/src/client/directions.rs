@@ -35,7 +35,7 @@ impl Client {
     fn others(&self) -> Vec<(bool, String)> {
         let may_know = view_for(self.gate(), &self.caller).is_ok() || self.why_unsure().is_some();
         let view = self.gate().standing().view.clone().filter(|_| may_know);
-        others_in(view.as_deref(), self.gate().node)
+        others_in(view.as_deref(), self.gate())
     }
 
     /// The members that have run the longest, and longer than this node, and so may remember more changes.
@@ -55,7 +55,7 @@ impl Client {
 
 /// For a caller whom this node can't judge. The beacon tells anyone as much.
 pub fn refuges(gate: &Gate) -> Vec<String> {
-    refuges_among(others_in(gate.standing().view.as_deref(), gate.node))
+    refuges_among(others_in(gate.standing().view.as_deref(), gate))
 }
 
 /// Those in other regions, since a cut usually takes a whole region, or else the one in this.
@@ -67,14 +67,16 @@ fn refuges_among(others: Vec<(bool, String)>) -> Vec<String> {
     far.map(|(_, address)| address).collect()
 }
 
-/// With whether each is in `node`'s region.
-fn others_in(view: Option<&View>, node: kedge_core::ids::NodeId) -> Vec<(bool, String)> {
+/// Nearest first, each with whether it is in this node's region.
+fn others_in(view: Option<&View>, gate: &Gate) -> Vec<(bool, String)> {
+    let node = gate.node;
     let mut others: Vec<_> = (view.into_iter().flat_map(View::incarnations))
         .filter(|(_, slot, _)| slot.state == SlotState::Member && slot.node != node)
         .collect();
     others.shuffle(&mut rand::rng());
     let mut regions = HashSet::new();
     others.retain(|(_, slot, _)| regions.insert(&slot.region));
+    others.sort_by_cached_key(|(_, slot, _)| gate.distances.to(&slot.region));
     let others = others.iter().take(frames::MAX_DIRECTIONS);
     let own = view
         .iter()
