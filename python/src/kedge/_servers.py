@@ -2,17 +2,20 @@
 
 import random
 import re
+import threading
 import time
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from http.client import HTTPConnection
 
-from ._forks import Process, this_process
+from ._forks import PerProcess, Process, this_process
 
 # A server closes a connection that is idle for 75 s.
 IDLE_SECONDS = 60.0
 _MAX_IDLE_CONNECTIONS = 32
+# At once, to each. With one for each waiting request, an overload would keep itself going.
+_MAX_DIALS = 2
 # Besides those given.
 _MAX_LEARNT = 8
 # So many of those given must refuse or be silent before the standby is asked.
@@ -27,6 +30,11 @@ class Server:
     rests_until: float = 0.0
     # It has left a request unanswered, and has answered nothing since.
     is_silent: bool = False
+    # When it last finished a handshake or an answer.
+    heard: float = 0.0
+    dials: PerProcess[threading.Semaphore] = field(
+        default_factory=lambda: PerProcess(lambda: threading.Semaphore(_MAX_DIALS))
+    )
     # By kind of request, since an app has a rate for each. Asking sooner is of no use.
     past_rate_until: dict[str, float] = field(default_factory=dict)
     # With the process that made each, and since when it is idle.
@@ -76,7 +84,7 @@ class Servers:
         self.put_last(server)
 
     def answered(self, server: Server) -> None:
-        server.is_silent = False
+        server.is_silent, server.heard = False, time.monotonic()
         if server in self._order:
             self._silences = 0
 

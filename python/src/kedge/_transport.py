@@ -44,8 +44,8 @@ _ATTEMPT_TIMEOUT = 1.0
 _SHORTEST_ATTEMPT = 0.1
 # A node that has just restarted remembers fewer changes than the others.
 _MOST_TOO_OLD = 4
-# A derive that has no answer by then goes to the next node too.
-_HEDGE_AFTER = 0.03
+# A derive whose node has been silent for so long goes to the next node too.
+_HEDGE_AFTER = 0.015
 # A second try may meet a closed node, and one that refuses, before it reaches the standby.
 _HEDGE_TRIES = 3
 # How often a later page waits out the app's rate, beyond its time-out.
@@ -279,11 +279,13 @@ class Transport:
         return None
 
     def _hedged(self, server: Server, limit: Limit, request: Request) -> Answer:
+        began = time.monotonic()
+
         def elsewhere() -> Answer:
             tried, kind = [server], _kind(request.target, request.headers)
             for _ in range(_HEDGE_TRIES):
                 other = self._servers.next(tried, kind)
-                if other and self._hedges.get().spend():
+                if other and server.heard < began and self._hedges.get().spend():
                     tried.append(other)
                     with suppress(KedgeError):
                         return self._attempt(other, limit, request)
@@ -304,8 +306,19 @@ class Transport:
         return answer
 
     def _attempt(self, server: Server, limit: Limit, request: Request) -> Answer:
-        connection = self._servers.take(server) or self._connect(server, limit)
+        connection = self._servers.take(server) or self._connect_in_turn(server, limit)
         return self._send(server, connection, limit, request)()
+
+    def _connect_in_turn(self, server: Server, limit: Limit) -> HTTPConnection:
+        dials = server.dials.get()
+        if not dials.acquire(
+            timeout=min(limit.silence, limit.deadline - time.monotonic())
+        ):
+            raise Unavailable(f"no connection to {server.url} was free in time")
+        try:
+            return self._servers.take(server) or self._connect(server, limit)
+        finally:
+            dials.release()
 
     def _send(
         self, server: Server, connection: HTTPConnection, limit: Limit, request: Request
@@ -397,6 +410,7 @@ class Transport:
                 for url in (urlsplit(it.url) for it in self._servers.all()):
                     begin_look_up(url.hostname or "", url.port or HTTPS_PORT)
             raise self._explain(error, Unavailable, server) from None
+        server.heard = time.monotonic()
         return connection
 
     def _explain(
