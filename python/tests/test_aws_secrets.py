@@ -249,7 +249,7 @@ def test_listings_and_batches(manager, direct, folder):
     for number, name in enumerate(names):
         tags = [{"Key": "odd" if number % 2 else "even", "Value": f"v{number}"}]
         manager.create_secret(
-            Name=name, SecretString=name, Description=f"Shard n{number}", Tags=tags
+            Name=name, SecretString=name, Description=f"MainShard n{number}", Tags=tags
         )
     assert direct.get(f"~/{folder}/0").text == names[0]
     mine = {"Key": "name", "Values": [f"/{folder}/"]}
@@ -257,7 +257,7 @@ def test_listings_and_batches(manager, direct, folder):
         ("name", [f"!{names[1]}"], [0, 2, 3, 4]),
         ("tag-key", ["ev"], [0, 2, 4]),
         ("tag-value", ["v1", "v4"], [1, 4]),
-        ("description", ["shard n3"], [3]),
+        ("description", ["n3 shard"], [3]),
         ("all", ["odd N1"], [1]),
     ]:
         listed = pages(
@@ -278,6 +278,8 @@ def test_listings_and_batches(manager, direct, folder):
     assert [(it["SecretId"], it["ErrorCode"]) for it in some["Errors"]] == [
         (folder, "ResourceNotFoundException")
     ]
+    with refused("InvalidParameter"):
+        manager.batch_get_secret_value(SecretIdList=names, MaxResults=5)
     with refused("InvalidNextToken"):
         manager.list_secrets(NextToken="made up")
 

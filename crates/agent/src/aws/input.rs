@@ -50,6 +50,10 @@ impl Input {
         })
     }
 
+    pub fn has(&self, name: &str) -> bool {
+        self.0.get(name).is_some_and(|it| !it.is_null())
+    }
+
     pub fn text(&mut self, name: &'static str, length: Limits) -> Field<String> {
         let form = || format!("text of {} characters", span(&length));
         self.read(name, form, |it| text(it, &length))

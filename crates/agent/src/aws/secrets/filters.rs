@@ -87,22 +87,29 @@ impl Filter {
 }
 
 fn matches(key: &str, value: &str, name: &str, secret: &Secret) -> bool {
-    let (description, tags) = (&secret.note.description, &secret.labels.tags);
-    match key {
-        "description" => description
-            .to_lowercase()
-            .starts_with(&value.to_lowercase()),
-        "tag-key" => tags.keys().any(|it| it.starts_with(value)),
-        "tag-value" => tags.values().any(|it| it.starts_with(value)),
-        _ => {
-            let texts = tags.keys().chain(tags.values()).chain([description]);
-            let all = Vec::from_iter(texts.map(String::as_str).chain([name]).flat_map(words));
-            words(value).all(|word| all.iter().any(|it| it.starts_with(&word)))
-        }
-    }
+    let (description, tags) = (secret.note.description.as_str(), &secret.labels.tags);
+    let texts = match key {
+        "tag-key" => return tags.keys().any(|it| it.starts_with(value)),
+        "tag-value" => return tags.values().any(|it| it.starts_with(value)),
+        "description" => vec![description],
+        _ => (tags.keys().chain(tags.values()).map(String::as_str))
+            .chain([description, name])
+            .collect(),
+    };
+    let all = Vec::from_iter(texts.into_iter().flat_map(words));
+    let wanted = words(value);
+    !wanted.is_empty()
+        && wanted
+            .iter()
+            .all(|word| all.iter().any(|it| it.starts_with(word)))
 }
 
-fn words(text: &str) -> impl Iterator<Item = String> {
-    text.split(|it: char| !it.is_alphanumeric())
-        .map(str::to_lowercase)
+/// In lower case. A capital after a small letter starts a word too.
+fn words(text: &str) -> Vec<String> {
+    let letters = Vec::from_iter(text.chars());
+    let words = letters.split(|it| !it.is_alphanumeric());
+    let words = words.flat_map(|it| it.chunk_by(|a, b| !(a.is_lowercase() && b.is_uppercase())));
+    words
+        .map(|it| String::from_iter(it).to_lowercase())
+        .collect()
 }

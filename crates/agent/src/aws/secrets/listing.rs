@@ -58,11 +58,12 @@ pub(super) async fn secrets(call: &Call<'_>, mut input: Input) -> Answer {
 }
 
 pub(super) async fn values(call: &Call<'_>, mut input: Input) -> Answer {
+    let is_paged = input.has("MaxResults") || input.has("NextToken");
     let (paging, filters) = (paging(&mut input, 20)?, Filters::parse(&mut input)?);
     let named = input.texts("SecretIdList", 1..=20, 1..=2048).optional()?;
     input.finish()?;
     let (wanted, next): (Vec<_>, _) = match (named, filters.is_empty()) {
-        (Some(names), true) if paging.after.is_none() && names.len() <= paging.limit => (
+        (Some(names), true) if !is_paged => (
             names
                 .into_iter()
                 .map(|it| (SecretId::parse(&it, &call.scope), it))

@@ -79,8 +79,12 @@ pub(super) fn live(secret: Option<Secret>) -> Result<Secret, Failure> {
     }
 }
 
+/// Scripts around AWS's command look for these words.
 pub(super) fn no_secret() -> Failure {
-    Failure::new("ResourceNotFoundException", "no secret has this name")
+    Failure::new(
+        "ResourceNotFoundException",
+        "Secrets Manager can't find the specified secret.",
+    )
 }
 
 pub(super) fn no_version() -> Failure {
