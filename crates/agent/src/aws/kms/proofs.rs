@@ -47,10 +47,8 @@ pub(super) const MAC: Proof = Proof {
     mismatch: "KMSInvalidMacException",
 };
 
-/// A request whose key has its algorithm.
 struct Asked<'a> {
     key: Key<'a>,
-    info: KeyInfo,
     message: Bytes,
     algorithm: String,
 }
@@ -65,28 +63,36 @@ impl<'a> Asked<'a> {
         let algorithm =
             algorithm.ok_or_else(|| invalid(format!("{} is missing", proof.algorithm_field)))?;
         let key = Key::to_use(call, input).await?;
-        let info = key.info().await?;
-        check_fit(info.state, &algorithm)?;
         Ok(Self {
             key,
-            info,
             message,
             algorithm,
         })
     }
+
+    /// Fails unless the key can be used for this algorithm.
+    async fn fitting_key(&self) -> Result<KeyInfo, Failure> {
+        let info = self.key.info().await?;
+        check_fit(info.state, &self.algorithm).map(|()| info)
+    }
 }
 
 pub(super) async fn make(call: &Call<'_>, input: Input, proof: &Proof) -> Answer {
+    let asked = Asked::parse(call, input, proof).await?;
     let Asked {
         key,
         message,
         algorithm,
-        ..
-    } = Asked::parse(call, input, proof).await?;
-    let made = key.run(proof.make, &algorithm, message, Vec::new()).await?;
+    } = &asked;
+    // Each waits for the registry, so they go together.
+    let (fits, made) = tokio::join!(
+        asked.fitting_key(),
+        key.run(proof.make, algorithm, message.clone(), Vec::new())
+    );
+    let made = fits.and(made)?;
     Ok(json!({
         "KeyId": key.id.arn(),
-        proof.field: base64(specs::to_aws(&algorithm, &made.data)),
+        proof.field: base64(specs::to_aws(algorithm, &made.data)),
         proof.algorithm_field: algorithm,
     }))
 }
@@ -95,6 +101,7 @@ pub(super) async fn make(call: &Call<'_>, input: Input, proof: &Proof) -> Answer
 pub(super) async fn check(call: &Call<'_>, mut input: Input, proof: &Proof) -> Answer {
     let given = input.bytes(proof.field, 1..=6144).required()?;
     let asked = Asked::parse(call, input, proof).await?;
+    let info = asked.fitting_key().await?;
     let mismatch = || {
         Failure::new(
             proof.mismatch,
@@ -103,7 +110,7 @@ pub(super) async fn check(call: &Call<'_>, mut input: Input, proof: &Proof) -> A
     };
     let given = Bytes::from(specs::from_aws(&asked.algorithm, given).ok_or_else(mismatch)?);
     let check = KeyUse::new(proof.check, &asked.key.id.name, asked.message, given);
-    let live = asked.info.versions.iter().rev().filter(|it| !it.is_retired);
+    let live = info.versions.iter().rev().filter(|it| !it.is_retired);
     let uses = Vec::from_iter(live.map(|it| check.clone().at(it.number)));
     let (newest, older) = uses.split_at(uses.len().min(1));
     for batch in [newest].into_iter().chain(older.chunks(VERSIONS_AT_ONCE)) {
