@@ -207,7 +207,7 @@ impl Endpoint {
         lane: Lane,
     ) -> Result<(Stream, Peer), LinkError> {
         let socket = knock::open(address, self.source).await?;
-        avoid_bbr(&socket, lane);
+        tune(&socket, lane);
         let connector = match lane {
             Lane::Fast => &self.fast,
             Lane::Bulk => &self.bulk,
@@ -231,7 +231,7 @@ impl Endpoint {
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
         let stream = Stream::from(stream);
         let (peer, lane) = self.identify(stream.get_ref().1)?;
-        avoid_bbr(stream.get_ref().0.get_ref(), lane);
+        tune(stream.get_ref().0.get_ref(), lane);
         Ok((stream, peer, lane))
     }
 
@@ -282,10 +282,13 @@ fn read_certificate<'a>(
     Some((id, cluster, badge, evidence.map(|it| it.value)))
 }
 
-/// Every 10 s, BBR allows only four packets in flight for 200 ms, which holds up a whole region's reads.
-/// Cubic is Linux's usual default. A host that prefers BBR lets unprivileged processes choose only Reno.
 #[cfg(target_os = "linux")]
-fn avoid_bbr(socket: &TcpStream, lane: Lane) {
+fn tune(socket: &TcpStream, lane: Lane) {
+    // Doubling the wait after each lost packet would leave a full network to clients, which don't, and keep
+    // the link silent for many seconds after their flood.
+    let _ = socket2::SockRef::from(socket).set_tcp_thin_linear_timeouts(true);
+    // Every 10 s, BBR allows only four packets in flight for 200 ms, which holds up a whole region's reads.
+    // Cubic is Linux's usual default. A host that prefers BBR lets unprivileged processes choose only Reno.
     let choose = |name| rustix::net::sockopt::set_tcp_congestion(socket, name);
     if lane == Lane::Fast {
         let _ = choose("cubic").or_else(|_| choose("reno"));
@@ -293,4 +296,4 @@ fn avoid_bbr(socket: &TcpStream, lane: Lane) {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn avoid_bbr(_: &TcpStream, _: Lane) {}
+fn tune(_: &TcpStream, _: Lane) {}
