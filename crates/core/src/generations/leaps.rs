@@ -65,14 +65,16 @@ fn within_era(last: u64, leap: u64) -> u64 {
 }
 
 fn version_leap(of_era: &[&Branch], chance: u64) -> u64 {
+    // Only a restore makes a cold start the first branch of a later era.
+    let begins_era = matches!(of_era, [only] if only.era > 0);
     match of_era.last().map(|it| it.cause) {
-        Some(Cause::ColdStart) => {
+        Some(Cause::ColdStart) if !begins_era => {
             let leaps = of_era.chunk_by(|a, b| a.version == b.version).count();
             let choices = (FIRST_CHOICES / leaps as u64).max(CHOICES);
             // The fixed part passes what the last branch went on to write, if the disks were copied while it ran.
             choices + chance % choices
         }
-        // Less than a second's versions, so that a later recovery still has the higher ones.
+        // Less than a second's versions, so that a later recovery or restore still has the higher ones.
         _ => chance % CHOICES,
     }
 }
@@ -85,4 +87,27 @@ pub fn seed_leap(chance: u64) -> u32 {
 /// The highest that a client's write can get in this version's era.
 pub fn last_client_version(version: u64) -> u64 {
     (((version >> ERA_SHIFT) + 1) << ERA_SHIFT) - RESERVED_VERSIONS
+}
+
+#[test]
+fn a_restored_clusters_first_start_leaps_less_than_its_clock_does_in_a_second() {
+    use crate::branches::{Mark, Version};
+    let cold_start = |era| Branch {
+        cause: Cause::ColdStart,
+        group: 0,
+        began_ms: 0,
+        key_generation: 0,
+        era,
+        epoch: 0,
+        term: 0,
+        after: Mark::of_block(&Default::default()),
+        version: Version::Exactly(0),
+        first_version: 0,
+        weighed: Default::default(),
+    };
+    let (new, restored) = (cold_start(0), cold_start(512));
+    let is_small =
+        |of_era: &[&Branch]| version_leap(of_era, u64::MAX) < 1 << crate::log::SECOND_SHIFT;
+    assert!(is_small(&[&restored]));
+    assert!(!is_small(&[&restored, &restored]) && !is_small(&[&new]));
 }
