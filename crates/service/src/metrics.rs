@@ -399,6 +399,11 @@ impl Node {
             service.connections.used() as u64,
         )?;
         gauge(
+            "watches",
+            "Clients' open watches.",
+            service.watches.used() as u64,
+        )?;
+        gauge(
             "request_memory_bytes",
             "Memory held for requests in progress.",
             lanes().map(|lane| lane.memory.0.used() as u64).sum(),

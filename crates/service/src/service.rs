@@ -25,7 +25,6 @@ use tokio::{
 };
 
 use crate::{
-    Watch,
     account::Account,
     aside,
     audit::Audited,
@@ -39,6 +38,9 @@ use crate::{
     shares::Pool,
     stalls::Stalls,
 };
+
+/// Watches last, so they have a pool of their own, and take no memory from requests.
+const MAX_WATCHES: usize = 200_000;
 
 const TRAIL_PATIENCE: Duration = Duration::from_secs(1);
 /// Long enough for the node's next report to carry the trail's head.
@@ -89,7 +91,7 @@ impl Service {
             trail: setup.audit.map(start_trail).transpose()?,
             host: setup.host,
             connections: Pool::new(setup.connections),
-            watches: Pool::new(Watch::MOST_ON_A_NODE),
+            watches: Pool::new(MAX_WATCHES),
             disk: Arc::new(Semaphore::new(aside::READ_THREADS)),
             parser: Arc::new(Semaphore::new(aside::PARSE_THREADS)),
 

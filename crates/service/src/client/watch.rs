@@ -111,9 +111,6 @@ fn remounted() -> Error {
 }
 
 impl Watch {
-    /// Watches last, so they have a pool of their own, and take no memory from requests.
-    pub(crate) const MOST_ON_A_NODE: usize = 200_000;
-
     pub(super) async fn start(
         client: &Client,
         prefix: &str,
