@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::value::Content;
 
 const FORMAT: &[u8] = b"kedge-lab record 4\n";
+/// An earlier release's, as `--load-program` runs.
+const WITHOUT_STALLS: &[u8] = b"kedge-lab record 3\n";
 
 /// Microseconds since the Unix epoch, on the clients' clock.
 pub type Micros = u64;
@@ -27,6 +29,8 @@ pub struct Record {
     /// Microseconds from `due` until the answer, or until the client gave up.
     pub wait: u32,
     /// Microseconds between the request and its answer in which the load itself could not run.
+    /// In a file it follows the record.
+    #[serde(skip)]
     pub stalled: u32,
     pub stage: Stage,
     pub client: ClientKind,
@@ -179,7 +183,7 @@ impl RecordWriter {
     }
 
     pub fn append(&mut self, record: &Record) -> Result<()> {
-        postcard::to_io(record, &mut self.0)
+        postcard::to_io(&(record, record.stalled), &mut self.0)
             .context("cannot write the record; is the disk full?")?;
         Ok(())
     }
@@ -197,15 +201,20 @@ pub fn read(path: &Path, mut each: impl FnMut(Record)) -> Result<()> {
     let file = File::open(path).with_context(|| format!("cannot open the record {name}"))?;
     let mut reader = BufReader::with_capacity(1 << 20, file);
     let mut format = [0; FORMAT.len()];
-    let known = reader.read_exact(&mut format).is_ok() && format == FORMAT;
+    let known =
+        reader.read_exact(&mut format).is_ok() && [FORMAT, WITHOUT_STALLS].contains(&&format[..]);
     ensure!(
         known,
         "{name} is not a record from this version of `kedge-lab load`"
     );
     let mut scratch = vec![0; 1 << 16];
     while !reader.fill_buf()?.is_empty() {
-        let (record, _) = postcard::from_io((&mut reader, &mut scratch[..]))
-            .with_context(|| format!("{name} is damaged or cut short; did its load finish?"))?;
+        let damaged = || format!("{name} is damaged or cut short; did its load finish?");
+        let (mut record, rest): (Record, _) =
+            postcard::from_io((&mut reader, &mut scratch[..])).with_context(damaged)?;
+        if format == FORMAT {
+            (record.stalled, _) = postcard::from_io(rest).with_context(damaged)?;
+        }
         each(record);
     }
     Ok(())
@@ -221,7 +230,7 @@ mod tests {
             due: now(),
             lag: 100,
             wait: 900,
-            stalled: 0,
+            stalled: 7,
             stage: Stage::Measured,
             client: ClientKind::Library,
             app: 1500,

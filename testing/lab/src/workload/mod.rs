@@ -51,7 +51,7 @@ pub struct Workload {
     pub recipe_share: f64,
     #[serde(default)]
     pub proxied_share: f64,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_zero")]
     pub steady_share: f64,
     /// Library clients start with a token, and log in for their certificates.
     #[serde(default)]
@@ -452,6 +452,11 @@ impl Phase {
         within("key_skew", self.key_skew, 10.0)?;
         within("fresh_context_share", self.fresh_context_share, 1.0)
     }
+}
+
+/// An earlier release's load refuses a field that it does not know.
+fn is_zero(share: &f64) -> bool {
+    *share == 0.0
 }
 
 fn within(name: &str, value: f64, max: f64) -> Result<()> {
