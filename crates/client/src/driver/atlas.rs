@@ -18,6 +18,8 @@ use crate::surroundings::{jittered, random};
 const NEARBY: Duration = Duration::from_millis(2);
 /// How long a node that failed is left alone. It doubles each time, up to 16 times this.
 const SHUN: Duration = Duration::from_secs(2);
+/// Long enough for a node to shake hands with its share of a large fleet.
+const NEW_FOR: Duration = Duration::from_secs(120);
 
 pub(super) struct Atlas {
     salt: u64,
@@ -28,6 +30,8 @@ pub(super) struct Atlas {
     order: Vec<(u16, u16)>,
     home: Option<usize>,
     shunned: Vec<Shunned>,
+    /// Nodes that an earlier roster lacked, with when they came.
+    joined: Vec<(IncarnationId, Instant)>,
 }
 
 struct Region {
@@ -52,11 +56,12 @@ impl Atlas {
             order: Vec::new(),
             home: None,
             shunned: Vec::new(),
+            joined: Vec::new(),
         }
     }
 
     /// Returns whether it differs from the last.
-    pub fn set_roster(&mut self, roster: Arc<Roster>) -> bool {
+    pub fn set_roster(&mut self, roster: Arc<Roster>, now: Instant) -> bool {
         if Arc::ptr_eq(&roster, &self.roster) {
             return false;
         }
@@ -67,6 +72,12 @@ impl Atlas {
         order.sort_by_cached_key(|&(index, _)| self.score(&roster.0[usize::from(index)].node));
         let listed = |node| roster.0.iter().any(|entry| entry.incarnation == node);
         self.shunned.retain(|shunned| listed(shunned.node));
+        self.joined.retain(|(_, at)| now - *at < NEW_FOR);
+        if !self.is_blank() {
+            let nodes = roster.0.iter().map(|entry| (entry.incarnation, now));
+            let new = Vec::from_iter(nodes.filter(|(node, _)| self.entry(*node).is_none()));
+            self.joined.extend(new);
+        }
         (self.order, self.roster) = (order, roster);
         self.choose_home();
         true
@@ -84,6 +95,10 @@ impl Atlas {
             region,
             rank: (self.distance(region), self.score(&entry.node)),
         })
+    }
+
+    pub fn has_just_joined(&self, node: IncarnationId, now: Instant) -> bool {
+        (self.joined.iter()).any(|&(it, at)| it == node && now - at < NEW_FOR)
     }
 
     pub fn has_address(&self, address: &str) -> bool {
@@ -172,6 +187,11 @@ impl Atlas {
     /// For long enough that the search for a node that serves moves on.
     pub fn pass_over(&mut self, node: IncarnationId, now: Instant) {
         self.shun_at_least(3, node, now);
+    }
+
+    /// For long enough that a search gets to the others, although each silent node takes a dial's whole time.
+    pub fn write_off(&mut self, node: IncarnationId, now: Instant) {
+        self.shun_at_least(4, node, now);
     }
 
     fn shun_at_least(&mut self, doublings: u32, node: IncarnationId, now: Instant) {

@@ -25,7 +25,9 @@ use crate::{Trust, driver::challenge::Challenge, surroundings::jittered};
 /// Often at first, since a datagram may be lost, or a replica be about to apply an order. Then less
 /// and less, since a whole fleet may be asking.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
-const PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(12);
+/// For so long, each node that the client dials is asked about at once.
+const EAGER: Duration = Duration::from_secs(1);
 /// Covers the longest round trip at the first pace.
 const OPEN_ROUNDS: usize = 8;
 /// How often a replica's name is looked up again, since the replica may have moved.
@@ -36,6 +38,8 @@ const MAX_ADDRESSES: usize = 4;
 pub(super) enum News {
     Directions(Vec<String>),
     Vouched(Challenge, Vouched),
+    /// A replica has answered, and none wants another query for so long.
+    Pause(Duration),
 }
 
 /// Asks until it is dropped.
@@ -46,7 +50,17 @@ pub(super) struct Beacon {
 }
 
 impl Beacon {
+    /// Asks all in rounds, so that a quorum can vouch for nodes.
     pub fn start(replicas: &[String], trust: &Arc<Trust>, source: Option<IpAddr>) -> Self {
+        Self::new(replicas, trust, source, true)
+    }
+
+    /// One query to one replica, which is enough for directions.
+    pub fn once(replica: String, trust: &Arc<Trust>, source: Option<IpAddr>) -> Self {
+        Self::new(&[replica], trust, source, false)
+    }
+
+    fn new(replicas: &[String], trust: &Arc<Trust>, source: Option<IpAddr>, repeats: bool) -> Self {
         let (places, wanted) = watch::channel(Vec::new());
         let (tell, news) = mpsc::channel(OPEN_ROUNDS);
         let (query, queries) = watch::channel(Vec::new());
@@ -60,7 +74,7 @@ impl Beacon {
                 heard.clone(),
             ));
         }
-        tasks.spawn(count(trust.clone(), wanted, query, answers, tell));
+        tasks.spawn(count(trust.clone(), wanted, query, answers, tell, repeats));
         Self {
             places,
             news,
@@ -68,7 +82,7 @@ impl Beacon {
         }
     }
 
-    /// The nodes about which to ask. A change starts a round at once.
+    /// The nodes about which to ask. At first, a change starts a round at once.
     pub fn ask_about<'a>(&self, addresses: impl Iterator<Item = &'a str>) {
         let mut places: Vec<_> = addresses.take(MAX_NODES).map(beacon::place).collect();
         places.sort_unstable();
@@ -103,6 +117,7 @@ async fn count(
     query: watch::Sender<Vec<u8>>,
     mut answers: mpsc::Receiver<Answer>,
     tell: mpsc::Sender<News>,
+    repeats: bool,
 ) {
     let mut rounds = VecDeque::<(Challenge, Tally, bool)>::new();
     let began = Instant::now();
@@ -119,12 +134,14 @@ async fn count(
         rounds.push_front((challenge, Tally::default(), false));
         rounds.truncate(OPEN_ROUNDS);
         let now = Instant::now();
-        let next = now + jittered(PAUSE.min(FIRST_PAUSE + (now - began) / 2));
+        let mut next = now + jittered(LONGEST_PAUSE.min(FIRST_PAUSE + (now - began)));
+        let mut is_eager = repeats && now - began < EAGER;
         loop {
             let answer = tokio::select! {
                 Some(answer) = answers.recv() => answer,
-                Ok(()) = places.changed() => break,
-                () = sleep_until(next) => break,
+                Ok(()) = places.changed(), if is_eager => break,
+                () = sleep_until(next), if repeats => break,
+                else => return,
             };
             let round = rounds
                 .iter_mut()
@@ -135,6 +152,12 @@ async fn count(
             let Some((testimony, finding)) = answer.verify(&trust.registry, &trust.cluster) else {
                 continue;
             };
+            let pause = Duration::from_millis(finding.pause_ms.into());
+            next = next.max(Instant::now() + pause);
+            is_eager &= pause < FIRST_PAUSE;
+            if !repeats {
+                let _ = tell.try_send(News::Pause(pause));
+            }
             // The first answer is the nearest replica's.
             if !finding.directions.is_empty() && !std::mem::replace(has_directed, true) {
                 let _ = tell.try_send(News::Directions(finding.directions.clone()));

@@ -118,15 +118,17 @@ impl Leaseholder {
         is_taken
     }
 
-    pub fn renew_at(&self) -> Option<Instant> {
-        self.renew_at
+    /// One that `can_wait` is put off for a while, so that it can share the next request's datagram.
+    pub fn renew_at(&self, can_wait: bool) -> Option<Instant> {
+        let is_routine = can_wait && self.is_held() && !self.is_in_doubt;
+        Some(self.renew_at? + LEASE_RENEWAL * u32::from(is_routine))
     }
 
     /// Whether a renewal should start now.
-    pub fn begin_renewal(&mut self, now: Instant) -> bool {
-        let is_due = self.renew_at.take_if(|at| *at <= now).is_some();
+    pub fn begin_renewal(&mut self, can_wait: bool, now: Instant) -> bool {
+        let is_due = self.renew_at(can_wait).is_some_and(|at| at <= now);
         if is_due {
-            self.began = now;
+            (self.renew_at, self.began) = (None, now);
         }
         is_due
     }

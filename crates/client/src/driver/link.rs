@@ -4,14 +4,18 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
     error::Code,
-    frames::{self, Request, RequestFrame},
+    frames::{self, Request, RequestFrame, datagram::pacer::LONGEST_PAUSE},
     ids::{IncarnationId, NodeId},
 };
 use rustls::ClientConfig;
 use tokio::time::Instant;
 
-use super::{challenge::Challenge, connection::Connection};
-use crate::Error;
+use super::{
+    challenge::Challenge,
+    connection::Connection,
+    credit::{Claim, Credit},
+};
+use crate::{Error, surroundings::jittered};
 
 pub(super) type LinkId = u32;
 
@@ -21,10 +25,12 @@ pub(super) const PING_ID: u64 = u64::MAX;
 const MAX_OUTBOX_BYTES: usize = 2 * frames::MAX_FRAME_BYTES;
 /// How long reads and writes avoid a node that could not reach the registry, unless it does again.
 const STALL: Duration = Duration::from_secs(10);
+/// How long a node that says that it is starved comes after the others of its region. Finding out costs a slow request.
+const STARVED_FOR: Duration = Duration::from_secs(30);
 /// A datagram that has had no reply for this long will probably have none.
 pub(super) const LOST: Duration = Duration::from_secs(1);
-/// Well within the time after which a node drops a session that it has not heard.
-const RAREST_PINGS: Duration = Duration::from_secs(10);
+/// The most that gathered requests wait beyond a pause for a new one, which can still be on time.
+const LONGEST_GRACE: Duration = Duration::from_secs(1);
 /// A node whose queue takes this long is short of CPU, and a copy or a handshake would add to that.
 const BUSY: Duration = Duration::from_millis(10);
 /// Against distance. All then leave for a region 80 ms away before their node would begin to ignore some.
@@ -68,6 +74,11 @@ impl Pace {
             (1, _) => (2 * patience).min(self.patience().1),
             _ => (5 * patience).min(Duration::from_millis(1200)),
         }
+    }
+
+    /// Whether a node that is behind [drops](frames::datagram::stale_derives) such datagrams.
+    pub fn may_be_dropped(self) -> bool {
+        matches!(self, Self::Instant | Self::Lease)
     }
 
     /// Reads and leases both wait for one confirm.
@@ -123,14 +134,16 @@ pub(super) struct Link {
     pub heard: Instant,
     /// When it last gave the outcome of a write.
     pub wrote: Option<Instant>,
+    /// When a watch last told it the client's time.
+    pub told_time: Instant,
     pub pinged: Instant,
     pub awaits_pong: bool,
     /// Requests since the pool last counted them.
     pub asked: u32,
     /// It rests and has been quiet, so the next renewal of the lease goes there, in place of a ping.
     pub is_owed_renewal: bool,
-    /// Its silence has an excuse, and pings would only add to the cause.
-    pub may_be_swamped: bool,
+    /// When its node last called back.
+    pub called: Option<Instant>,
     /// The shortest wait for a pong.
     pub quickest: Duration,
     /// Set once it can't be used any more.
@@ -140,8 +153,11 @@ pub(super) struct Link {
     /// When its ping last went, if that was in a datagram.
     ping_left: Option<Instant>,
     stalled_until: Instant,
-    /// When it last broke a long silence.
-    woke: Instant,
+    starved_until: Instant,
+    /// Since when it has said nothing, although it was sent a datagram that it could answer alone.
+    unanswered: Option<Instant>,
+    /// When the pause that it has asked for ends: for a new request, and for those that have gathered.
+    pause: Option<(Instant, Instant)>,
     /// How long it last said that requests wait for its CPU, and when.
     stated: Option<(Duration, Instant)>,
     meters: [Meter; 3],
@@ -173,15 +189,18 @@ impl Link {
             retired: false,
             heard: now,
             wrote: None,
+            told_time: now,
             pinged: now,
             awaits_pong: false,
             asked: 0,
             is_owed_renewal: false,
-            may_be_swamped: false,
+            called: None,
             broken: None,
             ping_left: None,
             stalled_until: now,
-            woke: now,
+            starved_until: now,
+            unanswered: None,
+            pause: None,
             stated: None,
             meters: Default::default(),
         }
@@ -229,6 +248,71 @@ impl Link {
             && self.connection.outbox.len() < MAX_OUTBOX_BYTES
     }
 
+    pub fn is_paused(&self) -> bool {
+        self.pause.is_some()
+    }
+
+    pub fn paused_until(&self) -> Option<Instant> {
+        self.pause.map(|(_, for_all)| for_all)
+    }
+
+    /// A pause is never lengthened, so that no node can keep a client from asking it, and then from leaving it.
+    pub fn pause_for(&mut self, pause: Duration, now: Instant) {
+        let pause = pause.min(LONGEST_PAUSE);
+        let ends = now + (pause + jittered(pause)) / 2;
+        (self.pause).get_or_insert((ends, ends + LONGEST_GRACE.min(pause / 3)));
+    }
+
+    /// Returns whether a pause has just ended.
+    pub fn end_pause_by(&mut self, now: Instant, has_new_request: bool) -> bool {
+        let ends = |(for_new, for_all)| if has_new_request { for_new } else { for_all };
+        self.pause.take_if(|it| ends(*it) <= now).is_some()
+    }
+
+    pub fn end_pause(&mut self) {
+        self.pause = None;
+    }
+
+    /// Its node has room, and has dropped whatever it has not answered.
+    pub fn called_back(&mut self, now: Instant) {
+        (self.heard, self.unanswered) = (now, None);
+        (self.called, self.stated) = (Some(now), None);
+        let is_long = |it: &(Instant, Instant)| it.0 > now + LONGEST_GRACE;
+        self.pause = (self.pause.filter(is_long)).map(|_| (now, now + LONGEST_GRACE));
+        self.awaits_pong &= self.ping_left.is_none();
+        self.stalled_until = now;
+        (self.meters.iter_mut()).for_each(|it| (it.served, it.timing) = (Some(now), None));
+        if self.health == Health::Refusing {
+            self.set_health(Health::Untried, now);
+        }
+    }
+
+    /// Whether a request can expect an answer here, and so needs no credit. TCP sets a stream's pace.
+    pub fn answers(&self, now: Instant) -> bool {
+        let patience = self.prompt().saturating_add(self.queue_patience(now));
+        !self.connection.is_resting()
+            || self.health != Health::Refusing && self.unanswered_for(now) <= patience
+    }
+
+    /// Whether it is new or has called back, and has not been asked since.
+    pub fn invites(&self) -> bool {
+        self.used == self.opened && self.asked == 0 || self.called > Some(self.used)
+    }
+
+    /// Whether only a probe can tell that it serves again.
+    pub fn seems_down(&self, now: Instant) -> bool {
+        self.health == Health::Refusing || self.silence(now).max(self.unanswered_for(now)) > LOST
+    }
+
+    pub fn unanswered(&self) -> Option<Instant> {
+        self.unanswered.filter(|_| self.connection.is_resting())
+    }
+
+    pub fn unanswered_for(&self, now: Instant) -> Duration {
+        self.unanswered()
+            .map_or(Duration::ZERO, |since| now - since)
+    }
+
     /// Lower is better. Leases ignore a stall, and so find out when it is over.
     pub fn preference(&self, pace: Pace, now: Instant) -> impl Ord + use<> {
         let stalled = matches!(pace, Pace::Read | Pace::Write) && now < self.stalled_until;
@@ -240,13 +324,13 @@ impl Link {
         let rank = (
             rank.0
                 .saturating_add(queue.unwrap_or_default().mul_f32(weight)),
+            now < self.starved_until,
             rank.1,
         );
         let refuses = self.health >= Health::Refusing;
         (
-            pace == Pace::Lease && self.offered.is_none(),
             refuses,
-            self.silence(now).max(self.connection.unheard(now)) > LOST,
+            self.connection.unheard(now) > LOST,
             stalled,
             self.health,
             self.outdated,
@@ -261,6 +345,9 @@ impl Link {
         self.asked += 1;
         self.is_owed_renewal &= pace != Pace::Lease;
         self.meters[pace.meter()].time(id, now);
+        if pace == Pace::Instant {
+            self.unanswered.get_or_insert(now);
+        }
         self.send(id, epoch, request);
     }
 
@@ -272,17 +359,28 @@ impl Link {
         self.connection.repeat(id, now);
     }
 
-    pub fn ping(&mut self, epoch: u64, now: Instant) {
-        let pause = match self.may_be_swamped {
-            true => (self.silence(now) / 2).clamp(LOST, RAREST_PINGS),
-            false => LOST,
-        };
-        if !self.awaits_pong {
-            (self.awaits_pong, self.pinged) = (true, now);
+    pub fn ping(&mut self, epoch: u64, credit: &mut Credit, now: Instant) {
+        let is_lost = self.ping_left.is_some_and(|left| now - left > LOST);
+        if self.is_paused() || self.awaits_pong && !is_lost {
+            return;
+        }
+        let is_first = !std::mem::replace(&mut self.awaits_pong, true);
+        if is_first {
+            self.pinged = now;
+        }
+        let is_free = is_first && self.answers(now) && self.health != Health::Refusing;
+        if !is_free && credit.spend(Claim::LongShot, now).is_err() {
+            // A datagram that it has left unanswered stands in for the ping.
+            if is_first {
+                self.ping_left = self.unanswered.filter(|_| self.connection.is_resting());
+                self.awaits_pong = self.ping_left.is_some();
+            }
+            return;
+        }
+        self.unanswered.get_or_insert(now);
+        if is_first {
             self.meters[0].time(PING_ID, now);
             self.send(PING_ID, epoch, Request::Ping);
-        } else if self.ping_left.is_none_or(|left| now - left <= pause) {
-            return;
         } else if self.connection.may_have_lost(PING_ID).is_some() {
             self.repeat(PING_ID, now);
         } else {
@@ -298,9 +396,7 @@ impl Link {
 
     /// Notes any reply, even one that nobody waits for any more.
     pub fn replied(&mut self, id: u64, served: bool, now: Instant) {
-        if now - std::mem::replace(&mut self.heard, now) > LOST {
-            self.woke = now;
-        }
+        (self.heard, self.unanswered) = (now, None);
         for (index, meter) in self.meters.iter_mut().enumerate() {
             let timed = meter.timing.take_if(|(timed, _)| *timed == id);
             if let Some((_, sent)) = timed.filter(|_| served) {
@@ -321,20 +417,17 @@ impl Link {
         self.meters[pace.meter()].served > Some(since)
     }
 
+    pub fn starved(&mut self, now: Instant) {
+        self.starved_until = now + STARVED_FOR;
+    }
+
     pub fn stated(&mut self, queue: Duration, now: Instant) {
         let queue = queue.min(MAX_QUEUE).max(self.queue(now) / 4);
         self.stated = (queue >= Duration::from_millis(1)).then_some((queue, now));
     }
 
-    /// Whether it had stopped altogether at `then`, as far as the client can tell. One that refuses holds
-    /// renewals, and one that is busy must not be asked more often.
-    pub fn was_stalled(&self, then: Instant, now: Instant) -> bool {
-        let is_silent = now - self.heard > LOST && !self.is_busy(now);
-        self.health < Health::Refusing && (is_silent || self.woke > then)
-    }
-
     pub fn is_busy(&self, now: Instant) -> bool {
-        self.queue(now) >= BUSY
+        self.is_paused() || self.queue(now) >= BUSY
     }
 
     /// Or its last answer in a datagram was as slow. A node does not see what queues in its machine's network.

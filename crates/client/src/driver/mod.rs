@@ -7,10 +7,10 @@
 
 mod atlas;
 mod beacon;
-mod budget;
 mod call;
 mod challenge;
 mod connection;
+mod credit;
 mod lease;
 mod link;
 mod operation;
@@ -39,6 +39,7 @@ use tokio::{
 use self::{
     beacon::{Beacon, News},
     call::{Call, Caller},
+    credit::Claim,
     lease::Leaseholder,
     link::LinkId,
     pool::Pool,
@@ -147,6 +148,9 @@ impl Driver {
         }
         let now = Instant::now();
         self.lease.check();
+        if self.pool.end_pauses(now, !burst.is_empty()) {
+            self.wake_starved(now);
+        }
         for command in burst.drain(..) {
             match command {
                 Command::Call(operation, caller, date_ms, at) => {
@@ -154,9 +158,6 @@ impl Driver {
                     let mut call = Call::new(operation, Some(caller), now, deadline);
                     call.date_ms = date_ms;
                     self.start(call, now);
-                    if !self.lease.is_good() {
-                        self.pool.held_back_at = now;
-                    }
                 }
                 Command::Credential(credential) => {
                     self.pool.set_credential(&credential, now);
@@ -168,19 +169,13 @@ impl Driver {
                 }
             }
         }
-        if self.pool.held_back_at == now
-            && let Some(renewal) = self.calls.get_mut(&self.renewal)
-        {
-            renewal.due = now;
-            self.wake_by(now);
-        }
-        if self.pool.budget.take_relief() {
+        if self.pool.credit.take_relief() {
             self.wake_starved(now);
         }
         self.run_timers(now);
-        again |= self.pool.flush(cx, now) || (room == 0 && self.room() > 0);
+        again |= self.pool.flush(cx) || (room == 0 && self.room() > 0);
 
-        let due = [self.next_call, self.lease.renew_at()]
+        let due = [self.next_call, self.lease.renew_at(self.is_sparing(now))]
             .into_iter()
             .flatten();
         let due = due.fold(self.pool.due(), Instant::min);
@@ -198,6 +193,7 @@ impl Driver {
             let now = Instant::now();
             match news {
                 News::Directions(addresses) => self.pool.listed(addresses, now),
+                News::Pause(pause) => self.pool.credit.refused(Claim::Query, pause, now),
                 News::Vouched(challenge, vouched) => {
                     if self.lease.accept_vouched(challenge, &vouched) {
                         self.pool.set_vouched(vouched.members);
@@ -206,6 +202,11 @@ impl Driver {
             }
             self.wake_starved(now);
         }
+    }
+
+    /// Whether a renewal would be a packet of its own, to nodes that are past capacity.
+    fn is_sparing(&self, now: Instant) -> bool {
+        self.calls.is_empty() && self.pool.is_paced(now)
     }
 
     fn room(&self) -> usize {
@@ -234,7 +235,7 @@ impl Driver {
     }
 
     fn run_timers(&mut self, now: Instant) {
-        if self.lease.begin_renewal(now) {
+        if self.lease.begin_renewal(self.is_sparing(now), now) {
             let deadline = now + LEASE_LIFETIME;
             self.start(Call::new(Operation::Lease, None, now, deadline), now);
             self.renewal = self.last_id;

@@ -28,14 +28,14 @@ use tokio::time::Instant;
 
 pub(crate) use self::seeds::replicas_among;
 use self::{
-    dials::{Dial, DialBudget},
+    dials::{Dial, Search},
     seeds::Seeds,
 };
 use super::{
     atlas::Atlas,
     beacon::Beacon,
-    budget::Budget,
     connection::explain,
+    credit::Credit,
     link::{Health, Link, LinkId, Pace},
 };
 use crate::{Config, Credential, Error, Trust, surroundings::jittered};
@@ -51,6 +51,8 @@ const PROBATION: Duration = Duration::from_secs(1);
 const FIRST_LEASE_PATIENCE: Duration = Duration::from_millis(110);
 /// While no node answers, none is to blame, and new links would only bring handshakes when they wake.
 const STALL: Duration = Duration::from_secs(12);
+/// For a turn at any node. With chance and a renewal's own interval, it is still within a lease.
+const LONGEST_WAIT: Duration = Duration::from_secs(4);
 const UPKEEP_BUSY: Duration = Duration::from_millis(250);
 /// Long enough that a fleet's cold start is over first, and that a dead region is seldom dialled.
 const REFUGE_INTERVAL: Duration = Duration::from_secs(8);
@@ -59,10 +61,8 @@ pub(super) struct Pool {
     pub links: Vec<Link>,
     /// Why the last connection failed.
     pub trouble: Option<Error>,
-    pub budget: Budget,
-    /// When a new request last had to wait for a lease.
-    pub held_back_at: Instant,
-    dial_budget: DialBudget,
+    pub credit: Credit,
+    search: Search,
     dials: Vec<Dial>,
     activity: rest::Activity,
     atlas: Atlas,
@@ -84,6 +84,10 @@ pub(super) struct Pool {
     refuge_at: Instant,
     /// When silence last had an excuse: all links were silent together, or some node was busy.
     deaf_at: Instant,
+    /// When it last suspected that UDP is blocked.
+    doubted: Option<Instant>,
+    /// Twice as far off as the end of the last pause that came with a useful answer.
+    paced_until: Instant,
 }
 
 impl Pool {
@@ -97,15 +101,16 @@ impl Pool {
             tls: config.trust.tls(&config.credential),
             trust: config.trust,
             source: config.source,
-            budget: Budget::new(now),
-            held_back_at: now,
+            credit: Credit::new(now),
             beacon: None,
             vouched: Vec::new(),
             deaf_at: now,
+            paced_until: now,
+            doubted: None,
             directions: None,
             seeds: Seeds::new(config.seeds),
             last_id: 0,
-            dial_budget: DialBudget::new(now),
+            search: Search::new(now),
             unpolled: false,
             upkeep_at: now + UPKEEP_BUSY,
             warm_up_at: Some(now),
@@ -123,7 +128,10 @@ impl Pool {
         waiting: &[LinkId],
     ) -> Option<(usize, Duration)> {
         let usable = || (self.links.iter().enumerate()).filter(|(_, link)| link.can_take(pace));
-        let usable = || usable().filter(|(_, link)| untried(link));
+        // A turn that will come is a better bet than a node that does not answer.
+        let has_turn = self.awaits_pause(pace, &untried);
+        let is_open = |link: &Link| !link.is_paused() && (!has_turn || link.answers(now));
+        let usable = || usable().filter(|(_, link)| untried(link) && is_open(link));
         // A region fails as one, so its third link is a poor bet. For what waits on the registry
         // anyway, the trip abroad is short beside a second wait at home.
         let enough = if pace == Pace::Instant { 2 } else { 1 };
@@ -137,6 +145,9 @@ impl Pool {
             let is_poor_bet = link.health >= Health::Refusing || is_crowded(link);
             (
                 is_poor_bet && !waiting.is_empty(),
+                pace == Pace::Lease && link.offered.is_none(),
+                // Probes are few, so such links take turns.
+                link.seems_down(now).then_some(link.used),
                 link.preference(pace, now),
             )
         };
@@ -155,14 +166,38 @@ impl Pool {
         Some((index, patience))
     }
 
-    /// `spent` is what the retry budget paid for a request that went to other nodes first.
+    /// Whether some link that `untried` allows will take a request once its pause is over.
+    pub fn awaits_pause(&self, pace: Pace, untried: impl Fn(&Link) -> bool) -> bool {
+        (self.links.iter()).any(|link| link.is_paused() && link.can_take(pace) && untried(link))
+    }
+
+    /// Whatever its nodes ask, some turn comes soon enough for the client to keep its lease.
+    pub fn pause(&mut self, index: usize, pause: Duration, now: Instant) {
+        let is_soon = |link: &Link| link.paused_until().is_none_or(|at| at < now + LONGEST_WAIT);
+        let mut others = self.links.iter().filter(|it| it.id != self.links[index].id);
+        let pause = match others.any(|link| link.answers(now) && is_soon(link)) {
+            true => pause,
+            false => pause.min(LONGEST_WAIT),
+        };
+        self.links[index].pause_for(pause, now);
+    }
+
+    /// Returns whether any has ended.
+    pub fn end_pauses(&mut self, now: Instant, has_new_request: bool) -> bool {
+        let ended = |link: &mut Link| link.end_pause_by(now, has_new_request);
+        self.links.iter_mut().map(ended).filter(|it| *it).count() > 0
+    }
+
+    /// `spent` is the credit that a request took, if it went to other nodes first or found this one silent.
     pub fn answered(&mut self, index: usize, pace: Pace, spent: Option<u8>, now: Instant) {
         let link = &mut self.links[index];
         link.served(pace, now);
-        self.budget.earn();
-        self.dial_budget.earn();
+        match link.paused_until() {
+            Some(until) => self.paced_until = self.paced_until.max(until + (until - now)),
+            None => self.credit.earn(pace == Pace::Lease),
+        }
         if let Some(spent) = spent.filter(|_| !link.is_busy(now)) {
-            self.budget.found(spent);
+            self.credit.found(spent);
         }
     }
 
@@ -197,7 +232,12 @@ impl Pool {
 
     /// Whether some node says that its requests queue.
     pub fn is_busy(&self, now: Instant) -> bool {
-        self.links.iter().any(|link| link.is_busy(now))
+        self.is_paced(now) || self.links.iter().any(|link| link.is_busy(now))
+    }
+
+    /// Whether a node that serves it is past capacity. It then sends nothing that can wait.
+    pub fn is_paced(&self, now: Instant) -> bool {
+        now < self.paced_until && !self.links.is_empty()
     }
 
     pub fn set_vouched(&mut self, members: Vec<(IncarnationId, NodeId)>) {
@@ -212,7 +252,8 @@ impl Pool {
         self.vouched = Vec::new();
         self.seeds.forget_listed();
         self.links.iter_mut().for_each(|link| link.offered = None);
-        if self.atlas.set_roster(roster) {
+        if self.atlas.set_roster(roster, now) {
+            self.credit.restore_dials();
             self.rank_links();
             self.upkeep_by(now + jittered(UPKEEP_BUSY));
             for index in 0..self.links.len() {
@@ -230,7 +271,8 @@ impl Pool {
         self.tls = self.trust.tls(credential);
         self.dials.clear();
         self.links.iter_mut().for_each(|link| link.outdated = true);
-        (self.dial_budget, self.warm_up_at) = (DialBudget::new(now), Some(now));
+        self.credit.restore_dials();
+        (self.search, self.warm_up_at) = (Search::new(now), Some(now));
         self.upkeep_by(now);
     }
 
@@ -251,8 +293,8 @@ impl Pool {
                 link.served(Pace::Read, now);
                 link.served(Pace::Write, now);
             }
-            self.budget.found(0);
-            self.dial_budget.served();
+            self.credit.found(0);
+            self.search.served();
             self.atlas.forgive(link.connection.incarnation);
             self.call_off_search();
         }
@@ -267,7 +309,7 @@ impl Pool {
     pub fn going_away(&mut self, index: usize, now: Instant) {
         let link = &mut self.links[index];
         if link.health != Health::Leaving {
-            self.dial_budget.refund();
+            self.credit.refund_dial();
         }
         link.set_health(Health::Leaving, now);
         self.atlas.shun(link.connection.incarnation, now);
@@ -275,9 +317,8 @@ impl Pool {
     }
 
     /// Returns whether the driver must poll again at once.
-    pub fn flush(&mut self, cx: &mut Context<'_>, now: Instant) -> bool {
+    pub fn flush(&mut self, cx: &mut Context<'_>) -> bool {
         for link in self.links.iter_mut().filter(|link| link.broken.is_none()) {
-            link.connection.gather_for(link.queue_patience(now));
             if let Poll::Ready(Err(error)) = link.connection.poll_flush(cx) {
                 link.broken = Some(explain(&link.address, &error));
             }
@@ -301,13 +342,10 @@ impl Pool {
         self.upkeep_at
     }
 
-    /// When it must next be flushed or kept up.
+    /// When it must next be kept up, or a pause ends.
     pub fn due(&self) -> Instant {
-        let gathering = self
-            .links
-            .iter()
-            .filter_map(|it| it.connection.gathers_until());
-        gathering.fold(self.upkeep_at, Instant::min)
+        let pauses = self.links.iter().filter_map(Link::paused_until);
+        pauses.fold(self.upkeep_at, Instant::min)
     }
 
     fn upkeep_by(&mut self, at: Instant) {
@@ -340,9 +378,9 @@ impl Pool {
     fn failed(&mut self, error: Error, now: Instant) {
         tracing::debug!("a connection failed: {error}");
         self.trouble = Some(error);
-        self.dial_budget.missed(now);
+        self.search.missed(now);
         self.upkeep_by(match self.is_being_left() {
-            true => self.dial_budget.paused_until,
+            true => self.search.paused_until,
             false => now + jittered(UPKEEP_BUSY),
         });
     }

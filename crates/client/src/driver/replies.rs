@@ -9,6 +9,7 @@ use std::{
 
 use kedge_core::{
     error::{Code, Reason},
+    format::Format,
     frames::{self, Change, Reply, ReplyFrame, Request},
     write::Outcome,
 };
@@ -19,10 +20,12 @@ use super::{
     connection::explain,
     link::{Health, LinkId, PING_ID, Pace},
 };
-use crate::{Changes, Error, Written};
+use crate::{Changes, Error, Written, surroundings::unix_ms};
 
 /// A watcher that falls further behind is cut off, and resumes from its last version.
 const WATCH_BACKLOG: usize = 256;
+/// In between, a node counts a watch's date on by its own timer, which its host can slow.
+const TELL_TIME_EVERY: Duration = Duration::from_secs(15);
 
 impl Driver {
     /// Returns whether there may be more to read at once.
@@ -98,15 +101,30 @@ impl Driver {
         if let Reply::Queue { ms } = reply {
             return link.stated(Duration::from_millis(ms.into()), now);
         }
+        if let Reply::Starved = reply {
+            return link.starved(now);
+        }
         if let (0, Reply::Status(app)) = (id, &reply) {
             link.app = Some((*app).into());
             return;
+        }
+        if let Reply::Wait { ms } = reply {
+            match ms {
+                0 => self.called_back(index, now),
+                _ => self
+                    .pool
+                    .pause(index, Duration::from_millis(ms.into()), now),
+            }
+            return self.pool.call_off_search();
         }
         if !matches!(reply, Reply::Error(_) | Reply::Pong) && link.app != self.app {
             self.app.clone_from(&link.app);
             self.learnt.app_changes.fetch_add(1, SeqCst);
         }
         let refused = matches!(&reply, Reply::Error(error) if is_refusal(error));
+        if !refused && !link.answers(now) {
+            self.pool.credit.found(0);
+        }
         link.replied(id, !refused, now);
         if matches!(reply, Reply::Written(_)) {
             link.wrote = Some(now);
@@ -196,8 +214,21 @@ impl Driver {
         self.finish(id, result, now);
     }
 
+    fn called_back(&mut self, index: usize, now: Instant) {
+        let link = &mut self.pool.links[index];
+        link.called_back(now);
+        self.pool.credit.called_back();
+        for call in self.calls.values_mut().filter(|call| call.awaits(link.id)) {
+            call.starved |= call.operation.pace().may_be_dropped();
+        }
+        if !self.lease.is_good() {
+            self.lease.retry_now(now);
+        }
+        self.wake_starved(now);
+    }
+
     fn handle_lease(&mut self, index: usize, id: u64, reply: Reply<'_>, now: Instant) {
-        let link = self.pool.links[index].id;
+        let (link, had_lease) = (self.pool.links[index].id, self.lease.is_good());
         let accepted = match reply {
             Reply::Leased {
                 lease,
@@ -218,6 +249,10 @@ impl Driver {
             Ok(Some((roster, format))) => {
                 if let Some(call) = self.calls.get_mut(&id) {
                     call.won(link, &mut self.pool, now);
+                }
+                // Its turn would otherwise bring nothing but the lease.
+                if !had_lease {
+                    self.pool.links[index].end_pause();
                 }
                 self.pool.set_roster(roster, now);
                 // † The registry signs the lease but not the format, so only a member's word counts.
@@ -315,6 +350,12 @@ impl Driver {
         if !fed {
             self.watches.remove(&(link.id, id));
             link.send(id, self.lease.epoch(), Request::Cancel);
+        } else if self.lease.format >= Some(Format::V5)
+            && link.heard - link.told_time >= TELL_TIME_EVERY
+            && let Some(clock_ms) = unix_ms()
+        {
+            link.told_time = link.heard;
+            link.send(id, self.lease.epoch(), Request::clock(clock_ms));
         }
     }
 

@@ -4,10 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
     format::Format,
-    frames::datagram::pacer::{BETWEEN_PASSES, Pacer, TICK},
-    frames::{self, Reply, ReplyFrame},
+    frames::datagram::pacer::{self, Arrival, BETWEEN_PASSES, TICK},
 };
-use kedge_service::{Client, turns};
+use kedge_service::turns;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -20,36 +19,40 @@ use super::{
 /// A shorter outage has slowed no client down.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
+/// A shorter pause makes nobody late, so no app needs to be spared it.
+const WORTH_A_SURVEY: Duration = Duration::from_millis(100);
+
 impl Port {
     pub(super) fn now(&self) -> Duration {
         (turns::Step::current().began).saturating_duration_since(self.bound)
     }
 
-    /// The pause for a client whose datagram has waited so long, if any.
-    pub(super) fn pause_for(
+    /// The frame that asks this session for a pause, if one of `least` or more is due.
+    pub(super) fn pause(
         &self,
-        client: &Client,
-        waited: Duration,
-        aim: Duration,
-    ) -> Option<Duration> {
-        if !Pacer::is_late(waited, aim) || client.format < Format::V5 {
+        remote: &mut Remote,
+        arrival: Arrival,
+        least: Duration,
+    ) -> Option<Vec<u8>> {
+        if !arrival.is_late() || remote.client.format < Format::V5 {
             return None;
         }
-        let pause = self.pacer.lock().pause(self.now(), waited, aim)?;
-        if pause > aim {
+        let pause = self.pacer.lock().pause(self.now(), arrival)?;
+        if pause > WORTH_A_SURVEY {
             self.is_short.notify_one();
         }
+        if pause < least || self.modest.lock().contains(&remote.client.caller.app) {
+            return None;
+        }
+        remote.place.told(self.now(), pause);
         self.owes_calls.notify_one();
-        let is_modest = (self.modest.lock()).contains(&client.caller.app);
-        (!is_modest).then_some(pause)
+        Some(pacer::wait_frame(pause))
     }
 }
 
 impl Datagrams {
     pub(super) async fn call_back(&self) {
-        let (port, mut call) = (&self.port, Vec::new());
-        let (id, reply) = (0, Reply::Wait { ms: 0 });
-        frames::encode(&ReplyFrame { id, reply }, &mut call);
+        let (port, call) = (&self.port, pacer::wait_frame(Duration::ZERO));
         loop {
             port.owes_calls.notified().await;
             let mut room = 0;
@@ -57,7 +60,7 @@ impl Datagrams {
                 for remote in port.sessions.those(shard, |it| self.owes(it)) {
                     while room == 0 {
                         sleep(TICK).await;
-                        room = port.pacer.lock().tick();
+                        room = port.pacer.lock().tick(port.now());
                     }
                     room -= usize::from(self.call(&remote, &call));
                 }

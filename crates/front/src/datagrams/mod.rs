@@ -27,7 +27,7 @@ use kedge_core::{
     error::Code,
     frames::datagram::{
         self, Message, SessionId, Unopened,
-        pacer::Pacer,
+        pacer::{Arrival, LONG_PAUSE, Pacer},
         sieve::{
             Sieve,
             spared::{Pace, Spared},
@@ -102,7 +102,13 @@ impl Port {
 
     /// The queue forms in the kernel when many apps share the load, and in an app's line when one makes it. A
     /// refusal would cost as much as the answer, so the session gets one call once there is room.
-    fn drops(&self, remote: &mut Remote, frames: &[u8], waited: Duration) -> bool {
+    fn drops(
+        &self,
+        remote: &mut Remote,
+        frames: &[u8],
+        waited: Duration,
+        arrival: Arrival,
+    ) -> bool {
         let Some(count) = datagram::stale_derives(frames, waited) else {
             return false;
         };
@@ -111,6 +117,9 @@ impl Port {
         }
         remote.place.dropped(self.now());
         self.owes_calls.notify_one();
+        if let Some(pause) = self.pause(remote, arrival, LONG_PAUSE) {
+            remote.send_frames(&pause);
+        }
         true
     }
 }
@@ -232,15 +241,16 @@ impl Datagrams {
             return Some(());
         }
         remote.route = Some(route);
+        let arrival = Arrival::new(waited, sieve);
         if let Some(Message::Frames(frames)) = message
-            && !self.port.drops(&mut remote, &frames, waited)
+            && !self.port.drops(&mut remote, &frames, waited, arrival)
         {
             // Beyond the app's share for requests, so that each is refused in words.
             let held = remote.client.hold_unsent(frames.len())?;
             let answer = answer(
                 shared.clone(),
                 (frames.into(), held),
-                (waited, sieve.aim()),
+                arrival,
                 (self.port.clone(), self.beats.clone()),
             );
             remote.client.spawn(answer).detach();
@@ -289,34 +299,29 @@ impl Datagrams {
     }
 }
 
-/// `waited` is how long the frames were in the kernel, and `aim` is their reader's.
 async fn answer(
     remote: Arc<Mutex<Remote>>,
     (frames, held): (Vec<u8>, Held),
-    (waited, aim): (Duration, Duration),
+    mut arrival: Arrival,
     (port, beats): (Arc<Port>, Arc<Beats>),
 ) {
     let (client, step) = (remote.lock().client.clone(), turns::Step::current());
     let queued = step.began.saturating_duration_since(step.woken);
+    arrival.waited += queued;
     let mut answers = Answers::without_watches(&client);
     {
         let mut remote = remote.lock();
-        if port.drops(&mut remote, &frames, queued) {
+        if port.drops(&mut remote, &frames, queued, arrival) {
             return;
         }
         answers.stated_ms = remote.stated_ms;
-        answers.state_queue(waited + queued);
+        answers.state_queue(arrival.waited);
         remote.stated_ms = answers.stated_ms;
         remote.place.answered(port.now());
-        if let Some(pause) = port.pause_for(&client, waited + queued, aim) {
-            remote.place.told(port.now(), pause);
-            answers.reply(
-                0,
-                Reply::Wait {
-                    ms: pause.as_millis() as u16,
-                },
-            );
-        }
+        (answers.out).extend(
+            port.pause(&mut remote, arrival, Duration::ZERO)
+                .unwrap_or_default(),
+        );
     }
     let hints = answers.out.len();
     let send = |answers: &mut Answers<'_>| {

@@ -104,11 +104,12 @@ impl Datagrams {
         if pacer.note(now, waited, sieve) {
             self.port.owes_calls.notify_one();
         }
+        let backlog = pacer.backlog(now, sieve);
         drop(pacer);
         if !has_ended {
             return;
         }
-        self.lane.strangers.turns().set_backlog(sieve.backlog());
+        self.lane.strangers.turns().set_backlog(backlog);
         let spared = match sieve.is_open() {
             true => sieve.spared.clone(),
             false => {

@@ -6,21 +6,26 @@ use super::{Fleet, USUAL, Udp};
 
 impl Fleet {
     /// It takes about half of the nodes' time.
-    async fn on_machines(udp: Udp, has_many_apps: bool) -> Self {
+    pub(super) async fn on_machines(udp: Udp, has_many_apps: bool) -> Self {
         let fleet = Self::settled(udp).await;
-        for node in &fleet.nodes {
-            node.pays_for_network.store(true, Relaxed);
-            node.has_many_apps.store(has_many_apps, Relaxed);
-        }
+        fleet.charge_for_packets(has_many_apps);
         fleet
     }
 
-    fn sent(&self, span: Range<usize>) -> usize {
+    fn charge_for_packets(&self, has_many_apps: bool) {
+        for node in &self.nodes {
+            node.pays_for_network.store(true, Relaxed);
+            node.has_many_apps.store(has_many_apps, Relaxed);
+        }
+    }
+
+    pub(super) fn sent(&self, span: Range<usize>) -> usize {
         self.datagrams[span].iter().sum()
     }
 
     /// Returns the share on time in its last 8 s, and the datagrams then for each one of a calm time.
-    async fn overload(&mut self, slowness: u32, seconds: usize) -> (f64, f64) {
+    /// All must be on time again from `recovery` seconds after it.
+    async fn overload(&mut self, slowness: u32, seconds: usize, recovery: usize) -> (f64, f64) {
         let calm = self.run(8, USUAL).await;
         assert!(
             self.share(calm.clone()).await > 0.999,
@@ -29,7 +34,7 @@ impl Fleet {
         self.slow(slowness);
         let end = self.run(seconds, USUAL).await.end;
         self.slow(1);
-        let after = self.recovery(10).await;
+        let after = self.recovery(recovery).await;
         assert!(after > 0.999, "{after} after {slowness} times the work");
         let sent = self.sent(end - 8..end) as f64 / self.sent(calm) as f64;
         let share = self.share(end - 8..end).await;
@@ -41,31 +46,49 @@ impl Fleet {
 #[tokio::test(start_paused = true)]
 async fn at_one_and_a_half_times_the_capacity_most_of_the_goodput_stays() {
     let mut fleet = Fleet::on_machines(Udp::Open, true).await;
-    let (share, sent) = fleet.overload(3, 24).await;
+    let (share, sent) = fleet.overload(3, 24, 2).await;
     assert!(share > 0.45 && sent < 1.25, "{share} on time, {sent} sent");
 }
 
 #[tokio::test(start_paused = true)]
 async fn clients_that_nobody_answers_send_no_more_than_when_they_are_served() {
     let mut fleet = Fleet::on_machines(Udp::Open, true).await;
-    let (_, sent) = fleet.overload(12, 24).await;
+    let (_, sent) = fleet.overload(12, 24, 2).await;
     assert!(sent < 1.1, "{sent}");
 }
 
-/// Receiving what the others ask takes the machines' whole time. The nodes could answer a third.
+/// The fleet takes half of the nodes' time, so they could answer `2 / slowness` of its requests one by one.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "most of the capacity is lost")]
-async fn known_issue_at_three_times_the_capacity_little_is_on_time_until_the_load_falls() {
+async fn at_three_and_five_times_the_capacity_goodput_stays_and_all_is_on_time_two_seconds_after() {
     let mut fleet = Fleet::on_machines(Udp::Open, true).await;
-    let (share, _) = fleet.overload(6, 24).await;
-    assert!(share > 0.25, "most of the capacity is lost: {share}");
+    for (times, least) in [(3, 0.9), (5, 0.75)] {
+        let (share, _) = fleet.overload(2 * times, 24, 2).await;
+        let goodput = share * f64::from(times);
+        assert!(goodput > least, "{goodput} at {times} times");
+    }
+}
+
+/// Thirty nodes of two cores each.
+#[tokio::test(start_paused = true)]
+#[ignore = "it takes 20 GB and half an hour"]
+async fn a_quarter_of_a_million_clients_keep_their_goodput_and_come_back_from_an_outage() {
+    let mut fleet = Fleet::sized(Udp::Open, 1, (30, 42));
+    fleet.charge_for_packets(true);
+    for _ in 0..20 {
+        fleet.grow(12_500);
+        fleet.run(1, 0).await;
+    }
+    fleet.run(20, 0).await;
+    let (share, _) = fleet.overload(6, 16, 2).await;
+    assert!(3.0 * share > 0.9, "{share}");
+    fleet.lose_two_regions(12, 5).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn one_apps_clients_are_on_time_again_after_a_minutes_overload() {
     Fleet::on_machines(Udp::Open, false)
         .await
-        .overload(6, 60)
+        .overload(6, 60, 2)
         .await;
 }
 
@@ -73,6 +96,6 @@ async fn one_apps_clients_are_on_time_again_after_a_minutes_overload() {
 async fn clients_on_streams_are_on_time_again_after_a_minutes_overload() {
     Fleet::on_machines(Udp::Blocked, true)
         .await
-        .overload(12, 60)
+        .overload(12, 60, 10)
         .await;
 }

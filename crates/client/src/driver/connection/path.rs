@@ -22,8 +22,6 @@ use super::carrier::Carrier;
 const WINDOW: usize = 256;
 /// With its headers, this fits the 576 bytes that every path must carry.
 const SHORT_BYTES: usize = 480;
-/// The last datagram may have been lost or dropped.
-const LONGEST_GATHERING: Duration = Duration::from_millis(150);
 /// The most that are read before other connections and callers get a turn.
 const READ_AT_ONCE: usize = 256;
 /// While UDP is blocked, one in this many chances to probe is taken.
@@ -43,9 +41,6 @@ pub(super) struct Path {
     asked: Vec<Asked>,
     /// Frames for the next flush.
     outbox: Vec<u8>,
-    flushed: Instant,
-    /// How long the node may take to come to a datagram, by its own account.
-    pub patience: Duration,
     heard: Instant,
 }
 
@@ -86,8 +81,6 @@ impl Path {
             chances: 0,
             asked: Vec::new(),
             outbox: Vec::new(),
-            flushed: Instant::now(),
-            patience: Duration::ZERO,
             heard: Instant::now(),
         }
     }
@@ -168,19 +161,11 @@ impl Path {
         outbox.extend(asked.flat_map(|asked| asked.frame));
     }
 
-    /// Until the node has come to the last datagram, further requests gather for the next. So a longer
-    /// queue brings larger batches, as it does on a stream.
-    pub fn gathers_until(&self) -> Option<Instant> {
-        let gathers =
-            self.heard <= self.flushed && !self.patience.is_zero() && !self.outbox.is_empty();
-        gathers.then(|| self.flushed + self.patience.min(LONGEST_GATHERING))
+    pub fn is_loading(&self) -> bool {
+        (1..DATAGRAM_BYTES * 3 / 4).contains(&self.outbox.len())
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
-        if self.outbox.is_empty() || self.gathers_until().is_some_and(|at| Instant::now() < at) {
-            return Ok(());
-        }
-        self.flushed = Instant::now();
         let frames = std::mem::take(&mut self.outbox);
         datagram::pack(&frames).try_for_each(|message| self.send(&message))
     }

@@ -45,12 +45,9 @@ impl Connection {
         self.needed = Some(Instant::now());
     }
 
-    pub fn gather_for(&mut self, patience: Duration) {
-        (self.path.iter_mut()).for_each(|path| path.patience = patience);
-    }
-
-    pub fn gathers_until(&self) -> Option<Instant> {
-        self.path.as_ref()?.gathers_until()
+    /// Whether a datagram is about to leave that has room for another request.
+    pub fn is_loading(&self) -> bool {
+        self.is_resting() && self.path.as_ref().is_some_and(path::Path::is_loading)
     }
 
     pub fn is_resting(&self) -> bool {

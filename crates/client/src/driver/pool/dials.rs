@@ -1,7 +1,6 @@
-//! Dials, and the one budget that they all come out of.
+//! Dials. Each spends [credit](crate::driver::credit).
 //!
-//! Invariants: whatever happens, a client costs the cluster no more handshakes than [`RESERVE`], and
-//! then one each [`REFILL`] or [`ANSWERS_A_DIAL`]. A dial for a new link is called off only if the
+//! Invariant: a dial for a new link is called off only if the
 //! silence that caused it ends, since otherwise the node may have paid for it already.
 
 use std::{
@@ -23,17 +22,14 @@ use crate::{
     driver::{
         challenge::Challenge,
         connection::{Connection, Miss, Undialled},
-        link::Link,
+        credit::Claim,
+        link::{Health, LOST, Link},
     },
     surroundings::jittered,
 };
 
-const RESERVE: f32 = 10.0;
-const REFILL: Duration = Duration::from_secs(3);
-/// These cost a node about three times what a handshake does.
-const ANSWERS_A_DIAL: f32 = 50.0;
-/// After a node has turned a waiting request away. By then the links that the client has may answer.
-const SWAMPED_PAUSE: Duration = Duration::from_secs(1);
+/// A node that turns a caller away is alive and full. A client with sessions will be called back, so it leaves it at that for so long.
+const NO_ROOM: Duration = Duration::from_secs(8);
 /// After a scale-in most of the roster is gone while the rest is well, so the pause grows slowly.
 const MISSES_A_DOUBLING: u32 = 4;
 
@@ -49,48 +45,26 @@ pub(super) struct Dial {
     future: Pin<Box<dyn Future<Output = Result<Box<Connection>, Undialled>> + Send>>,
 }
 
-pub(super) struct DialBudget {
-    balance: f32,
-    updated: Instant,
+/// How the search for a node that serves is going.
+pub(super) struct Search {
     /// Requests that wait dial nothing before this.
     pub paused_until: Instant,
     /// Connections that have failed since a node last served.
     misses: u32,
     /// Since the last link was made.
     pub was_turned_away: bool,
+    /// When it last asked a replica for directions.
+    pub queried: Option<Instant>,
 }
 
-/// So spares can't use up what a fail-over needs.
-fn least_balance(need: Need) -> f32 {
-    match need {
-        Need::Only => 1.0,
-        Need::Extra => 3.0,
-        Need::Spare => 5.0,
-    }
-}
-
-impl DialBudget {
+impl Search {
     pub fn new(now: Instant) -> Self {
         Self {
-            balance: RESERVE,
-            updated: now,
             paused_until: now,
             misses: 0,
             was_turned_away: false,
+            queried: None,
         }
-    }
-
-    pub fn allows(&self, need: Need, now: Instant) -> bool {
-        self.balance_at(now) >= least_balance(need)
-    }
-
-    pub fn earn(&mut self) {
-        self.balance += 1.0 / ANSWERS_A_DIAL;
-    }
-
-    /// For a dial that cost no serving node anything.
-    pub fn refund(&mut self) {
-        self.balance += 1.0;
     }
 
     pub fn served(&mut self) {
@@ -106,25 +80,6 @@ impl DialBudget {
     fn pause(&self) -> Duration {
         let doublings = (self.misses / MISSES_A_DOUBLING).min(9);
         jittered(Duration::from_millis((1 << doublings) - 1))
-    }
-
-    fn turned_away(&mut self, need: Need, now: Instant) {
-        self.set(
-            self.balance_at(now).min(least_balance(Need::Extra) - 1.0),
-            now,
-        );
-        self.was_turned_away = true;
-        if need != Need::Spare {
-            self.paused_until = now + jittered(SWAMPED_PAUSE);
-        }
-    }
-
-    fn balance_at(&self, now: Instant) -> f32 {
-        RESERVE.min(self.balance + (now - self.updated).div_duration_f32(REFILL))
-    }
-
-    fn set(&mut self, balance: f32, now: Instant) {
-        (self.balance, self.updated) = (balance, now);
     }
 }
 
@@ -145,7 +100,7 @@ impl Pool {
                 // With one dial in 3 s, a client that hears nobody would meet the same silent nodes for ever.
                 let is_silent = matches!(&result, Err(it) if matches!(it.miss, Miss::Failed));
                 match is_silent && self.are_all_silent(now) {
-                    true => self.atlas.pass_over(expected, now),
+                    true => self.atlas.write_off(expected, now),
                     false => self.atlas.shun(expected, now),
                 }
             }
@@ -154,8 +109,15 @@ impl Pool {
                 Err(Undialled { error, miss }) => {
                     self.failed(error, now);
                     match miss {
-                        Miss::Absent => self.dial_budget.refund(),
-                        Miss::TurnedAway => self.dial_budget.turned_away(dial.need, now),
+                        // Nodes that refuse will call back, so the client need not keep trying the dead.
+                        Miss::Absent if self.do_all_refuse() => {}
+                        Miss::Absent => self.credit.refund_dial(),
+                        Miss::TurnedAway => {
+                            let pause = jittered(NO_ROOM)
+                                * u32::from(self.links.iter().any(|it| it.connection.is_resting()));
+                            self.credit.refused(Claim::Dial(dial.need), pause, now);
+                            self.search.was_turned_away = true;
+                        }
                         Miss::Failed => {}
                     }
                 }
@@ -164,12 +126,19 @@ impl Pool {
         self.dials.len() < before
     }
 
+    pub(super) fn do_all_refuse(&self) -> bool {
+        let refuses = |link: &Link| link.health == Health::Refusing && !link.outdated;
+        !self.links.is_empty() && self.links.iter().all(refuses)
+    }
+
     fn are_all_silent(&self, now: Instant) -> bool {
-        self.links.iter().all(|link| link.silence(now) > SILENCE)
+        self.links
+            .iter()
+            .all(|link| link.silence(now) > SILENCE || link.unanswered_for(now) > LOST)
     }
 
     /// A link serves after all, so the nodes were only stalled or swamped, and have not come to these yet.
-    pub(super) fn call_off_search(&mut self) {
+    pub fn call_off_search(&mut self) {
         self.dials.retain(|dial| !dial.is_for_silence);
     }
 
@@ -185,7 +154,7 @@ impl Pool {
         }
     }
 
-    /// Does nothing unless the budget allows it.
+    /// Does nothing unless its credit allows it.
     pub(super) fn dial(
         &mut self,
         address: String,
@@ -204,11 +173,9 @@ impl Pool {
         need: Need,
         now: Instant,
     ) {
-        let budget = &mut self.dial_budget;
-        if !budget.allows(need, now) {
+        if self.credit.spend(Claim::Dial(need), now).is_err() {
             return;
         }
-        budget.set(budget.balance_at(now) - 1.0, now);
         let offered = (need != Need::Spare && self.atlas.is_blank()).then(Challenge::new);
         let hello = Hello::new(offered.map(|offered| offered.nonce), need);
         let future = Connection::dial(address.clone(), self.source, tls.clone(), hello);
@@ -240,14 +207,14 @@ impl Pool {
         let mut link = Link::new(self.last_id, dial.address, connection, dial.tls, now);
         link.outdated = !Arc::ptr_eq(&link.tls, &self.tls);
         link.offered = dial.offered.filter(|_| self.atlas.is_blank());
-        link.ping(epoch, now);
+        link.ping(epoch, &mut self.credit, now);
         self.links.push(link);
         self.rank_links();
-        let budget = &mut self.dial_budget;
-        budget.was_turned_away = false;
+        let search = &mut self.search;
+        search.was_turned_away = false;
         // If this node refuses at once, the next need not wait for a dial that has already ended.
         if self.dials.is_empty() || !self.atlas.is_blank() {
-            budget.paused_until = budget.paused_until.min(now + budget.pause());
+            search.paused_until = search.paused_until.min(now + search.pause());
         }
     }
 }

@@ -6,13 +6,14 @@ use kedge_core::hello::Need;
 use rand::RngExt;
 use tokio::time::Instant;
 
-use super::{MAX_LINKS, Pool, SILENCE, STALL};
+use super::{MAX_LINKS, Pool, STALL, dials::Dial};
 use crate::{
     driver::{
         beacon::{Beacon, News},
+        credit::Claim,
         link::{Health, Link, LinkId},
     },
-    surroundings::{jittered, random},
+    surroundings::random,
 };
 
 /// The most links for a client whose lease has lapsed, which has no sign that any node serves.
@@ -28,18 +29,26 @@ const DIAL_PATIENCE: Duration = Duration::from_millis(400);
 const FIRST_DIAL_PATIENCE: Duration = Duration::from_millis(80);
 
 impl Pool {
-    /// When a request that these links have had since `sent` becomes a reason to dial.
+    /// When a request that these links have had since `sent` becomes a reason to dial. Links that have left
+    /// other requests unanswered count as if they had this one.
     pub fn doubts_at(&self, waiting: &[LinkId], sent: Instant, now: Instant) -> Option<Instant> {
-        let links = waiting.iter().filter_map(|&id| self.link(id));
-        let silent_since = links.map(|link| link.heard.max(sent) + link.queue_patience(now));
-        Some(silent_since.max()? + DOUBT * waiting.len().pow(2) as u32)
+        let silent_since = self.links.iter().filter_map(|link| {
+            let since = link
+                .unanswered()
+                .or(waiting.contains(&link.id).then_some(sent))?;
+            Some(link.heard.max(since) + link.queue_patience(now))
+        });
+        let count = silent_since.clone().count() as u32;
+        Some(silent_since.max()? + DOUBT * count.pow(2))
     }
 
     /// Opens one more link, for a request that has tried them all. Returns when to ask again.
     pub fn reach_further(&mut self, leased: bool, now: Instant) -> Instant {
         // A client that has had a lease needs the beacon only if it has lost every node.
         let is_adrift = !leased && (self.atlas.is_blank() || self.has_lost_all(now));
-        if is_adrift && self.seeds.are_in_doubt() && self.beacon.is_none() {
+        if is_adrift && !self.atlas.is_blank() {
+            self.ask_directions(now);
+        } else if is_adrift && self.seeds.are_in_doubt() && self.beacon.is_none() {
             self.beacon = Some(Beacon::start(
                 &self.seeds.replicas(),
                 &self.trust,
@@ -53,7 +62,28 @@ impl Pool {
             let dials = self.dials.iter().rev().map(|dial| &dial.address[..]);
             beacon.ask_about(dials.chain(self.links.iter().map(|link| &link.address[..])));
         }
-        self.dial_budget.paused_until
+        self.search.paused_until
+    }
+
+    /// No quorum can vouch for a client that has had a lease, so it asks one replica at a time.
+    fn ask_directions(&mut self, now: Instant) {
+        // A node that answers will call back, and the whole fleet is likely to be asking.
+        let is_answered = self.links.iter().any(|link| now - link.heard <= STALL);
+        if is_answered && !self.credit.is_short_of(Claim::Query) {
+            self.credit.refused(Claim::Query, Duration::ZERO, now);
+        }
+        if self
+            .search
+            .queried
+            .is_some_and(|at| now - at < DIAL_PATIENCE)
+        {
+            return;
+        }
+        if self.credit.spend(Claim::Query, now).is_ok() {
+            let ask = |replica| Beacon::once(replica, &self.trust, self.source);
+            self.beacon = self.seeds.next_replica().map(ask);
+            (self.search.queried, self.unpolled) = (Some(now), true);
+        }
     }
 
     pub fn poll_beacon(&mut self, cx: &mut Context<'_>) -> Option<News> {
@@ -63,8 +93,8 @@ impl Pool {
     /// The registry's directions take the place of seeds that lead nowhere.
     pub fn listed(&mut self, addresses: Vec<String>, now: Instant) {
         let is_first = self.seeds.set_listed(addresses);
-        if is_first && self.directions.is_none() && !self.dial_budget.was_turned_away {
-            self.dial_budget.paused_until = now;
+        if is_first && self.directions.is_none() && !self.search.was_turned_away {
+            self.search.paused_until = now;
         }
     }
 
@@ -78,16 +108,26 @@ impl Pool {
         let directions = self.directions.as_mut().map(std::mem::take);
         for address in directions.into_iter().flatten() {
             self.dial(address, None, Need::Extra, now);
-            self.dial_budget.paused_until = now + DIAL_PATIENCE;
+            self.search.paused_until = now + DIAL_PATIENCE;
         }
-        if now < self.dial_budget.paused_until {
+        if now < self.search.paused_until {
+            return;
+        }
+        // Silent sessions and a silent dial: the cause may be overload, which more dials would feed.
+        let is_ignored = |link: &Link| link.unanswered().is_some_and(|since| now - since < STALL);
+        let is_to_a_link = |dial: &Dial| self.links.iter().any(|it| it.address == dial.address);
+        let is_searching = !self.dials.iter().all(is_to_a_link);
+        let may_be_swamped =
+            is_searching && !self.links.is_empty() && self.links.iter().all(is_ignored);
+        if may_be_swamped || self.is_paced(now) {
+            self.search.paused_until = now + DIAL_PATIENCE;
             return;
         }
         let patience = match self.links.is_empty() || !leased {
             true => FIRST_DIAL_PATIENCE * (1 << self.dials.len().min(3)),
             false => DIAL_PATIENCE,
         };
-        self.dial_budget.paused_until = now + patience;
+        self.search.paused_until = now + patience;
         let (need, has_lapsed) = (self.need(now), !leased && !self.atlas.is_blank());
         let (most, trial) = match has_lapsed {
             true => (MAX_LAPSED_LINKS, self.lapsed_trial(now)),
@@ -95,7 +135,9 @@ impl Pool {
         };
         let live = self.links.iter().filter(|link| link.silence(now) <= STALL);
         let is_full = live.count() + self.dials.len() >= most;
-        if !self.dial_budget.allows(need, now) || is_full && !self.give_up_on_one(trial, now) {
+        if !self.credit.allows(Claim::Dial(need), now)
+            || is_full && !self.give_up_on_one(trial, now)
+        {
             return;
         }
         // The whole roster may have been replaced since a lease last held.
@@ -123,12 +165,6 @@ impl Pool {
                 if let Some(entry) = self.atlas.any() {
                     self.dial_node(entry.incarnation, need, now);
                 }
-                // Each has just failed. If sessions are silent too, the cause may be overload, which dials feed.
-                let is_ignored =
-                    |it: &Link| it.connection.is_resting() && it.silence(now) > SILENCE;
-                if !self.links.is_empty() && self.links.iter().all(is_ignored) {
-                    self.dial_budget.paused_until = now + jittered(STALL / 2);
-                }
             }
         }
     }
@@ -145,7 +181,7 @@ impl Pool {
         let has_hope = self.dials.iter().any(|dial| dial.need == Need::Only)
             || self.is_busy(now)
             || self.links.iter().any(|link| link.connection.is_resting())
-            || !self.links.is_empty() && !self.dial_budget.was_turned_away;
+            || !self.links.is_empty() && !self.search.was_turned_away;
         if has_hope { Need::Extra } else { Need::Only }
     }
 

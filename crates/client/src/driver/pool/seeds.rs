@@ -4,9 +4,13 @@ use std::sync::Arc;
 
 use kedge_core::beacon::SEED_PREFIX;
 
+use crate::surroundings::random;
+
 pub(super) struct Seeds {
     all: Arc<[String]>,
     tried: usize,
+    /// The last that was asked alone.
+    replica: Option<usize>,
     /// Best last.
     listed: Option<Vec<String>>,
     is_listeds_turn: bool,
@@ -24,6 +28,7 @@ impl Seeds {
         Self {
             all,
             tried: 0,
+            replica: None,
             listed: None,
             is_listeds_turn: true,
         }
@@ -31,6 +36,14 @@ impl Seeds {
 
     pub fn replicas(&self) -> Vec<String> {
         replicas_among(&self.all).collect()
+    }
+
+    /// Each in turn, from a random one.
+    pub fn next_replica(&mut self) -> Option<String> {
+        let mut replicas = self.replicas();
+        let first = || random(|rng| rng.next_u32()) as usize;
+        self.replica = (self.replica.map_or_else(first, |it| it + 1)).checked_rem(replicas.len());
+        Some(replicas.swap_remove(self.replica?))
     }
 
     /// Whether the registry is worth asking. A client whose first seed serves it never does.

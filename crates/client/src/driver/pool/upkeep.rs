@@ -9,7 +9,10 @@ use tokio::time::Instant;
 use super::{MAX_LINKS, PROBATION, Pool, REFUGE_INTERVAL, SILENCE, STALL, UPKEEP_BUSY};
 use crate::{
     Error,
-    driver::link::{Health, LOST, Link, LinkId},
+    driver::{
+        credit::Claim,
+        link::{Health, LOST, Link, LinkId},
+    },
     surroundings::{jittered, random},
 };
 
@@ -41,6 +44,12 @@ impl Pool {
             {
                 self.dial_refuge(Need::Spare, now);
             }
+        } else if self.credit.allows(Claim::Dial(Need::Spare), now) {
+            // Nodes that have just joined may be the only ones with room.
+            let joined = wanted
+                .iter()
+                .filter(|&&node| self.atlas.has_just_joined(node, now));
+            self.warm_up(&Vec::from_iter(joined.copied()), now);
         }
         let refuge = self.atlas.refuge(now);
         let is_wanted =
@@ -60,6 +69,7 @@ impl Pool {
         if self.links.iter().all(|link| now - link.heard > SILENCE) || self.is_busy(now) {
             self.deaf_at = now;
         }
+        let is_paced = self.is_paced(now);
         for link in &mut self.links {
             let is_surplus =
                 link.health == Health::Leaving && stopgap.is_some_and(|(_, id)| id != link.id);
@@ -72,6 +82,7 @@ impl Pool {
             let unsure = !sound(link) || (!link.is_home() && now - link.opened < LINGER);
             let rests = link.connection.is_resting();
             let is_quiet = match rests {
+                true if is_paced => now - link.heard > FORGOTTEN / 2,
                 true => link.connection.unheard(now) > LOST || now - link.heard > 2 * KEEPALIVE,
                 false => now - link.pinged > KEEPALIVE / 2,
             };
@@ -83,14 +94,15 @@ impl Pool {
                 (false, unexcused) if unexcused <= PROBATION => STALL,
                 _ => SILENCE,
             };
-            link.may_be_swamped = self.deaf_at == now;
             if link.silence(now) > allowed {
                 let why = format!("{:?}: it has stopped answering", link.address);
                 link.broken = Some(Error::new(Code::Unavailable, why));
             } else if !is_kept && done && !is_awaited(link.id) {
                 link.retire();
-            } else if now - link.pinged.max(link.since) > PROBATION && unsure || is_quiet {
-                link.ping(epoch, now);
+            } else if now - link.pinged.max(link.since) > PROBATION && unsure && !is_paced
+                || is_quiet
+            {
+                link.ping(epoch, &mut self.credit, now);
                 link.connection.shrink();
             }
         }
@@ -107,7 +119,7 @@ impl Pool {
 
     /// For a request that is late at every link: makes now the dials that it would soon make anyway.
     pub fn hasten_spares(&mut self, now: Instant) {
-        if now < self.dial_budget.paused_until || !self.may_dial_spare(now) {
+        if now < self.search.paused_until || !self.may_dial_spare(now) {
             return;
         }
         let before = self.dials.len();
@@ -118,7 +130,7 @@ impl Pool {
             _ => self.dial_refuge(Need::Extra, now),
         }
         if self.dials.len() > before {
-            self.dial_budget.paused_until = now + UPKEEP_BUSY / 4;
+            self.search.paused_until = now + UPKEEP_BUSY / 4;
         }
     }
 
@@ -126,7 +138,10 @@ impl Pool {
     fn may_dial_spare(&self, now: Instant) -> bool {
         let is_busy = |link: &Link| link.is_busy(now);
         let are_busy = !self.links.is_empty() && self.links.iter().all(is_busy);
-        self.dial_budget.allows(Need::Spare, now) && !are_busy
+        self.credit.allows(Claim::Dial(Need::Spare), now)
+            && !are_busy
+            && !self.is_paced(now)
+            && !self.do_all_refuse()
     }
 
     fn replace_leavers(&mut self, wanted: &[IncarnationId], now: Instant) {

@@ -4,26 +4,37 @@
 //! only clients that send less can help. A node that is behind adds a *pause* to its answers. The client
 //! gathers its requests until the pause is over, and sends them in one datagram. A node that finds room
 //! sooner *calls back* the sessions that wait, and those whose datagrams it may have lost. Both are a
-//! [`Reply::Wait`](crate::frames::Reply::Wait).
+//! [`Reply::Wait`].
 //!
 //! Times are on any one clock.
 
 use std::time::Duration;
 
-use super::sieve::Sieve;
+use super::sieve::{QUEUE, Sieve};
+use crate::frames::{self, Reply, ReplyFrame};
 
-/// A client takes a longer pause for this one. It then still renews its lease before that lapses.
-pub const LONGEST_PAUSE: Duration = Duration::from_secs(6);
+/// Beyond what this saves, only the sieve helps.
+pub const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 /// How often a node that owes calls looks for room.
 pub const TICK: Duration = Duration::from_millis(10);
 /// Between two passes through all sessions, which bounds the time that passes take.
 pub const BETWEEN_PASSES: Duration = Duration::from_millis(100);
 /// A shorter pause would gather nothing.
 const LEAST_PAUSE: Duration = Duration::from_millis(10);
+/// From this length, a pause is worth a packet of its own to a session whose datagram is dropped.
+pub const LONG_PAUSE: Duration = Duration::from_secs(1);
 /// The fastest that the end of the pause moves, as a multiple of real time.
 const MOST_GROWTH: f32 = 4.0;
-/// Calls in one tick.
+/// The least and the most in a tick with room.
 const CALLS: (f32, f32) = (2.0, 1024.0);
+
+/// Asks for this pause. None at all is a call back.
+pub fn wait_frame(pause: Duration) -> Vec<u8> {
+    let (mut frame, ms) = (Vec::new(), pause.as_millis() as u16);
+    let reply = Reply::Wait { ms };
+    frames::encode(&ReplyFrame { id: 0, reply }, &mut frame);
+    frame
+}
 
 /// One for each node.
 #[derive(Default)]
@@ -37,7 +48,9 @@ pub struct Pacer {
     /// Whether datagrams queued at the last look, and at any since the last tick.
     is_full: bool,
     was_full: bool,
+    /// In a tick.
     calls: f32,
+    unspent: f32,
 }
 
 /// What a node remembers of one session, to know whether it owes it a call.
@@ -47,26 +60,63 @@ pub struct Place {
     waits_until: Duration,
 }
 
-impl Pacer {
-    /// `aim` is the [sieve's](Sieve::aim). Pauses begin at half of it, so that the sieve
-    /// closes only on clients that don't keep them.
-    pub fn is_late(waited: Duration, aim: Duration) -> bool {
-        waited >= aim / 2
+/// How a datagram found its node.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub waited: Duration,
+    aim: Duration,
+    share: f32,
+    was_stalled: bool,
+}
+
+impl Arrival {
+    pub fn new(waited: Duration, sieve: &Sieve) -> Self {
+        let (aim, share) = (sieve.aim(), sieve.share());
+        Self {
+            waited,
+            aim,
+            share,
+            was_stalled: sieve.was_stalled_for(waited) && sieve.is_open(),
+        }
     }
 
-    /// For the answer to a datagram that [is late](Self::is_late). Pauses lengthen for as long as datagrams
+    /// Pauses begin at half of the [sieve's](Sieve) aim, so that it closes only on clients that don't keep them.
+    pub fn is_late(self) -> bool {
+        self.waited >= self.aim / 2 && !self.was_stalled
+    }
+}
+
+impl Pacer {
+    /// For the answer to a datagram that [is late](Arrival::is_late). Pauses lengthen for as long as datagrams
     /// are late, the faster the later they are, and shorten with time.
-    pub fn pause(&mut self, now: Duration, waited: Duration, aim: Duration) -> Option<Duration> {
+    pub fn pause(&mut self, now: Duration, arrival: Arrival) -> Option<Duration> {
+        let Arrival {
+            waited, aim, share, ..
+        } = arrival;
         let since = now.saturating_sub(std::mem::replace(&mut self.behind_at, now));
         let growth = waited.div_duration_f32(aim / 2).min(MOST_GROWTH);
         let added = since.min(aim).mul_f32(growth);
         self.booked = (self.booked.max(now) + added).min(now + LONGEST_PAUSE);
-        Some(self.booked - now).filter(|pause| *pause >= LEAST_PAUSE)
+        // Those that the sieve keeps out can't be told, so those that it lets in make room for them.
+        let pause = self.line(now).div_f32(share).min(LONGEST_PAUSE);
+        Some(pause).filter(|pause| *pause >= LEAST_PAUSE)
     }
 
     /// How long a pause would be now.
     pub fn line(&self, now: Duration) -> Duration {
         self.booked.saturating_sub(now)
+    }
+
+    /// As opposed to clearing a burst, or the backlog of a stall.
+    pub fn is_past_capacity(&self, now: Duration) -> bool {
+        self.line(now) >= LONG_PAUSE
+    }
+
+    /// How long datagrams wait, or would if no client kept a pause.
+    pub fn backlog(&self, now: Duration, sieve: &Sieve) -> Duration {
+        sieve
+            .backlog()
+            .max(QUEUE * self.is_past_capacity(now).into())
     }
 
     /// After each look for datagrams, with how long they were in the kernel. Returns whether some may have been lost.
@@ -92,13 +142,19 @@ impl Pacer {
 
     /// How many sessions it may call in this [`TICK`]. There is no telling how much room an empty queue
     /// means, so the number grows until one forms.
-    pub fn tick(&mut self) -> usize {
+    pub fn tick(&mut self, now: Duration) -> usize {
+        // After a long pause a client answers a call with its next request, so a queue is slower to show.
+        let growth = match self.is_past_capacity(now) {
+            true => 1.07,
+            false => 1.5,
+        };
         if std::mem::replace(&mut self.was_full, self.is_full) {
-            self.calls /= 2.0;
+            self.calls /= growth * growth;
             return 0;
         }
-        self.calls = (self.calls * 1.5).clamp(CALLS.0, CALLS.1);
-        self.calls as usize
+        self.calls = (self.calls * growth).clamp(CALLS.0, CALLS.1);
+        self.unspent = self.unspent.fract() + self.calls;
+        self.unspent as usize
     }
 
     /// After a pass that has called every session that waited.

@@ -70,6 +70,11 @@ impl Sieve {
         self.aim
     }
 
+    /// Whether a datagram that has waited so long came while the node was stopped.
+    pub fn was_stalled_for(&self, waited: Duration) -> bool {
+        waited > self.looked.saturating_sub(self.resumed)
+    }
+
     /// The last rank that passes.
     pub fn limit(&self) -> u32 {
         (self.share * u32::MAX as f32) as u32

@@ -1,0 +1,57 @@
+//! A stand-in node calls its sessions back, by the real [pacer](kedge_core::frames::datagram::pacer).
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use kedge_core::frames::datagram::{
+    Message,
+    pacer::{BETWEEN_PASSES, TICK, wait_frame},
+};
+use tokio::time::sleep;
+
+use super::{Node, datagrams::Remote};
+
+impl Node {
+    pub(super) async fn call_back(self: Arc<Self>) {
+        let call = Message::Frames(wait_frame(Duration::ZERO).into());
+        loop {
+            self.owes_calls.notified().await;
+            let (sessions, mut room) = (self.sessions.lock().unwrap().clone(), 0);
+            for remote in sessions.iter().filter_map(|it| it.upgrade()) {
+                while room == 0 && self.owes(&remote) {
+                    sleep(TICK).await;
+                    self.backlog();
+                    room = self.pacer.lock().unwrap().tick(self.born.elapsed());
+                    let line = Duration::from_millis(self.queue_ms.load(Relaxed));
+                    room *= usize::from(line < TICK || self.app.try_lock().is_ok());
+                }
+                if self.owes(&remote) && !self.is_dead.load(Relaxed) {
+                    room = room.saturating_sub(1);
+                    (remote.place.lock().unwrap().get_or_insert_default())
+                        .told(self.born.elapsed(), Duration::ZERO);
+                    self.work(super::FRAME).await;
+                    self.pay_for(1).await;
+                    remote.send(&call);
+                }
+            }
+            self.pacer.lock().unwrap().pass_ended(self.born.elapsed());
+            sleep(BETWEEN_PASSES).await;
+        }
+    }
+
+    pub(super) async fn call_back_after_outages(self: Arc<Self>) {
+        let mut is_up = self.registry.is_up.subscribe();
+        while is_up.changed().await.is_ok() {
+            self.registry.until_up().await;
+            self.pacer.lock().unwrap().owe_all(self.born.elapsed());
+            self.owes_calls.notify_one();
+        }
+    }
+
+    fn owes(&self, remote: &Remote) -> bool {
+        let place = *remote.place.lock().unwrap();
+        place.is_some_and(|it| self.pacer.lock().unwrap().owes(it, self.born.elapsed()))
+    }
+}

@@ -1,0 +1,66 @@
+//! Outages that outlast every lease: what a fleet sends meanwhile, and how it comes back.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::{CLIENTS, Fleet, USUAL, Udp};
+
+impl Fleet {
+    /// The registry goes with them. All must be on time again from `recovery` seconds after their restart.
+    pub(super) async fn lose_two_regions(&mut self, seconds: usize, recovery: usize) {
+        let lost = Vec::from_iter((0..self.nodes.len()).filter(|number| number % 3 != 2));
+        let calm = self.run(4, USUAL).await;
+        (lost.iter()).for_each(|&number| self.nodes[number].is_dead.store(true, Relaxed));
+        self.registry.is_up.send_replace(false);
+        let end = self.run(seconds, USUAL).await.end;
+        let sent = self.sent(end - 4..end) as f64 / self.sent(calm) as f64;
+        self.restart(&lost);
+        self.registry.is_up.send_replace(true);
+        let before = self.handshakes();
+        let after = self.recovery(recovery).await;
+        let settling = self.run(20, USUAL).await;
+        let settling = self.share(settling).await;
+        let handshakes = (self.handshakes() - before) as f64 / self.clients.len() as f64;
+        println!(
+            "{sent:.2} times the datagrams; then {after:.4} on time, {handshakes:.2} handshakes each"
+        );
+        assert!(sent < 0.2, "{sent} times the datagrams");
+        assert!(
+            after > 0.99 && settling > 0.99,
+            "{after}, and then {settling}"
+        );
+        // On average a client has lost two of its three nodes.
+        assert!(handshakes < 2.4, "{handshakes} handshakes each");
+    }
+
+    fn restart(&mut self, numbers: &[usize]) {
+        for &number in numbers {
+            self.nodes[number] = self.nodes[number].restarted();
+        }
+        self.registry.list(&self.nodes);
+        self.addresses.lock().unwrap().clone_from(&self.nodes);
+    }
+}
+
+/// The fleet takes a quarter of the nodes' time, so that one region could carry it.
+#[tokio::test(start_paused = true)]
+async fn two_regions_come_back_in_two_seconds_for_one_handshake_a_lost_node() {
+    let mut fleet = Fleet::on_machines(Udp::Open, true).await;
+    fleet.clients.truncate(CLIENTS / 2);
+    fleet.lose_two_regions(20, 2).await;
+}
+
+/// Clients that have all but stopped asking must not be the slower for it.
+#[tokio::test(start_paused = true)]
+async fn a_fleet_falls_quiet_in_a_stall_and_is_on_time_a_second_after_it() {
+    let mut fleet = Fleet::on_machines(Udp::Open, true).await;
+    fleet.clients.truncate(CLIENTS / 2);
+    for seconds in [3, 10, 30] {
+        let calm = fleet.run(20, USUAL).await;
+        fleet.stall(|_| true, seconds as u64);
+        let end = fleet.run(seconds, USUAL).await.end;
+        let after = fleet.recovery(1).await;
+        let sent = fleet.sent(end - 1..end) as f64 / fleet.sent(calm.end - 1..calm.end) as f64;
+        assert!(after > 0.99, "{after} after {seconds} s");
+        assert!(sent < 3.0 / seconds as f64, "{sent} after {seconds} s");
+    }
+}
