@@ -40,6 +40,8 @@ pub(super) struct Recoveries {
     pub loss_accepted_at: Option<Duration>,
     orders: HashMap<Nonce, Ordered>,
     fence: Option<Fence>,
+    /// Those of the last fence that was forgotten, with its attempt. A `--dead` forgets one that goes on.
+    forgotten_views: Option<(Nonce, Vec<Arc<View>>)>,
     /// When each leader's process first fenced a node for each attempt. It remembers all answers since.
     began: HashMap<(Pid, Nonce), Duration>,
     /// Old disks can take a recovery to its end a second time.
@@ -61,7 +63,9 @@ impl Ordered {
 
 impl Recoveries {
     pub fn forget_the_fence(&mut self) {
-        self.fence = None;
+        if let Some(fence) = self.fence.take() {
+            self.forgotten_views = Some((fence.attempt, fence.views));
+        }
     }
 
     fn first_began(&self, attempt: Nonce) -> Option<Duration> {
@@ -130,7 +134,18 @@ impl World {
         if let Some((view, leader)) = registry.map(|it| it.view().clone()).zip(self.leader()) {
             let recoveries = &mut self.forks().recoveries;
             let since = *recoveries.began.entry((leader, attempt)).or_insert(now);
-            let mut views = recoveries.fence.take().map_or(Vec::new(), |it| it.views);
+            let order = &recoveries.orders[&attempt];
+            let goes_on = |it: &mut (Nonce, _)| {
+                !order.terms.dead.is_empty()
+                    && [order.under_way, Some(attempt)].contains(&Some(it.0))
+            };
+            let forgotten = recoveries.forgotten_views.take_if(goes_on).map(|it| it.1);
+            let mut views = recoveries
+                .fence
+                .take()
+                .map(|it| it.views)
+                .or(forgotten)
+                .unwrap_or_default();
             views.push(view);
             recoveries.fence = Some(Fence {
                 attempt,
@@ -170,7 +185,7 @@ impl World {
         }
         let mut order = recoveries.orders[&fence.attempt].clone();
         // It may have needed no leave in the end, and is then held to the stricter rules.
-        if (view.branches.last()).is_none_or(|it| it.cause != Cause::Loss) {
+        if last.is_none_or(|it| it.cause != Cause::Loss) {
             order.lapse();
         }
         tracing::info!(

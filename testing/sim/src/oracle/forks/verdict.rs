@@ -249,9 +249,11 @@ impl Forks {
     ) -> Option<String> {
         let (terms, line) = (&order.terms, Line::in_office(view));
         let has_it = |machine: &&MachineId| match fact {
-            // Under other admins, its signers may not count.
+            // Under former admins, it counts only in a history that a majority has served.
             Fact::Order(effect) if effect.is_revocation() => {
-                (self.nodes[machine].orders.get(effect)).is_some_and(|seen| seen.admins == line)
+                (self.nodes[machine].orders.get(effect)).is_some_and(|seen| {
+                    seen.admins == line || (seen.is_saved && line.succeeds(&seen.admins))
+                })
             }
             _ => self.nodes[machine].has(fact),
         };
