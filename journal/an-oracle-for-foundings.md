@@ -140,7 +140,7 @@ All were traced on that commit, by the traces and by logging the recovery's cand
 | 7039; 6974, 11847, 14620, 17407 | [Two foundings of one era](bugs/two-foundings-of-one-era.md). The second cause is open |
 | 15537 | [A stranger that did not know it](bugs/joiners-after-a-recovery.md) |
 
-The other four were the harness's, as were four of the fresh seeds that ran during this work:
+The other four were the harness's, as were six of the fresh seeds that ran during this work:
 
 | Seed | Fault | Change |
 |---|---|---|
@@ -151,8 +151,21 @@ The other four were the harness's, as were four of the fresh seeds that ran duri
 | 20874 | A slot that was named with `--dead` returned with a higher log, which is a stated limit. The oracle took the recovery's vanishing for its end | It counts as a rollback of the registry |
 | 22048 | A node that the admins meant to revoke kept a given-up write among those that it had shown | It drops it, as other nodes do |
 | 24568 | The oracle guessed which recovery the signers had seen | It takes the name from their status |
+| 25201 | A founding was committed only at the next cold start, whose branch hid it, so it was judged as a plain recovery | The oracle looks past cold starts |
+| 25556 | An order with `--dead` made the oracle forget the registry's own view, and so that a node was a stranger | It keeps the views of the recovery that the order takes over |
 
 Reads through a peer came in meanwhile. The oracle judges such an answer by the lender's state, and requires the mark on the lender's disk.
 
 A note from the first runs said that, after an accepted loss, the status could say only "wait" although no member had a whole state. I could not bring that about, in three scripts and 40 runs with random damage to every disk.
 Each run served again, or ended with a status that named the missing data or a recovery. The three scripts stay as a test, which was therefore never seen to fail.
+
+The oracle now also requires a revocation that a witness has saved under the signers' predecessors.
+
+| Fresh seeds | Build | Failed |
+|---|---|---|
+| 20,000 to 21,999 | With the first five fixes | 4: 20628 and 21088 by causes above, 20067 by the open one, and 20874 |
+| 22,000 to 24,999 | With those of the stalls | 4: [22448](bugs/joiners-after-a-recovery.md), and three of the harness's |
+| From 25,000, stopped after about 15 minutes | a3101e8b | 2, both the harness's |
+| From 30,000 and from 31,000, each stopped after 10 minutes on a crowded machine | With all of the above | None |
+
+A run that is stopped does not say how many seeds it has played. No build since 9290ed2d has run 20,000, and new causes still came about once in 1,000 seeds, so more are likely.
