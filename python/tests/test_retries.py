@@ -79,7 +79,7 @@ def two_nodes(scenario, attempts):
 
 @pytest.mark.parametrize("name", SCENARIOS)
 def test_scenario(name):
-    scenario, attempts = SCENARIOS[name] | SCENARIOS[name].get("python", {}), []
+    scenario, attempts = SCENARIOS[name], []
     with two_nodes(scenario, attempts) as urls:
         transport = Transport(
             urls,

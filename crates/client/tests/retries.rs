@@ -24,8 +24,6 @@ struct Scenario {
     reason: Option<String>,
     attempts: Option<[f64; 2]>,
     takes_s: Option<[f64; 2]>,
-    #[serde(rename = "python")]
-    _python: Option<toml::Table>,
 }
 
 #[derive(Clone, Copy, Deserialize)]

@@ -390,7 +390,7 @@ impl Node {
         )?;
         gauge(
             "sessions_ignored_percent",
-            "Of those, how many its busiest thread does not hear, because it is past its capacity.",
+            "Of those, how many it does not hear or has told to pause, because it is past its capacity.",
             (lanes().map(|lane| lane.ignored_percent.load(Relaxed)).max()).unwrap_or(0),
         )?;
         gauge(

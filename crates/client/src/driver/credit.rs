@@ -230,3 +230,42 @@ impl Account {
         self.probe_at = now + jittered(short_for.mul_f32(terms.probe_part).clamp(least, most));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many are allowed in these seconds of an outage, to a client that tries all the time.
+    fn allowed(claim: Claim, seconds: std::ops::Range<u64>) -> usize {
+        let began = Instant::now();
+        let mut credit = Credit::new(began);
+        let is_paid = |ms: &u64| {
+            credit
+                .spend(claim, began + Duration::from_millis(*ms))
+                .is_ok()
+        };
+        let paid = (0..1000 * seconds.end).step_by(10).filter(is_paid);
+        paid.filter(|ms| *ms >= 1000 * seconds.start).count()
+    }
+
+    #[test]
+    fn without_answers_a_client_sends_little_but_never_stops() {
+        assert!((100..200).contains(&allowed(Claim::LongShot, 20..620)));
+        assert!((100..200).contains(&allowed(Claim::Dial(Need::Only), 20..620)));
+        assert!((10..45).contains(&allowed(Claim::Query, 20..620)));
+        assert_eq!(allowed(Claim::Hunch, 1..620), 0);
+        assert_eq!(allowed(Claim::Dial(Need::Spare), 1..620), 0);
+    }
+
+    #[test]
+    fn hunches_and_long_shots_leave_enough_for_a_fail_over() {
+        let now = Instant::now();
+        let mut credit = Credit::new(now);
+        for claim in [Claim::LongShot, Claim::Hunch, Claim::Dial(Need::Spare)] {
+            while credit.spend(claim, now).is_ok() {}
+        }
+        for claim in [Claim::Overdue, Claim::Further, Claim::Dial(Need::Extra)] {
+            assert!(!credit.is_short_of(claim) && credit.spend(claim, now).is_ok());
+        }
+    }
+}

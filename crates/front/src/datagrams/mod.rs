@@ -17,7 +17,10 @@ use std::{
     collections::HashSet,
     io,
     net::{IpAddr, SocketAddr},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -66,6 +69,8 @@ pub struct Port {
     owes_calls: Notify,
     bound: Instant,
     pacer: Mutex<Pacer>,
+    /// Of the sessions, at the last survey.
+    paused_percent: AtomicU64,
     /// The apps that are asked for no pause.
     modest: Mutex<HashSet<AppName>>,
     spared: Mutex<Arc<Spared>>,
@@ -93,6 +98,7 @@ impl Port {
             owes_calls: Notify::new(),
             bound: Instant::now(),
             pacer: Mutex::default(),
+            paused_percent: AtomicU64::new(0),
             modest: Mutex::default(),
             spared: Mutex::default(),
             junk: Mutex::default(),

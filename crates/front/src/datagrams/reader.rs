@@ -105,6 +105,7 @@ impl Datagrams {
             self.port.owes_calls.notify_one();
         }
         let backlog = pacer.backlog(now, sieve);
+        let paces = pacer.is_past_capacity(now);
         drop(pacer);
         if !has_ended {
             return;
@@ -120,9 +121,10 @@ impl Datagrams {
         let has_new_list = std::mem::replace(&mut sieve.spared, spared) != sieve.spared;
         if (has_new_list || sieve.limit() != traffic.kernels_limit) && socket.sift(sieve).is_ok() {
             traffic.kernels_limit = sieve.limit();
-            let ignored = (100.0 * (1.0 - sieve.share())).ceil() as u64;
-            self.lane.meters.ignored_percent.store(ignored, Relaxed);
         }
+        let ignored = (100.0 * (1.0 - sieve.share())).ceil() as u64;
+        let paused = self.port.paused_percent.load(Relaxed) * u64::from(paces);
+        (self.lane.meters.ignored_percent).store(ignored.max(paused), Relaxed);
     }
 }
 

@@ -8,6 +8,7 @@ use anyhow::{Result, bail};
 use kedge_core::error::Code;
 use kedge_core::frames::datagram::{self, DATAGRAM_BYTES, EXPORTER_LABEL, Message, Session, Side};
 use kedge_core::frames::{self, Reply, ReplyFrame, Request, RequestFrame, Which};
+use kedge_core::hello::{Hello, Need};
 use kedge_lab::caller::Protocol;
 use kedge_lab::cluster::{Cluster, Spec};
 use kedge_lab::wait;
@@ -57,10 +58,14 @@ fn frame(request: Request<'_>) -> Vec<u8> {
 
 impl Raw {
     fn connect(cluster: &Cluster) -> Result<Self> {
+        Self::offering(cluster, vec![frames::ALPN.into()])
+    }
+
+    fn offering(cluster: &Cluster, protocols: Vec<Vec<u8>>) -> Result<Self> {
         let node: SocketAddr = cluster.access.nodes[0].site.address.parse()?;
         let instance = cluster.instance(APP, 0, 0)?;
         let mut config = Arc::unwrap_or_clone(cluster.access.tls(&instance, Protocol::Http1)?);
-        config.alpn_protocols = vec![frames::ALPN.into()];
+        config.alpn_protocols = protocols;
         let tls = rustls::ClientConnection::new(config.into(), node.ip().into())?;
         let mut stream = rustls::StreamOwned::new(tls, TcpStream::connect(node)?);
         stream.write_all(&frame(Request::Ping))?;
@@ -140,6 +145,32 @@ fn an_address_gets_answers_only_once_it_has_sent_back_its_own_token() -> Result<
     let other_port = socket(1)?;
     raw.ask(&other_port, READ)?;
     raw.expect(&other_port, is_secret)
+}
+
+#[test]
+fn after_a_stall_a_node_calls_back_the_sessions_that_can_read_a_call() -> Result<()> {
+    let (mut cluster, mut old) = start()?;
+    let mut new = Raw::offering(&cluster, Hello::new(None, Need::Only).protocols())?;
+    let (olds, news, node) = (socket(1)?, socket(1)?, cluster.nodes()[0]);
+    for (raw, own) in [(&mut old, &olds), (&mut new, &news)] {
+        raw.prove(own)?;
+        raw.ask(own, READ)?;
+        raw.expect(own, is_secret)?;
+    }
+    // The new client's own datagrams may as well have been lost.
+    cluster[node].pause();
+    for _ in 0..200 {
+        old.ask(&olds, Request::Ping)?;
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    cluster[node].resume();
+    let call = Message::Frames(datagram::pacer::wait_frame(Duration::ZERO).into());
+    assert!(new.session.open(&mut receive(&news)?) == Ok(call.clone()));
+    olds.set_read_timeout(Some(Duration::from_secs(1)))?;
+    while let Ok(mut datagram) = receive(&olds) {
+        assert!(old.session.open(&mut datagram) != Ok(call.clone()));
+    }
+    Ok(())
 }
 
 #[test]

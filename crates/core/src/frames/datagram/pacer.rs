@@ -137,7 +137,7 @@ impl Pacer {
     }
 
     pub fn owes(&self, place: Place, now: Duration) -> bool {
-        place.waits_until > now + TICK || self.deaf_at >= Some(place.told_at)
+        place.waits(now) || self.deaf_at >= Some(place.told_at)
     }
 
     /// How many sessions it may call in this [`TICK`]. There is no telling how much room an empty queue
@@ -164,6 +164,10 @@ impl Pacer {
 }
 
 impl Place {
+    pub fn waits(self, now: Duration) -> bool {
+        self.waits_until > now + TICK
+    }
+
     /// The session was answered or called, and told this pause.
     pub fn told(&mut self, now: Duration, pause: Duration) {
         (self.told_at, self.waits_until) = (now, now + pause);
@@ -177,5 +181,49 @@ impl Place {
     /// Its datagram was dropped.
     pub fn dropped(&mut self, now: Duration) {
         self.waits_until = now + LONGEST_PAUSE;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// Its reader has kept up for a second.
+    fn sieve() -> Sieve {
+        let mut sieve = Sieve::new((1, 1));
+        for ms in 0..=1000 {
+            sieve.note(MS * ms, Duration::ZERO, QUEUE);
+        }
+        sieve
+    }
+
+    #[test]
+    fn pauses_grow_while_a_queue_stands_and_not_for_what_a_stall_left() {
+        let (mut pacer, mut sieve) = (Pacer::default(), sieve());
+        let late = Arrival::new(QUEUE, &sieve);
+        assert!(late.is_late() && !Arrival::new(QUEUE / 4, &sieve).is_late());
+        let pauses = Vec::from_iter((1000..3000).filter_map(|ms| pacer.pause(MS * ms, late)));
+        assert!(pauses[10] < MS * 100 && pauses[1999] > MS * 2000);
+        assert!(pacer.is_past_capacity(MS * 3000) && !pacer.is_past_capacity(MS * 5000));
+
+        sieve.note(MS * 4000, MS * 2900, QUEUE);
+        assert!(!Arrival::new(MS * 2900, &sieve).is_late());
+    }
+
+    #[test]
+    fn after_a_loss_each_session_is_owed_one_call_which_waits_for_room() {
+        let (mut pacer, sieve, mut place) = (Pacer::default(), sieve(), Place::default());
+        place.answered(MS);
+        assert!(!pacer.owes(place, MS * 2));
+        assert!(pacer.note(MS * 3000, MS * 2000, &sieve));
+        assert!(pacer.owes(place, MS * 3001));
+        assert_eq!([(); 3].map(|()| pacer.tick(MS * 3010)), [0; 3]);
+
+        pacer.note(MS * 3020, Duration::ZERO, &sieve);
+        assert_eq!([(); 3].map(|()| pacer.tick(MS * 3030)), [0, 2, 3]);
+        place.told(MS * 3030, Duration::ZERO);
+        assert!(!pacer.owes(place, MS * 3040));
     }
 }
