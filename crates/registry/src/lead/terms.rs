@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 use kedge_core::{
     ids::{IncarnationId, NodeId},
     status::Refusal,
-    timing::{MAX_SEQUENCER_SLOW_FOR, SEQUENCER_SILENT_FOR, SEQUENCER_SLOW_FOR},
+    timing::{MAX_SEQUENCER_SLOW_FOR, SEQUENCER_SILENT_FOR, SEQUENCER_SLOW_FOR, TREE_QUIET_AFTER},
     view::SlotState,
 };
 
@@ -281,8 +281,10 @@ impl Terms {
             return false;
         };
         let patience = 1 << self.failures.saturating_sub(1);
-        // It has tried too, and reached nobody of them.
-        let is_stuck = graph.is_stuck(current.seat) && self.quiet(cx) >= UNLINKED_FOR;
+        // It has tried too, and reached nobody of them. An earlier report is about the term before its own.
+        let has_tried = self.term == self.inherited
+            || graph.stuck_at(current.seat) >= Some(self.began_at + TREE_QUIET_AFTER);
+        let is_stuck = has_tried && graph.is_stuck(current.seat) && self.quiet(cx) >= UNLINKED_FOR;
         // A new leader need not give it time to call: the nodes have missed it too.
         let is_gone =
             self.term == self.inherited && current.silence(cx.now) >= SEQUENCER_SILENT_FOR;

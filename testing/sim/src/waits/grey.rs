@@ -8,7 +8,10 @@ use crate::{
     clients::{Kind, Load},
     cuts::settled,
     violation::Checked,
-    world::{DISK_DELAY, MachineId, World, network::one_way},
+    world::{
+        DISK_DELAY, MachineId, World,
+        network::{Cut, one_way},
+    },
 };
 
 const MS: Duration = Duration::from_millis(1);
@@ -225,5 +228,33 @@ fn work_that_starves_whoever_has_it_moves_ever_more_seldom() -> Checked {
             .zip(moves[1])
             .all(|(all, old)| all - old <= 1)
     );
+    Ok(())
+}
+
+/// The next term's first anchor takes two of the longest round trips, and busy machines add to that.
+#[test]
+fn on_busy_machines_too_the_loss_of_the_leaders_region_ends_one_term() -> Checked {
+    let mut terms = Vec::new();
+    for seed in 0..12 {
+        let mut world = loaded(9 + 6 * (seed as usize % 2), seed)?;
+        world.afflict(0..world.machines.len(), Ailment::Disk(30));
+        let lead_in = SECOND + world.up_to(SECOND / 2);
+        world.run_for(lead_in)?;
+        let (home, before) = (world.home(), world.terms());
+        let (inside, outside): (Vec<_>, Vec<_>) =
+            (0..world.machines.len()).partition(|&it| world.machines[it].region == home);
+        for (from, to) in [(inside.clone(), outside.clone()), (outside, inside)] {
+            let (until, holds) = (Duration::MAX, false);
+            world.network.cuts.push(Cut {
+                from,
+                to,
+                until,
+                holds,
+            });
+        }
+        world.run_for(3 * SECOND)?;
+        terms.push(world.terms() - before);
+    }
+    assert_eq!(terms, [1; 12]);
     Ok(())
 }
