@@ -91,6 +91,33 @@ async fn a_failing_node_costs_no_request() {
 }
 
 #[tokio::test]
+async fn a_starved_node_comes_after_its_neighbour_and_before_another_region() {
+    let cluster = Cluster::start(&["a", "a", "far"]).await;
+    cluster.nodes[2].set(Mood::Far(Duration::from_millis(400)));
+    let client = cluster.client();
+    let home = &cluster.nodes[..2];
+    until("it is warm", async || {
+        home.iter().all(|it| it.connections() > 0)
+    })
+    .await;
+    let most_are_from = async |node: usize| {
+        let before = home[node].seen.lock().requests;
+        for _ in 0..50 {
+            derive(&client).await;
+        }
+        home[node].seen.lock().requests - before > 40
+    };
+    let first = usize::from(most_are_from(1).await);
+    home[first].set(Mood::Starved);
+    until("it prefers the other", async || {
+        most_are_from(1 - first).await
+    })
+    .await;
+    home[1 - first].set(Mood::Dead);
+    until("it stays at home", async || most_are_from(first).await).await;
+}
+
+#[tokio::test]
 async fn a_slow_or_departing_node_is_left_alone() {
     for mood in [Mood::Far(Duration::from_millis(900)), Mood::GoingAway] {
         let cluster = Cluster::start(&["a", "a"]).await;

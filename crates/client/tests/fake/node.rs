@@ -48,6 +48,8 @@ pub enum Mood {
     Full,
     /// Answers this much later, and says that its queue is why.
     Busy(Duration),
+    /// Answers at once, and says that it is starved.
+    Starved,
     /// Cannot get leases, but answers all else.
     CutOff,
     /// Applies a write, and hangs up without answering.
@@ -186,6 +188,10 @@ impl Node {
                 let reply = Reply::Queue {
                     ms: queue.as_millis() as u16,
                 };
+                frames::encode(&ReplyFrame { id: 0, reply }, &mut output);
+            }
+            if matches!(mood, Mood::Starved) && !input.is_empty() {
+                let reply = Reply::Starved;
                 frames::encode(&ReplyFrame { id: 0, reply }, &mut output);
             }
             while let Some((frame, length)) = frames::decode(&input[done..]).unwrap() {
