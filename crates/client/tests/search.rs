@@ -30,10 +30,8 @@ async fn a_client_whose_nodes_were_all_replaced_and_run_on_finds_the_new_ones() 
     assert_eq!(key.node, new.entry.node);
 }
 
-/// The beacon knows the survivor, but is asked only once the lease has lapsed.
 #[tokio::test]
-#[should_panic(expected = "no survivor was found")]
-async fn known_issue_a_client_whose_nodes_were_all_dropped_searches_its_old_roster() {
+async fn a_client_whose_nodes_were_all_dropped_finds_a_survivor_in_time() {
     let cluster = Cluster::start(&["a"; 100]).await;
     let seeds = [
         cluster.nodes[0].entry.address.clone(),

@@ -9,7 +9,7 @@ use std::{
 };
 
 use kedge_core::{
-    beacon::{self, Answer, DATAGRAM_BYTES, MAX_NODES, Query, Tally, Vouched},
+    beacon::{self, Answer, DATAGRAM_BYTES, Finding, MAX_NODES, Query, Tally, Vouched},
     wire,
 };
 use kedge_sockets::{look_up, source_for};
@@ -40,6 +40,8 @@ pub(super) enum News {
     Vouched(Challenge, Vouched),
     /// A replica has answered, and none wants another query for so long.
     Pause(Duration),
+    /// All of one replica's answer to a single query. It is only a hint, since no quorum vouches for it.
+    Found(Finding),
 }
 
 /// Asks until it is dropped.
@@ -52,16 +54,27 @@ pub(super) struct Beacon {
 impl Beacon {
     /// Asks all in rounds, so that a quorum can vouch for nodes.
     pub fn start(replicas: &[String], trust: &Arc<Trust>, source: Option<IpAddr>) -> Self {
-        Self::new(replicas, trust, source, true)
+        Self::new(replicas, &[], trust, source, true)
     }
 
-    /// One query to one replica, which is enough for directions.
-    pub fn once(replica: String, trust: &Arc<Trust>, source: Option<IpAddr>) -> Self {
-        Self::new(&[replica], trust, source, false)
+    /// One query to one replica, which is enough for directions, and for news of the nodes at these addresses.
+    pub fn once(
+        replica: String,
+        about: &[&str],
+        trust: &Arc<Trust>,
+        source: Option<IpAddr>,
+    ) -> Self {
+        Self::new(&[replica], about, trust, source, false)
     }
 
-    fn new(replicas: &[String], trust: &Arc<Trust>, source: Option<IpAddr>, repeats: bool) -> Self {
-        let (places, wanted) = watch::channel(Vec::new());
+    fn new(
+        replicas: &[String],
+        about: &[&str],
+        trust: &Arc<Trust>,
+        source: Option<IpAddr>,
+        repeats: bool,
+    ) -> Self {
+        let (places, wanted) = watch::channel(about.iter().map(|it| beacon::place(it)).collect());
         let (tell, news) = mpsc::channel(OPEN_ROUNDS);
         let (query, queries) = watch::channel(Vec::new());
         let (heard, answers) = mpsc::channel(OPEN_ROUNDS);
@@ -157,6 +170,7 @@ async fn count(
             is_eager &= pause < FIRST_PAUSE;
             if !repeats {
                 let _ = tell.try_send(News::Pause(pause));
+                let _ = tell.try_send(News::Found(finding.clone()));
             }
             // The first answer is the nearest replica's.
             if !finding.directions.is_empty() && !std::mem::replace(has_directed, true) {

@@ -189,11 +189,13 @@ impl Driver {
     }
 
     fn hear_beacon(&mut self, cx: &mut Context<'_>) {
+        self.pool.hear_roll_call(cx);
         while let Some(news) = self.pool.poll_beacon(cx) {
             let now = Instant::now();
             match news {
                 News::Directions(addresses) => self.pool.listed(addresses, now),
                 News::Pause(pause) => self.pool.credit.refused(Claim::Query, pause, now),
+                News::Found(_) => {}
                 News::Vouched(challenge, vouched) => {
                     if self.lease.accept_vouched(challenge, &vouched) {
                         self.pool.set_vouched(vouched.members);
@@ -240,6 +242,7 @@ impl Driver {
             self.start(Call::new(Operation::Lease, None, now, deadline), now);
             self.renewal = self.last_id;
         }
+        self.pool.call_the_roll(!self.calls.is_empty(), now);
         if self.pool.upkeep_at() <= now {
             let calls = &self.calls;
             let is_awaited = |link| calls.values().any(|call| call.awaits(link));

@@ -5,6 +5,7 @@
 
 mod dials;
 mod rest;
+mod roll_call;
 mod search;
 mod seeds;
 mod upkeep;
@@ -63,6 +64,7 @@ pub(super) struct Pool {
     pub trouble: Option<Error>,
     pub credit: Credit,
     search: Search,
+    roll_call: Option<roll_call::RollCall>,
     dials: Vec<Dial>,
     activity: rest::Activity,
     atlas: Atlas,
@@ -111,6 +113,7 @@ impl Pool {
             seeds: Seeds::new(config.seeds),
             last_id: 0,
             search: Search::new(now),
+            roll_call: None,
             unpolled: false,
             upkeep_at: now + UPKEEP_BUSY,
             warm_up_at: Some(now),

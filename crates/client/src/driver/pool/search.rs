@@ -80,7 +80,7 @@ impl Pool {
             return;
         }
         if self.credit.spend(Claim::Query, now).is_ok() {
-            let ask = |replica| Beacon::once(replica, &self.trust, self.source);
+            let ask = |replica| Beacon::once(replica, &[], &self.trust, self.source);
             self.beacon = self.seeds.next_replica().map(ask);
             (self.search.queried, self.unpolled) = (Some(now), true);
         }
