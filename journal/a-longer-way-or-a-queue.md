@@ -31,3 +31,7 @@ These are the tests in `node/src/write/sequencer/window/tests.rs`.
 | 48 s of flood with stalls and jitter; a link that gets thin under load | The queue stays short, at over 90% of the link's rate | The same |
 
 A link that falls from 125 to 20 MB a second under a load of 60 had a queue of 288 ms after 8 s, since the window shrinks once a round and the rounds are long. I left that as it was.
+
+## On real processes
+In two pairs of runs of `grey/longer-way.toml` on six busy cores, 1,221 and 341 of 13,000 writes were late before, and 3 and 8 now. In another run with 8, all were the cut-off region's own,
+began within 0.3 s of the cut, and had no answer after 2 s. Those clients were too young to have a spare connection abroad, which is the likely cause.

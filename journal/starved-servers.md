@@ -44,3 +44,15 @@ I first failed `/servingz`. But HAProxy then closes the sessions, with writes in
 | Their disks take up to 80 ms | 74, 74, 148 | 67, 68, 144 |
 
 Europe's floor is then its 140 ms to the west. Only more replicas would lower it.
+
+## On real processes
+Nine nodes on seven cores of a busy machine, with the old and the new build in turn. The new one has other changes too. Each figure counts from 2 s after the fault, and is over the same run's quiet one.
+
+| | Before | Now |
+|---|---|---|
+| Slow sequencer and leader (`grey/slow-tenth.toml`): median write | 1.81, 1.55, 1.71 | 1.15, 1.00, 0.89 |
+| The same: reads' p99 | 1.38, 1.45, 1.48 | 1.12, 1.33, 0.91 |
+| Slow sequencer, 2,500 writes a second: median write | 2.25, 2.64, 1.85 | 1.21, 1.03, 1.21 |
+| The same: reads' p99 | 1.67, 1.76, 1.39 | 1.45, 0.85, 1.31 |
+
+The quiet median itself varied from 102 to 149 ms, and was higher with the new build in five pairs of six. So these runs show the gain, but not that the targets of 1.15 and 1.3 hold. With every server slow, no term ended in one run.
