@@ -169,8 +169,12 @@ impl Volume {
             let path = folder.join(&version).join(name);
             make(path.parent().unwrap_or(folder))?;
             // A link needs no sync of its own. Some file systems have none, and another user's file may allow none.
+            let former = folder.join(CURRENT).join(name);
             let is_linked = old.get(name) == Some(value)
-                && fs::hard_link(folder.join(CURRENT).join(name), &path).is_ok();
+                && former
+                    .symlink_metadata()
+                    .is_ok_and(|it| it.is_file() && it.mode() & 0o7777 == FILE_MODE)
+                && fs::hard_link(former, &path).is_ok();
             match is_linked {
                 true => Ok(()),
                 false => files::replace(&path, value, FILE_MODE),
@@ -368,19 +372,20 @@ mod tests {
     #[test]
     fn only_the_files_that_differ_are_written_anew() {
         let folder = tempfile::tempdir().unwrap();
-        let (path, names) = (folder.path(), ["same/file", "changed", "altered"]);
+        let (path, names) = (folder.path(), ["same/file", "changed", "altered", "opened"]);
         let inodes = || names.map(|it| path.join(it).metadata().unwrap().ino());
         let mut all = files(&names.map(|it| (it, "1")));
         install(path, &all).unwrap();
         let before = inodes();
         fs::write(path.join("altered"), "by the service").unwrap();
+        fs::set_permissions(path.join("opened"), Permissions::from_mode(0o666)).unwrap();
         all.insert("changed".into(), "2".into());
         install(path, &all).unwrap();
         let kept = std::iter::zip(before, inodes()).map(|(old, new)| old == new);
-        assert_eq!(Vec::from_iter(kept), [true, false, false]);
+        assert_eq!(Vec::from_iter(kept), [true, false, false, false]);
         assert_eq!(
             names.map(|it| fs::read(path.join(it)).unwrap()),
-            [b"1", b"2", b"1"]
+            [b"1", b"2", b"1", b"1"]
         );
     }
 

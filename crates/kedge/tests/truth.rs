@@ -803,6 +803,29 @@ fn a_rollback_hides_a_deleted_secret_of_which_the_next_write_left_nothing() {
 }
 
 #[test]
+fn an_agent_is_not_ready_while_its_clock_alone_has_ended_a_files_lifetime() {
+    let (cluster, metrics) = (Cluster::start(), format!("{}:9100", own_ip()));
+    let mut compile = shell(&cluster, "cc -shared -fPIC -xc -o clock.so -");
+    compile.feed(include_bytes!("common/clock.c")).ok();
+    let token = (cluster.curl("demo", 0)).request("PUT", "/v1/secrets/db/a?ttl=300", &[], b"x");
+    assert_eq!(token.status, 200);
+    let line = format!("k agent --socket socket --render db/=db --metrics {metrics}");
+    let mut command = shell(&cluster, &line);
+    command.env("LD_PRELOAD", "./clock.so");
+    let _agent = Running::start(&mut command, &cluster.path("agent.log"));
+    wait_until("the agent", || is_ready(&metrics));
+
+    fs::write(cluster.path("later"), "").unwrap();
+    thread::sleep(std::time::Duration::from_secs(15));
+    let log = || fs::read_to_string(cluster.path("agent.log")).unwrap();
+    wait_until("the veto", || log().contains("s after cluster time"));
+    assert!(!is_ready(&metrics));
+    assert_eq!(fs::read(cluster.path("db/a")).unwrap(), b"x");
+    fs::remove_file(cluster.path("later")).unwrap();
+    wait_until("the agent again", || is_ready(&metrics));
+}
+
+#[test]
 fn an_agent_is_not_ready_while_its_watch_is_silent() {
     let (cluster, metrics) = (Cluster::start(), format!("{}:9100", own_ip()));
     let _agent = agent(&cluster, &format!("--render db/=db --metrics {metrics}"));

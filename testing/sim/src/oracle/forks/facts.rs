@@ -135,7 +135,7 @@ impl Forks {
 impl World {
     /// The registry has said "Done". No key node need have saved it yet.
     pub(crate) fn order_is_done(&mut self, effect: Effect, by: Line) {
-        let (now, is_in_registry) = (self.now, !self.may_be_outranked());
+        let (now, may_be_outranked) = (self.now, self.may_be_outranked());
         let is_unsaved = self.ready_leader().map(|it| it.status()).is_some_and(|it| {
             it.recovery.is_some()
                 || !it.objectors.is_empty()
@@ -147,7 +147,8 @@ impl World {
             heirs: heirs.cloned().collect(),
             by,
             is_unsaved,
-            is_in_registry,
+            // Only then does the command warn that the order could be lost.
+            is_in_registry: !(is_unsaved && may_be_outranked),
             ..Standing::new(now, 0)
         };
         forks.facts.insert(Fact::Order(effect), standing);
