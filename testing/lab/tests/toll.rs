@@ -35,3 +35,15 @@ fn packets_that_cost_more_than_a_core_has_make_requests_late() {
     let (dear, _) = run(2000);
     assert!(dear < 0.6, "{dear}");
 }
+
+#[test]
+#[ignore = "needs root, /dev/net/tun and six cores"]
+fn known_issue_a_flood_of_plain_clients_ends_terms() {
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_kedge-lab"));
+    lab.args(["run", "../workloads/toll/plain-3x.toml", "--json"]);
+    let report: Value = serde_json::from_slice(&lab.output().unwrap().stdout).unwrap();
+    assert_eq!(report["violation_count"], 0);
+    let figures = report["figures"].as_array().unwrap();
+    let terms = figures.iter().find(|it| it["name"] == "max_terms_ended");
+    assert_eq!(terms.unwrap()["missed"], true);
+}
