@@ -70,7 +70,7 @@ async fn at_three_and_five_times_the_capacity_goodput_stays_and_all_is_on_time_t
 
 /// Thirty nodes of two cores each.
 #[tokio::test(start_paused = true)]
-#[ignore = "it takes 20 GB and half an hour"]
+#[ignore = "it takes over 7 GB and about two hours, and has not yet been run to its end"]
 async fn a_quarter_of_a_million_clients_keep_their_goodput_and_come_back_from_an_outage() {
     let mut fleet = Fleet::sized(Udp::Open, 1, (30, 42));
     fleet.charge_for_packets(true);
