@@ -1,6 +1,8 @@
 """AWS's Secrets Manager clients against the agent."""
 
 import string
+import subprocess
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,7 +11,7 @@ import pytest
 from aws import connect, lose_first_answers, pages, refused
 from aws_secretsmanager_caching import SecretCache
 from botocore.exceptions import ClientError
-from conftest import agent_for
+from conftest import KEDGE, agent_for
 
 pytest_plugins = ["aws"]
 
@@ -307,3 +309,34 @@ def test_the_caching_client(manager, direct, folder):
     cache.refresh_secret_now(folder)
     assert cache.get_secret_string(folder) == "new"
     assert cache.get_secret_string(folder, "AWSPREVIOUS") == "old"
+
+
+def test_a_rollback_does_not_take_a_staged_version_for_a_dropped_one(
+    manager, cluster, folder
+):
+    manager.create_secret(Name=folder, SecretString="good")
+    put(manager, folder, "never current", "AWSPENDING")
+    then = int(time.time()) + 2
+    time.sleep(6)
+    for number in range(10):
+        put(manager, folder, f"bad {number}")
+    command = [KEDGE, "--profile", cluster["apps"]["demo"]["profile"], "rollback"]
+    done = subprocess.run(
+        [*command, folder, "--to", str(then), "--yes"],
+        check=False,
+        capture_output=True,
+        text=True,
+    )
+    assert text(manager, folder) == "bad 9"
+    assert done.returncode == 3
+    assert "more often than versions are kept" in done.stdout + done.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_a_pending_value_is_read_as_the_previous_one(
+    manager, direct, folder
+):
+    manager.create_secret(Name=folder, SecretString="former")
+    put(manager, folder, "current")
+    put(manager, folder, "never current", "AWSPENDING")
+    assert direct.get(folder, "previous").value == b"former"

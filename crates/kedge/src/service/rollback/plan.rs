@@ -96,9 +96,12 @@ impl Judge {
             return Some(Step::Lost(Loss::Misdated));
         }
         let then = then.map(|at| &history.revisions[at]);
+        // † A version with one of AWS's stages outlasts later ones, so any number can be missing.
+        let is_dropped = next.is_some_and(|it| it.number > then.map_or(0, |it| it.number) + 1);
+        let then = then.filter(|_| !is_dropped);
         match self.sees_all {
-            true => by_changes(history, then, since?),
-            false => self.by_history(history, then, since),
+            true => by_changes(history, then, is_dropped, since?),
+            false => self.by_history(history, then, is_dropped, since),
         }
     }
 
@@ -139,12 +142,13 @@ impl Judge {
         &self,
         history: &History,
         then: Option<&Kept>,
+        is_dropped: bool,
         since: Option<&Since>,
     ) -> Option<Step> {
         let Some(then) = then else {
-            return match (history.revisions.first(), since) {
-                (_, Some(since)) if since.was_erased => Some(Step::Lost(Loss::PerhapsErased)),
-                (Some(oldest), _) if oldest.number > 1 => Some(Step::Lost(Loss::NoLongerKept)),
+            return match since {
+                Some(since) if since.was_erased => Some(Step::Lost(Loss::PerhapsErased)),
+                _ if is_dropped => Some(Step::Lost(Loss::NoLongerKept)),
                 _ => hide(history),
             };
         };
@@ -163,16 +167,21 @@ impl Judge {
     }
 }
 
-fn by_changes(history: &History, then: Option<&Kept>, since: &Since) -> Option<Step> {
+fn by_changes(
+    history: &History,
+    then: Option<&Kept>,
+    is_dropped: bool,
+    since: &Since,
+) -> Option<Step> {
     match then {
         _ if since.first.before == Some(Shown::Nothing) => hide(history),
         // A value that can be read is compared byte for byte instead.
         _ if since.is_back(history) && !then.is_some_and(is_live) => None,
         _ if since.was_erased || history.revisions.is_empty() => Some(Step::Lost(Loss::Erased)),
         Some(then) => restore(history, then),
+        None if is_dropped => Some(Step::Lost(Loss::NoLongerKept)),
         // It has expired, and was made again.
-        None if history.revisions[0].number == 1 => Some(Step::Lost(Loss::Erased)),
-        None => Some(Step::Lost(Loss::NoLongerKept)),
+        None => Some(Step::Lost(Loss::Erased)),
     }
 }
 
@@ -277,4 +286,27 @@ fn a_version_that_is_dated_after_the_time_must_be_among_the_changes() {
     let is_missed =
         |first| judge.is_missed(&history, Since::then(None, (first, turn), 50).as_ref());
     assert_eq!([2, 3].map(is_missed), [false, true]);
+}
+
+#[test]
+fn a_version_is_not_restored_if_a_dropped_one_may_have_replaced_it_by_then() {
+    let step = |numbers: [u64; 2]| {
+        let kept = |(number, created_s)| Kept {
+            number,
+            created_s,
+            ..Kept::default()
+        };
+        let history = History {
+            revisions: std::iter::zip(numbers, [10, 60]).map(kept).collect(),
+            ..History::default()
+        };
+        let judge = Judge {
+            time_s: 50,
+            latest_s: 100,
+            sees_all: false,
+        };
+        judge.step(&history, None)
+    };
+    assert_eq!(step([1, 2]), Some(Step::Restore(1)));
+    assert_eq!(step([1, 3]), Some(Step::Lost(Loss::NoLongerKept)));
 }
