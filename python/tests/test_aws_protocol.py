@@ -217,3 +217,12 @@ def test_roles_and_the_audit_trail_apply_and_an_alias_gives_no_right(
     find = ["audit", "find", *(it["data"] for it in cluster["nodes"]), "--name"]
     wait_until(lambda: "encrypt" in admin(*find, f"{folder}/own"))
     wait_until(lambda: admin(*find, f"alias/{folder}/own").count("key_label") >= 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_a_creation_with_too_much_text_leaves_its_key(kms):
+    before = kms.list_keys(Limit=1000)["Keys"]
+    tags = [{"TagKey": f"{it}{'界' * 126}", "TagValue": "界" * 256} for it in range(50)]
+    with pytest.raises(ClientError):
+        kms.create_key(Description="界" * 8192, Tags=tags)
+    assert kms.list_keys(Limit=1000)["Keys"] == before
