@@ -305,6 +305,7 @@ paths:
                         version: {type: integer}
                         created: {type: integer}
                         retired: {type: boolean}
+                        imported: {type: boolean}
                         public_key: {type: [string, "null"], contentEncoding: base64}
         "400": {$ref: "#/components/responses/Invalid"}
         "403": {$ref: "#/components/responses/Forbidden"}

@@ -233,7 +233,7 @@ pub fn describe_use(op: KeyOp, result: Result<Used, Error>) -> Result<Value, Err
 pub fn describe_key(name: &str, KeyInfo { state, versions }: &KeyInfo) -> Value {
     let describe = |it: &KeyVersion| {
         let public_key = it.public_key.as_ref().map(|it| STANDARD.encode(it));
-        json!({"version": it.number, "created": it.created_s, "retired": it.is_retired, "public_key": public_key})
+        json!({"version": it.number, "created": it.created_s, "retired": it.is_retired, "imported": it.is_imported, "public_key": public_key})
     };
     json!({
         "name": name,

@@ -118,6 +118,16 @@ impl Client {
         *self.learnt.format.lock()
     }
 
+    /// Ask before sending what a node of release 0.4.0 can't read.
+    #[doc(hidden)]
+    pub async fn has_format_5(&self) -> Result<bool, Error> {
+        if self.format() < Some(Format::V5) {
+            // Any read tells the client the format.
+            self.settings().await?;
+        }
+        Ok(self.format() >= Some(Format::V5))
+    }
+
     /// A clone for the requests of another program, which has told this Unix time.
     #[doc(hidden)]
     pub fn dated(&self, date_ms: Option<u64>) -> Self {
@@ -240,7 +250,7 @@ impl Client {
     /// Any write. It is applied at most once, however often the client has to retry it.
     pub async fn write(&self, write: Write) -> Result<Written, Error> {
         write.check()?;
-        let is_of_key = matches!(write.action, Action::Key(_));
+        let is_of_key = matches!(write.action, Action::Key(_) | Action::ImportKey(_));
         self.writes.fetch_add(1, Relaxed);
         let answer = self.call(Operation::write(write)).await;
         if (answer.as_ref()).is_err_and(|it| it.code != Code::OutcomeUnknown) {

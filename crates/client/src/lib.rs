@@ -42,7 +42,10 @@ pub use kedge_core::{
     frames::{Change, Listed, Page, Which},
     generations::NEWEST,
     log::{Settings, ValueKind},
-    named::{KeyChange, KeyInfo, KeyOp, KeyState, KeyUse, KeyVersion, Kind, Used},
+    named::{
+        Algorithm, ImportedVersion, KeyChange, KeyImport, KeyInfo, KeyOp, KeyState, KeyUse,
+        KeyVersion, Kind, Material, Used,
+    },
     query::{History, Kept, Named, Secrets, Selection, Values},
     revise::{Added, Revise, SettingsChange},
     write::{Action, Condition, Write},

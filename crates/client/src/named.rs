@@ -3,16 +3,49 @@
 use bytes::Bytes;
 use kedge_core::{
     frames::Page,
-    named::{KeyChange, KeyInfo, KeyOp, KeyUse, KeyUses, Used},
+    named::{KeyChange, KeyImport, KeyInfo, KeyOp, KeyUse, KeyUses, Used},
     query::{Found, Query},
 };
 
-use crate::{Action, Client, Condition, Error, Write};
+use crate::{Action, Client, Code, Condition, Error, Write};
 
 impl Client {
     /// Returns the number of the key's newest version. This client's later uses see the change.
     pub async fn change_key(&self, name: &str, change: KeyChange) -> Result<u32, Error> {
-        let written = self.write(Write::new(name, Action::Key(change), Condition::Always));
+        self.write_key(name, Action::Key(change)).await
+    }
+
+    /// Makes a key from material that exists elsewhere, or adds the versions that the key lacks.
+    /// Up to eight versions are one atomic write. If a longer import fails part way, repeat it.
+    pub async fn import_key(&self, name: &str, import: &KeyImport) -> Result<u32, Error> {
+        import.check()?;
+        self.needs_format_5("an import").await?;
+        let mut newest = 0;
+        for part in import.parts() {
+            let written = self.write_key(name, Action::ImportKey(part.into())).await;
+            newest = written.map_err(|mut error| {
+                if newest > 0 {
+                    error.message = format!(
+                        "the key has versions up to {newest}, and the rest got: {}",
+                        error.message
+                    );
+                }
+                error
+            })?;
+        }
+        Ok(newest)
+    }
+
+    async fn needs_format_5(&self, what: &str) -> Result<(), Error> {
+        if self.has_format_5().await? {
+            return Ok(());
+        }
+        let why = format!("{what} needs format 5; ask an admin to run `kedge format raise`");
+        Err(Error::new(Code::Invalid, why))
+    }
+
+    async fn write_key(&self, name: &str, action: Action) -> Result<u32, Error> {
+        let written = self.write(Write::new(name, action, Condition::Always));
         Ok(written.await?.added.map_or(0, |it| it.number as u32))
     }
 
@@ -43,7 +76,7 @@ impl Client {
         }
     }
 
-    /// An HMAC or a signature that does not match fails with [`Code::VersionMismatch`](crate::Code).
+    /// An HMAC or a signature that does not match fails with [`Code::VersionMismatch`].
     pub async fn use_key(&self, asked: KeyUse) -> Result<Used, Error> {
         self.use_keys(vec![asked]).await?.swap_remove(0)
     }

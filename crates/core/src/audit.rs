@@ -86,6 +86,7 @@ impl Verb {
         match action {
             Action::Key(change) => Self::Key(*change),
             Action::LabelKey { .. } => Self::Key(KeyChange::Label),
+            Action::ImportKey(_) => Self::Key(KeyChange::Import),
             _ if action.removes() => Self::Delete,
             _ => Self::Put,
         }

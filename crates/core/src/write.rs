@@ -9,7 +9,7 @@ use crate::{
     error::{Code, Error},
     ids::Nonce,
     limits,
-    named::{KeyChange, KeyRefusal, Kind},
+    named::{KeyChange, KeyImport, KeyRefusal, Kind},
     revise::{Added, Revise},
 };
 
@@ -39,6 +39,8 @@ pub enum Action {
         /// A [`History::version`](crate::query::History::version), or 0 for a name that is free.
         unchanged_since: u64,
     },
+    /// One of [`KeyImport::parts`]. It needs format 5.
+    ImportKey(Box<KeyImport>),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,7 +77,8 @@ impl Action {
             self,
             Self::Revise(Revise::NoteKind { .. } | Revise::Amend(_))
                 | Self::LabelKey { .. }
-                | Self::Key(KeyChange::Create(Kind::Hmac) | KeyChange::Label)
+                | Self::ImportKey(_)
+                | Self::Key(KeyChange::Create(Kind::Hmac) | KeyChange::Label | KeyChange::Import)
         )
     }
 
@@ -87,11 +90,11 @@ impl Action {
         }
     }
 
-    /// The bytes that it stores.
+    /// The bytes that it stores, but for an imported key.
     pub fn value(&self) -> Option<&Bytes> {
         match self {
             Self::Put { value, .. } | Self::LabelKey { labels: value, .. } => Some(value),
-            Self::Delete | Self::Key(_) => None,
+            Self::Delete | Self::Key(_) | Self::ImportKey(_) => None,
             Self::Revise(revise) => revise.value(),
         }
     }
@@ -125,17 +128,23 @@ impl Write {
             limits::check_idempotency_key(key)?;
         }
         match &self.action {
-            Action::Key(KeyChange::Label) => Err(Error::new(
+            Action::Key(KeyChange::Label | KeyChange::Import) => Err(Error::new(
                 Code::Invalid,
-                "send labels with `Action::LabelKey`",
+                "send labels with `Action::LabelKey`, and an import with `Action::ImportKey`",
             )),
-            Action::Key(_) | Action::LabelKey { .. } if self.condition != Condition::Always => Err(
-                Error::new(Code::Invalid, "a change to a key takes no condition"),
-            ),
+            Action::Key(_) | Action::LabelKey { .. } | Action::ImportKey(_)
+                if self.condition != Condition::Always =>
+            {
+                Err(Error::new(
+                    Code::Invalid,
+                    "a change to a key takes no condition",
+                ))
+            }
             Action::Put {
                 ttl_seconds: Some(0),
                 ..
             } => Err(Error::new(Code::Invalid, "a lifetime is at least 1 second")),
+            Action::ImportKey(import) => import.check_part(),
             action => limits::check_value_len(action.value().map_or(0, Bytes::len)),
         }
     }
@@ -149,6 +158,7 @@ impl Write {
             Action::Revise(revise) => size_of_val(revise.numbers()),
             // Every node rewrites the key's whole record, with up to 1,000 versions.
             Action::Key(_) | Action::LabelKey { .. } => 4096,
+            Action::ImportKey(import) => 8192 * import.versions.len(),
             _ => 0,
         };
         256 + self.name.len() + self.action.value().map_or(0, Bytes::len) + more

@@ -1,6 +1,6 @@
 //! Named keys' formats, against `docs/key-vectors.json`, which another implementation made.
 
-use kedge_core::named::{KeyOp, KeyUse, Kind, Seed, Unlocked};
+use kedge_core::named::{KeyOp, KeyUse, Kind, Seed, Unlocked, from_vaults};
 use proptest::prelude::*;
 use serde_json::Value;
 
@@ -69,4 +69,19 @@ proptest! {
         prop_assert_eq!(open(&seed, &sealed[..at % sealed.len()], &associated), None);
         prop_assert_eq!(open(&seed, &sealed, &[&associated[..], &[flip]].concat()), None);
     }
+}
+
+/// Python's `cryptography` made the ciphertext.
+#[test]
+fn stored_material_opens_a_ciphertext_whose_nonce_looks_like_a_seeds_header() {
+    let stored = [&[1, 0, 1, 16][..], &[7; 16], &[16], &[8; 16]].concat();
+    let sealed = "01000000010909090909090980d6be5b91ace3a5bbb380e7fb8037da3bc7b9d11d4cbf0c1345a142dbcc93eb7df716765bb2e9b54e6aed96ed";
+    let sealed = hex::decode(sealed).unwrap();
+    assert_eq!(from_vaults(1, &sealed), sealed);
+    let opened = run(
+        Kind::Aes256,
+        &stored,
+        &KeyUse::new(KeyOp::Decrypt, "k", sealed, ""),
+    );
+    assert_eq!(opened.unwrap(), b"a message that is long enough");
 }

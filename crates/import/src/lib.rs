@@ -1,8 +1,10 @@
-//! Reads secrets from the files that other tools keep them in. No error quotes a value.
+//! Reads secrets and keys from the files that other tools keep them in. No error quotes a value.
 
 pub mod dotenv;
 pub mod json;
+pub mod key_file;
 pub mod placeholders;
+pub mod vault_backup;
 pub mod wrappers;
 
 use bytes::Bytes;

@@ -181,6 +181,9 @@ fn a_development_clusters_admin_undoes_a_bad_deploy_and_clones_the_cluster() {
     put(&cluster, "other", "db/changed", "the other's");
     let keys = |line: &str| run(&cluster.path(""), Some("dev/apps/demo.toml"), line).ok();
     keys("keys create db/key");
+    fs::write(cluster.path("key.hex"), "07".repeat(32)).unwrap();
+    let import = "keys import db/imported --aes key.hex --encoding hex";
+    keys(import);
     admin(&cluster, "backup --out file").ok();
     admin(&cluster, "backup --out file").fails(1, "exists");
     assert!(
@@ -237,7 +240,9 @@ fn a_development_clusters_admin_undoes_a_bad_deploy_and_clones_the_cluster() {
     let shape = format!("--authority {ip}:7400 --registry a={ip}:7410 --node a={ip}:7443");
     let again = format!("restore file --out again --old-is-dead --share share {shape}");
     run(&cluster.path(""), Some("clone/cluster/admin.toml"), &again).fails(1, "still serves");
-    assert_eq!(clone("keys hmac db/key"), keys("keys hmac db/key"));
+    for line in ["keys hmac db/key", "keys hmac db/imported", import] {
+        assert_eq!(clone(line), keys(line));
+    }
     assert_eq!(
         clone("derive a"),
         cluster.kedge("demo").args(["derive", "a"]).run().ok()

@@ -8,6 +8,7 @@ mod backup;
 mod datagrams;
 mod files;
 mod http;
+mod keys;
 mod login;
 mod messages;
 mod registry;
@@ -52,6 +53,9 @@ targets! {
     aws::aws_input from input_seeds,
     aws::aws_names from name_seeds,
     aws::aws_versions from version_seeds,
+    keys::key_file from file_seeds,
+    keys::key_backup from backup_seeds,
+    keys::key_import from import_seeds,
     login::petition from petition_seeds,
     login::token from token_seeds,
     login::anchors from anchor_seeds,

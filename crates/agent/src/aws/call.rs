@@ -1,7 +1,6 @@
 //! What every operation needs to know of its request, besides the input.
 
 use hyper::http::request::Parts;
-use kedge_core::format::Format;
 
 use super::{arn::Scope, failure::Failure, signature::Signature};
 use crate::backend::Backend;
@@ -49,12 +48,7 @@ impl<'a> Call<'a> {
 
     /// Call it before sending what a node of release 0.4.0 can't read.
     pub async fn needs_format_5(&self, what: &str) -> Result<(), Failure> {
-        let client = &self.backend.client;
-        if client.format() < Some(Format::V5) {
-            // Any read tells the client the format.
-            client.settings().await?;
-        }
-        match client.format() >= Some(Format::V5) {
+        match self.backend.client.has_format_5().await? {
             true => Ok(()),
             false => Err(Failure::Unsupported(format!(
                 "{what} until an admin has run `kedge format raise`"

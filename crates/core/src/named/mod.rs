@@ -1,17 +1,26 @@
 //! Named keys: random seeds that an app makes by name, which never leave the cluster.
 //!
-//! A key is a record in [`Space::Key`](crate::log::Space), and each of its revisions' values is the seed of one version.
+//! A key is a record in [`Space::Key`](crate::log::Space), and each of its revisions' values is the seed of one version,
+//! or the [`Material`] of one that was imported.
 
 mod ciphertext;
+mod import;
+mod kind;
+mod material;
 mod seed;
+mod signer;
 
 use bytes::Bytes;
-pub use ciphertext::version_of;
-pub use seed::{Seed, Unlocked};
+pub use ciphertext::{from_vaults, to_vaults, version_of, with_context};
+pub use import::{ImportedVersion, KeyImport};
+pub use kind::{Algorithm, ContextUse, Kind, Scheme};
+pub use material::Material;
+pub use seed::{Seed, Unlocked, is_material};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     error::{Code, Error},
+    format::since_5,
     limits::{self, MAX_ANSWER_BYTES},
     log::{Details, Record, Settings},
     policy::Right,
@@ -20,39 +29,6 @@ use crate::{
 pub const DEFAULT_WAIT_SECONDS: u32 = 7 * 24 * 60 * 60;
 /// A secret of the largest size, encrypted.
 pub const MAX_DATA_BYTES: usize = limits::MAX_VALUE_BYTES + ciphertext::OVERHEAD;
-
-/// Every kind also makes and checks HMACs.
-#[derive(
-    Debug,
-    Clone,
-    Copy,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    Serialize,
-    Deserialize,
-    strum::Display,
-    strum::EnumString,
-)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-pub enum Kind {
-    #[default]
-    Aes256,
-    Ed25519,
-    P256,
-    /// It does nothing else. It needs format 5.
-    Hmac,
-}
-
-impl Kind {
-    pub fn signs(self) -> bool {
-        matches!(self, Self::Ed25519 | Self::P256)
-    }
-}
 
 #[derive(
     Debug,
@@ -84,6 +60,8 @@ pub enum KeyChange {
     AllowDeletion(bool),
     /// How the audit trail records an [`Action::LabelKey`](crate::write::Action::LabelKey). No client sends it.
     Label,
+    /// The same for an [`Action::ImportKey`](crate::write::Action::ImportKey).
+    Import,
 }
 
 /// Why the sequencer did not make a change.
@@ -110,6 +88,11 @@ pub enum KeyRefusal {
         "this key has used up its version numbers; it still works, but make a new key in place of a rotation"
     )]
     OutOfNumbers,
+    /// Only an import gets it.
+    #[error(
+        "a key with this name exists, and it is another key or has been rotated here; an import replaces nothing, so choose another name"
+    )]
+    Differs,
 }
 
 /// All that a key's record says besides its versions.
@@ -136,6 +119,12 @@ pub struct KeyVersion {
     pub is_retired: bool,
     /// Of a signing key's version that is not retired: Ed25519's 32 bytes, or P-256's uncompressed point.
     pub public_key: Option<Bytes>,
+    /// It has existed outside the cluster.
+    #[serde(with = "since_5")]
+    pub is_imported: bool,
+    /// Of an imported version that is not retired.
+    #[serde(with = "since_5")]
+    pub scheme: Option<Scheme>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]

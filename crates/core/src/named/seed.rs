@@ -3,10 +3,9 @@
 use aws_lc_rs::{
     agreement::{ECDH_P256, PrivateKey},
     hmac,
-    rand::SystemRandom,
     signature::{
         ECDSA_P256_SHA256_FIXED, ECDSA_P256_SHA256_FIXED_SIGNING, ED25519, EcdsaKeyPair,
-        Ed25519KeyPair, KeyPair, UnparsedPublicKey,
+        Ed25519KeyPair, UnparsedPublicKey,
     },
 };
 use bytes::Bytes;
@@ -16,17 +15,39 @@ use sha2::Sha256;
 
 use super::{
     KeyOp, KeyUse, Kind, Used,
-    ciphertext::{HEADER_BYTES, LAYOUT, OVERHEAD, SALT_BYTES, invalid},
+    ciphertext::{HEADER_BYTES, LAYOUT, OVERHEAD, SALT_BYTES, invalid, unopened},
+    kind::Scheme,
+    material::Material,
+    signer::Signer,
 };
 use crate::{
     crypto::{Cipher, SecretKey},
     error::{Code, Error},
+    log::ValueRef,
+    wire,
 };
 
+const SEED_BYTES: usize = 32;
+
+/// What one version stores.
 #[derive(Clone)]
 pub struct Seed {
     pub version: u32,
-    secret: SecretKey,
+    secret: Secret,
+}
+
+#[derive(Clone)]
+enum Secret {
+    Random(RandomSeed),
+    Imported(Material),
+}
+
+#[derive(Clone)]
+struct RandomSeed(SecretKey);
+
+/// Whether this value of a key's record is [`Material`].
+pub fn is_material(value: ValueRef) -> bool {
+    value.secret_len() > SEED_BYTES
 }
 
 /// The seeds for one use, as [`KeyUse::versions`] orders them. It gives out none.
@@ -62,16 +83,16 @@ impl Unlocked {
         };
         let mut plaintext = Bytes::new();
         let data = match op {
-            KeyOp::Encrypt => seed.encrypt(data, extra, rng),
+            KeyOp::Encrypt => seed.encrypt(data, extra, rng)?,
             KeyOp::Decrypt => open()?,
-            KeyOp::Rewrap => seed.encrypt(&zeroize::Zeroizing::new(open()?), extra, rng),
+            KeyOp::Rewrap => seed.encrypt(&zeroize::Zeroizing::new(open()?), extra, rng)?,
             KeyOp::DataKey => {
                 plaintext = Bytes::copy_from_slice(SecretKey::random(rng).expose());
-                seed.encrypt(&plaintext, extra, rng)
+                seed.encrypt(&plaintext, extra, rng)?
             }
             KeyOp::Hmac => hmac::sign(&seed.hmac_key(), data).as_ref().into(),
             KeyOp::CheckHmac => checked(hmac::verify(&seed.hmac_key(), data, extra).is_ok())?,
-            KeyOp::Sign => seed.sign(self.kind, data),
+            KeyOp::Sign => seed.signer(self.kind)?.sign(data),
             KeyOp::Verify => checked(seed.verifies(self.kind, data, extra))?,
         };
         Ok(Used {
@@ -84,64 +105,62 @@ impl Unlocked {
 
 impl Seed {
     pub fn new(version: u32, stored: &[u8]) -> Option<Self> {
-        let secret = SecretKey::from_bytes(stored.try_into().ok()?);
+        let secret = match <[u8; SEED_BYTES]>::try_from(stored) {
+            Ok(seed) => Secret::Random(RandomSeed(SecretKey::from_bytes(seed))),
+            Err(_) => Secret::Imported(wire::decode(stored).ok()?),
+        };
         Some(Self { version, secret })
     }
 
-    pub fn public_key(&self, kind: Kind) -> Option<Bytes> {
-        match kind {
-            Kind::Aes256 | Kind::Hmac => None,
-            Kind::Ed25519 => Some(Bytes::copy_from_slice(self.ed25519().public_key().as_ref())),
-            Kind::P256 => Some(self.p256().1),
+    /// Of an imported version.
+    pub fn scheme(&self) -> Option<Scheme> {
+        match &self.secret {
+            Secret::Random(_) => None,
+            Secret::Imported(material) => Some(material.scheme),
         }
     }
 
-    /// Each message has a key of its own, so no number of them wears the seed out.
-    fn encrypt(&self, plaintext: &[u8], associated: &[u8], rng: &mut impl CryptoRng) -> Vec<u8> {
-        let mut sealed = Vec::with_capacity(OVERHEAD + plaintext.len());
-        sealed.push(LAYOUT);
-        sealed.extend(self.version.to_be_bytes());
-        sealed.resize(HEADER_BYTES, 0);
-        rng.fill_bytes(&mut sealed[HEADER_BYTES - SALT_BYTES..]);
-        let cipher = self.cipher(&sealed);
-        sealed.extend_from_slice(plaintext);
-        cipher.seal(0, associated, &mut sealed, HEADER_BYTES);
-        sealed
+    pub fn public_key(&self, kind: Kind) -> Option<Bytes> {
+        match (&self.secret, kind) {
+            (_, Kind::Aes256 | Kind::Hmac) => None,
+            // Making the pair would multiply on the curve again.
+            (Secret::Random(seed), Kind::P256) => Some(seed.p256().1),
+            _ => Some(self.signer(kind).ok()?.public_key()),
+        }
+    }
+
+    fn encrypt(
+        &self,
+        plaintext: &[u8],
+        associated: &[u8],
+        rng: &mut impl CryptoRng,
+    ) -> Result<Vec<u8>, Error> {
+        match &self.secret {
+            Secret::Random(it) => Ok(it.encrypt(self.version, plaintext, associated, rng)),
+            Secret::Imported(it) => it.encrypt(self.version, plaintext, associated, rng),
+        }
     }
 
     fn decrypt(&self, ciphertext: &[u8], associated: &[u8]) -> Result<Vec<u8>, Error> {
-        let why = "this ciphertext is another key's, has other associated data, or is damaged";
-        let (header, sealed) = ciphertext
-            .split_at_checked(HEADER_BYTES)
-            .ok_or_else(|| invalid(why))?;
-        (self.cipher(header).open(0, associated, sealed.into())).ok_or_else(|| invalid(why))
-    }
-
-    fn cipher(&self, header: &[u8]) -> Cipher {
-        Cipher::new(&self.subkey("kedge named key: encrypt", header))
+        match &self.secret {
+            Secret::Random(it) => it.decrypt(ciphertext, associated),
+            Secret::Imported(it) => it.decrypt(ciphertext, associated),
+        }
     }
 
     fn hmac_key(&self) -> hmac::Key {
-        hmac::Key::new(
-            hmac::HMAC_SHA256,
-            self.subkey("kedge named key: hmac", &[]).expose(),
-        )
+        let key = |bytes: &[u8]| hmac::Key::new(hmac::HMAC_SHA256, bytes);
+        match &self.secret {
+            Secret::Random(it) => key(it.subkey("kedge named key: hmac", &[]).expose()),
+            Secret::Imported(it) => key(&it.hmac_key),
+        }
     }
 
-    fn sign(&self, kind: Kind, message: &[u8]) -> Vec<u8> {
-        if kind == Kind::Ed25519 {
-            return self.ed25519().sign(message).as_ref().into();
+    fn signer(&self, kind: Kind) -> Result<Signer, Error> {
+        match &self.secret {
+            Secret::Random(it) => Ok(it.signer(kind)),
+            Secret::Imported(it) => it.signer(),
         }
-        let (scalar, point) = self.p256();
-        let pair = EcdsaKeyPair::from_private_key_and_public_key(
-            &ECDSA_P256_SHA256_FIXED_SIGNING,
-            scalar.expose(),
-            &point,
-        );
-        let signature = pair
-            .expect("they belong together")
-            .sign(&SystemRandom::new(), message);
-        signature.expect("a valid key signs").as_ref().into()
     }
 
     fn verifies(&self, kind: Kind, message: &[u8], signature: &[u8]) -> bool {
@@ -153,6 +172,51 @@ impl Seed {
             }
         }
         .is_ok()
+    }
+}
+
+impl RandomSeed {
+    /// Each message has a key of its own, so no number of them wears the seed out.
+    fn encrypt(
+        &self,
+        version: u32,
+        plaintext: &[u8],
+        associated: &[u8],
+        rng: &mut impl CryptoRng,
+    ) -> Vec<u8> {
+        let mut sealed = Vec::with_capacity(OVERHEAD + plaintext.len());
+        sealed.push(LAYOUT);
+        sealed.extend(version.to_be_bytes());
+        sealed.resize(HEADER_BYTES, 0);
+        rng.fill_bytes(&mut sealed[HEADER_BYTES - SALT_BYTES..]);
+        let cipher = self.cipher(&sealed);
+        sealed.extend_from_slice(plaintext);
+        cipher.seal(0, associated, &mut sealed, HEADER_BYTES);
+        sealed
+    }
+
+    fn decrypt(&self, ciphertext: &[u8], associated: &[u8]) -> Result<Vec<u8>, Error> {
+        let (header, sealed) = ciphertext
+            .split_at_checked(HEADER_BYTES)
+            .ok_or_else(unopened)?;
+        (self.cipher(header).open(0, associated, sealed.into())).ok_or_else(unopened)
+    }
+
+    fn cipher(&self, header: &[u8]) -> Cipher {
+        Cipher::new(&self.subkey("kedge named key: encrypt", header))
+    }
+
+    fn signer(&self, kind: Kind) -> Signer {
+        if kind == Kind::Ed25519 {
+            return Signer::Ed25519(self.ed25519());
+        }
+        let (scalar, point) = self.p256();
+        let pair = EcdsaKeyPair::from_private_key_and_public_key(
+            &ECDSA_P256_SHA256_FIXED_SIGNING,
+            scalar.expose(),
+            &point,
+        );
+        Signer::P256(pair.expect("they belong together"))
     }
 
     fn ed25519(&self) -> Ed25519KeyPair {
@@ -175,7 +239,7 @@ impl Seed {
 
     /// The seed is uniformly random, so HKDF's first step is not needed.
     fn subkey(&self, label: &str, context: &[u8]) -> SecretKey {
-        let hkdf = Hkdf::<Sha256>::from_prk(self.secret.expose()).expect("32 bytes are enough");
+        let hkdf = Hkdf::<Sha256>::from_prk(self.0.expose()).expect("32 bytes are enough");
         let mut key = [0; 32];
         (hkdf.expand_multi_info(&[label.as_bytes(), context], &mut key)).expect("32 bytes are few");
         SecretKey::from_bytes(key)

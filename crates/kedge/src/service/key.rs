@@ -12,6 +12,7 @@ use kedge_client::{Client, Code, Error, KeyChange, KeyInfo, KeyOp, KeyUse, Kind}
 use kedge_core::named::{DEFAULT_WAIT_SECONDS, MAX_DATA_BYTES};
 use serde_json::{Value, json};
 
+use super::key_source::KeySource;
 use crate::{
     exit::invalid,
     report::{self, Report, print_line, table, timestamp},
@@ -25,6 +26,12 @@ pub enum Command {
         /// aes256 encrypts; ed25519 and p256 sign. All make HMACs, and hmac does only that
         #[arg(long, default_value_t)]
         kind: Kind,
+    },
+    /// Make a key from one that exists elsewhere. It can never be exported
+    Import {
+        name: String,
+        #[command(flatten)]
+        source: KeySource,
     },
     /// Add a version. Older ones go on decrypting and verifying
     Rotate { name: String },
@@ -101,6 +108,10 @@ impl Command {
     pub async fn run(self, client: &Client, json: bool) -> Result<()> {
         let (name, change) = match self {
             Self::Create { name, kind } => (name, KeyChange::Create(kind)),
+            Self::Import { name, source } => {
+                let version = client.import_key(&name, &source.read()?).await?;
+                return show_changed(client, &name, version, json).await;
+            }
             Self::Rotate { name } => (name, KeyChange::Rotate),
             Self::Retire { name, below } => (name, KeyChange::Retire(below)),
             Self::Disable { name } => (name, KeyChange::Disable),
@@ -128,16 +139,11 @@ impl Command {
             using => return use_key(client, using.into_use()?, json).await,
         };
         let version = client.change_key(&name, change).await?;
-        match (json, change) {
-            (true, _) => print_line(json!({"version": version})),
-            (_, KeyChange::Confirm) => print_line("Destroyed. Backups from before still hold it."),
-            // The change stands, whatever becomes of this read.
-            _ => match client.key(&name).await {
-                Ok(info) => show(&name, &info, json),
-                Err(error) => print_line(report::one_line(&format!(
-                    "Done: its newest version is {version}. It can't be shown now: {error}"
-                ))),
-            },
+        match change {
+            KeyChange::Confirm if !json => {
+                print_line("Destroyed. Backups from before still hold it.")
+            }
+            _ => show_changed(client, &name, version, json).await,
         }
     }
 
@@ -183,11 +189,29 @@ async fn use_key(client: &Client, asked: KeyUse, json: bool) -> Result<()> {
     }
 }
 
+async fn show_changed(client: &Client, name: &str, version: u32, json: bool) -> Result<()> {
+    if json {
+        return print_line(json!({"version": version}));
+    }
+    // The change stands, whatever becomes of this read.
+    match client.key(name).await {
+        Ok(info) => show(name, &info, json),
+        Err(error) => print_line(report::one_line(&format!(
+            "Done: its newest version is {version}. It can't be shown now: {error}"
+        ))),
+    }
+}
+
 fn show(name: &str, info: &KeyInfo, json: bool) -> Result<()> {
     let time = |seconds: u32| timestamp(1000 * u64::from(seconds));
     let rows = info.versions.iter().rev().map(|it| {
         let state = if it.is_retired { "retired" } else { "in use" };
-        [it.number.to_string(), time(it.created_s), state.into()]
+        let state = match (it.is_imported, it.scheme) {
+            (_, Some(scheme)) => format!("{state}, imported as {}", scheme.algorithm),
+            (true, None) => format!("{state}, imported"),
+            (false, None) => state.into(),
+        };
+        [it.number.to_string(), time(it.created_s), state]
     });
     let state = match (info.state.doomed_from_s, info.state.is_disabled) {
         (Some(from), _) => format!(

@@ -5,6 +5,7 @@ mod credentials;
 mod exec;
 mod import;
 mod key;
+mod key_source;
 mod log;
 mod old_copies;
 pub mod patience;

@@ -24,7 +24,7 @@ pub fn start_cold(script: &mut Script, edit: impl FnOnce(&mut Generations)) {
     script.confirm();
 }
 
-fn restart(scene: &mut Scene, edit: impl FnOnce(&mut Generations)) {
+pub fn restart(scene: &mut Scene, edit: impl FnOnce(&mut Generations)) {
     scene.script.stamp.sequencer = None;
     start_cold(&mut scene.script, edit);
     next_term(scene);
@@ -40,7 +40,7 @@ fn put(scene: &mut Scene) -> Outcome {
     scene.write(write("a", Action::put("value")))
 }
 
-fn write(name: &str, action: Action) -> Write {
+pub fn write(name: &str, action: Action) -> Write {
     Write::new(name, action, Condition::Always)
 }
 
@@ -59,14 +59,14 @@ pub fn await_decision(script: &mut Script) -> Block {
 }
 
 /// The write's outcome in a block that a failover then drops.
-fn dropped(scene: &mut Scene, write: Write) -> Outcome {
+pub fn dropped(scene: &mut Scene, write: Write) -> Outcome {
     scene.forward([write]);
     let block = await_decision(&mut scene.script);
     next_term(scene);
     block.receipts()[0].outcome
 }
 
-fn change_key(scene: &mut Scene, name: &str, change: KeyChange) -> Result<u64, Outcome> {
+pub fn change_key(scene: &mut Scene, name: &str, change: KeyChange) -> Result<u64, Outcome> {
     let outcome = scene.write(write(name, Action::Key(change)));
     outcome.added().map(|it| it.number).ok_or(outcome)
 }

@@ -334,7 +334,10 @@ impl History {
                 let is_own = match &write.action {
                     Action::Put { value, .. } => new.as_ref() == Some(value),
                     Action::Delete => new.is_none() && old.is_some(),
-                    Action::Revise(_) | Action::Key(_) | Action::LabelKey { .. } => false,
+                    Action::Revise(_)
+                    | Action::Key(_)
+                    | Action::LabelKey { .. }
+                    | Action::ImportKey(_) => false,
                 };
                 let fits = is_own && condition.holds(old.as_ref().map(|_| *before));
                 let owner = *self.owners.entry(version).or_insert(number);

@@ -41,7 +41,7 @@ pub(super) async fn metadata(call: &Call<'_>, key: &Key<'_>) -> Answer {
             (None, false) => "Enabled",
         },
         "DeletionDate": state.doomed_from_s,
-        "Origin": "AWS_KMS",
+        "Origin": if versions.iter().any(|it| it.is_imported) { "EXTERNAL" } else { "AWS_KMS" },
         "KeyManager": "CUSTOMER",
         "MultiRegion": false,
     });

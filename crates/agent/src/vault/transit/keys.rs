@@ -1,10 +1,11 @@
-//! `transit/keys`: making, reading, rotating, configuring and deleting keys.
+//! `transit/keys`: making, restoring, reading, rotating, configuring and deleting keys.
 
 use std::collections::BTreeMap;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use kedge_client::{Client, Code, KeyChange, KeyInfo, KeyVersion, Kind};
-use kedge_core::named::DEFAULT_WAIT_SECONDS;
+use kedge_core::named::{Algorithm, ContextUse, DEFAULT_WAIT_SECONDS};
+use kedge_import::vault_backup;
 use serde_json::{Value, json};
 
 use crate::asn1::public_key_info;
@@ -42,7 +43,7 @@ pub(super) async fn create(client: &Client, name: &str, mut fields: Fields) -> A
     }
 }
 
-/// Vault's HMAC keys have a size of their author's choice, and none here has. As in Vault, one that exists stays as it is.
+/// Vault's HMAC keys have a size of their author's choice, and none that is made here has. As in Vault, one that exists stays as it is.
 async fn for_hmacs(client: &Client, name: &str) -> Answer {
     match client.key(name).await {
         Err(error) if error.code == Code::NotFound => Err(unsupported(
@@ -50,6 +51,32 @@ async fn for_hmacs(client: &Client, name: &str) -> Answer {
         )),
         info => show(name, info?),
     }
+}
+
+/// Unlike Vault's, its `force` replaces nothing: it adds the versions that the same key lacks.
+pub(super) async fn restore(client: &Client, name: &str, mut fields: Fields) -> Answer {
+    let backup = fields.text("backup")?;
+    let (is_forced, named) = (fields.flag("force")?, fields.text("name")?);
+    fields.refuse_rest(&[])?;
+    let backup = backup.ok_or_else(|| invalid("`backup` is missing"))?;
+    let (own_name, import) = vault_backup::parse(&backup)?;
+    let name = match name {
+        "" => &named.unwrap_or(own_name),
+        name => name,
+    };
+    if is_forced != Some(true) {
+        match client.key(name).await {
+            Err(error) if error.code == Code::NotFound => {}
+            Err(error) => return Err(error.into()),
+            Ok(_) => {
+                return Err(invalid(
+                    "this key already exists; `force` adds the versions that it lacks",
+                ));
+            }
+        }
+    }
+    (client.import_key(name, &import).await).map_err(refused)?;
+    Ok(answer::done())
 }
 
 pub(super) async fn rotate(client: &Client, name: &str, fields: &Fields) -> Answer {
@@ -134,10 +161,16 @@ fn show(name: &str, KeyInfo { state, versions }: KeyInfo) -> Answer {
     let live = versions.iter().filter(|it| !it.is_retired);
     let keys = BTreeMap::from_iter(live.map(|it| (it.number, describe(state.kind, it))));
     let encrypts = state.kind == Kind::Aes256;
+    let scheme = versions.last().and_then(|it| it.scheme);
+    let is_derived = scheme.is_some_and(|it| it.context == ContextUse::Derives);
     Ok(answer::data(&json!({
         "name": name,
         "type": match state.kind {
-            Kind::Aes256 => "aes256-gcm96",
+            Kind::Aes256 => match scheme.map(|it| it.algorithm) {
+                Some(Algorithm::Aes128) => "aes128-gcm96",
+                Some(Algorithm::ChaCha20) => "chacha20-poly1305",
+                _ => "aes256-gcm96",
+            },
             Kind::Ed25519 => "ed25519",
             Kind::P256 => "ecdsa-p256",
             Kind::Hmac => "hmac",
@@ -150,11 +183,11 @@ fn show(name: &str, KeyInfo { state, versions }: KeyInfo) -> Answer {
         "deletion_allowed": state.allows_deletion,
         "allow_plaintext_backup": false,
         "auto_rotate_period": 0,
-        "derived": false,
+        "derived": is_derived,
         "exportable": false,
-        "imported_key": false,
+        "imported_key": versions.iter().any(|it| it.is_imported),
         "supports_decryption": encrypts,
-        "supports_derivation": false,
+        "supports_derivation": is_derived,
         "supports_encryption": encrypts,
         "supports_signing": state.kind.signs(),
     })))

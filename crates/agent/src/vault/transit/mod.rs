@@ -54,6 +54,7 @@ pub(super) async fn answer(
             )) => Err(unknown()),
             _ => keys::create(client, name, fields).await,
         },
+        ("POST", "restore") => keys::restore(client, name, fields).await,
         ("POST", "encrypt") => run(KeyOp::Encrypt, name).await,
         ("POST", "decrypt") => run(KeyOp::Decrypt, name).await,
         ("POST", "rewrap") => run(KeyOp::Rewrap, name).await,
@@ -82,7 +83,9 @@ fn names_a_hash(path: &str) -> bool {
 }
 
 fn unknown() -> super::Failure {
-    unsupported("this request; keys are never imported, exported or trimmed")
+    unsupported(
+        "this request; keys come in by transit/restore or `kedge keys import`, and are never exported or trimmed",
+    )
 }
 
 #[test]

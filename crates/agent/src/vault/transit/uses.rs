@@ -7,7 +7,7 @@ use base64::{
 use hyper::StatusCode;
 use kedge_api::render;
 use kedge_client::{Client, Code, Error, KeyChange, KeyOp, KeyUse, Kind, Used};
-use kedge_core::named::version_of;
+use kedge_core::named::{from_vaults, to_vaults, with_context};
 use serde_json::{Value, json};
 
 use crate::asn1::{from_asn1, to_asn1};
@@ -165,8 +165,7 @@ impl Options {
         let mut associated = item.base64("associated_data")?.unwrap_or_default();
         // Vault would derive a key from it. Binding it keeps contexts apart just the same.
         if let Some(context) = item.base64("context")?.filter(|it| !it.is_empty()) {
-            let length = (context.len() as u64).to_be_bytes();
-            associated = [&b"vault context\0"[..], &length, &context, &associated].concat();
+            associated = with_context(&context, &associated);
         }
         let needed = |field: &str| invalid(format!("`{field}` is missing"));
         let mut bytes = |field| item.base64(field)?.ok_or_else(|| needed(field));
@@ -179,9 +178,7 @@ impl Options {
                     .text("ciphertext")?
                     .ok_or_else(|| needed("ciphertext"))?;
                 let (named, ciphertext) = unmark(&text, false)?;
-                if version_of(&ciphertext)? != named {
-                    return Err(invalid("this ciphertext's version has been altered"));
-                }
+                let ciphertext = from_vaults(named, &ciphertext);
                 let version = if op == KeyOp::Rewrap { version } else { 0 };
                 return Ok(KeyUse::new(op, key, ciphertext, associated).at(version));
             }
@@ -222,6 +219,9 @@ impl Options {
         let text = match op {
             KeyOp::Sign if self.is_jws => BASE64_URL_SAFE_NO_PAD.encode(&data),
             KeyOp::Sign if self.is_asn1 => BASE64_STANDARD.encode(to_asn1(&data)),
+            KeyOp::Encrypt | KeyOp::Rewrap | KeyOp::DataKey => {
+                BASE64_STANDARD.encode(to_vaults(&data))
+            }
             _ => BASE64_STANDARD.encode(&data),
         };
         let marked = format!("vault:v{version}:{text}");

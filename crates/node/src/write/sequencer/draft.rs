@@ -4,6 +4,7 @@ mod amend;
 mod append;
 mod decided;
 mod forgotten;
+mod import;
 mod lifetimes;
 mod mounts;
 mod named;

@@ -3,7 +3,7 @@
 use kedge_core::{
     error::{Code, Error},
     log::{ERA_SHIFT, Key},
-    named::{KeyInfo, KeyRefusal, KeyState, KeyUse, KeyVersion, Seed, Unlocked},
+    named::{KeyInfo, KeyRefusal, KeyState, KeyUse, KeyVersion, Seed, Unlocked, is_material},
     policy::{Caller, Right},
     revise::MAX_KEPT,
 };
@@ -64,11 +64,16 @@ impl Judge<'_> {
         let found = reader.key(&self.named(Right::Describe, name)?, |_, _| true)?;
         let (record, seeds) = found.ok_or(Error::from(KeyRefusal::Missing))?;
         let state = KeyState::of(&record);
-        let versions = record.revisions.iter().map(|it| KeyVersion {
-            number: it.number as u32,
-            created_s: it.created_s,
-            is_retired: !it.is_live(),
-            public_key: seed(&seeds, it.number).and_then(|seed| seed.public_key(state.kind)),
+        let versions = record.revisions.iter().map(|it| {
+            let seed = seed(&seeds, it.number);
+            KeyVersion {
+                number: it.number as u32,
+                created_s: it.created_s,
+                is_retired: !it.is_live(),
+                public_key: seed.as_ref().and_then(|it| it.public_key(state.kind)),
+                is_imported: it.value.is_some_and(is_material),
+                scheme: seed.and_then(|it| it.scheme()),
+            }
         });
         let versions = versions.collect();
         Ok(KeyInfo { state, versions })

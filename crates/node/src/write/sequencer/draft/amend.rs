@@ -79,14 +79,14 @@ impl Draft {
     }
 
     /// Makes an effect of each record with its value, or of none if the last does not fit.
-    fn store_all(
+    pub(super) fn store_all(
         &mut self,
         quota: Quota,
         mut old: Option<Record>,
         steps: Vec<(Record, Bytes)>,
         facts: &Facts<'_>,
     ) -> Outcome {
-        let (last, _) = steps.last().expect("the labels take a step");
+        let (last, _) = steps.last().expect("there is always a step");
         if !self.fits(quota, old.as_ref(), last, facts) {
             return Outcome::QuotaExceeded;
         }

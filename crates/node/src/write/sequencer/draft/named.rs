@@ -106,7 +106,7 @@ fn edit(record: &mut Record, change: KeyChange, times: [u32; 2]) -> Result<(), K
         (KeyChange::Confirm, _, Some(from_s)) if times.iter().any(|now_s| *now_s < from_s) => {
             return Err(KeyRefusal::TooEarly);
         }
-        (KeyChange::Confirm | KeyChange::Label, ..) => {}
+        (KeyChange::Confirm | KeyChange::Label | KeyChange::Import, ..) => {}
         (KeyChange::Disable, ..) => state.is_disabled = true,
         (_, _, Some(_)) => return Err(KeyRefusal::Doomed),
         (KeyChange::Create(_), ..) => return Err(KeyRefusal::Exists),

@@ -52,6 +52,9 @@ impl Draft {
             Action::LabelKey {
                 unchanged_since, ..
             } => return Some(self.label_key((app, quota), unchanged_since, job, facts)),
+            Action::ImportKey(ref import) => {
+                return Some(self.import_key((app, quota), &write.name, import, facts));
+            }
             Action::Revise(Revise::ConfigureApp(_)) => Key::settings(app),
             _ => Key::secret(app, &write.name),
         };
@@ -94,7 +97,9 @@ impl Draft {
             // It also erases a history whose newest value Vault's delete has hidden.
             Action::Delete if seen.is_none() => Verdict::Leave(Outcome::NotFound),
             Action::Delete => Verdict::Erase,
-            Action::Key(_) | Action::LabelKey { .. } => unreachable!("it was decided above"),
+            Action::Key(_) | Action::LabelKey { .. } | Action::ImportKey(_) => {
+                unreachable!("it was decided above")
+            }
             Action::Put {
                 ttl_seconds: Some(_),
                 ..

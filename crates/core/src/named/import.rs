@@ -1,0 +1,86 @@
+//! A key from elsewhere, on its way into the cluster.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Kind, ciphertext::invalid, material::Material};
+use crate::{error::Error, revise::MAX_KEPT};
+
+/// Each version is an effect that repeats the key's whole record, so more would make large blocks.
+const VERSIONS_IN_A_WRITE: usize = 8;
+/// The rest is room for later rotations to leap in.
+const MAX_NUMBER: u32 = 1 << 30;
+
+/// It makes the key, or adds versions to it. It never replaces one.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyImport {
+    /// Oldest first. One that is added to an existing key must come just after a copy of that key's newest.
+    pub versions: Vec<ImportedVersion>,
+    /// For a new key's [`KeyState::allows_deletion`](super::KeyState::allows_deletion).
+    pub allows_deletion: bool,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportedVersion {
+    pub number: u32,
+    /// In Unix seconds. Without it, the version has the time of the import.
+    pub created_s: Option<u32>,
+    pub is_retired: bool,
+    pub material: Material,
+}
+
+impl From<Material> for KeyImport {
+    fn from(material: Material) -> Self {
+        let first = ImportedVersion {
+            number: 1,
+            created_s: None,
+            is_retired: false,
+            material,
+        };
+        Self {
+            versions: vec![first],
+            allows_deletion: false,
+        }
+    }
+}
+
+impl KeyImport {
+    pub fn check(&self) -> Result<(), Error> {
+        self.check_within(MAX_KEPT as usize)
+    }
+
+    pub(crate) fn check_part(&self) -> Result<(), Error> {
+        self.check_within(VERSIONS_IN_A_WRITE)
+    }
+
+    /// One for each write. Each starts with the version that the one before ends with.
+    pub fn parts(&self) -> impl Iterator<Item = Self> {
+        let count = self.versions.len();
+        let starts = (0..count.saturating_sub(1).max(1)).step_by(VERSIONS_IN_A_WRITE - 1);
+        starts.map(move |start| Self {
+            versions: self.versions[start..count.min(start + VERSIONS_IN_A_WRITE)].into(),
+            allows_deletion: self.allows_deletion,
+        })
+    }
+
+    pub fn kind(&self) -> Kind {
+        let first = self.versions.first();
+        first.map_or_else(Kind::default, |it| it.material.scheme.algorithm.kind())
+    }
+
+    fn check_within(&self, most: usize) -> Result<(), Error> {
+        if !(1..=most).contains(&self.versions.len()) {
+            return Err(invalid(format!("an import has 1 to {most} versions")));
+        }
+        let mut before = 0;
+        for version in &self.versions {
+            if !(before + 1..=MAX_NUMBER).contains(&version.number) {
+                return Err(invalid("an import's versions rise, from 1 to 2^30"));
+            } else if version.material.scheme.algorithm.kind() != self.kind() {
+                return Err(invalid("a key's versions are all of one kind"));
+            }
+            version.material.check()?;
+            before = version.number;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,174 @@
+//! What Vault's `transit/backup` gives: base64 of JSON with a key's settings and all its versions.
+
+use std::collections::BTreeMap;
+
+use aws_lc_rs::{
+    agreement::{ECDH_P256, PrivateKey},
+    encoding::{AsDer, Pkcs8V1Der},
+    signature::Ed25519KeyPair,
+};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use kedge_core::{
+    error::Error,
+    named::{Algorithm, ContextUse, ImportedVersion, KeyImport, Kind, Material},
+    revise::MAX_KEPT,
+};
+use num_bigint::BigUint;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use crate::key_file::invalid;
+
+/// Vault's number for deriving keys by HKDF with SHA-256.
+const HKDF: u32 = 1;
+/// Of a number below 2^256.
+const MAX_DIGITS: usize = 78;
+
+#[derive(Deserialize)]
+struct Backup {
+    policy: Policy,
+    archived_keys: Option<Archive>,
+}
+
+#[derive(Deserialize)]
+struct Policy {
+    name: String,
+    #[serde(rename = "type")]
+    key_type: u32,
+    latest_version: u32,
+    min_decryption_version: u32,
+    /// From `min_decryption_version` on.
+    keys: BTreeMap<u32, Entry>,
+    derived: bool,
+    kdf: u32,
+    convergent_encryption: bool,
+    deletion_allowed: bool,
+    #[serde(default)]
+    min_available_version: u32,
+    #[serde(default)]
+    min_encryption_version: u32,
+    #[serde(default)]
+    auto_rotate_period: u64,
+}
+
+/// Every version from `min_available_version` on. If that is 0, the first is blank.
+#[derive(Deserialize)]
+struct Archive {
+    keys: Vec<Entry>,
+}
+
+#[derive(Deserialize)]
+struct Entry {
+    key: Option<String>,
+    hmac_key: Option<String>,
+    /// A JSON number, too large for any of serde's.
+    ec_d: Option<Box<RawValue>>,
+    creation_time: Option<u32>,
+}
+
+/// The key's name in Vault, and the key.
+pub fn parse(text: &str) -> Result<(String, KeyImport), Error> {
+    let json = BASE64_STANDARD.decode(String::from_iter(text.split_whitespace()));
+    let backup = (json.ok()).and_then(|it| serde_json::from_slice::<Backup>(&it).ok());
+    let backup = backup.ok_or_else(|| {
+        invalid("this is not a whole backup, as `vault read -field=backup transit/backup/NAME` prints it")
+    })?;
+    let policy = &backup.policy;
+    let algorithm = policy.algorithm()?;
+    let numbers = policy.min_available_version.max(1)..=policy.latest_version;
+    if numbers.end().saturating_sub(*numbers.start()) >= MAX_KEPT {
+        return Err(invalid(
+            "a key has at most 1,000 versions; trim this one in Vault",
+        ));
+    }
+    let version = |number| {
+        let missing = || invalid(format!("this backup has no valid key for version {number}"));
+        backup.version(algorithm, number).ok_or_else(missing)
+    };
+    let import = KeyImport {
+        versions: numbers.map(version).collect::<Result<_, _>>()?,
+        allows_deletion: policy.deletion_allowed,
+    };
+    import.check()?;
+    Ok((backup.policy.name, import))
+}
+
+impl Backup {
+    fn version(&self, algorithm: Algorithm, number: u32) -> Option<ImportedVersion> {
+        let policy = &self.policy;
+        let place = (number - policy.min_available_version) as usize;
+        let archived = || self.archived_keys.as_ref()?.keys.get(place);
+        let entry = policy.keys.get(&number).or_else(archived)?;
+        let mut material = entry.material(algorithm)?;
+        material.scheme.context = match (policy.derived, algorithm.kind()) {
+            (true, _) => ContextUse::Derives,
+            (false, Kind::Aes256) => ContextUse::Ignored,
+            (false, _) => ContextUse::Bound,
+        };
+        Some(ImportedVersion {
+            number,
+            created_s: entry.creation_time.filter(|it| *it > 0),
+            is_retired: number < policy.min_decryption_version,
+            material,
+        })
+    }
+}
+
+impl Policy {
+    /// Refuses each setting that its author would count on, and that would have no effect here.
+    fn algorithm(&self) -> Result<Algorithm, Error> {
+        let why = match self.key_type {
+            _ if self.convergent_encryption => "convergent encryption is not supported",
+            _ if self.derived && self.kdf != HKDF => "only keys derived by HKDF are supported",
+            _ if self.auto_rotate_period > 0 => {
+                "no key rotates by itself here; set auto_rotate_period=0 in Vault, and back it up again"
+            }
+            _ if self.min_encryption_version > self.min_decryption_version => {
+                "each version that decrypts here can also encrypt; lower min_encryption_version to min_decryption_version in Vault, and back it up again"
+            }
+            0 => return Ok(Algorithm::Aes256),
+            1 => return Ok(Algorithm::P256),
+            2 => return Ok(Algorithm::Ed25519),
+            5 => return Ok(Algorithm::ChaCha20),
+            8 => return Ok(Algorithm::Aes128),
+            11 => return Ok(Algorithm::Hmac),
+            _ => {
+                "this type of key is not supported; those that are: aes128-gcm96, aes256-gcm96, chacha20-poly1305, ed25519, ecdsa-p256 and hmac"
+            }
+        };
+        Err(invalid(why))
+    }
+}
+
+impl Entry {
+    fn material(&self, algorithm: Algorithm) -> Option<Material> {
+        let key = || BASE64_STANDARD.decode(self.key.as_ref()?).ok();
+        let key = match algorithm {
+            Algorithm::P256 => p256_pkcs8(self.ec_d.as_ref()?.get())?,
+            Algorithm::Ed25519 => ed25519_pkcs8(&key()?)?,
+            _ => key()?,
+        };
+        let mut material = Material::new(algorithm, &key);
+        // A key of the type hmac uses `key`, whatever `hmac_key` says.
+        if let Some(text) = (self.hmac_key.as_ref()).filter(|_| algorithm != Algorithm::Hmac) {
+            material.hmac_key = BASE64_STANDARD.decode(text).ok()?.into();
+        }
+        Some(material)
+    }
+}
+
+/// Go keeps the public key after the seed.
+fn ed25519_pkcs8(key: &[u8]) -> Option<Vec<u8>> {
+    let (seed, public) = key.split_at_checked(32)?;
+    let pair = Ed25519KeyPair::from_seed_and_public_key(seed, public).ok()?;
+    Some(pair.to_pkcs8v1().ok()?.as_ref().into())
+}
+
+fn p256_pkcs8(decimal: &str) -> Option<Vec<u8>> {
+    let decimal = Some(decimal).filter(|it| it.len() <= MAX_DIGITS)?;
+    let digits = decimal.parse::<BigUint>().ok()?.to_bytes_be();
+    let scalar = [[0; 32].get(digits.len()..)?, &digits].concat();
+    let key = PrivateKey::from_private_key(&ECDH_P256, &scalar).ok()?;
+    let der: Pkcs8V1Der = key.as_der().ok()?;
+    Some(der.as_ref().into())
+}

@@ -1,0 +1,107 @@
+//! Deciding an import of a named key's versions.
+
+use bytes::Bytes;
+use kedge_core::{
+    ids::AppId,
+    log::{Key, Record, Revision, ValueRef},
+    named::{KeyImport, KeyRefusal, KeyState},
+    policy::Quota,
+    revise::{Added, MAX_KEPT},
+    wire,
+    write::Outcome,
+};
+
+use super::{Draft, Facts};
+
+impl Draft {
+    pub(super) fn import_key(
+        &mut self,
+        (app, quota): (AppId, Quota),
+        name: &str,
+        import: &KeyImport,
+        facts: &Facts<'_>,
+    ) -> Outcome {
+        let key = Key::named(app, name);
+        let old = self.record(&key, facts);
+        let record = match old.clone() {
+            // An alias has the name.
+            Some(old) if old.revisions.is_empty() => Err(KeyRefusal::Exists),
+            Some(old) if KeyState::of(&old).doomed_from_s.is_some() => Err(KeyRefusal::Doomed),
+            Some(old) => Ok(old),
+            None => Ok(new_record(key, import)),
+        };
+        let steps = match record.and_then(|it| self.import_steps(it, import)) {
+            Ok(steps) => steps,
+            Err(refusal) => return Outcome::KeyRefused(refusal),
+        };
+        let newest = steps.last().and_then(|(it, _)| it.revisions.last());
+        let added = Added {
+            number: newest.map_or(0, |it| it.number),
+            created_s: self.lifetimes.now_s(),
+            has_labels: false,
+        };
+        match self.store_all(quota, old, steps, facts) {
+            Outcome::Done { version } => Outcome::Added { version, added },
+            refused => refused,
+        }
+    }
+
+    /// The record after each new version, with that version's material. An effect brings only one value.
+    fn import_steps(
+        &self,
+        mut record: Record,
+        import: &KeyImport,
+    ) -> Result<Vec<(Record, Bytes)>, KeyRefusal> {
+        let (now_s, mut steps, mut before) = (self.lifetimes.now_s(), Vec::new(), None);
+        record.version = self.header.version + 1;
+        for given in &import.versions {
+            let (number, stored) = (u64::from(given.number), wire::encode(&given.material));
+            let value = ValueRef {
+                version: record.version,
+                len: stored.len() as u32,
+                hash: self.digest_key.value_hash(&stored),
+            };
+            let deleted_s = given.is_retired.then_some(now_s);
+            let revisions = &mut record.revisions;
+            let follows_newest = before.replace(number) == revisions.last().map(|it| it.number);
+            // The whole hash is kept, since a short one could be matched by trying.
+            let is_same = |it: &Revision| it.value.is_some_and(|it| it.hash == value.hash);
+            match revisions.binary_search_by_key(&number, |it| it.number) {
+                // † An import that succeeds has left each of its numbers with its own material.
+                Ok(at) if is_same(&revisions[at]) => {
+                    revisions[at].deleted_s = revisions[at].deleted_s.or(deleted_s);
+                }
+                // † Or whoever may manage a key could give it a version whose material they know.
+                Err(_) if follows_newest => {
+                    if revisions.len() >= MAX_KEPT as usize {
+                        return Err(KeyRefusal::TooManyVersions);
+                    }
+                    revisions.push(Revision {
+                        number,
+                        created_s: given.created_s.unwrap_or(now_s),
+                        deleted_s,
+                        ..Revision::plain(value)
+                    });
+                    steps.push((record.clone(), stored.into()));
+                    record.version += 1;
+                }
+                _ => return Err(KeyRefusal::Differs),
+            }
+        }
+        if steps.is_empty() {
+            steps.push((record, Bytes::new()));
+        }
+        Ok(steps)
+    }
+}
+
+fn new_record(key: Key, import: &KeyImport) -> Record {
+    let mut record = Record::empty(key);
+    let state = KeyState {
+        kind: import.kind(),
+        allows_deletion: import.allows_deletion,
+        ..KeyState::default()
+    };
+    state.store_in(&mut record);
+    record
+}

@@ -1,0 +1,64 @@
+//! What a sequencer makes of imported keys.
+
+use kedge_core::{
+    named::{Algorithm, ImportedVersion, KeyChange, KeyImport, KeyRefusal, Kind, Material},
+    write::{Action, Outcome},
+};
+
+use crate::{
+    leaps::{change_key, dropped, restart, write},
+    lifetimes::Scene,
+};
+
+const DIFFERS: Result<u64, Outcome> = Err(Outcome::KeyRefused(KeyRefusal::Differs));
+
+/// Each version is a number, and the byte that fills its key.
+fn import(scene: &mut Scene, versions: &[(u32, u8)]) -> Result<u64, Outcome> {
+    let version = |&(number, byte)| ImportedVersion {
+        number,
+        created_s: None,
+        is_retired: false,
+        material: Material::new(Algorithm::Aes256, &[byte; 32]),
+    };
+    let import = KeyImport {
+        versions: versions.iter().map(version).collect(),
+        allows_deletion: false,
+    };
+    let outcome = scene.write(write("k", Action::ImportKey(import.into())));
+    outcome.added().map(|it| it.number).ok_or(outcome)
+}
+
+#[test]
+fn a_number_keeps_its_material_and_a_refused_import_adds_nothing() {
+    let mut scene = Scene::new();
+    assert_eq!(import(&mut scene, &[(3, 3), (4, 4)]), Ok(4));
+    assert_eq!(import(&mut scene, &[(3, 3), (4, 0), (5, 5)]), DIFFERS);
+    assert_eq!(import(&mut scene, &[(3, 3)]), Ok(4));
+}
+
+#[test]
+fn only_whoever_has_a_keys_newest_version_can_add_one() {
+    let mut scene = Scene::new();
+    import(&mut scene, &[(1, 1), (2, 2)]).unwrap();
+    assert_eq!(import(&mut scene, &[(3, 3)]), DIFFERS);
+    assert_eq!(import(&mut scene, &[(1, 1), (3, 3)]), DIFFERS);
+    assert_eq!(import(&mut scene, &[(2, 2), (3, 3)]), Ok(3));
+    assert_eq!(change_key(&mut scene, "k", KeyChange::Rotate), Ok(4));
+    assert_eq!(import(&mut scene, &[(3, 3), (5, 5)]), DIFFERS);
+}
+
+#[test]
+fn the_first_rotation_after_an_import_leaps_if_the_cluster_has_started_cold() {
+    let mut scene = Scene::new();
+    restart(&mut scene, |_| {});
+    assert_eq!(import(&mut scene, &[(1, 1)]), Ok(1));
+    assert!(change_key(&mut scene, "k", KeyChange::Rotate).unwrap() > 1000);
+}
+
+#[test]
+fn a_reservation_that_an_import_has_passed_gives_no_number() {
+    let (mut scene, create) = (Scene::new(), KeyChange::Create(Kind::Aes256));
+    dropped(&mut scene, write("k", Action::Key(create)));
+    import(&mut scene, &[(1, 1), (2, 2), (3, 3)]).unwrap();
+    assert_eq!(change_key(&mut scene, "k", KeyChange::Rotate), Ok(4));
+}
