@@ -493,7 +493,7 @@ components:
       type: object
       required: [op, key]
       properties:
-        op: {enum: [encrypt, decrypt, data_key, rewrap, hmac, check_hmac, sign, verify]}
+        op: {enum: [encrypt, decrypt, data_key, rewrap, hmac, check_hmac, sign, verify, sign_digest, verify_digest]}
         key: {type: string}
         data: {type: string, contentEncoding: base64, description: "The plaintext, ciphertext or message"}
         associated_data: {type: string, contentEncoding: base64}

@@ -222,7 +222,7 @@ pub fn describe_use(op: KeyOp, result: Result<Used, Error>) -> Result<Value, Err
     };
     let (data, version) = (STANDARD.encode(&used.data), used.version);
     Ok(match op {
-        KeyOp::CheckHmac | KeyOp::Verify => json!({"valid": true}),
+        _ if op.is_check() => json!({"valid": true}),
         KeyOp::DataKey => {
             json!({"data": data, "plaintext": STANDARD.encode(used.plaintext), "version": version})
         }

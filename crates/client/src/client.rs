@@ -128,6 +128,14 @@ impl Client {
         Ok(self.format() >= Some(Format::V5))
     }
 
+    pub(crate) async fn needs_format_5(&self, what: &str) -> Result<(), Error> {
+        if self.has_format_5().await? {
+            return Ok(());
+        }
+        let why = format!("{what} needs format 5; ask an admin to run `kedge format raise`");
+        Err(Error::new(Code::Invalid, why))
+    }
+
     /// A clone for the requests of another program, which has told this Unix time.
     #[doc(hidden)]
     pub fn dated(&self, date_ms: Option<u64>) -> Self {
@@ -336,6 +344,9 @@ impl Client {
     #[doc(hidden)]
     pub async fn query(&self, mut query: Query) -> Result<Found, Error> {
         if let Query::Use(uses) = &mut query {
+            if uses.needs_format_5() {
+                Box::pin(self.needs_format_5("a digest")).await?;
+            }
             uses.seen.1 = self.changed_keys.load(Relaxed);
         }
         query.check()?;

@@ -7,7 +7,7 @@ use kedge_core::{
     query::{Found, Query},
 };
 
-use crate::{Action, Client, Code, Condition, Error, Write};
+use crate::{Action, Client, Condition, Error, Write};
 
 impl Client {
     /// Returns the number of the key's newest version. This client's later uses see the change.
@@ -34,14 +34,6 @@ impl Client {
             })?;
         }
         Ok(newest)
-    }
-
-    async fn needs_format_5(&self, what: &str) -> Result<(), Error> {
-        if self.has_format_5().await? {
-            return Ok(());
-        }
-        let why = format!("{what} needs format 5; ask an admin to run `kedge format raise`");
-        Err(Error::new(Code::Invalid, why))
     }
 
     async fn write_key(&self, name: &str, action: Action) -> Result<u32, Error> {
@@ -76,7 +68,7 @@ impl Client {
         }
     }
 
-    /// An HMAC or a signature that does not match fails with [`Code::VersionMismatch`].
+    /// An HMAC or a signature that does not match fails with [`Code::VersionMismatch`](crate::Code).
     pub async fn use_key(&self, asked: KeyUse) -> Result<Used, Error> {
         self.use_keys(vec![asked]).await?.swap_remove(0)
     }

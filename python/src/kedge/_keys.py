@@ -10,7 +10,16 @@ from urllib.parse import quote, urlencode
 from ._errors import KedgeError, parse_error
 
 Op = Literal[
-    "encrypt", "decrypt", "data_key", "rewrap", "hmac", "check_hmac", "sign", "verify"
+    "encrypt",
+    "decrypt",
+    "data_key",
+    "rewrap",
+    "hmac",
+    "check_hmac",
+    "sign",
+    "verify",
+    "sign_digest",
+    "verify_digest",
 ]
 
 
@@ -129,7 +138,8 @@ class Keys:
 
 
 def _request(use: Use) -> dict[str, object]:
-    extra = "signature" if use.op in ("check_hmac", "verify") else "associated_data"
+    is_check = use.op in ("check_hmac", "verify", "verify_digest")
+    extra = "signature" if is_check else "associated_data"
     return {
         "op": use.op,
         "key": use.key,

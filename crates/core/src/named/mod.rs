@@ -141,6 +141,10 @@ pub enum KeyOp {
     CheckHmac,
     Sign,
     Verify,
+    /// [`Self::Sign`] with P-256, of a message that is given as its SHA-256. It needs format 5.
+    SignDigest,
+    /// The same for [`Self::Verify`].
+    VerifyDigest,
 }
 
 /// One use of a key.
@@ -227,7 +231,10 @@ impl From<KeyRefusal> for Error {
 impl KeyOp {
     /// Whether it opens a ciphertext, or makes or tests something that only the key's holder could make.
     pub fn needs_confirm(self) -> bool {
-        !matches!(self, Self::Encrypt | Self::DataKey | Self::Verify)
+        !matches!(
+            self,
+            Self::Encrypt | Self::DataKey | Self::Verify | Self::VerifyDigest
+        )
     }
 
     pub fn right(self) -> Right {
@@ -236,8 +243,26 @@ impl KeyOp {
             Self::Decrypt => Right::Decrypt,
             Self::Rewrap => Right::Rewrap,
             Self::Hmac => Right::Hmac,
-            Self::Sign => Right::Sign,
-            Self::CheckHmac | Self::Verify => Right::Verify,
+            Self::Sign | Self::SignDigest => Right::Sign,
+            Self::CheckHmac | Self::Verify | Self::VerifyDigest => Right::Verify,
+        }
+    }
+
+    /// The operation that has the same effect, given the whole message.
+    pub fn of_message(self) -> Self {
+        match self {
+            Self::SignDigest => Self::Sign,
+            Self::VerifyDigest => Self::Verify,
+            other => other,
+        }
+    }
+
+    /// The reverse of [`Self::of_message`].
+    pub fn of_digest(self) -> Option<Self> {
+        match self {
+            Self::Sign => Some(Self::SignDigest),
+            Self::Verify => Some(Self::VerifyDigest),
+            _ => None,
         }
     }
 
@@ -280,7 +305,7 @@ impl KeyUse {
             KeyOp::Decrypt => Ok([Some(version_of(&self.data)?), None]),
             KeyOp::Rewrap => Ok([Some(version_of(&self.data)?), Some(self.version)]),
             KeyOp::DataKey if !self.data.is_empty() => invalid("a data key is made of no data"),
-            KeyOp::Hmac | KeyOp::Sign if !self.extra.is_empty() => {
+            KeyOp::Hmac | KeyOp::Sign | KeyOp::SignDigest if !self.extra.is_empty() => {
                 invalid("an HMAC or a signature takes no associated data")
             }
             op if op.is_check() && self.version == 0 => {
@@ -292,6 +317,11 @@ impl KeyUse {
 }
 
 impl KeyUses {
+    /// Release 0.4.0 can't decode it.
+    pub fn needs_format_5(&self) -> bool {
+        self.uses.iter().any(|it| it.op.of_message() != it.op)
+    }
+
     pub fn check(&self) -> Result<(), Error> {
         let bytes = self
             .uses

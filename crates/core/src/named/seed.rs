@@ -2,6 +2,7 @@
 
 use aws_lc_rs::{
     agreement::{ECDH_P256, PrivateKey},
+    digest::{Digest, SHA256},
     hmac,
     signature::{
         ECDSA_P256_SHA256_FIXED, ECDSA_P256_SHA256_FIXED_SIGNING, ED25519, EcdsaKeyPair,
@@ -65,6 +66,7 @@ impl Unlocked {
         let fits = match op {
             KeyOp::Hmac | KeyOp::CheckHmac => true,
             KeyOp::Sign | KeyOp::Verify => self.kind.signs(),
+            KeyOp::SignDigest | KeyOp::VerifyDigest => self.kind == Kind::P256,
             _ => self.kind == Kind::Aes256,
         };
         if !fits {
@@ -81,6 +83,10 @@ impl Unlocked {
             let why = "it does not match this message and this version of the key";
             (is_right.then(Vec::new)).ok_or_else(|| Error::new(Code::VersionMismatch, why))
         };
+        let digest = || {
+            Digest::import_less_safe(data, &SHA256)
+                .map_err(|_| invalid("a digest is the 32 bytes of a SHA-256"))
+        };
         let mut plaintext = Bytes::new();
         let data = match op {
             KeyOp::Encrypt => seed.encrypt(data, extra, rng)?,
@@ -94,6 +100,14 @@ impl Unlocked {
             KeyOp::CheckHmac => checked(hmac::verify(&seed.hmac_key(), data, extra).is_ok())?,
             KeyOp::Sign => seed.signer(self.kind)?.sign(data),
             KeyOp::Verify => checked(seed.verifies(self.kind, data, extra))?,
+            KeyOp::SignDigest => {
+                (seed.signer(self.kind)?.sign_digest(&digest()?)).expect("P-256 signs any digest")
+            }
+            KeyOp::VerifyDigest => {
+                let public = seed.public_key(self.kind).unwrap_or_default();
+                let public = UnparsedPublicKey::new(&ECDSA_P256_SHA256_FIXED, public);
+                checked(public.verify_digest(&digest()?, extra).is_ok())?
+            }
         };
         Ok(Used {
             data: data.into(),

@@ -1,6 +1,7 @@
 //! A version's private key, whether it comes from a seed or from an import.
 
 use aws_lc_rs::{
+    digest::Digest,
     rand::SystemRandom,
     signature::{ECDSA_P256_SHA256_FIXED_SIGNING, EcdsaKeyPair, Ed25519KeyPair, KeyPair},
 };
@@ -29,6 +30,14 @@ impl Signer {
             Self::Ed25519(pair) => pair.public_key().as_ref(),
             Self::P256(pair) => pair.public_key().as_ref(),
         })
+    }
+
+    /// `None` for Ed25519, which hashes the message together with its key.
+    pub fn sign_digest(&self, digest: &Digest) -> Option<Vec<u8>> {
+        match self {
+            Self::Ed25519(_) => None,
+            Self::P256(pair) => Some(pair.sign_digest(digest).ok()?.as_ref().into()),
+        }
     }
 
     pub fn sign(&self, message: &[u8]) -> Vec<u8> {

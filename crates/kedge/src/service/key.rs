@@ -81,6 +81,10 @@ pub enum Command {
     CheckHmac(Check),
     /// Check a signature of standard input. Exits with 4 if it does not match
     Verify(Check),
+    /// Like sign, for a p256 key, but standard input is the 32 bytes of the message's SHA-256
+    SignDigest { name: String },
+    /// The same for verify
+    VerifyDigest(Check),
 }
 
 #[derive(Args)]
@@ -166,6 +170,8 @@ impl Command {
             Self::DataKey(it) => sealing(KeyOp::DataKey, it, Vec::new()),
             Self::Hmac { name } => Ok(KeyUse::new(KeyOp::Hmac, &name, input()?, "")),
             Self::Sign { name } => Ok(KeyUse::new(KeyOp::Sign, &name, input()?, "")),
+            Self::SignDigest { name } => Ok(KeyUse::new(KeyOp::SignDigest, &name, input()?, "")),
+            Self::VerifyDigest(it) => check(KeyOp::VerifyDigest, it),
             Self::CheckHmac(it) => check(KeyOp::CheckHmac, it),
             Self::Verify(it) => check(KeyOp::Verify, it),
             _ => unreachable!("the others use no key"),
@@ -184,8 +190,10 @@ async fn use_key(client: &Client, asked: KeyUse, json: bool) -> Result<()> {
             "{}\n{text}",
             BASE64_STANDARD.encode(used.plaintext)
         )),
-        KeyOp::Hmac | KeyOp::Sign => print_line(format!("{}:{text}", used.version)),
-        KeyOp::CheckHmac | KeyOp::Verify => print_line("It matches."),
+        KeyOp::Hmac | KeyOp::Sign | KeyOp::SignDigest => {
+            print_line(format!("{}:{text}", used.version))
+        }
+        KeyOp::CheckHmac | KeyOp::Verify | KeyOp::VerifyDigest => print_line("It matches."),
     }
 }
 

@@ -3,6 +3,7 @@
 use kedge_audit::Event;
 use kedge_core::{
     error::{Code, Error},
+    format::Format,
     named::{KeyUse, KeyUses, Unlocked, Used},
     policy::Caller,
     query::{Found, Query},
@@ -59,6 +60,12 @@ impl Client {
         confirmed_height: u64,
         call: Call,
     ) -> Result<Vec<Result<Used, Error>>, Error> {
+        let format = || self.gate().standing().view.as_ref().map(|view| view.format);
+        // A peer of release 0.4.0 may have to answer it.
+        if asked.needs_format_5() && format().is_some_and(|it| it < Format::V5) {
+            let why = "a digest needs format 5; ask an admin to run `kedge format raise`";
+            return Err(Error::new(Code::Invalid, why));
+        }
         let uses = &asked.uses[..];
         let seen = (asked.seen.0.max(confirmed_height), asked.seen.1);
         let mut unlocked = Vec::with_capacity(uses.len());
@@ -121,8 +128,8 @@ impl Client {
         uses: &[KeyUse],
         versions: impl Iterator<Item = Result<u32, Code>>,
     ) {
-        let all =
-            (uses.iter().zip(versions)).map(|(it, version)| (it.op, it.key.as_str(), version));
+        let all = (uses.iter().zip(versions))
+            .map(|(it, version)| (it.op.of_message(), it.key.as_str(), version));
         let mut all = all.peekable();
         while let Some(first @ (op, name, version)) = all.next() {
             let count = 1 + std::iter::from_fn(|| all.next_if_eq(&first)).count() as u32;

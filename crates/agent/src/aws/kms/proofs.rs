@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::{
     key::{Key, check_fit},
-    specs::{self, MAKES_MACS, MESSAGE_TYPES, SIGNS, Usage},
+    specs::{self, DIGEST, MAKES_MACS, MESSAGE_TYPES, SIGNS, Usage},
 };
 use crate::aws::{
     call::Call,
@@ -49,21 +49,30 @@ pub(super) const MAC: Proof = Proof {
 
 struct Asked<'a> {
     key: Key<'a>,
+    op: KeyOp,
     message: Bytes,
     algorithm: String,
 }
 
 impl<'a> Asked<'a> {
-    async fn parse(call: &'a Call<'a>, mut input: Input, proof: &Proof) -> Result<Self, Failure> {
+    async fn parse(
+        call: &'a Call<'a>,
+        mut input: Input,
+        proof: &Proof,
+        mut op: KeyOp,
+    ) -> Result<Self, Failure> {
         let message = input.bytes("Message", 1..=4096).required()?.into();
-        if proof.usage == SIGNS {
-            input.choice("MessageType", &MESSAGE_TYPES)?;
+        if let Some(of_digest) = op.of_digest()
+            && input.choice("MessageType", &MESSAGE_TYPES)?.as_deref() == Some(DIGEST)
+        {
+            op = of_digest;
         }
         let algorithm = proof.usage.algorithm(&mut input, proof.algorithm_field)?;
         let algorithm =
             algorithm.ok_or_else(|| invalid(format!("{} is missing", proof.algorithm_field)))?;
         let key = Key::to_use(call, input).await?;
         Ok(Self {
+            op,
             key,
             message,
             algorithm,
@@ -78,8 +87,9 @@ impl<'a> Asked<'a> {
 }
 
 pub(super) async fn make(call: &Call<'_>, input: Input, proof: &Proof) -> Answer {
-    let asked = Asked::parse(call, input, proof).await?;
+    let asked = Asked::parse(call, input, proof, proof.make).await?;
     let Asked {
+        op,
         key,
         message,
         algorithm,
@@ -87,7 +97,7 @@ pub(super) async fn make(call: &Call<'_>, input: Input, proof: &Proof) -> Answer
     // Each waits for the registry, so they go together.
     let (fits, made) = tokio::join!(
         asked.fitting_key(),
-        key.run(proof.make, algorithm, message.clone(), Vec::new())
+        key.run(*op, algorithm, message.clone(), Vec::new())
     );
     let made = fits.and(made)?;
     Ok(json!({
@@ -100,7 +110,7 @@ pub(super) async fn make(call: &Call<'_>, input: Input, proof: &Proof) -> Answer
 /// AWS's proofs name no version, since it rotates no such key. So after the newest, each that is not retired is tried.
 pub(super) async fn check(call: &Call<'_>, mut input: Input, proof: &Proof) -> Answer {
     let given = input.bytes(proof.field, 1..=6144).required()?;
-    let asked = Asked::parse(call, input, proof).await?;
+    let asked = Asked::parse(call, input, proof, proof.check).await?;
     let info = asked.fitting_key().await?;
     let mismatch = || {
         Failure::new(
@@ -109,7 +119,7 @@ pub(super) async fn check(call: &Call<'_>, mut input: Input, proof: &Proof) -> A
         )
     };
     let given = Bytes::from(specs::from_aws(&asked.algorithm, given).ok_or_else(mismatch)?);
-    let check = KeyUse::new(proof.check, &asked.key.id.name, asked.message, given);
+    let check = KeyUse::new(asked.op, &asked.key.id.name, asked.message, given);
     let live = info.versions.iter().rev().filter(|it| !it.is_retired);
     let uses = Vec::from_iter(live.map(|it| check.clone().at(it.number)));
     let (newest, older) = uses.split_at(uses.len().min(1));

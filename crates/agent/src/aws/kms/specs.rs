@@ -14,7 +14,8 @@ use crate::{
 /// Both a key spec and its one algorithm.
 pub(super) const SYMMETRIC: &str = "SYMMETRIC_DEFAULT";
 /// What a signature can be made of.
-pub(super) const MESSAGE_TYPES: [&str; 1] = ["RAW"];
+pub(super) const MESSAGE_TYPES: [&str; 2] = ["RAW", DIGEST];
+pub(super) const DIGEST: &str = "DIGEST";
 
 #[derive(PartialEq)]
 pub(super) struct Usage {

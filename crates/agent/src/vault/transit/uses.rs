@@ -35,6 +35,7 @@ struct Options {
     is_jws: bool,
     /// P-256's are in ASN.1.
     is_asn1: bool,
+    is_prehashed: bool,
     shows_data_key: bool,
 }
 
@@ -61,7 +62,11 @@ pub(super) async fn run(
         && client.key(key).await.map_err(refused)?.state.kind == Kind::P256;
 
     let read = |item: &mut Fields| {
-        let asked = options.read(op, key, item)?;
+        let mut asked = options.read(op, key, item)?;
+        if options.is_prehashed {
+            asked.op = (asked.op.of_digest())
+                .ok_or_else(|| unsupported("`prehashed`, but for signatures"))?;
+        }
         item.refuse_rest(&HARMLESS).map(|()| asked)
     };
     let asked = Vec::from_iter(items.iter_mut().map(read));
@@ -92,9 +97,12 @@ pub(super) async fn run(
         return Err(refused(error.clone()));
     }
     let mut results = results.into_iter();
-    let mut answers = asked
-        .into_iter()
-        .map(|asked| options.write(asked?.op, results.next().expect("each use has a result")));
+    let mut answers = asked.into_iter().map(|asked| {
+        options.write(
+            asked?.op.of_message(),
+            results.next().expect("each use has a result"),
+        )
+    });
     if !is_batch {
         return Ok(answer::data(&answers.next().expect("there is one")?));
     }
@@ -127,10 +135,8 @@ pub(super) async fn run(
 
 impl Options {
     fn parse(fields: &mut Fields, shows_data_key: bool) -> Result<Self, Failure> {
-        for option in ["prehashed", "convergent_encryption"] {
-            if fields.flag(option)? == Some(true) {
-                return Err(unsupported(option));
-            }
+        if fields.flag("convergent_encryption")? == Some(true) {
+            return Err(unsupported("convergent_encryption"));
         }
         for (option, only) in [
             ("algorithm", "sha2-256"),
@@ -153,6 +159,7 @@ impl Options {
             version: version(fields)?.unwrap_or(0),
             is_jws,
             is_asn1: false,
+            is_prehashed: fields.flag("prehashed")? == Some(true),
             shows_data_key,
         })
     }
@@ -173,6 +180,7 @@ impl Options {
             KeyOp::Encrypt => KeyUse::new(op, key, bytes("plaintext")?, associated),
             KeyOp::DataKey => KeyUse::new(op, key, "", associated),
             KeyOp::Hmac | KeyOp::Sign => KeyUse::new(op, key, bytes("input")?, associated),
+            KeyOp::SignDigest | KeyOp::VerifyDigest => unreachable!("no path names these"),
             KeyOp::Decrypt | KeyOp::Rewrap => {
                 let text = item
                     .text("ciphertext")?
@@ -234,8 +242,8 @@ impl Options {
                 json!({"ciphertext": marked, "key_version": version})
             }
             KeyOp::Hmac => json!({"hmac": marked}),
-            KeyOp::Sign => json!({"signature": marked, "key_version": version}),
-            KeyOp::Verify | KeyOp::CheckHmac => json!({"valid": true}),
+            KeyOp::Sign | KeyOp::SignDigest => json!({"signature": marked, "key_version": version}),
+            KeyOp::Verify | KeyOp::VerifyDigest | KeyOp::CheckHmac => json!({"valid": true}),
         })
     }
 }
