@@ -332,11 +332,8 @@ def test_a_rollback_does_not_take_a_staged_version_for_a_dropped_one(
     assert "more often than versions are kept" in done.stdout + done.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_a_pending_value_is_read_as_the_previous_one(
-    manager, direct, folder
-):
+def test_a_pending_value_is_never_the_previous_one(manager, direct, folder):
     manager.create_secret(Name=folder, SecretString="former")
     put(manager, folder, "current")
     put(manager, folder, "never current", "AWSPENDING")
-    assert direct.get(folder, "previous").value == b"former"
+    assert direct.get(folder, "previous").value == b"current"

@@ -82,7 +82,7 @@ pub struct Amendment {
 }
 
 impl Amendment {
-    pub const MAX_VALUES: usize = 2;
+    pub const MAX_VALUES: usize = 3;
     pub const MAX_SPARED: usize = 20;
 }
 
@@ -159,7 +159,7 @@ impl Revise {
                 if it.values.len() > Amendment::MAX_VALUES
                     || it.spared.len() > Amendment::MAX_SPARED =>
             {
-                invalid("one write adds at most 2 values, and spares at most 20")
+                invalid("one write adds at most 3 values, and spares at most 20")
             }
             Self::Amend(it) => it
                 .values

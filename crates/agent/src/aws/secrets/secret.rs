@@ -129,7 +129,11 @@ impl Secret {
         let number = self.append(value);
         self.note.push(id, number, is_binary);
         match stays {
-            Some((current, value)) => self.make_current(&current, value),
+            Some((current, value)) => {
+                // Twice, since Kedge's `previous` is the revision before the newest, and must have been current.
+                self.append(value.clone());
+                self.make_current(&current, value);
+            }
             None => self.note.attach(CURRENT, id),
         }
         stages.iter().for_each(|it| self.note.attach(it, id));
