@@ -253,6 +253,24 @@ fn an_issuers_dead_nodes_go_without_an_admin() {
 }
 
 #[test]
+fn an_issuer_whose_nodes_were_all_dropped_can_be_revoked() {
+    let cluster = Cluster::start();
+    let made = admin(&cluster, "platform delegate --cap 1 --out issuer --json").json();
+    let address = common::own_address();
+    let line = format!("platform issue --region a --address {address} --out only --json");
+    let id = run_as(&cluster, "issuer/issuer.toml", &line).json()["id"].take();
+    let mut process = Running::serve("node", &cluster.path("only"));
+    wait_until("it to join", || node_in(&cluster, &id)["state"] == "member");
+    admin(&cluster, "node minimum 3 --drop-silent").ok();
+    process.stop(Signal::KILL);
+    wait_until("its drop", || {
+        admin(&cluster, "node list --json").json()["dropped"][0] == id
+    });
+    let line = format!("platform revoke-issuer {}", text(&made["issuer"]));
+    admin(&cluster, &line).ok();
+}
+
+#[test]
 fn removing_a_dead_majority_restores_service() {
     let mut cluster = Cluster::start();
     let survivor = cluster.curl("demo", 0);

@@ -63,6 +63,7 @@ impl Registry {
             margin: self.margin(),
             removal: self.removal(),
             dropped: state.dropped.iter().map(|it| it.node).collect(),
+            issuers_of_dropped: state.dropped.iter().filter_map(|it| it.issuer).collect(),
             forgotten_successions: Vec::new(),
             time_in_doubt: (self.freshness(state.time_ms).span()).filter(|it| it.is_wide()),
             wrong_clocks: self.time.wrong_clocks(),

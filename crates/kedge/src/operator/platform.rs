@@ -1,9 +1,6 @@
 //! `kedge platform`: credentials for key nodes, from the admins or from an autoscaler's issuer.
 
-use std::{
-    collections::BTreeSet,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::{Subcommand, value_parser};
@@ -13,9 +10,8 @@ use kedge_core::{
     error::{Code, Error},
     ids::PublicKey,
     trust::Endorsed,
-    view::View,
 };
-use kedge_registry::admin::{Action, Revocation};
+use kedge_registry::admin::{Action, Revocation, Status};
 
 use super::{
     Operator, Registry, key,
@@ -90,7 +86,7 @@ impl Command {
             Self::RevokeIssuer { key, unlisted } => {
                 let status = Registry::connect(operator)?.status(operator)?;
                 if !unlisted {
-                    check_listed(&status.view, key)?;
+                    check_listed(&status, key)?;
                 }
                 let order = proposal::draft(Action::Revoke(Revocation::Issuer(key)), &status);
                 proposal::propose(operator, Change::Order(order), None)
@@ -100,8 +96,9 @@ impl Command {
 }
 
 /// A mistyped key must fail, or an operator would believe that a stolen issuer was cut off.
-fn check_listed(view: &View, key: PublicKey) -> Result<(), Error> {
-    let in_use: BTreeSet<_> = view.slots.values().filter_map(|slot| slot.issuer).collect();
+fn check_listed(status: &Status, key: PublicKey) -> Result<(), Error> {
+    let (view, mut in_use) = (&status.view, status.issuers_of_dropped.clone());
+    in_use.extend(view.slots.values().filter_map(|slot| slot.issuer));
     if in_use.contains(&key) || view.policy.revoked_issuers.contains(&key) {
         return Ok(());
     }

@@ -1,11 +1,11 @@
 //! What a replica tells an admin of the cluster.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use kedge_core::{
     clock::Span,
     format::since_4,
-    ids::{Hash, IncarnationId, NodeId, Nonce},
+    ids::{Hash, IncarnationId, NodeId, Nonce, PublicKey},
     session::Stamp,
     status::{Refusal, Report},
     view::View,
@@ -69,6 +69,9 @@ pub struct Status {
     /// Members that lost their slots for their silence, and have not come back.
     #[serde(with = "kedge_core::format::since_5")]
     pub dropped: Vec<NodeId>,
+    /// The issuers of those.
+    #[serde(with = "kedge_core::format::since_5")]
+    pub issuers_of_dropped: BTreeSet<PublicKey>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
