@@ -249,6 +249,31 @@ fn known_issue_dropped_nodes_serve_old_values_under_a_registry_from_before_the_d
     world.run_for(10 * SECOND).unwrap();
 }
 
+/// The six never hear of the order, so the recovery sees a majority of members that nothing could have replaced.
+#[test]
+#[should_panic(expected = "P2")]
+fn known_issue_a_recovery_goes_on_from_a_majority_that_missed_the_order_to_drop_it() {
+    let run = || -> Checked {
+        let mut world = settled(9, 0)?;
+        let mut survivors = Vec::from_iter(world.nodes());
+        let victims = survivors.split_off(3);
+        world.befall(Fate::Killed, &victims);
+        world.run_for(SECOND)?;
+        let old = copy_disks(&world, world.replicas());
+        world.order(Action::DropSilentAbove(3));
+        world.await_a_write(&survivors)?;
+        world.run_for(2 * SECOND)?;
+        world.befall(Fate::Killed, &survivors);
+        (old.iter()).for_each(|(machine, disk)| restart_from(&mut world, *machine, disk));
+        order_recovery(&mut world, false);
+        world.run_for(5 * SECOND)?;
+        world.revive(&victims);
+        world.set_load(Some(Load::Mixed(STEP)));
+        world.run_for(30 * SECOND)
+    };
+    run().unwrap();
+}
+
 /// Of 20 nodes 6 die, and then 8 are stopped with `leave_on_stop`. Returns how many of those still run.
 fn scale_in_beside_the_dead(mut world: World) -> Checked<usize> {
     let all = Vec::from_iter(world.nodes());
