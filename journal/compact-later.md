@@ -16,3 +16,5 @@ Probably that is because moved values land among new writes, which soon die, and
 **Price.** On a roomy disk the files are half as large again, and overwritten values stay longer, though never past the weekly turnover. The disk's own allowance is unchanged, so the capacity is too: once the data take about 40% of the disk, it compacts as before, and gains nothing.
 
 **Tests.** `overwrites_leave_bounded_garbage` keeps its old bound on a small disk, and has a wider one on a large disk. The snapshot's test needs compaction to run, so it now has a small disk.
+
+**A bug that it showed.** Between two reports, a sequencer counts its own written bytes against the other disks' room. That included its own compaction, which now ran just after the deletes in `when_most_disks_are_short…`, so the next write was refused. Moved values no longer count.

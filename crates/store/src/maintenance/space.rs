@@ -33,9 +33,9 @@ impl Store {
         })
     }
 
-    /// Since it was opened.
+    /// Since it was opened. The values that compaction has moved don't count, since it frees more than that.
     pub fn written_bytes(&self) -> u64 {
-        self.log.appended_bytes()
+        (self.log.appended_bytes()).saturating_sub(self.maintenance.compaction.moved_bytes)
     }
 
     /// `free` was measured while the store's files had `ours` bytes.
