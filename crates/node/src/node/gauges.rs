@@ -35,7 +35,7 @@ impl Gauges {
 
     pub fn room(&self, store: &Store) -> u64 {
         (self.limit).map_or(u64::MAX, |limit| {
-            limit.saturating_sub(store.written_bytes())
+            limit.saturating_sub(store.added_bytes())
         })
     }
 }
@@ -43,7 +43,7 @@ impl Gauges {
 impl Node {
     pub(super) fn on_room(&mut self, seat: Option<Seat>, room: u64) {
         if let Some((seat, ledger)) = seat.zip(self.disk.ledger()) {
-            let full_at = room.saturating_add(ledger.store.written_bytes());
+            let full_at = room.saturating_add(ledger.store.added_bytes());
             self.gauges.full_at.insert(seat, (full_at, self.cx.now));
         }
     }

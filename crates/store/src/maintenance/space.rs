@@ -33,8 +33,13 @@ impl Store {
         })
     }
 
-    /// Since it was opened. The values that compaction has moved don't count, since it frees more than that.
+    /// Since it was opened.
     pub fn written_bytes(&self) -> u64 {
+        self.log.appended_bytes()
+    }
+
+    /// The same, without the values that compaction has moved, since it frees more than that.
+    pub fn added_bytes(&self) -> u64 {
         (self.log.appended_bytes()).saturating_sub(self.maintenance.compaction.moved_bytes)
     }
 
