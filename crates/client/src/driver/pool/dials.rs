@@ -131,10 +131,8 @@ impl Pool {
         !self.links.is_empty() && self.links.iter().all(refuses)
     }
 
-    fn are_all_silent(&self, now: Instant) -> bool {
-        self.links
-            .iter()
-            .all(|link| link.silence(now) > SILENCE || link.unanswered_for(now) > LOST)
+    pub fn are_all_silent(&self, now: Instant) -> bool {
+        self.links.iter().all(|link| now - link.heard > LOST)
     }
 
     /// A link serves after all, so the nodes were only stalled or swamped, and have not come to these yet.
@@ -184,7 +182,9 @@ impl Pool {
             target,
             need,
             tls,
-            is_for_silence: !self.links.is_empty() && self.are_all_silent(now),
+            is_for_silence: need == Need::Extra
+                && !self.links.is_empty()
+                && self.are_all_silent(now),
             offered,
             future: Box::pin(future),
         });
