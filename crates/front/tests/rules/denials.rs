@@ -12,7 +12,7 @@ use kedge_core::{
     derive::DeriveRequest,
     error::Code,
     frames::{Request as Frame, Which},
-    named::{KeyChange, KeyOp, KeyUse, KeyUses},
+    named::{Algorithm, KeyChange, KeyOp, KeyUse, KeyUses, Material},
     policy::{Grant, Right, Role},
     query::{Period, Query, Selection, Values},
     revise::Revise,
@@ -164,6 +164,7 @@ fn actions() -> Vec<Action> {
         Action::Delete,
         Action::Revise(Revise::Purge),
         Action::Key(KeyChange::Rotate),
+        Action::ImportKey(Box::new(Material::new(Algorithm::Hmac, &[7; 32]).into())),
         Action::LabelKey {
             labels: "x".into(),
             unchanged_since: 0,
