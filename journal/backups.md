@@ -45,6 +45,7 @@ A stretch that the base has too is counted, and not named. The reader checks the
 | Stretches of a fixed mean length | The outline would outgrow the 128 KiB that a node takes from an admin |
 
 A tag covers the key before its stretch too. Otherwise two stretches would pass for neighbours after all between them had been deleted.
+A model tester measured it among 2 million secrets with random names, whose full backup has 184 MB: 50 KB after one overwrite, 61 after one creation, 67 after one delete, and 31 MB after 1,000 creations. Ten million were not tried.
 The node still walks all its records, so an increment is smaller, and no quicker. Thousands of scattered creations or deletes touch most stretches, and it is then as large as before.
 
 ## Speed
