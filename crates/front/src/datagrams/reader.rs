@@ -6,6 +6,7 @@
 
 use std::{io, sync::atomic::Ordering::Relaxed, time::Duration};
 
+use futures_util::FutureExt as _;
 use kedge_core::frames::datagram::sieve::{self, Sieve};
 use kedge_service::turns::{self, Step};
 use tokio::{io::Interest, time::Instant};
@@ -22,6 +23,8 @@ const COUNTED_OVER: Duration = Duration::from_millis(50);
 pub const BEHIND: Duration = Duration::from_millis(1);
 /// A helper leaves once it has had under this many datagrams a second, and has not been behind, for this long.
 const SLACK: (f32, Duration) = (10_000.0, Duration::from_secs(5));
+/// That rate is a mean over about so many counts, so that a burst after a stall keeps no helper.
+const COUNTS_IN_MEAN: f32 = 10.0;
 
 /// What one thread has read lately.
 struct Traffic {
@@ -30,6 +33,7 @@ struct Traffic {
     least_queue: Duration,
     /// Datagrams a second, when it last counted.
     rate: f32,
+    mean_rate: f32,
     needed_at: Instant,
     began: Instant,
     sieve: Sieve,
@@ -46,6 +50,8 @@ impl Datagrams {
             self.port.is_behind.notified().await;
             if let Ok(socket) = self.port.socket.sibling() {
                 self.read(&socket, true).await;
+                // A call for help that came while it was helping is out of date.
+                self.port.is_behind.notified().now_or_never();
             }
         }
     }
@@ -136,6 +142,7 @@ impl Traffic {
             datagrams: 0,
             least_queue: Duration::MAX,
             rate: 0.0,
+            mean_rate: 0.0,
             needed_at: now,
             began: now,
             sieve: Sieve::new(rand::random()),
@@ -153,7 +160,8 @@ impl Traffic {
         }
         self.rate = self.datagrams as f32 / passed.as_secs_f32();
         let is_behind = self.least_queue >= BEHIND;
-        if is_behind || self.rate >= SLACK.0 {
+        self.mean_rate += (self.rate - self.mean_rate) / COUNTS_IN_MEAN;
+        if is_behind || self.mean_rate >= SLACK.0 {
             self.needed_at = now;
         }
         (self.since, self.datagrams, self.least_queue) = (now, 0, Duration::MAX);
