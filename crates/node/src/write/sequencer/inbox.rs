@@ -18,6 +18,8 @@ pub(crate) struct Inbox {
     queues: HashMap<Option<AppName>, VecDeque<Forwarded>>,
     turns: VecDeque<Option<AppName>>,
     bytes: usize,
+    /// How often writes have been added.
+    pub(super) arrivals: u64,
 }
 
 impl Inbox {
@@ -32,6 +34,11 @@ impl Inbox {
     }
 
     pub fn add(&mut self, term: u64, writes: Vec<Forwarded>) {
+        self.arrivals += 1;
+        self.put_back(term, writes);
+    }
+
+    pub(super) fn put_back(&mut self, term: u64, writes: Vec<Forwarded>) {
         self.on_term(term);
         if term < self.term {
             return;

@@ -7,6 +7,7 @@ mod anchoring;
 mod batch;
 mod draft;
 mod inbox;
+mod linger;
 mod packing;
 mod recall;
 mod tally;
@@ -29,6 +30,7 @@ use kedge_core::{
     timing::IDLE_BLOCK_PERIOD,
     write::Receipt,
 };
+use linger::Linger;
 use packing::Packing;
 pub(crate) use recall::{RecallJob, Recalled};
 use tally::Tally;
@@ -60,6 +62,7 @@ const NEWS_PERIOD: Duration = Duration::from_millis(10);
 pub(crate) struct Sequencer {
     pub term: u64,
     draft: Draft,
+    linger: Linger,
     packing: Packing,
     tally: Tally,
     anchoring: Anchoring,
@@ -105,6 +108,7 @@ impl Sequencer {
                 cx.fresh.clone(),
                 receipts,
             ),
+            linger: Linger::default(),
             packing: Packing::new(base),
             tally: Tally::new(prompt, cx),
             anchoring: Anchoring::new(stamp, secret.carry_key()),
@@ -155,7 +159,7 @@ impl Sequencer {
     }
 
     pub fn on_recalled(&mut self, recalled: Recalled, inbox: &mut Inbox) {
-        inbox.add(self.term, self.draft.recall.on_recalled(recalled));
+        inbox.put_back(self.term, self.draft.recall.on_recalled(recalled));
     }
 
     pub fn on_packed(&mut self, batch: PackedBatch) {
@@ -282,7 +286,9 @@ impl Sequencer {
         if height > self.anchoring.stored + 1 {
             spacing = spacing.max(BUSY_SPACING);
         }
+        self.linger.note(inbox.arrivals, cx.now);
         let is_work_due = inbox.has(self.term)
+            && self.linger.until().is_none_or(|until| cx.due(until))
             && (underway == 0
                 || height <= self.settled()
                 || inbox.bytes() >= self.window.block_bytes()
@@ -374,7 +380,9 @@ impl Sequencer {
     }
 
     pub fn carry(&mut self, stamp: &Stamp, cx: &mut Context) {
-        if !self.weight.is_heavy {
+        // Inside a region, carrying costs every replica a sync, to save far less than a volley has waited.
+        let is_worth_it = !self.linger.sees_volleys() || is_far(&self.tally, cx);
+        if is_worth_it && !self.weight.is_heavy {
             (self.anchoring).carry(&self.flight, &self.tally, stamp.leader, cx);
         }
     }
