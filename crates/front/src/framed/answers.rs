@@ -4,8 +4,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures_util::{
     FutureExt as _, StreamExt as _,
-    future::{AbortHandle, Abortable, BoxFuture},
-    stream::FuturesUnordered,
+    future::{AbortHandle, Abortable},
 };
 use kedge_core::{
     derive::DeriveRequest,
@@ -19,6 +18,10 @@ use kedge_service::{
     Writing, turns,
 };
 
+use super::pending::Pending;
+
+/// Room for a derive's reply and its hints.
+const SHORT_REPLY_BYTES: usize = 128;
 /// About 30 µs of leased derives.
 const FRAMES_BETWEEN_PAUSES: usize = 128;
 /// A shorter queue changes nothing that a client does.
@@ -32,7 +35,7 @@ pub struct Answers<'a> {
     pub out: Vec<u8>,
     /// For the long replies in `out`.
     held: Vec<Held>,
-    pub pending: FuturesUnordered<BoxFuture<'a, Done>>,
+    pub pending: Pending<'a, Done>,
     /// Set by anything but a ping.
     pub was_used: bool,
     pub stated_ms: u16,
@@ -89,7 +92,7 @@ impl<'a> Answers<'a> {
         let mut answers = Self {
             out: Vec::new(),
             held: Vec::new(),
-            pending: FuturesUnordered::new(),
+            pending: Pending::NONE,
             was_used: false,
             stated_ms: 0,
             wants_hints: true,
@@ -112,6 +115,7 @@ impl<'a> Answers<'a> {
     pub fn without_watches(client: &'a Arc<Client>) -> Self {
         Self {
             takes_watches: false,
+            out: Vec::with_capacity(SHORT_REPLY_BYTES),
             ..Self::new(client, None)
         }
     }
