@@ -27,6 +27,8 @@ pub const ROUND_PATIENCE: Duration = Duration::from_millis(3300);
 pub const MAX_WRITE_HOLD: Duration = Duration::from_millis(600);
 /// How long after it came to its node a write waits for its receipt.
 pub const WRITE_PATIENCE: Duration = Duration::from_secs(4);
+/// The longest that a node with many sessions holds a renewal of a lease, so that others share its round.
+pub const RENEWAL_BEAT: Duration = Duration::from_millis(64);
 pub const RESEND_WRITE_AFTER: Duration = Duration::from_millis(700);
 /// Several times as long as a client retries.
 pub const RECEIPTS_KEPT_FOR: Duration = Duration::from_secs(60);

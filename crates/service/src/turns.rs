@@ -298,6 +298,12 @@ impl Step {
     }
 }
 
+/// For a task that means to share a round: what it asks for in this step hurries none.
+pub fn forgo_haste() {
+    let is_modest = false;
+    STEP.set(STEP.get().map(|step| Step { is_modest, ..step }));
+}
+
 /// For work that could go on and on: lets other lines go first if this step has had its time.
 pub fn poll_pause(cx: &Context<'_>, now: Instant) -> Poll<()> {
     if STEP.get().is_none_or(|step| now < step.began + SLICE) {

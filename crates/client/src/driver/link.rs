@@ -6,6 +6,7 @@ use kedge_core::{
     error::Code,
     frames::{self, Request, RequestFrame, datagram::pacer::LONGEST_PAUSE},
     ids::{IncarnationId, NodeId},
+    timing::RENEWAL_BEAT,
 };
 use rustls::ClientConfig;
 use tokio::time::Instant;
@@ -344,7 +345,11 @@ impl Link {
         self.used = now;
         self.asked += 1;
         self.is_owed_renewal &= pace != Pace::Lease;
-        self.meters[pace.meter()].time(id, now);
+        let held = match pace == Pace::Lease && self.connection.is_resting() {
+            true => RENEWAL_BEAT,
+            false => Duration::ZERO,
+        };
+        self.meters[pace.meter()].time(id, held, now);
         if pace == Pace::Instant {
             self.unanswered.get_or_insert(now);
         }
@@ -354,7 +359,7 @@ impl Link {
     /// Sends again a request whose datagram, or whose reply's, may have been lost.
     pub fn repeat(&mut self, id: u64, now: Instant) {
         for meter in &mut self.meters {
-            meter.timing.take_if(|(timed, _)| *timed == id);
+            meter.timing.take_if(|(timed, ..)| *timed == id);
         }
         self.connection.repeat(id, now);
     }
@@ -379,7 +384,7 @@ impl Link {
         }
         self.unanswered.get_or_insert(now);
         if is_first {
-            self.meters[0].time(PING_ID, now);
+            self.meters[0].time(PING_ID, Duration::ZERO, now);
             self.send(PING_ID, epoch, Request::Ping);
         } else if self.connection.may_have_lost(PING_ID).is_some() {
             self.repeat(PING_ID, now);
@@ -398,9 +403,9 @@ impl Link {
     pub fn replied(&mut self, id: u64, served: bool, now: Instant) {
         (self.heard, self.unanswered) = (now, None);
         for (index, meter) in self.meters.iter_mut().enumerate() {
-            let timed = meter.timing.take_if(|(timed, _)| *timed == id);
-            if let Some((_, sent)) = timed.filter(|_| served) {
-                meter.record(now - sent);
+            let timed = meter.timing.take_if(|(timed, ..)| *timed == id);
+            if let Some((_, sent, held)) = timed.filter(|_| served) {
+                meter.record(now - sent, held);
                 meter.last = Some((now - sent, now));
                 if index != Pace::Instant.meter() {
                     self.stalled_until = now;
@@ -472,7 +477,8 @@ impl Link {
 /// Smoothed waits, as TCP keeps them: one request is timed at a time.
 #[derive(Default)]
 struct Meter {
-    timing: Option<(u64, Instant)>,
+    /// A request's id, when it was sent, and for how long its node may hold it on purpose.
+    timing: Option<(u64, Instant, Duration)>,
     /// When the node last showed that it serves such requests.
     served: Option<Instant>,
     estimate: Option<(Duration, Duration)>,
@@ -481,12 +487,16 @@ struct Meter {
 }
 
 impl Meter {
-    fn time(&mut self, id: u64, now: Instant) {
-        self.timing.take_if(|(_, sent)| now - *sent > 2 * LOST);
-        self.timing.get_or_insert((id, now));
+    fn time(&mut self, id: u64, held: Duration, now: Instant) {
+        self.timing.take_if(|(_, sent, _)| now - *sent > 2 * LOST);
+        self.timing.get_or_insert((id, now, held));
     }
 
-    fn record(&mut self, wait: Duration) {
+    fn record(&mut self, mut wait: Duration, held: Duration) {
+        // An unknown part of it was spent held, so it moves the estimate only as far as it must.
+        if let Some((mean, _)) = self.estimate {
+            wait = mean.clamp(wait.saturating_sub(held), wait);
+        }
         // A pause is no guide to the next wait, and would blunt hedging long after it.
         let wait = wait.min(Duration::from_secs(1));
         self.estimate = Some(match self.estimate {
@@ -497,4 +507,18 @@ impl Meter {
             ),
         });
     }
+}
+
+#[test]
+fn renewals_that_wait_for_a_beat_do_not_delay_a_reads_hedge() {
+    let (mut meter, ms) = (Meter::default(), Duration::from_millis);
+    let mut mean_after = |round_trip| {
+        for step in 0..200 {
+            let held = RENEWAL_BEAT * (step * 7 % 10) / 10;
+            meter.record(round_trip + held, RENEWAL_BEAT);
+        }
+        meter.estimate.unwrap().0
+    };
+    assert_eq!(mean_after(ms(2)), ms(2));
+    assert!((ms(125)..=ms(140)).contains(&mean_after(ms(140))));
 }

@@ -1,34 +1,103 @@
 //! Batches for a crowd. Its clients ask one request at a time, so alone each would wake the thread, each
-//! that needs the registry would wake that too, and each write would be a block.
+//! that needs the registry would wake that too, and each write would be a block. They wait for a *beat* instead.
+//!
+//! Beats divide the wall clock into equal parts. So nodes whose clocks agree share the registry's rounds and
+//! blocks, and a thread wakes once for the beats that coincide.
 //!
 //! Invariant: a beat comes whatever clock the process is shown, since the kernel counts down to it.
 
-use std::{io, os::fd::OwnedFd, sync::Arc, time::UNIX_EPOCH};
+use std::{
+    io,
+    os::fd::OwnedFd,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::{Duration, UNIX_EPOCH},
+};
 
-use kedge_service::Lane;
+use kedge_core::{frames::datagram::DATAGRAM_BYTES, timing::RENEWAL_BEAT};
+use kedge_service::{
+    Lane,
+    turns::{self, Step},
+};
+use parking_lot::Mutex;
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
 };
-use tokio::{io::unix::AsyncFd, sync::Notify};
+use tokio::{io::unix::AsyncFd, sync::Notify, time::Instant};
 
+use super::outbox::Outbox;
 use crate::framed::Answers;
 
 /// With fewer sessions there is little to share, and nobody waits.
 const CROWD: usize = 256;
-/// With fewer only renewals wait, which no caller notices.
+/// With fewer, and unless the thread is busy, only renewals wait, which no caller notices.
 const THRONG: usize = 3000;
+
+/// Every beat's period divides this.
+const BAR: Duration = RENEWAL_BEAT;
+/// Callers' datagrams a second from which a thread is busy. Renewals and pings don't count, so that a lone request
+/// among idle clients keeps the short beats.
+const BUSY_RATE: f32 = 2500.0;
+/// From here a millisecond fills a batch, and a longer wait could overflow a small socket buffer.
+const FULL_RATE: f32 = 32_000.0;
+const COUNTED_OVER: Duration = Duration::from_millis(250);
+/// About how long a busy thread works after a glance.
+const GLANCE_WORK: Duration = Duration::from_micros(1500);
+
+/// How many beats of each kind a bar has.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Tempo {
+    glances: u32,
+    reads: u32,
+    writes: u32,
+    renewals: u32,
+}
+
+impl Tempo {
+    const QUIET: Self = Self {
+        glances: 64,
+        reads: 16,
+        writes: 4,
+        renewals: 1,
+    };
+    /// Adds under 1 ms to a median derive, and under a tenth to a read or a write across regions. See
+    /// journal/a-fleets-request.md.
+    const BUSY: Self = Self {
+        glances: 24,
+        reads: 4,
+        writes: 2,
+        // They share the reads' rounds.
+        renewals: 2,
+    };
+    const FULL: Self = Self {
+        glances: Self::QUIET.glances,
+        ..Self::BUSY
+    };
+}
 
 pub struct Beats {
     /// For a look at the socket.
     pub glance: Arc<Beat>,
     reads: Arc<Beat>,
-    /// For writes and renewals. A block costs every server a sync, and a lease the registry a signature.
-    slow: Arc<Beat>,
+    /// A block costs every server a sync.
+    writes: Arc<Beat>,
+    /// A lease costs the registry a signature.
+    renewals: Arc<Beat>,
+    load: Mutex<Load>,
+    outbox: Arc<Outbox>,
 }
 
-#[derive(Default)]
+struct Load {
+    since: Instant,
+    datagrams: u32,
+    tempo: Tempo,
+}
+
 pub struct Beat {
+    in_a_bar: AtomicU32,
     wanted: Notify,
     struck: Notify,
 }
@@ -38,35 +107,94 @@ pub fn is_crowd(lane: &Lane) -> bool {
 }
 
 impl Beats {
-    pub fn start() -> io::Result<Self> {
+    pub fn start(lane: &Lane) -> io::Result<Self> {
         Ok(Self {
-            glance: Beat::start(1)?,
-            reads: Beat::start(4)?,
-            slow: Beat::start(16)?,
+            glance: Beat::start(Tempo::QUIET.glances)?,
+            reads: Beat::start(Tempo::QUIET.reads)?,
+            writes: Beat::start(Tempo::QUIET.writes)?,
+            renewals: Beat::start(Tempo::QUIET.renewals)?,
+            outbox: Outbox::start(lane.strangers.turns().clone()),
+            load: Load::new(Instant::now()).into(),
         })
     }
 
-    /// The one at which its requests for the registry should leave, if any.
+    /// Counts a datagram, and returns the beat at which its requests for the registry should leave, if any.
     pub fn of(&self, answers: &Answers<'_>, lane: &Lane) -> Option<&Beat> {
-        let (beat, fewest) = match (answers.has_read, answers.has_write) {
-            (true, _) => (&self.reads, THRONG),
-            (false, true) => (&self.slow, THRONG),
-            (false, false) => (&self.slow, CROWD),
+        let (beat, fewest, is_callers) = match (answers.has_read, answers.has_write) {
+            (true, _) => (&self.reads, THRONG, true),
+            (false, true) => (&self.writes, THRONG, true),
+            (false, false) => (&self.renewals, CROWD, answers.pending.is_empty()),
         };
-        (!answers.pending.is_empty() && lane.service.sessions() >= fewest).then_some(beat)
+        let is_busy = self.count(is_callers && answers.was_used) != Tempo::QUIET && is_crowd(lane);
+        let waits = || match is_busy {
+            // What the glance at this beat has read had come before it.
+            true => beat.phase().0 >= GLANCE_WORK,
+            false => lane.service.sessions() >= fewest,
+        };
+        if is_busy {
+            turns::forgo_haste();
+        }
+        (!answers.pending.is_empty() && waits()).then_some(beat)
+    }
+
+    /// Where this reply should wait for others, if anywhere.
+    pub fn outbox_for(&self, reply: &[u8]) -> Option<&Outbox> {
+        let waits = reply.len() <= DATAGRAM_BYTES && self.load.lock().tempo != Tempo::QUIET;
+        waits.then_some(&self.outbox)
+    }
+
+    fn count(&self, is_callers: bool) -> Tempo {
+        let mut load = self.load.lock();
+        if let Some(tempo) = load.count(is_callers, Step::current().began) {
+            self.glance.in_a_bar.store(tempo.glances, Relaxed);
+            self.reads.in_a_bar.store(tempo.reads, Relaxed);
+            self.writes.in_a_bar.store(tempo.writes, Relaxed);
+        }
+        load.tempo
+    }
+}
+
+impl Load {
+    fn new(since: Instant) -> Self {
+        Self {
+            since,
+            datagrams: 0,
+            tempo: Tempo::QUIET,
+        }
+    }
+
+    /// Returns the tempo whenever it has measured the rate again.
+    fn count(&mut self, is_callers: bool, now: Instant) -> Option<Tempo> {
+        self.datagrams += u32::from(is_callers);
+        let passed = now.saturating_duration_since(self.since);
+        // A clock that stands still must not overflow the count.
+        if passed < COUNTED_OVER && self.datagrams < FULL_RATE as u32 {
+            return None;
+        }
+        self.tempo = match self.datagrams as f32 / passed.as_secs_f32() {
+            ..BUSY_RATE => Tempo::QUIET,
+            BUSY_RATE..FULL_RATE => Tempo::BUSY,
+            _ => Tempo::FULL,
+        };
+        (self.since, self.datagrams) = (now, 0);
+        Some(self.tempo)
     }
 }
 
 impl Beat {
-    fn start(period_ms: i64) -> io::Result<Arc<Self>> {
+    fn start(in_a_bar: u32) -> io::Result<Arc<Self>> {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
         #[expect(
             deprecated,
             reason = "an OwnedFd is sound here, and the replacement is unsafe"
         )]
         let timer = AsyncFd::new(timerfd_create(TimerfdClockId::Monotonic, flags)?)?;
-        let beat = Arc::<Self>::default();
-        tokio::spawn(beat.clone().keep(timer, period_ms * 1_000_000));
+        let beat = Arc::new(Self {
+            in_a_bar: in_a_bar.into(),
+            wanted: Notify::new(),
+            struck: Notify::new(),
+        });
+        tokio::spawn(beat.clone().keep(timer));
         Ok(beat)
     }
 
@@ -74,14 +202,19 @@ impl Beat {
         let struck = self.struck.notified();
         self.wanted.notify_one();
         struck.await;
+        // Or the first app to wake would send the round off without the rest.
+        turns::forgo_haste();
     }
 
-    /// By the wall clock, so that nodes whose clocks agree share the registry's rounds and blocks too.
-    async fn keep(self: Arc<Self>, timer: AsyncFd<OwnedFd>, period_ns: i64) {
+    fn phase(&self) -> (Duration, Duration) {
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+        phase(now, self.in_a_bar.load(Relaxed))
+    }
+
+    async fn keep(self: Arc<Self>, timer: AsyncFd<OwnedFd>) {
         loop {
             self.wanted.notified().await;
-            let now = UNIX_EPOCH.elapsed().unwrap_or_default();
-            let tv_nsec = period_ns - (now.as_nanos() % period_ns as u128) as i64;
+            let tv_nsec = self.phase().1.subsec_nanos().into();
             let alarm = Itimerspec {
                 it_interval: Timespec::default(),
                 it_value: Timespec { tv_sec: 0, tv_nsec },
@@ -93,6 +226,53 @@ impl Beat {
                 rung.clear_ready();
             }
             self.struck.notify_waiters();
+        }
+    }
+}
+
+/// The time since the last beat, and until the next. That is never zero, which would turn a timer off.
+fn phase(now: Duration, in_a_bar: u32) -> (Duration, Duration) {
+    let (bar_ns, now_ns) = (BAR.as_nanos() as u64, now.as_nanos() as u64);
+    let period_ns = bar_ns.div_ceil(in_a_bar.into());
+    let since_ns = now_ns % bar_ns % period_ns;
+    [since_ns, period_ns - since_ns]
+        .map(Duration::from_nanos)
+        .into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After a second at these rates.
+    fn tempo_after(load: &mut Load, callers: u32, renewals: u32) -> Tempo {
+        let (began, all) = (load.since, callers + renewals);
+        for number in 1..=all {
+            let is_callers = number * callers / all > (number - 1) * callers / all;
+            load.count(is_callers, began + Duration::from_secs(1) * number / all);
+        }
+        load.tempo
+    }
+
+    #[test]
+    fn beats_lengthen_only_while_callers_keep_the_thread_busy() {
+        let mut load = Load::new(Instant::now());
+        assert_eq!(tempo_after(&mut load, 1, 10_000), Tempo::QUIET);
+        assert_eq!(tempo_after(&mut load, 5000, 1000), Tempo::BUSY);
+        assert_eq!(tempo_after(&mut load, 50_000, 0), Tempo::FULL);
+        let much_later = load.since + Duration::from_secs(10);
+        assert_eq!(load.count(true, much_later), Some(Tempo::QUIET));
+    }
+
+    #[test]
+    fn a_slow_beat_coincides_with_every_quicker_one_at_any_tempo() {
+        let now = Duration::new(1_800_000_000, 123_456_789);
+        for tempo in [Tempo::QUIET, Tempo::BUSY, Tempo::FULL] {
+            let nested = [tempo.renewals, tempo.writes, tempo.reads, tempo.glances];
+            for pair in nested.windows(2) {
+                let just_after = now + phase(now, pair[0]).1 + Duration::from_nanos(100);
+                assert!(phase(just_after, pair[1]).0 < Duration::from_micros(1));
+            }
         }
     }
 }

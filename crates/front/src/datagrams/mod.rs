@@ -8,6 +8,7 @@
 
 mod beat;
 mod call_back;
+mod outbox;
 mod reader;
 mod sessions;
 mod socket;
@@ -138,7 +139,7 @@ impl Datagrams {
         port: Arc<Port>,
     ) -> io::Result<Arc<Self>> {
         let shards = (index..SHARDS).step_by(lanes).collect();
-        let beats = Beats::start()?.into();
+        let beats = Beats::start(&lane)?.into();
         let datagrams = Arc::new(Self {
             lane,
             port,
@@ -331,7 +332,10 @@ async fn answer(
     }
     let hints = answers.out.len();
     let send = |answers: &mut Answers<'_>| {
-        remote.lock().send_frames(&answers.out);
+        match beats.outbox_for(&answers.out) {
+            Some(outbox) => outbox.post(remote.clone(), std::mem::take(&mut answers.out)),
+            None => remote.lock().send_frames(&answers.out),
+        }
         answers.sent();
     };
     // The first notice may have been lost.

@@ -17,6 +17,8 @@ const KERNEL_BYTES: usize = 4 << 20;
 const JOINED_BYTES: usize = 64 << 10;
 /// About what the kernel charges its buffer for a small datagram.
 const CHARGED_BYTES: usize = 1 << 10;
+/// A busy reader leaves datagrams for this long between [glances](super::beat), which is no sign of a queue.
+const CHOSEN_WAIT: Duration = Duration::from_millis(2);
 
 pub struct Socket {
     /// How many small datagrams the kernel keeps for it.
@@ -187,7 +189,7 @@ impl Batch {
 
 fn waited(arrival: &RecvMeta, read_us: i64) -> Duration {
     let waited_us = (arrival.timestamp).map_or(0, |arrived| read_us - arrived.as_micros() as i64);
-    Duration::from_micros(waited_us.max(0) as u64)
+    Duration::from_micros(waited_us.max(0) as u64).saturating_sub(CHOSEN_WAIT)
 }
 
 #[cfg(test)]
