@@ -16,7 +16,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use kedge_core::{frames::datagram::DATAGRAM_BYTES, timing::RENEWAL_BEAT};
+use kedge_core::timing::RENEWAL_BEAT;
 use kedge_service::{
     Lane,
     turns::{self, Step},
@@ -28,7 +28,6 @@ use rustix::time::{
 };
 use tokio::{io::unix::AsyncFd, sync::Notify, time::Instant};
 
-use super::outbox::Outbox;
 use crate::framed::Answers;
 
 /// With fewer sessions there is little to share, and nobody waits.
@@ -36,7 +35,7 @@ const CROWD: usize = 256;
 /// With fewer, and unless the thread is busy, only renewals wait, which no caller notices.
 const THRONG: usize = 3000;
 
-/// Every beat's period divides this.
+/// Renewals leave once in a *bar*, and every other beat's period divides it.
 const BAR: Duration = RENEWAL_BEAT;
 /// Callers' datagrams a second from which a thread is busy. Renewals and pings don't count, so that a lone request
 /// among idle clients keeps the short beats.
@@ -53,7 +52,6 @@ struct Tempo {
     glances: u32,
     reads: u32,
     writes: u32,
-    renewals: u32,
 }
 
 impl Tempo {
@@ -61,16 +59,13 @@ impl Tempo {
         glances: 64,
         reads: 16,
         writes: 4,
-        renewals: 1,
     };
     /// Adds under 1 ms to a median derive, and under a tenth to a read or a write across regions. See
     /// journal/a-fleets-request.md.
     const BUSY: Self = Self {
-        glances: 24,
+        glances: 28,
         reads: 4,
         writes: 2,
-        // They share the reads' rounds.
-        renewals: 2,
     };
     const FULL: Self = Self {
         glances: Self::QUIET.glances,
@@ -87,7 +82,6 @@ pub struct Beats {
     /// A lease costs the registry a signature.
     renewals: Arc<Beat>,
     load: Mutex<Load>,
-    outbox: Arc<Outbox>,
 }
 
 struct Load {
@@ -107,13 +101,12 @@ pub fn is_crowd(lane: &Lane) -> bool {
 }
 
 impl Beats {
-    pub fn start(lane: &Lane) -> io::Result<Self> {
+    pub fn start() -> io::Result<Self> {
         Ok(Self {
             glance: Beat::start(Tempo::QUIET.glances)?,
             reads: Beat::start(Tempo::QUIET.reads)?,
             writes: Beat::start(Tempo::QUIET.writes)?,
-            renewals: Beat::start(Tempo::QUIET.renewals)?,
-            outbox: Outbox::start(lane.strangers.turns().clone()),
+            renewals: Beat::start(1)?,
             load: Load::new(Instant::now()).into(),
         })
     }
@@ -135,12 +128,6 @@ impl Beats {
             turns::forgo_haste();
         }
         (!answers.pending.is_empty() && waits()).then_some(beat)
-    }
-
-    /// Where this reply should wait for others, if anywhere.
-    pub fn outbox_for(&self, reply: &[u8]) -> Option<&Outbox> {
-        let waits = reply.len() <= DATAGRAM_BYTES && self.load.lock().tempo != Tempo::QUIET;
-        waits.then_some(&self.outbox)
     }
 
     fn count(&self, is_callers: bool) -> Tempo {
@@ -268,7 +255,7 @@ mod tests {
     fn a_slow_beat_coincides_with_every_quicker_one_at_any_tempo() {
         let now = Duration::new(1_800_000_000, 123_456_789);
         for tempo in [Tempo::QUIET, Tempo::BUSY, Tempo::FULL] {
-            let nested = [tempo.renewals, tempo.writes, tempo.reads, tempo.glances];
+            let nested = [1, tempo.writes, tempo.reads, tempo.glances];
             for pair in nested.windows(2) {
                 let just_after = now + phase(now, pair[0]).1 + Duration::from_nanos(100);
                 assert!(phase(just_after, pair[1]).0 < Duration::from_micros(1));

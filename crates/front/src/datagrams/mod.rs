@@ -8,7 +8,6 @@
 
 mod beat;
 mod call_back;
-mod outbox;
 mod reader;
 mod sessions;
 mod socket;
@@ -139,7 +138,7 @@ impl Datagrams {
         port: Arc<Port>,
     ) -> io::Result<Arc<Self>> {
         let shards = (index..SHARDS).step_by(lanes).collect();
-        let beats = Beats::start(&lane)?.into();
+        let beats = Beats::start()?.into();
         let datagrams = Arc::new(Self {
             lane,
             port,
@@ -332,10 +331,7 @@ async fn answer(
     }
     let hints = answers.out.len();
     let send = |answers: &mut Answers<'_>| {
-        match beats.outbox_for(&answers.out) {
-            Some(outbox) => outbox.post(remote.clone(), std::mem::take(&mut answers.out)),
-            None => remote.lock().send_frames(&answers.out),
-        }
+        remote.lock().send_frames(&answers.out);
         answers.sent();
     };
     // The first notice may have been lost.

@@ -34,11 +34,15 @@ impl Inbox {
     }
 
     pub fn add(&mut self, term: u64, writes: Vec<Forwarded>) {
+        self.arrivals += 1;
+        self.put_back(term, writes);
+    }
+
+    pub(super) fn put_back(&mut self, term: u64, writes: Vec<Forwarded>) {
         self.on_term(term);
         if term < self.term {
             return;
         }
-        self.arrivals += 1;
         for write in writes {
             let app = write.job.as_ref().map(|job| job.caller.app.clone());
             let queue = self.queues.entry(app).or_insert_with_key(|app| {

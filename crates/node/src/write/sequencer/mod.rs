@@ -159,7 +159,7 @@ impl Sequencer {
     }
 
     pub fn on_recalled(&mut self, recalled: Recalled, inbox: &mut Inbox) {
-        inbox.add(self.term, self.draft.recall.on_recalled(recalled));
+        inbox.put_back(self.term, self.draft.recall.on_recalled(recalled));
     }
 
     pub fn on_packed(&mut self, batch: PackedBatch) {
