@@ -1,0 +1,64 @@
+# What a fleet's request costs
+
+A closed loop derives a key in 2 µs, because many requests share a packet. A fleet's clients ask one request at a time, and in
+0.4.0 each cost the servers 4.7 times what it costs a bare UDP server that only opens, derives and seals. The aim was half of that.
+Across regions, a median read or write was allowed to take 10% longer, and a derive 1 ms.
+
+The measure is `kedge-lab bench --only fleet`: 6,000 clients on three nodes and three replicas, at 20,000 requests a second.
+
+## The profile
+
+It was flat. No function of Kedge's took over 1%, and the top ones were those that first touch memory: the allocator and the table of sessions.
+A replica took 130 µs for each wake-up, to handle one small message. So the cost is wake-ups with cold caches, and the remedy is fewer of them, not faster code.
+
+## Each change by itself
+
+These ran on a crowded machine, without link-time optimization. Its speed changed twofold within half an hour, so only neighbouring rows compare.
+Each figure is one run.
+
+| Step | µs a request | Wake-ups a second: client threads; nodes' protocol; replicas' protocol; syncs |
+|---|---|---|
+| Before | 115, 120 | 5,400 to 7,900; 2,900; 3,600; 4,000 |
+| Beats of 2.7, 16 and 32 ms while busy, in place of 1, 4 and 16 | 84 | 4,200; 1,600; 2,200; 2,700 |
+| One block for a volley of writes, not carried inside a region | 74. Two more runs, one under the profiler and one whose start overloaded the nodes, gave 113 and 117 | 3,500; 1,300; 1,800; 1,400 |
+| The second reader leaves | 76, or 70 once it had left | 1,500; 1,100; 1,400; 1,350 |
+| Fewer allocations for a derive, and renewals every 64 ms | 68, 69 | The same |
+| Replies sent together (not kept) | 66, 62 | The same |
+
+**Longer beats** apply only while callers keep a thread busy. A count of sessions would have slowed a lone request among idle clients.
+The periods come from the allowance: half of the added period is the added median. Beats of 4, 16 and 48 ms had been tried before, and cost a derive 1.5 ms and a write 23.
+At 2.7 ms the median still rose by 1.0 to 1.2 ms, so the socket is read every 2.3. All periods divide 64 ms, so that the beats coincide, and a request that is read at a beat leaves with it.
+Inside one region the price is large in proportion: a busy fleet's read waits 8 ms for its beat where it waited 3, and a write 16 where it waited 9.
+
+**One block for a volley.** The sequencer's own node's writes arrive first, and got a block to themselves. A fixed wait would have slowed every lone write. So the sequencer
+remembers whether the last 16 writes that came after a pause were followed within 1 ms, and waits only if half were. Carrying such a block inside a region
+doubled the replicas' syncs, to save one sync's time.
+
+**The second reader** joined during the rush of handshakes, and never left. The first guess was that it was really behind. But one burst in 5 s
+kept it, and a call for help that was stored while it helped brought it back at once. With two readers a node wakes twice, and asks for two rounds at each beat.
+
+**Renewals** are all that an idle client asks for. Renewing less often would shorten the outage that a lease outlasts, so they wait for a longer beat instead.
+A client times its reads' hedges by its renewals too, and would have hedged 100 ms late. So a renewal now moves that estimate only as far as it must, given that
+up to 64 ms of it was the beat. A client of 0.4.0 lacks that rule, and hedges its reads later. A lease that has ended comes back 24 ms later on average.
+
+**Sending replies together** should have kept the kernel's long path from emptying the caches between two answers. Against the other threads' time in the
+same runs, the client threads gained 0 to 3%, which is noise. The commit "Lengthen a busy node's beats" has it, and the next removes it.
+
+## Across regions
+
+With 80 ms between three regions, behind simulated network cards, one run each, and the socket still read every 2.7 ms:
+
+| | 0.4.0 | Now |
+|---|---|---|
+| µs a request | 56.7 | 44.9 |
+| Median derive, read and write, ms | 2.6, 97.2, 101.7 | 3.6, 100.3, 108.8 |
+| Quorum checks; blocks; hedged derives, a second | 478; 91; 143 | 231; 64; 278 |
+
+The gain is smaller there. A beat's writes reach the sequencer at different times from each region, and every block is carried, so it costs the registry two commits.
+
+## Not tried
+
+- Holding a carried block's anchor until the next block, which would halve the registry's commits across regions. The sequencer's window would take the hold for a queue.
+- Shifting each region's beat by its distance from the sequencer.
+- Sending all of a small cluster's quorum checks to one replica.
+- Making room in a node's log ahead of its writes, as a replica does, so that a sync needs no commit of the file system's journal.
