@@ -34,10 +34,10 @@ The overlap also guards the key. Without it, whoever may manage a key could appe
 The first draft compared with `has_hash`. A seed keeps only four bytes of its hash, so 2^32 writes would have matched one. Imports keep and compare all sixteen.
 
 ## Numbers
-Two rules assumed that the sequencer had chosen every number. Both were found by reading, and each has a test and a mutation.
+A key whose newest version was written since the last cold start counted on by one. After a rollback and a second import, a rotation would have reused the lost rotation's number. So an imported version counts as not having leapt.
 
-- A key whose newest version was written since the last cold start counted on by one. After a rollback and a second import, a rotation would have reused the lost rotation's number. An imported version now counts as not having leapt.
-- A reservation that a failover left behind was taken to be the key's highest number. After an import of versions 1 to 3, a rotation would have made a second version 2.
+One guess was wrong. A failover can leave a reservation of version 1 behind, and after an import of versions 1 to 3 it seemed that a rotation would make a second version 2. A check was added, but its mutation survived:
+the rotation is decided again once its own reservation is anchored, and then sees that the key has passed it. The check is gone, and its test stays.
 
 ## Not guessed
 A file of 32 hexadecimal digits is a valid AES-128 key in hex, and a valid AES-256 key as raw bytes. A wrong guess shows only when data fails to open, and a key's name stays taken until it is destroyed. So `--encoding` is required.

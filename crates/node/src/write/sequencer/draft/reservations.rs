@@ -46,8 +46,6 @@ impl Draft {
             // † An earlier term may have given a seed to each number that it reserved.
             None => self.record(&reservation, facts),
         };
-        // † An import reserves nothing, so it may have passed that number.
-        let reserved = reserved.filter(|it| newest_number(Some(it)) >= newest_number(Some(key)));
         let (last, version) = (reserved.as_ref().unwrap_or(key), self.header.version + 1);
         facts.policy.generations.next_version(last, version, chance)
     }
