@@ -1,0 +1,52 @@
+# Two workloads that nothing was tuned for
+
+The work on slow servers, joins and the recipe was measured on the workloads that prompted it. To see how far it carries, a model tester that had not read
+those changes wrote `grey/overlapping.toml` and `troubled-rolling.toml` from the manual. Neither the files' settings nor Kedge was changed after the first run.
+
+Each has 12 key nodes, 5 replicas and 900 clients for 60 s, with a majority up throughout. Half of the clients use the library, a quarter follow the recipe, and a quarter are simple.
+The targets are 99.999% on time for the library, and 99.99% for the recipe. "Now" is commit 0d47061d. Each release ran with its own lab, so the recipe's gain includes the mended recipe.
+No run had a wrong answer.
+
+## Overlapping grey faults
+Thirteen faults, up to four at once: slow servers, one-way and partial cuts, pauses, a full disk, a slow clock and tampering. Three runs of each release, alternately, on 8 cores of an idle machine.
+
+| On time, % | 0.4.0 | Now |
+|---|---|---|
+| Library, of 94,616 | 100, 100, 100 | 100, 100, 100 |
+| Recipe, of 47,223 | 99.831, 99.801, 99.858 | 99.994, 100, 100 |
+| Simple, of 47,316 | 99.721, 99.761, 99.770 | 99.696, 99.704, 99.749 |
+| Longest pause in writes, s | 1.30, 0.74, 0.62 | 1.07, 0.74, 0.56 |
+
+Both targets are met, as far as so few requests can show. Every late request was a derive, but for one put of 0.4.0's.
+The simple clients' largest group was in the 1.5 s pause of one node. Most others came while the sequencer was cut off one way beside the tampering, and in one run just after two nodes slowed down.
+They were a little later than with 0.4.0 in each pair of runs.
+
+## A rolling restart with other faults
+Every server restarts within 46 s, beside a kill, a slow node, a power loss, three joins, a cut, a wiped disk and two pauses. From 30 to 44 s the load doubles.
+
+**On 8 cores, with the lab's defaults, it collapsed.** From the doubling on, most requests of every kind of client were late, and many still were at the end.
+
+| On time, % | 0.4.0 | Now |
+|---|---|---|
+| Library | 48.3, 100, 100 | 45.6, 55.6, 50.7 |
+| Recipe | 46.1, 99.295, 99.435 | 45.0, 55.4, 50.7 |
+| Simple | 44.1, 98.643, 98.722 | 42.7, 52.4, 46.0 |
+| The load's own longest lag, ms | 1,471, 38, 34 | 1,591, 490, 639 |
+
+The load itself fell behind in each collapse, while writes never paused for more than 0.63 s. So the next runs had 16 cores and `--load-processes 4 --server-threads 1`. There was one of each release, on a shared machine.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| Library, % on time | 100 | 99.9974, with 3 late |
+| Recipe | 99.410, with 343 late | 99.9966, with 2 late |
+| Simple | 98.885, with 657 late | 98.888, with 655 late |
+| Cores used by servers | 2.4 | 3.2, built without link-time optimisation |
+
+**The library misses its target here.** All late requests were derives. The library's and the recipe's came at 37 and 38 s, when the registry's leader was paused while two nodes were cut off.
+So did 390 of the simple clients', each of whose derives waits for the registry. Another 115 came when a node was paused.
+
+## Open
+- This build collapsed in three runs of three, and 0.4.0 in one. Three settings were then changed at once, so it is not known whether the cores or the one load thread ran out, or whether servers or clients cost more than they did.
+  The whole runs, both workloads together, took 690 to 758 CPU-seconds, against 634 to 664.
+- The very first runs were on 8 cores of a machine with a load average over 150, and say nothing of Kedge. The grey faults gave 11.3% now, and were late before any fault, against 99.88% for 0.4.0.
+  The rolling restart gave 5.5% against 38.6%. In the three bad runs the load lagged by 1.4 to 5.0 s.
