@@ -34,9 +34,7 @@ impl Gauges {
     }
 
     pub fn room(&self, store: &Store) -> u64 {
-        (self.limit).map_or(u64::MAX, |limit| {
-            limit.saturating_sub(store.added_bytes())
-        })
+        (self.limit).map_or(u64::MAX, |limit| limit.saturating_sub(store.added_bytes()))
     }
 }
 

@@ -8,6 +8,8 @@ use kedge_core::{
     error::{Code, Error},
     format::Format,
     named::KeyChange,
+    query::{Found, Query, Values},
+    revise::copied_from,
     write::{Action, Outcome, Write, WriteId},
 };
 
@@ -48,6 +50,9 @@ impl Client {
             _ => self.floor(call).await?,
         };
         allow()?;
+        if let (Action::Put { .. }, Some((name, _))) = (&write.action, copied_from(&write.name)) {
+            Box::pin(self.spare_history(name, call)).await?;
+        }
         (self.app.account).spend(Rate::Writes, 1, Step::current().began)?;
         if let Some(body) = body.take()
             && let (body, Action::Put { value, .. }) = (body.await?, &mut write.action)
@@ -77,6 +82,21 @@ impl Client {
             held,
         };
         self.lane.rounds.write(forward, call.deadline()).await
+    }
+
+    /// To delete softly, an agent of release 0.1.0 copies two values and then erases the secret. It
+    /// stops if a copy is refused.
+    async fn spare_history(&self, name: &str, call: Call) -> Result<(), Error> {
+        let (name, values) = (name.into(), Values::None);
+        match self.find(&Query::History { name, values }, 0, call).await {
+            Ok(Found::History(Some(it))) if it.settings.is_some() || it.revisions.len() > 2 => {
+                let why = "an agent of release 0.1.0 would erase this secret's history; upgrade the agent";
+                Err(Error::new(Code::Invalid, why))
+            }
+            // A client that may not read the secret may not delete it either.
+            Err(error) if error.code != Code::Forbidden => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// The epoch of a plain client's lease.

@@ -149,6 +149,12 @@ impl Checker {
         let figure = |(&name, value): (&&'static str, _)| {
             Figure::new(name, value, expect.get(name).copied())
         };
+        // The last two exist only under a toll.
+        let applies = |it: &Figure| {
+            it.value.is_some()
+                || it.expected.is_some()
+                || !FIGURES[FIGURES.len() - 2..].contains(&it.name)
+        };
 
         let violation_count = judgement.violations.len();
         judgement.violations.truncate(VIOLATIONS_SHOWN);
@@ -157,7 +163,12 @@ impl Checker {
             violations: judgement.violations,
             violation_count,
             undecided_secrets: judgement.undecided,
-            figures: FIGURES.iter().zip(values).map(figure).collect(),
+            figures: FIGURES
+                .iter()
+                .zip(values)
+                .map(figure)
+                .filter(applies)
+                .collect(),
             classes: Class::ALL
                 .iter()
                 .zip(&classes)

@@ -93,7 +93,6 @@ fn a_frozen_joiner_is_revoked_in_mid_copy() -> Result<()> {
     // Its next questions are held back, to arrive after the revocation.
     let held = cluster.harm([cluster.rule(&[joiner], &members, Harm::Cut)])?;
     freeze_and_cut_off(cluster, &[joiner])?;
-    wait_for_refusal(cluster, joiner, &text(Refusal::Copying))?;
 
     cluster.revoke(joiner)?;
     let revoked_at = Instant::now();
@@ -102,8 +101,10 @@ fn a_frozen_joiner_is_revoked_in_mid_copy() -> Result<()> {
     let asker = scene.plain(joiner)?;
     later_writes_miss(&mut scene, joiner)?;
     assert_eq!(last_answer(revoked_at, || asker.derive("db", "")), None);
-    wait_for_refusal(&scene.cluster, joiner, &text(Refusal::Copying))?;
     scene.cluster[joiner].kill();
+    let store = crate::scene::store_of(&scene.cluster, joiner)?;
+    assert!(!store.is_whole(), "it has finished its copy");
+    drop(store);
     assert!(!is_on_disk(&scene.cluster, joiner, "later0")?);
     scene.finish().map(drop)
 }

@@ -244,14 +244,19 @@ pub fn secret_on_disk(cluster: &Cluster, node: Id) -> Result<Option<MasterSecret
 
 /// Whether a stopped node's disk has this secret, in its state or in a block that it has yet to apply.
 pub fn is_on_disk(cluster: &Cluster, node: Id, name: &str) -> Result<bool> {
-    let config = NodeConfig::load(&cluster[node].config())?;
-    let keys = reference::disk_keys(cluster.folder(), &config)?;
-    let secret = secret_on_disk(cluster, node)?.context("it has no master secret")?;
-    let disk = Arc::new(FsDisk::new(&config.data)?);
-    let store = Store::open(disk, &keys, secret.digest_key(), &keys[0])?;
+    let store = store_of(cluster, node)?;
     let key = Key::secret(APP.parse::<AppName>()?.id(), name);
     let headers = store.stored_headers();
     let mut blocks = headers.iter().filter_map(|it| store.block(&it.head().hash));
     Ok(store.record(&key).is_some()
         || blocks.any(|block| block.effects().iter().any(|effect| *effect.key() == key)))
+}
+
+/// The node must have ended.
+pub fn store_of(cluster: &Cluster, node: Id) -> Result<Store> {
+    let config = NodeConfig::load(&cluster[node].config())?;
+    let keys = reference::disk_keys(cluster.folder(), &config)?;
+    let secret = secret_on_disk(cluster, node)?.context("it has no master secret")?;
+    let disk = Arc::new(FsDisk::new(&config.data)?);
+    Ok(Store::open(disk, &keys, secret.digest_key(), &keys[0])?)
 }
