@@ -26,6 +26,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Names for the registry's histories](name-the-registrys-histories.md)
 - [An order is planned once](an-order-is-planned-once.md)
 - [Foundings: a recovery that guesses nothing](foundings.md)
+- [Dropping silent members](dropping-silent-members.md)
+- [Starved servers](starved-servers.md)
 
 ## Writes
 - [The relay tree](relay-tree.md)
@@ -45,6 +47,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A write from a lost future](a-write-from-a-lost-future.md)
 - [A connected majority](a-connected-majority.md)
 - [A read waits for the mark of what it read](reads-wait-for-marks.md)
+- [A longer way, or a queue](a-longer-way-or-a-queue.md)
 
 ## Storage and catching up
 - [The storage engine](storage-engine.md)
@@ -58,6 +61,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A stuck disk is emptied by hand](a-stuck-disk-is-emptied-by-hand.md)
 - [One folder for each process, and a note outside it](one-folder-and-a-note.md)
 - [A node's disk and its join are enums](disk-and-join-states.md)
+- [A node that is behind reads through a member](borrowed-reads.md)
+- [Compact later while the disk has room](compact-later.md)
 
 ## Clients and overload
 - [Hedge and spread from the client](hedge-and-spread-from-the-client.md)
@@ -77,6 +82,12 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A client's clock vetoes, and never decides](a-clients-clock-vetoes.md)
 - [The clients tell their time with each read](clients-tell-their-time.md)
 - [One table of retry scenarios for both clients](one-table-of-retries.md)
+- [A recipe that stays near](a-recipe-that-stays-near.md)
+- [A toll for each packet](a-toll-for-each-packet.md)
+- [One way to look up names, connect and listen](one-way-to-connect.md)
+- [Servers set the pace](servers-set-the-pace.md)
+- [The pace, measured apart from its design](the-pace-measured-apart.md)
+- [The servers' links come first](the-servers-links-come-first.md)
 
 ## A request's cost
 - [The client port's threads, rounds and overload](the-client-port.md)
@@ -88,6 +99,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A lease for plain clients](a-lease-for-plain-clients.md)
 - [One caller through each interface](one-caller-through-each-interface.md)
 - [One function answers a request](one-way-for-a-request.md)
+- [What a fleet's request costs](a-fleets-request.md)
+- [Many watches](many-watches.md)
+- [Plain HTTP in one round trip](plain-http-in-one-round-trip.md)
 
 ## Identity and rights
 - [Who a client is](who-a-client-is.md)
@@ -110,6 +124,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A destroyed value's kind is stored in its record](a-stored-kind.md)
 - [A failover reuses no number](numbers-across-failovers.md)
 - [Numbers leap by chance, when they are first used](numbers-leap-by-chance.md)
+- [AWS's protocols in the agent](aws-protocols.md)
+- [Keys from elsewhere](imported-keys.md)
+- [Signing a digest](signing-a-digest.md)
 
 ## Using and running it
 - [Trying it as a new user](trying-it-as-a-new-user.md)
@@ -120,6 +137,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A verdict that follows what clients see](what-clients-see.md)
 - [Switches that stay off, and defaults that stay](switches-that-stay-off.md)
 - [The manual's words](the-manuals-words.md)
+- [Rendering one change](rendering-one-change.md)
 
 ## Testing
 - [Hostile hosts around an unmodified binary](hostile-hosts.md)
@@ -146,6 +164,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The scale of 0.2.0](scale-of-0.2.0.md)
 - [What real machines showed of 0.3.0](on-real-machines.md)
 - [The figures midway to 0.3.0](figures-midway-to-0.3.0.md)
+- [Drops and borrowed reads, checked on real processes](drops-and-joins-on-real-processes.md)
+- [Two workloads that nothing was tuned for](two-untuned-workloads.md)
 
 ## Bugs
 One file for each: who found it, how it showed, its cause, the fix and its test.
@@ -156,7 +176,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A client stayed with nodes that had been revoked or removed](bugs/a-client-stayed-with-revoked-nodes.md)
 - [A cold start gave up on each log before it had arrived](bugs/a-cold-start-gave-up-on-each-log.md)
 - [A dead process's late vote took the place of its successor's](bugs/a-dead-process-outvoted-its-successor.md)
+- [A demoted replica passed `/readyz`](bugs/a-demoted-replica-said-ready.md)
 - [A replica with a disk from an abandoned recovery never voted again](bugs/a-disk-from-an-abandoned-recovery.md)
+- [A recovery dropped revocations along with their history](bugs/a-dropped-historys-revocations.md)
 - [A failover passed for a fork](bugs/a-failover-passed-for-a-fork.md)
 - [A fenced node stuck to a dead replica](bugs/a-fenced-node-stuck-to-a-dead-replica.md)
 - [A folder kept the secrets of an app that came and went](bugs/a-folder-kept-a-passing-app.md)
@@ -171,6 +193,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A recovery dropped a revocation that a node showed](bugs/a-later-revocation-of-a-probation.md)
 - [A registry leader whose clock kept leaping stopped all writes](bugs/a-leaders-leaping-clock-stopped-writes.md)
 - [`root retire` could cut off clients that log in](bugs/a-login-profile-moved-clients-unnoted.md)
+- [A login waited half a second for a paused node](bugs/a-login-waited-for-a-paused-node.md)
 - [An accepted loss covered writes that were made after it](bugs/a-loss-covered-later-writes.md)
 - [An `admin set` that a recovery had lost could not be repeated](bugs/a-lost-admin-set-could-not-be-repeated.md)
 - [A replacement that a recovery had lost looked done](bugs/a-lost-replacement-looked-done.md)
@@ -179,9 +202,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A name's first address hid its second](bugs/a-names-first-address-hid-its-second.md)
 - [A new node that reached no peer stopped writes at each try](bugs/a-needed-joiner-that-reaches-no-peer.md)
 - [A new leader took its own new sequencer for gone](bugs/a-new-sequencer-passed-for-gone.md)
+- [A new term was ended by a report from before it](bugs/a-new-term-ended-by-an-old-report.md)
 - [A node said that it served while its certificate had expired](bugs/a-node-served-with-an-expired-certificate.md)
 - [A node without news refused good certificates](bugs/a-node-without-news-refused-certificates.md)
 - [A promise that was called off barred a replica's restart for good](bugs/a-promise-that-was-called-off.md)
+- [A recovery goes on from a majority that never heard of its removal](bugs/a-recovery-from-a-majority-that-was-removed.md)
+- [A recovery passed over a whole node's writes](bugs/a-recovery-passed-over-a-nodes-writes.md)
 - [A refused replacement certificate locked out a quiet client](bugs/a-refused-replacement-locks-a-client-out.md)
 - [`registry replace` counted a replica whose disk hung](bugs/a-replacement-beside-a-hung-disk.md)
 - [A replica that restarted while another of three was down stopped the registry](bugs/a-restart-beside-a-lost-replica.md)
@@ -189,8 +215,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A restored cluster could not dismiss the old one's certifiers](bugs/a-restored-certifier-stayed.md)
 - [Revoking a node froze servers whose disks hung](bugs/a-revocation-waited-for-a-hung-disk.md)
 - [A revoked client's read timed out, and did not say that it was revoked](bugs/a-revoked-clients-read-timed-out.md)
+- [A rollback restored a value that was never current](bugs/a-rollback-across-a-gap-in-the-history.md)
+- [An orderly scale-in took the majority](bugs/a-scale-in-beside-dead-nodes.md)
 - [A script's `time set` took any clock](bugs/a-script-set-a-wrong-time.md)
 - [A second recovery hid the first one's loss from a running client](bugs/a-second-recovery-hid-the-firsts-loss.md)
+- [A second restore of one backup began below the first](bugs/a-second-restore-began-lower.md)
 - [A service was not told of a change that another renderer made](bugs/a-service-was-not-told-beside-another-renderer.md)
 - [A session that was probed too soon was lost, and its client stayed on TLS](bugs/a-session-probed-too-soon.md)
 - [A shut HTTP/2 window had no timer](bugs/a-shut-http2-window-had-no-timer.md)
@@ -218,6 +247,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [With a million revoked clients, writes stalled at every snapshot](bugs/all-replicas-wrote-their-snapshots-at-once.md)
 - [An agent was ready for too long](bugs/an-agent-was-ready-for-too-long.md)
 - [An earlier `recover` took the place of a later one](bugs/an-earlier-recovery-overtook-a-later.md)
+- [An issuer whose nodes were all dropped was taken for a typing mistake](bugs/an-issuer-of-dropped-nodes-was-unknown.md)
+- [An old agent erased a history again](bugs/an-old-agent-erased-a-history-again.md)
 - [One old entry let replicas follow their clocks' step back](bugs/an-old-entry-bore-out-a-step-back.md)
 - [An order for a new mapping brought back withdrawn keys](bugs/an-old-file-undid-a-keepers-keys.md)
 - [A proposal without a basis undid a later order](bugs/an-order-without-a-basis.md)
@@ -290,8 +321,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [An interrupted `restore --dev` became a cluster with another secret](bugs/interrupted-restore.md)
 - [Two subjects got one URI, and some listed keys logged nobody in](bugs/issuer-keys-misread.md)
 - [After `admin set`, new issuers and nodes could not join](bugs/issuer-made-again-is-dead.md)
+- [Two joiners that were sent back too soon](bugs/joiners-after-a-recovery.md)
 - [Joiners with bad disks stopped a healthy majority](bugs/joiners-cost-the-majority.md)
+- [The status offered nodes that `--keep` then refused](bugs/keep-was-offered-nodes-that-it-refused.md)
 - [One keeper locked out another CA's clients](bugs/keeper-locks-out-others.md)
+- [Keeping a stranger never ended, if a release had been revoked](bugs/keeping-a-stranger-never-ended.md)
 - [A key's change ignored `If-Match`](bugs/key-change-ignores-its-condition.md)
 - [Key nodes' clocks, or one replica's, held time back](bugs/key-nodes-held-time-back.md)
 - [A keyed rotation kept its 429 after room was made](bugs/keyed-rotation-keeps-its-429.md)
@@ -357,6 +391,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A node that caught up on a small disk filled it, and never recovered](bugs/paused-node-fills-its-own-disk.md)
 - [After a pause, plain clients stayed late for as long as their load lasted](bugs/plain-crowd-stays-down.md)
 - [A password turned into JSON after Vault's delete](bugs/plain-secret-turns-json.md)
+- [`previous` gave a value that had never been current](bugs/previous-gave-a-pending-value.md)
 - [`restore --app --prune` erased without asking](bugs/prune-erased-unasked.md)
 - [`restore --app --prune` erased a secret whose value the backup lacked](bugs/prune-erased-what-the-backup-lacked.md)
 - [Python called an applied write invalid](bugs/python-doubt.md)
@@ -378,7 +413,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [An order was refused, and then carried out](bugs/refused-but-applied.md)
 - [`release allow` hid that only the registry had its order](bugs/release-allow-hid-that-it-was-unsaved.md)
 - [A volume that was mounted again was never read again](bugs/remounted-volume-is-never-read-again.md)
-- [A rendered file outlasted its lifetime, and the agent was ready (open)](bugs/rendered-file-outlasted-its-lifetime.md)
+- [A rendered file outlasted its lifetime, and the agent was ready](bugs/rendered-file-outlasted-its-lifetime.md)
 - [A renewal replaced a good certificate with one that no node took](bugs/renewal-locks-out.md)
 - [A renewal was dropped unless its folder could be written](bugs/renewal-needed-a-writable-folder.md)
 - [Short runs never renewed, and a renewal took the file from its service](bugs/renewals-lock-out.md)
@@ -434,12 +469,15 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [After an outage, the time at which it began passed for the present](bugs/stale-time-passed-for-the-present.md)
 - [Suspended replicas left time behind for good](bugs/suspended-replicas-left-time-behind.md)
 - [Sweeps of expiries slow other apps, and make none late](bugs/sweeps-of-expiries-slow-others.md)
+- [Four tests that a paused machine failed](bugs/tests-that-a-paused-machine-failed.md)
+- [The shipped HAProxy file cut writes at a planned stop](bugs/the-balancer-cut-a-planned-stop.md)
 - [The shipped HAProxy file never failed over to another region](bugs/the-balancer-never-went-abroad.md)
 - [The tests' fake beacon died of a stray datagram](bugs/the-fake-beacon-died-of-a-stray-datagram.md)
 - [A cut-off node lost its last refusal over HTTP/2](bugs/the-last-refusal-over-http2-was-lost.md)
 - [The last acknowledged write went when the registry went back a moment](bugs/the-last-write-before-a-power-loss.md)
 - [Replacing the only replica lost every later root](bugs/the-only-replica-was-replaced.md)
 - [The test of slow readers needed a fast machine](bugs/the-slow-readers-test-needed-a-fast-machine.md)
+- [Three errors of the lab](bugs/three-errors-of-the-lab.md)
 - [Cluster time stopped for good after `time set`](bugs/time-stopped-after-a-correction.md)
 - [The agent described a token with too few fields](bugs/token-lookup-lacked-fields.md)
 - [A client told its time, and it was ignored](bugs/told-time-was-ignored.md)
@@ -449,12 +487,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Nodes with torn logs waited for a block that needed their acks](bugs/torn-logs-wait-for-a-block.md)
 - [Transit dropped settings and contexts, and said 200](bugs/transit-drops-fields.md)
 - [Nodes refused the registry's true disks](bugs/true-disks-were-not-believed.md)
+- [Two foundings began the same era](bugs/two-foundings-of-one-era.md)
 - [Replicas diverged after two cold starts from the same disks](bugs/two-groups-of-one-number.md)
 - [Two prefixes in one folder replaced each other's files](bugs/two-prefixes-one-folder.md)
 - [Two recoveries gave out the same versions, or falling ones](bugs/two-recoveries-one-era.md)
 - [Two renderers left a folder with some of its secrets](bugs/two-renderers.md)
 - [Two replicas were replaced at once, and the registry lost its quorum](bugs/two-replacements-at-once.md)
 - [Two secrets of one read came from two moments](bugs/two-secrets-of-two-moments.md)
+- [Files that a node could not read came back with their key](bugs/unread-files-came-back.md)
 - [A used proposal for a rotation said "Done" again](bugs/used-rotation-says-done.md)
 - [Patches crowded each other out, and a refused encryption made a key](bugs/vault-small-faults.md)
 - [A token that was asked for with limits had every right, for ever](bugs/vault-token-limits.md)
