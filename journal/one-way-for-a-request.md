@@ -65,3 +65,6 @@ These costs are new too, and remain. None was measured by itself:
 - `Call` has grown by the client's clock, and `answer` and `serve` each keep a copy in their futures.
 
 The leased derive does not pass through `Client::answer`, and the cause of its loss was not found.
+
+After two cuts to the cost of reads, at 9290ed2d, four alternating runs gave these thousands for each CPU-second, as median and range, for 0.4.0 and then the new build:
+gets 117 (93 to 123) and 106 (104 to 111); HMACs 95 (82 to 101) and 83 (80 to 89); derives 816 (782 to 846) and 788 (779 to 819). Puts were level.
