@@ -169,3 +169,8 @@ The oracle now also requires a revocation that a witness has saved under the sig
 | From 30,000 and from 31,000, each stopped after 10 minutes on a crowded machine | With all of the above | None |
 
 A run that is stopped does not say how many seeds it has played. No build since 9290ed2d has run 20,000, and new causes still came about once in 1,000 seeds, so more are likely.
+
+## With silent members dropped
+On the product of b800b7ea with the closer spacing of blocks, 3 of the seeds 30,000 to 32,999 failed. In 31210 a recovery waits for other admins' signatures, and does not end.
+In 31765 and 32401 the oracle says that admins out of office add a node. In both logs that node is a member that had been dropped as silent, and returns after a founding on a certificate of former admins.
+The oracle allows such a return only if the kept history has been through the drop. Whether it or the product is wrong there is not traced. 500 ordinary seeds passed on the same build.
