@@ -56,6 +56,13 @@ With 80 ms between three regions, behind simulated network cards, one run each, 
 
 The gain is smaller there. A beat's writes reach the sequencer at different times from each region, and every block is carried, so it costs the registry two commits.
 
+## Blocks in a large cluster
+
+In the simulator, which has no beats, the median write of 60 nodes had crept from 74.25 ms to 74.75, its test's limit. The cause was not found. Of the 10 ms above the
+round trip, 3 were the wait for the next block. So nodes beyond the first 30 now add 60 µs each to the spacing, not 100. That saves about 1 ms at 60 nodes, and allows a
+quarter more blocks there, and half more at 200. 80 µs for every node saved the same, but let small clusters make more blocks too. It also left the scripted rollback
+`a_shown_loss_begins_below_the_versions_that_were_given_out_again` with no kept write to check, which was not looked into.
+
 ## Not tried
 
 - Holding a carried block's anchor until the next block, which would halve the registry's commits across regions. The sequencer's window would take the hold for a queue.

@@ -51,6 +51,8 @@ use crate::{
 
 /// Each block costs every node a sync, so blocks are further apart in a larger cluster.
 const SPACING_PER_NODE: Duration = Duration::from_micros(100);
+/// Each node beyond so many adds only this, since a write's wait for its block then begins to show.
+const FURTHER_SPACING: (u32, Duration) = (30, Duration::from_micros(60));
 /// With one block being synced and one waiting, a third would only join the second's sync.
 const BUSY_SPACING: Duration = Duration::from_millis(2);
 /// Each relay has a block whole before it passes it on, so a larger one waits longer than it saves.
@@ -278,7 +280,9 @@ impl Sequencer {
         let is_beat_due = self
             .made_at
             .is_none_or(|at| underway < 3 && cx.due(at + period));
-        let mut spacing = SPACING_PER_NODE * cx.view.slots.len() as u32;
+        let nodes = cx.view.slots.len() as u32;
+        let further = nodes.saturating_sub(FURTHER_SPACING.0);
+        let mut spacing = SPACING_PER_NODE * (nodes - further) + FURTHER_SPACING.1 * further;
         if inbox.bytes() >= QUICK_BLOCK_BYTES && !self.weight.is_heavy {
             spacing = spacing.min(BUSY_SPACING.max(spacing / 3));
         }
