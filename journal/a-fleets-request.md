@@ -6,6 +6,21 @@ Across regions, a median read or write was allowed to take 10% longer, and a der
 
 The measure is `kedge-lab bench --only fleet`: 6,000 clients on three nodes and three replicas, at 20,000 requests a second.
 
+## The result
+
+**The cost fell by 40%, so the aim was missed.** These are three runs of each build, in turn, on a quiet machine of 32 cores. The later build, 62657912, has other changes too.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| Servers' µs a request | 77.7, 79.3, 84.0 | 48.9, 45.3, 47.6 |
+| Median wait, which is a derive's, ms | 1.93 to 1.97 | 2.84 to 2.85 |
+| 99th percentile, ms | 7.5 | 17.9 to 18.1 |
+| An idle client's µs a second | 33, 34, 30 | 27, 28, 29 |
+| A lone client's median read, ms | 0.48, 0.47, 0.50 | 0.43, 0.44, 0.42 |
+| Its median write, ms | 1.96, 1.91, 2.09 | 2.25, 1.87, 2.15 |
+
+Over half of what is left is on the nodes' client threads, where sending alone is nearly a third. A derive has used its allowance, and a write most of its own.
+
 ## The profile
 
 It was flat. No function of Kedge's took over 1%, and the top ones were those that first touch memory: the allocator and the table of sessions.
