@@ -112,7 +112,7 @@ def main() -> int:
         for n in range(count)
     ]
     hosts = {
-        f"10.77.{n % len(regions)}.{place + 1}": (role, n)
+        f"10.42.{n % len(regions)}.{place + 1}": (role, n)
         for place, (role, n) in enumerate(parts)
     }
     options.out.mkdir()
@@ -151,7 +151,7 @@ def main() -> int:
                 tunnels[here, there] = open_tunnel(f"to{there}")
                 commands.append(f"link set to{there} mtu {MTU} txqueuelen 30000 up")
                 commands.append(
-                    f"route add 10.77.{there}.0/24 dev to{there} src {next(iter(local))}"
+                    f"route add 10.42.{there}.0/24 dev to{there} src {next(iter(local))}"
                 )
             subprocess.run(
                 ["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True

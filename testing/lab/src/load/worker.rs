@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_client::{Client, Config, Login, Notary};
 use kedge_core::limits::MAX_PAGE;
@@ -43,6 +43,10 @@ struct Worker {
 }
 
 struct Member {
+    /// Its place in the population.
+    client: u32,
+    /// How many instances have had that place before it.
+    predecessors: u32,
     app: u32,
     region: u8,
     /// `None` for a plain client.
@@ -137,7 +141,7 @@ impl Worker {
         let Setup {
             workload, shard, ..
         } = &self.setup;
-        let members = shard.clients(workload).map(|client| self.member(client));
+        let members = shard.clients(workload).map(|client| self.member(client, 0));
         let members: Vec<_> = members.collect::<Result<_>>()?;
         let count = members.len();
         self.clients.replace(members);
@@ -170,6 +174,9 @@ impl Worker {
             for scheduled in Traffic::new(workload, &self.population, *shard) {
                 let due = start + scheduled.at.as_micros() as Micros;
                 pacer.sleep_until(due).await?;
+                if scheduled.afresh && workload.new_identities {
+                    self.replace(scheduled.client)?;
+                }
                 let (app, caller) = self.caller(scheduled.client, scheduled.afresh);
                 let stage = self.stage(scheduled.client, scheduled.afresh);
                 let region = self.clients.borrow()[scheduled.client].region;
@@ -363,9 +370,23 @@ impl Worker {
             .collect()
     }
 
-    fn member(&self, client: u32) -> Result<Member> {
+    /// Gives a client's place to a new instance of its app.
+    fn replace(&self, position: usize) -> Result<()> {
+        let member = &mut self.clients.borrow_mut()[position];
+        *member = Member {
+            starts: member.starts,
+            ..self.member(member.client, member.predecessors + 1)?
+        };
+        Ok(())
+    }
+
+    fn member(&self, client: u32, predecessors: u32) -> Result<Member> {
         let traffic::Identity { app, region, kind } = self.population.clients[client as usize];
-        let instance = self.instance(app, client, region)?;
+        // The numbers just above the first instances' are those of `callers_for`.
+        let number = (predecessors.checked_mul(2 * self.setup.workload.clients))
+            .and_then(|first| first.checked_add(client))
+            .context("the workload has too many new instances")?;
+        let instance = self.instance(app, number, region)?;
         let region = self.setup.workload.region_index(&instance.region)? as u8;
         let timeout = Duration::from_micros(DEADLINE);
         if kind != ClientKind::Library {
@@ -380,6 +401,8 @@ impl Worker {
             let mut plain = self.access.plain(&instance, nodes, protocol)?.of_kind(kind);
             plain.timeout = timeout;
             return Ok(Member {
+                client,
+                predecessors,
                 app,
                 region,
                 config: None,
@@ -391,8 +414,10 @@ impl Worker {
             timeout,
             ..self.access.library(&instance)?
         };
-        let login = (self.issuer.as_ref()).map(|it| it.login(&value::app_name(app), client));
+        let login = (self.issuer.as_ref()).map(|it| it.login(&value::app_name(app), number));
         Ok(Member {
+            client,
+            predecessors,
             app,
             region,
             config: Some((config, login.transpose()?)),

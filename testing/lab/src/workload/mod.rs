@@ -56,6 +56,9 @@ pub struct Workload {
     /// Library clients start with a token, and log in for their certificates.
     #[serde(default)]
     pub log_in: bool,
+    /// A client that reconnects does so as an instance that the cluster has never seen.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub new_identities: bool,
     /// On each load machine. By default, just enough for the steady load.
     pub load_processes: Option<NonZeroU32>,
     /// Clients know only of this many key nodes, the first. By default they get seeds from among all.
