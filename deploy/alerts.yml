@@ -75,6 +75,12 @@ groups:
         annotations:
           summary: An app is to be destroyed. `kedge status` names it, and any admin can call that off.
 
+      - alert: KedgeKeyDestructionAnnounced
+        expr: max(kedge_cluster_doomed_keys) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: Named keys are to be destroyed, with all data under them. `kedge status` names their apps.
+
       - alert: KedgeWritesSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(kedge_write_seconds_bucket[5m]))) > 1
         for: 10m

@@ -118,6 +118,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Backups that only m of n can open](backups.md)
 - [Rotating the master secret](rotation.md)
 - [Named keys](named-keys.md)
+- [Safe deletes](safe-deletes.md)
 - [A history for each secret](a-history-for-each-secret.md)
 - [Writers, ten versions, and a rollback](history-for-everyone.md)
 - [An audit trail that its host can neither read nor cut](audit-trail.md)

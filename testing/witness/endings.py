@@ -107,6 +107,7 @@ async def destroy_a_key_and_an_app_and_roll_back(hosts: Hosts) -> None:
         await node.save_disk("good")
     await cluster.wait_safe()
 
+    await cluster.admin("app", "quota", app, "--min-destroy-wait", "1s")
     await change(action="destroy", wait=1)
     await cluster.admin("app", "revoke", doomed)
     ordered = monotonic()

@@ -51,7 +51,18 @@ impl Client {
     /// One page of the keys' names.
     pub async fn keys(&self, prefix: &str, after: Option<&str>) -> Result<Page, Error> {
         let (prefix, after) = (prefix.into(), after.map(Into::into));
-        match self.query(Query::Keys { prefix, after }).await? {
+        self.key_names(Query::Keys { prefix, after }).await
+    }
+
+    /// The same, of the keys that are to be destroyed. A page may be empty, and not be the last.
+    pub async fn doomed_keys(&self, prefix: &str, after: Option<&str>) -> Result<Page, Error> {
+        self.needs_format_5("this listing").await?;
+        let (prefix, after) = (prefix.into(), after.map(Into::into));
+        self.key_names(Query::DoomedKeys { prefix, after }).await
+    }
+
+    async fn key_names(&self, query: Query) -> Result<Page, Error> {
+        match self.query(query).await? {
             Found::Names(page) => Ok(page),
             _ => unreachable!("the driver matches answers to operations"),
         }

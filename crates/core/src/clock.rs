@@ -108,3 +108,20 @@ pub fn in_doubt(what: &str) -> Error {
     );
     Error::new(Code::Unavailable, why)
 }
+
+/// A length of time as a person gives it, such as `7d`.
+pub fn parse_seconds(text: &str) -> Result<u32, String> {
+    let time = humantime::parse_duration(text.trim()).ok();
+    let seconds = time.filter(|it| it.subsec_nanos() == 0);
+    (seconds.and_then(|it| it.as_secs().try_into().ok())).ok_or_else(|| {
+        "give a time in whole seconds and under a century, such as 90s, 12h or 7d".into()
+    })
+}
+
+/// The reverse, in the largest unit that divides it.
+pub fn spell_seconds(seconds: u32) -> String {
+    let units = [(86_400, 'd'), (3600, 'h'), (60, 'm')].into_iter();
+    let mut units = units.filter(|(size, _)| seconds > 0 && seconds.is_multiple_of(*size));
+    let (size, unit) = units.next().unwrap_or((1, 's'));
+    format!("{}{unit}", seconds / size)
+}

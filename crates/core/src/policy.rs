@@ -31,6 +31,7 @@ pub use standing::{Standing, Subject};
 
 use crate::{
     audit::Verb,
+    clock::spell_seconds,
     custody::{Custody, CustodyChange},
     error::{Code, Error, Reason},
     format::{since_2, since_3},
@@ -164,7 +165,7 @@ pub struct Rates {
     pub writes: Option<u32>,
 }
 
-/// What an app may store.
+/// What an app may store, and how soon it may lose that.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quota {
     pub secrets: u64,
@@ -172,6 +173,21 @@ pub struct Quota {
     /// How many a secret keeps while there is room. 0 is as in format 2: see [`crate::revise::KEPT_BY_PUT`].
     #[serde(with = "since_3")]
     pub versions: u32,
+    #[serde(with = "crate::format::since_5")]
+    pub min_destroy_wait_s: LeastWait,
+    /// For how long a delete can be undone.
+    #[serde(with = "crate::format::since_5")]
+    pub keep_deleted_s: u32,
+}
+
+/// The least time between the announcement of a named key's destruction and its end, in seconds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LeastWait(pub u32);
+
+impl Default for LeastWait {
+    fn default() -> Self {
+        Self(24 * 60 * 60)
+    }
 }
 
 impl fmt::Display for UriScheme {
@@ -212,10 +228,18 @@ impl fmt::Display for Rates {
 impl fmt::Display for Quota {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} secrets and {} bytes", self.secrets, self.bytes)?;
-        match self.versions {
-            0 => Ok(()),
-            versions => write!(f, ", with {versions} versions of each secret"),
+        if self.versions > 0 {
+            write!(f, ", with {} versions of each secret", self.versions)?;
         }
+        if self.min_destroy_wait_s != LeastWait::default() {
+            let wait = spell_seconds(self.min_destroy_wait_s.0);
+            write!(f, ", with keys destroyed after {wait} at the soonest")?;
+        }
+        if self.keep_deleted_s > 0 {
+            let time = spell_seconds(self.keep_deleted_s);
+            write!(f, ", with deleted secrets kept for {time}")?;
+        }
+        Ok(())
     }
 }
 
@@ -234,6 +258,8 @@ impl Default for Quota {
             secrets: 1_000_000,
             bytes: 2 << 30,
             versions: 0,
+            min_destroy_wait_s: LeastWait::default(),
+            keep_deleted_s: 0,
         }
     }
 }

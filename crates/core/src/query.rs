@@ -38,10 +38,20 @@ pub enum Query {
     Use(KeyUses),
     /// Answered by [`Found::Timeline`], from a node's memory. Nodes before release 0.4.0 can't read this.
     Timeline(Period),
-    /// Answered by [`Found::History`], with no values: that of a key or an alias. This one and the next need format 5.
+    /// Answered by [`Found::History`], with no values: that of a key or an alias. This one and those after it need format 5.
     KeyLabels(String),
     /// Answered by [`Found::Names`].
     Aliases {
+        prefix: String,
+        after: Option<String>,
+    },
+    /// Answered by [`Found::Names`]: the secrets that are deleted, and kept for a time.
+    Binned {
+        prefix: String,
+        after: Option<String>,
+    },
+    /// Answered by [`Found::Names`]: the keys that are to be destroyed.
+    DoomedKeys {
         prefix: String,
         after: Option<String>,
     },
@@ -78,6 +88,7 @@ pub enum Values {
     /// From the newest back, as far as they fit.
     All,
     /// None does, but [`Kept::writer`] and [`History::expires_ms`] are filled in. Nodes before release 0.3.0 can't read this.
+    /// Only this finds the history of a secret that is [binned](Query::Binned).
     Writers,
 }
 
@@ -188,7 +199,11 @@ impl Found {
                 Query::History { .. } | Query::KeyLabels(_)
             ) | (
                 Self::Names(_),
-                Query::Names { .. } | Query::Keys { .. } | Query::Aliases { .. }
+                Query::Names { .. }
+                    | Query::Keys { .. }
+                    | Query::Aliases { .. }
+                    | Query::Binned { .. }
+                    | Query::DoomedKeys { .. }
             ) | (Self::Key(_), Query::Key(_))
                 | (Self::Timeline(_), Query::Timeline(_))
                 | (Self::Settings(_), Query::Settings)
@@ -206,7 +221,9 @@ impl Query {
             Self::Use(uses) => uses.check(),
             Self::Names { prefix, after }
             | Self::Keys { prefix, after }
-            | Self::Aliases { prefix, after } => {
+            | Self::Aliases { prefix, after }
+            | Self::Binned { prefix, after }
+            | Self::DoomedKeys { prefix, after } => {
                 limits::check_name_part(prefix)?;
                 limits::check_name_part(after.as_deref().unwrap_or_default())
             }

@@ -197,6 +197,8 @@ pub struct Report {
     /// See [`crate::lag`].
     #[serde(with = "crate::format::since_5")]
     pub lag: Option<std::time::Duration>,
+    #[serde(with = "crate::format::since_5")]
+    pub doomed_keys: Option<Box<DoomedKeys>>,
 }
 
 impl Report {
@@ -207,6 +209,7 @@ impl Report {
             self.refusal = Some(Refusal::Opening);
         }
         self.lag.take_if(|_| format < Format::V5);
+        self.doomed_keys.take_if(|_| format < Format::V5);
         self
     }
 }
@@ -225,6 +228,14 @@ pub struct Unheard {
 pub struct Lost {
     pub values: u64,
     /// A few of them, each by its app and the version that wrote it. Names stay on the nodes.
+    pub first: Vec<(crate::ids::AppId, u64)>,
+}
+
+/// The named keys whose destruction is announced.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DoomedKeys {
+    pub keys: u64,
+    /// A few of their apps, each with how many it has. Names stay on the nodes.
     pub first: Vec<(crate::ids::AppId, u64)>,
 }
 

@@ -21,6 +21,10 @@ fn run(profile: &Path, line: &str, input: &str) -> Ran {
     (kedge(profile).arg("keys").args(line.split(' '))).feed(input.as_bytes())
 }
 
+fn allow_short_waits(cluster: &Cluster) {
+    (cluster.admin(&["app", "quota", "demo", "--min-destroy-wait", "1s"])).ok();
+}
+
 /// Through the outages that the test makes.
 async fn persist<T>(ask: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
     let deadline = tokio::time::Instant::now() + common::PATIENCE;
@@ -128,6 +132,7 @@ fn a_thousand_tenants_rotate_under_faults_and_a_destroyed_key_stays_so_when_disk
     assert_eq!(data(use_all(KeyOp::Decrypt, &second), 2), cards);
 
     let change = |change| runtime.block_on(client.change_key(&names[7], change));
+    allow_short_waits(&cluster);
     change(KeyChange::Destroy(2)).unwrap();
     wait_until("the wait's end", || change(KeyChange::Confirm).is_ok());
     let roll_back = |cluster: &mut Cluster, nodes: &[usize]| {
@@ -298,6 +303,17 @@ fn a_destruction_waits_can_be_called_off_and_frees_the_name_for_another_seed() {
     );
     key("retire k --below 2", "").fails(4, "rotate first");
 
+    key("destroy k --wait 0s", "").fails(4, "at least 1d");
+    let at_once = br#"{"action": "destroy", "wait": 0}"#;
+    assert_eq!(
+        cluster
+            .curl("demo", 0)
+            .request("POST", "/v1/keys/k", &[], at_once)
+            .status,
+        412
+    );
+    allow_short_waits(&cluster);
+
     // A client whose clock says that the wait is not over is believed.
     key("destroy k --wait 1s", "").ok();
     let (early, confirm) = (
@@ -323,4 +339,22 @@ fn a_destruction_waits_can_be_called_off_and_frees_the_name_for_another_seed() {
     key("decrypt k", &sealed).fails(3, "no key");
     key("create k", "").ok();
     key("decrypt k", &sealed).fails(1, "another key's");
+}
+
+#[test]
+fn status_shows_the_keys_that_are_to_be_destroyed_until_that_is_called_off() {
+    let mut cluster = Cluster::start();
+    let profile = cluster.manifest.apps["demo"].profile.clone();
+    for line in ["create cards", "create tokens", "destroy tokens"] {
+        run(&profile, line, "").ok();
+    }
+    wait_until("the report", || cluster.status()["doomed_keys"] == 1);
+    let nodes = cluster.manifest.nodes.clone();
+    nodes.iter().for_each(|it| cluster.kill(it));
+    nodes.iter().for_each(|it| cluster.restart(it));
+    cluster.await_safe();
+    assert!(cluster.admin(&["status"]).ok().contains("1 of app demo"));
+    assert_eq!(run(&profile, "list --to-be-destroyed", "").ok(), "tokens\n");
+    run(&profile, "destroy tokens --cancel", "").ok();
+    wait_until("the report", || cluster.status()["doomed_keys"] == 0);
 }

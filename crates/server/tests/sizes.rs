@@ -35,6 +35,8 @@ fn largest_view() -> usize {
         secrets: u64::MAX,
         bytes: u64::MAX,
         versions: MAX_KEPT,
+        min_destroy_wait_s: kedge_core::policy::LeastWait(u32::MAX),
+        keep_deleted_s: u32::MAX,
     };
     for number in 0..100_000 {
         let app: AppName = format!("a{number:062}").parse().unwrap();

@@ -92,6 +92,8 @@ pub struct Usage {
     /// Secrets that have expired and are still kept, which count in neither figure above.
     pub expired: u64,
     pub expired_bytes: u64,
+    /// Those of `secrets` that are deleted, and kept for a time.
+    pub binned: u64,
 }
 
 impl Usage {
@@ -106,6 +108,7 @@ impl Usage {
         if space == Space::Secret && !record.expired {
             add(&mut self.unasked_bytes, record.unasked_bytes());
         }
+        add(&mut self.binned, record.binned_s().is_some().into());
         match space {
             Space::Secret if record.expired => {
                 add(&mut self.expired, 1);

@@ -5,6 +5,7 @@ use kedge_core::{
     frames::{Listed, Page},
     limits::MAX_PAGE,
     log::{Key, Record, Revision},
+    status::DoomedKeys,
 };
 
 use crate::{
@@ -15,6 +16,8 @@ use crate::{
 
 /// The most seeds that a thread reads which may not wait for the disk.
 const QUICK_SEEDS: usize = 8;
+/// How many apps a report of doomed keys names.
+const NAMED_APPS: usize = 16;
 
 /// A key's record, and some of its seeds by their numbers.
 pub type KeyRecord = (Record<()>, Vec<(u64, Bytes)>);
@@ -23,6 +26,14 @@ impl Store {
     /// The highest version that a majority has stored, or `None` while that is unknown.
     pub fn set_saved(&mut self, version: Option<u64>) {
         self.shared.state.write().saved = version;
+    }
+
+    pub fn doomed_keys(&self) -> Option<DoomedKeys> {
+        let mut first = Vec::from_iter(self.shared.state.read().index.totals().doomed_keys.clone());
+        let keys = first.iter().map(|(_, keys)| keys).sum();
+        first.sort_unstable();
+        first.truncate(NAMED_APPS);
+        (keys > 0).then_some(DoomedKeys { keys, first })
     }
 }
 
@@ -68,12 +79,12 @@ impl Reader {
         Ok(Some((entry.held, seeds)))
     }
 
-    /// One page of an app's keys' names, or of its aliases, which have no versions. Either kind counts towards the page's size.
+    /// One page of the names of an app's keys and aliases. Those that are not listed count towards the page's size too.
     pub fn key_names(
         &self,
         prefix: &Key,
         after: Option<&str>,
-        of_aliases: bool,
+        is_listed: impl Fn(&Record<()>) -> bool,
     ) -> Result<Page, ReadError> {
         let above = after.map(|name| [pack(&Key::named(prefix.app, name)), vec![0]].concat());
         let (prefix, state) = (pack(prefix), self.verified()?);
@@ -92,7 +103,7 @@ impl Reader {
             }
             passed += 1;
             last = String::from_utf8_lossy(&key[NAME_START..]).into();
-            if entry.held.revisions.is_empty() == of_aliases {
+            if is_listed(&entry.held) {
                 let (name, version) = (last.clone(), entry.held.version);
                 page.secrets.push(Listed { name, version });
             }

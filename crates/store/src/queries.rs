@@ -59,14 +59,17 @@ struct Picks {
 }
 
 impl Reader {
-    /// Like [`Self::list`], but with the names that have only a history.
+    /// Like [`Self::list`], but with the names that have only a history. Or else those of the binned secrets.
     pub fn names(
         &self,
         sight: Sight<'_>,
         prefix: &str,
         after: Option<&str>,
+        of_binned: bool,
     ) -> Result<frames::Page, ReadError> {
-        let version = |record: &Record<()>| (!record.expired).then_some(record.version);
+        let version = |record: &Record<()>| {
+            (!record.expired && record.binned_s().is_some() == of_binned).then_some(record.version)
+        };
         let page = self.list_by(sight, prefix, after, limits::MAX_PAGE, version)?;
         let listed = |(name, version)| Listed { name, version };
         Ok(frames::Page {
@@ -279,7 +282,11 @@ impl Reader {
     pub fn history(&self, key: &Key, values: Values) -> Result<Option<History>, ReadError> {
         let (key, state) = (pack(key), self.verified()?);
         let entry = state.index.get(&key).map(|entry| self.as_seen(entry));
-        let Some(entry) = entry.filter(|entry| !entry.held.expired) else {
+        let is_shown = |entry: &Entry| match values {
+            Values::Writers => !entry.held.expired,
+            _ => !entry.held.is_gone(),
+        };
+        let Some(entry) = entry.filter(is_shown) else {
             return Ok(None);
         };
         let (record, details) = (&entry.held, entry.held.details.as_deref());
@@ -332,7 +339,7 @@ impl Reader {
                 number: revision.number,
                 version: revision.version,
                 created_s: revision.created_s,
-                deleted_s: revision.deleted_s,
+                deleted_s: revision.deleted_s.or(record.binned_s()),
                 is_destroyed: revision.value.is_none(),
                 is_object: is_object.or(noted.map(|it| it == ValueKind::JsonObject)),
                 // † Deleted values were read too, for their writers' names or their kind.

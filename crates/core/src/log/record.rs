@@ -60,6 +60,8 @@ pub struct Details {
     pub labels: Option<ValueRef>,
     /// From format 5: a revision's number and its value's kind, which outlasts that value's destruction.
     pub kind: Option<(u64, ValueKind)>,
+    /// From format 5: when the secret was deleted, in an app that keeps deleted secrets for a time.
+    pub binned_s: Option<u32>,
     pub created_s: u32,
     pub updated_s: u32,
 }
@@ -81,14 +83,16 @@ enum Extras {
     None,
     Labels(ValueRef),
     Kind(Option<ValueRef>, (u64, ValueKind)),
+    Binned(Option<ValueRef>, Option<(u64, ValueKind)>, u32),
 }
 
 impl From<Details> for StoredDetails {
     fn from(it: Details) -> Self {
-        let extras = match (it.labels, it.kind) {
-            (None, None) => Extras::None,
-            (Some(labels), None) => Extras::Labels(labels),
-            (labels, Some(kind)) => Extras::Kind(labels, kind),
+        let extras = match (it.labels, it.kind, it.binned_s) {
+            (None, None, None) => Extras::None,
+            (Some(labels), None, None) => Extras::Labels(labels),
+            (labels, Some(kind), None) => Extras::Kind(labels, kind),
+            (labels, kind, Some(binned_s)) => Extras::Binned(labels, kind, binned_s),
         };
         Self(it.settings, extras, it.created_s, it.updated_s)
     }
@@ -96,15 +100,17 @@ impl From<Details> for StoredDetails {
 
 impl From<StoredDetails> for Details {
     fn from(StoredDetails(settings, extras, created_s, updated_s): StoredDetails) -> Self {
-        let (labels, kind) = match extras {
-            Extras::None => (None, None),
-            Extras::Labels(labels) => (Some(labels), None),
-            Extras::Kind(labels, kind) => (labels, Some(kind)),
+        let (labels, kind, binned_s) = match extras {
+            Extras::None => (None, None, None),
+            Extras::Labels(labels) => (Some(labels), None, None),
+            Extras::Kind(labels, kind) => (labels, Some(kind), None),
+            Extras::Binned(labels, kind, binned_s) => (labels, kind, Some(binned_s)),
         };
         Self {
             settings,
             labels,
             kind,
+            binned_s,
             created_s,
             updated_s,
         }
@@ -198,8 +204,18 @@ impl<K> Record<K> {
     /// The kept revision that a put or an undelete gave this version, even if it is deleted since.
     pub fn at_version(&self, version: u64) -> Option<&Revision> {
         let was_put_at = |it: &Revision| it.value.is_some_and(|value| value.version == version);
-        let mut kept = self.revisions.iter().filter(|_| !self.expired);
+        let mut kept = self.revisions.iter().filter(|_| !self.is_gone());
         kept.rfind(|it| it.version == version || was_put_at(it))
+    }
+
+    /// See [`Details::binned_s`]. Only a list of its writers shows such a secret, and only an undelete finds it.
+    pub fn binned_s(&self) -> Option<u32> {
+        self.details.as_ref()?.binned_s
+    }
+
+    /// Whether its name counts as free, although its values are still kept.
+    pub fn is_gone(&self) -> bool {
+        self.expired || self.binned_s().is_some()
     }
 
     /// What has been noted of this revision's value.

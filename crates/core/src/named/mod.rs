@@ -81,7 +81,9 @@ pub enum KeyRefusal {
     TooEarly,
     #[error("the newest version can't be retired; rotate first")]
     Newest,
-    #[error("a key has at most 1,000 versions; retire the oldest first")]
+    #[error(
+        "a key has at most 1,000 versions; retire the oldest, and rotate once the app's least wait for a destruction has passed"
+    )]
     TooManyVersions,
     /// From format 5. Clients get it as an error, which those of every release can read.
     #[error(
@@ -93,6 +95,12 @@ pub enum KeyRefusal {
         "a key with this name exists, and it is another key or has been rotated here; an import replaces nothing, so choose another name"
     )]
     Differs,
+    /// With the app's least wait. From format 5, and an error to clients too.
+    #[error(
+        "this app's keys wait at least {} before they are destroyed; give a longer wait, or ask the admins to run `kedge app quota --min-destroy-wait`",
+        crate::clock::spell_seconds(*.0)
+    )]
+    WaitTooShort(u32),
 }
 
 /// All that a key's record says besides its versions.

@@ -143,6 +143,14 @@ fn queries() -> Vec<Query> {
             after,
         },
         Query::KeyLabels(name()),
+        Query::Binned {
+            prefix: name(),
+            after: None,
+        },
+        Query::DoomedKeys {
+            prefix: name(),
+            after: None,
+        },
         Query::Aliases {
             prefix: name(),
             after: None,

@@ -5,8 +5,9 @@ use std::num::NonZeroU32;
 use anyhow::Result;
 use clap::{Args, Subcommand, value_parser};
 use kedge_core::{
+    clock::{parse_seconds, spell_seconds},
     ids::AppName,
-    policy::{Fate, Quota, Rates, RevokedClients, Scope},
+    policy::{Fate, LeastWait, Quota, Rates, RevokedClients, Scope},
     revise::{KEPT_BY_PUT, MAX_KEPT},
 };
 use kedge_registry::admin::{Action, Status};
@@ -54,7 +55,7 @@ pub enum Command {
     Share(Share),
     /// Say whether a client may do something, and why
     Can(Can),
-    /// Change what an app may store
+    /// Change what an app may store, and how soon its keys and deleted secrets can be erased
     Quota {
         #[arg(value_name = "NAME")]
         app: AppName,
@@ -76,6 +77,14 @@ pub struct Limits {
     /// How many versions of each secret it keeps, as far as there is room [at first: 10]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(2..=i64::from(MAX_KEPT)))]
     versions: Option<u32>,
+    /// The least wait before any of its named keys is destroyed [at first: 1d]
+    #[arg(long, value_name = "TIME", value_parser = parse_seconds)]
+    min_destroy_wait: Option<u32>,
+    // Lets `rollback` undo a delete. Off, since a delete then erases nothing, and frees no quota, for that long. Turn it
+    // on for secrets that can't be made again. See journal/safe-deletes.md.
+    /// For how long its deleted secrets are kept, so that `kedge rollback` can bring them back [at first: 0s]
+    #[arg(long, value_name = "TIME", value_parser = parse_seconds)]
+    keep_deleted: Option<u32>,
 }
 
 #[derive(Args)]
@@ -145,6 +154,8 @@ fn list(status: &Status) -> Report {
             app.quota.versions.max(KEPT_BY_PUT).to_string(),
             revoked.to_string(),
             rates.join("/"),
+            spell_seconds(app.quota.min_destroy_wait_s.0),
+            spell_seconds(app.quota.keep_deleted_s),
         ]);
     }
     let header = [
@@ -155,6 +166,8 @@ fn list(status: &Status) -> Report {
         "VERSIONS",
         "REVOKED CLIENTS",
         "DERIVES/READS/WRITES",
+        "MIN DESTROY WAIT",
+        "KEEP DELETED",
     ];
     let (mut text, uris) = (table(header, rows), count(Scope::Uris));
     if uris > 0 {
@@ -170,6 +183,8 @@ impl Limits {
             secrets: self.max_secrets.unwrap_or(quota.secrets),
             bytes: self.max_bytes.unwrap_or(quota.bytes),
             versions: self.versions.unwrap_or(quota.versions),
+            min_destroy_wait_s: (self.min_destroy_wait).map_or(quota.min_destroy_wait_s, LeastWait),
+            keep_deleted_s: self.keep_deleted.unwrap_or(quota.keep_deleted_s),
         }
     }
 }

@@ -48,7 +48,7 @@ pub enum Command {
     /// Disable a key now, and after a wait erase it for good with --confirm
     Destroy {
         name: String,
-        /// [default: 7d]
+        /// At least the app's --min-destroy-wait [default: 7d, or that if it is longer]
         #[arg(long, group = "step", value_name = "TIME", value_parser = humantime::parse_duration)]
         wait: Option<Duration>,
         #[arg(long, group = "step")]
@@ -62,6 +62,9 @@ pub enum Command {
     List {
         #[arg(default_value = "", hide_default_value = true)]
         prefix: String,
+        /// Only those whose destruction is announced
+        #[arg(long)]
+        to_be_destroyed: bool,
     },
     /// Print a signing key's public keys as a JWKS
     Jwks { name: String },
@@ -136,7 +139,10 @@ impl Command {
                 )
             }
             Self::Show { name } => return show(&name, &client.key(&name).await?, json),
-            Self::List { prefix } => return list(client, &prefix, json).await,
+            Self::List {
+                prefix,
+                to_be_destroyed,
+            } => return list(client, &prefix, to_be_destroyed, json).await,
             Self::Jwks { name } => {
                 return print_line(kedge_api::jwks(&name, &client.key(&name).await?)?);
             }
@@ -239,10 +245,13 @@ fn show(name: &str, info: &KeyInfo, json: bool) -> Result<()> {
         .map(drop)
 }
 
-async fn list(client: &Client, prefix: &str, json: bool) -> Result<()> {
+async fn list(client: &Client, prefix: &str, only_doomed: bool, json: bool) -> Result<()> {
     let (mut names, mut after) = (Vec::new(), None::<String>);
     loop {
-        let page = client.keys(prefix, after.as_deref()).await?;
+        let page = match only_doomed {
+            true => client.doomed_keys(prefix, after.as_deref()).await?,
+            false => client.keys(prefix, after.as_deref()).await?,
+        };
         names.extend(page.secrets.into_iter().map(|it| it.name));
         after = page.next;
         if after.is_none() {

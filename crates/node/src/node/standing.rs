@@ -190,6 +190,7 @@ impl Node {
                 .disk
                 .ledger()
                 .and_then(|ledger| ledger.store.copy_progress()),
+            doomed_keys: store.and_then(|it| it.doomed_keys().map(Box::new)),
             lost: store.and_then(|it| it.lost().map(Box::new)),
             asides: (store.filter(|it| it.is_whole())).map_or(0, |it| it.asides()),
             clock_ms: self.cx.unix_ms,

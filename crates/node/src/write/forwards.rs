@@ -230,9 +230,9 @@ impl Forwards {
                 Outcome::TimeInDoubt => Err(why_untimely(waiting.client.as_ref(), cx)),
                 refused @ (Outcome::DisksFull
                 | Outcome::OutOfVersions
-                | Outcome::KeyRefused(KeyRefusal::OutOfNumbers)) => {
-                    refused.into_result().map(|_| refused)
-                }
+                | Outcome::KeyRefused(
+                    KeyRefusal::OutOfNumbers | KeyRefusal::WaitTooShort(_),
+                )) => refused.into_result().map(|_| refused),
                 outcome => Ok(outcome),
             };
             if let Some(Client { job, .. }) = &mut waiting.client {

@@ -1,5 +1,6 @@
 //! Lifetimes and idempotency keys, under a cluster time that hosts control.
 
+mod safeguards;
 mod vetoes;
 
 use std::sync::Arc;
@@ -874,12 +875,12 @@ fn only_a_client_that_tells_the_time_ends_a_keys_wait() {
     let mut scene = Scene::new();
     let change = |it| Write::new("key", Action::Key(it), Condition::Always);
     scene.write(change(KeyChange::Create(Default::default())));
-    scene.write(change(KeyChange::Destroy(3600)));
-    scene.set_time(START + DAY);
+    scene.write(change(KeyChange::Destroy(86_400)));
+    scene.set_time(START + 2 * DAY);
     for (clock_ms, is_erased) in [
         (None, false),
         (Some(START), false),
-        (Some(START + DAY), true),
+        (Some(START + 2 * DAY), true),
     ] {
         scene.clock_ms = clock_ms;
         let outcome = scene.write(change(KeyChange::Confirm));

@@ -69,7 +69,7 @@ fn a_proposal_lapses_though_its_setting_has_come_back_to_what_it_was() {
             Quota {
                 secrets,
                 bytes: 9,
-                versions: 0,
+                ..Quota::default()
             },
         )
     };

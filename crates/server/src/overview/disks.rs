@@ -155,6 +155,7 @@ mod tests {
             secrets: 1,
             bytes: 400,
             versions,
+            ..Quota::default()
         };
         assert_eq!([0, 2, 10].map(quota).map(promised), [800, 800, 1100]);
     }

@@ -8,6 +8,7 @@ mod disks;
 mod finding;
 pub mod findings;
 mod generations;
+mod keys;
 mod links;
 pub mod nodes;
 pub(crate) mod page;
@@ -47,6 +48,8 @@ pub struct Overview {
     pub margin: Margin,
     /// `None` if silent members keep their slots.
     pub drop_silent_above: Option<usize>,
+    /// How many named keys are to be destroyed.
+    pub doomed_keys: u64,
     pub clients: Clients,
     pub removal: Option<Removal>,
     pub regions: BTreeMap<String, Region>,
@@ -80,7 +83,10 @@ impl Overview {
     /// Also names apps. `seen` is what the admin's command has found by itself.
     pub fn for_admin(status: &Status, seen: Option<Finding>) -> Self {
         let clients = Clients::of(status);
-        let more = clients.findings_on_apps().chain(seen);
+        let more = clients
+            .findings_on_apps()
+            .chain(seen)
+            .chain(keys::of_doomed(status));
         let more = more.chain(findings::of_destructions(status)).collect();
         Self::with(status, clients, more)
     }
@@ -116,6 +122,7 @@ impl Overview {
             leader: status.leader,
             margin: status.margin.clone(),
             drop_silent_above: status.view.drop_floor(),
+            doomed_keys: keys::count_doomed(status),
             clients,
             removal: status.removal.clone(),
             regions,

@@ -142,6 +142,11 @@ impl Collector for Newest {
                     .map_or(0, |it| findings::of_destructions(it).count()) as i64,
             ),
             (
+                "cluster_doomed_keys",
+                "Named keys whose destruction is announced",
+                overview.doomed_keys as i64,
+            ),
+            (
                 "cluster_backup_age_seconds",
                 "Since the last backup, or since 1970 if there is none",
                 (self.status.load().as_deref()).map_or(0, super::backups::age_ms) as i64 / 1000,

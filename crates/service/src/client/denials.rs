@@ -57,7 +57,9 @@ impl Client {
     fn denied_query(&self, query: &Query, error: &Error) {
         match query {
             Query::History { name, .. } => self.denied_get(name),
-            Query::Names { prefix, .. } => self.denied("list", prefix, error),
+            Query::Names { prefix, .. } | Query::Binned { prefix, .. } => {
+                self.denied("list", prefix, error)
+            }
             Query::Settings => self.denied("settings", "", error),
             Query::Secrets(asked) => {
                 match asked.names.len() + asked.prefixes.len() {
@@ -72,9 +74,9 @@ impl Client {
                     .for_each(|it| self.denied("read", it, error));
             }
             Query::Key(name) | Query::KeyLabels(name) => self.denied("key_describe", name, error),
-            Query::Keys { prefix, .. } | Query::Aliases { prefix, .. } => {
-                self.denied("key_list", prefix, error)
-            }
+            Query::Keys { prefix, .. }
+            | Query::Aliases { prefix, .. }
+            | Query::DoomedKeys { prefix, .. } => self.denied("key_list", prefix, error),
             Query::Use(asked) if asked.uses.is_empty() => self.denied("use", "", error),
             Query::Use(asked) => self.record_uses(&asked.uses, std::iter::repeat(Err(error.code))),
             Query::Timeline(period) => self.denied("watch", &period.prefix, error),

@@ -18,6 +18,8 @@ pub enum Queue {
     /// The same, but due while their end has not come: cluster time has been set back.
     Revivable,
     IdempotencyKeys,
+    /// Secrets that are deleted and still kept, due from the time of the delete.
+    Binned,
 }
 
 /// A queue, an app, and a rank in that app's part of the queue.
@@ -49,7 +51,9 @@ fn ends_of(key: &[u8], entry: &Entry) -> impl Iterator<Item = End> + use<> {
             Some((Queue::Revivable, app, u64::MAX - at)),
         ],
     });
-    ends.into_iter().flatten().flatten()
+    let binned_ms = entry.held.binned_s().map(|it| 1000 * u64::from(it));
+    let binned = binned_ms.map(|at| (Queue::Binned, entry::owner(key).0, at));
+    ends.into_iter().flatten().flatten().chain(binned)
 }
 
 impl Firsts {

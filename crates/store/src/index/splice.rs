@@ -12,13 +12,13 @@ const FILL_BYTES: usize = leaf::MAX_BYTES * 7 / 8;
 /// The leaves of a range of keys, with what they add to an index's totals.
 pub struct Built {
     leaves: Vec<(Bound, Leaf)>,
-    totals: Totals,
+    totals: Box<Totals>,
 }
 
 impl Built {
     /// The entries are in order, each with its record's digest, and none is below `start`.
     pub fn new(start: &[u8], mut entries: &[(PackedKey, Entry)], digests: &[Digest]) -> Self {
-        let (mut leaves, mut totals) = (Vec::new(), Totals::default());
+        let (mut leaves, mut totals) = (Vec::new(), Box::<Totals>::default());
         let (mut bound, mut scratch, mut digests) = (start, Vec::new(), digests.iter());
         loop {
             let mut cells = 0;
@@ -57,7 +57,7 @@ impl Index {
     /// Puts `new` in place of all from `start` up to but not including `end`, and returns that.
     pub fn splice(&mut self, range: (&[u8], &[u8]), new: Built) -> Vec<(PackedKey, Entry)> {
         let old = self.cut_out(range);
-        self.totals.add(new.totals);
+        self.totals.add(*new.totals);
         (new.leaves.into_iter()).for_each(|(bound, leaf)| self.insert_leaf(bound, leaf));
         old
     }

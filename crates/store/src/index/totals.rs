@@ -1,9 +1,12 @@
 //! Sums over the whole index, kept up to date with each change.
 
+use std::hash::Hash;
+
 use kedge_core::{
     crypto::Cipher,
     ids::AppId,
     log::{Digest, Puts, Space, ValueRef},
+    named::KeyState,
 };
 use rustc_hash::FxHashMap;
 
@@ -31,6 +34,8 @@ pub struct Totals {
     pub by_segment: FxHashMap<u32, u64>,
     /// How many places are in doubt, for each segment that has any.
     pub doubted: FxHashMap<u32, u64>,
+    /// How many named keys are to be destroyed, for each app that has any.
+    pub doomed_keys: FxHashMap<AppId, u64>,
 }
 
 impl Totals {
@@ -48,6 +53,9 @@ impl Totals {
         let usage = self.by_app.entry(app).or_default();
         usage.count(space, &entry.held, sign);
         add(&mut self.secrets, (space == Space::Secret).into());
+        if space == Space::Key && KeyState::of(&entry.held).doomed_from_s.is_some() {
+            tally(&mut self.doomed_keys, (app, 1), sign);
+        }
         // Values that follow each other often lie in one segment.
         let mut run = (Place::MISSING.segment, 0);
         for placed in entry.placed_values() {
@@ -103,6 +111,7 @@ impl Totals {
             by_app,
             by_segment,
             doubted,
+            doomed_keys,
         } = other;
         self.digest ^= digest;
         self.records += records;
@@ -117,15 +126,16 @@ impl Totals {
         }
         (by_segment.into_iter()).for_each(|it| self.use_segment(it, 1));
         (doubted.into_iter()).for_each(|it| tally(&mut self.doubted, it, 1));
+        (doomed_keys.into_iter()).for_each(|it| tally(&mut self.doomed_keys, it, 1));
     }
 }
 
-fn tally(sums: &mut FxHashMap<u32, u64>, (segment, amount): (u32, u64), sign: i64) {
+fn tally<K: Copy + Eq + Hash>(sums: &mut FxHashMap<K, u64>, (of, amount): (K, u64), sign: i64) {
     if amount > 0 {
-        let sum = sums.entry(segment).or_default();
+        let sum = sums.entry(of).or_default();
         *sum = sum.wrapping_add_signed(sign * amount as i64);
         if *sum == 0 {
-            sums.remove(&segment);
+            sums.remove(&of);
         }
     }
 }
@@ -164,6 +174,7 @@ impl Usage {
             idempotency_keys: self.idempotency_keys + other.idempotency_keys,
             expired: self.expired + other.expired,
             expired_bytes: self.expired_bytes + other.expired_bytes,
+            binned: self.binned + other.binned,
         };
     }
 }

@@ -1,7 +1,7 @@
 //! Reading and changing the secret that a request names.
 
 use bytes::Bytes;
-use kedge_client::{Action, Values};
+use kedge_client::{Action, History, Kept, Values};
 
 use super::{
     names::SecretId,
@@ -67,6 +67,24 @@ pub(super) async fn edit<T>(
         decide(it.map(Secret::of))
     })
     .await
+}
+
+/// The history from which a new secret starts. It numbers its versions after those of a deleted one that its app still keeps.
+pub(super) async fn blank(call: &Call<'_>, id: &SecretId) -> Result<History, Failure> {
+    let kept = call.backend.client.history(&id.stored, Values::Writers);
+    let History {
+        version, revisions, ..
+    } = kept.await?.unwrap_or_default();
+    let newest = revisions.last().map(|it| Kept {
+        number: it.number,
+        is_destroyed: true,
+        ..Kept::default()
+    });
+    Ok(History {
+        version,
+        revisions: Vec::from_iter(newest),
+        ..History::default()
+    })
 }
 
 /// It exists, and is not deleted.

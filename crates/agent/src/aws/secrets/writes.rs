@@ -196,12 +196,18 @@ impl Change {
             true => Values::Newest,
             false => Values::None,
         };
-        let added = store::edit(call, id, values, |secret| match self.apply(secret)? {
-            Some(secret) => {
-                let version = secret.version(&self.token).cloned();
-                Ok((Some(secret.into_action()?), version))
+        let blank = match self.is_creation {
+            true => store::blank(call, id).await?,
+            false => History::default(),
+        };
+        let added = store::edit(call, id, values, |secret| {
+            match self.apply(secret, &blank)? {
+                Some(secret) => {
+                    let version = secret.version(&self.token).cloned();
+                    Ok((Some(secret.into_action()?), version))
+                }
+                None => Ok((None, None)),
             }
-            None => Ok((None, None)),
         });
         let (value, is_binary) = match (&self.value, added.await?) {
             (None, _) => return Ok(None),
@@ -219,9 +225,9 @@ impl Change {
     }
 
     /// `None` if its token has been used, so that nothing is to change.
-    fn apply(&self, secret: Option<Secret>) -> Result<Option<Secret>, Failure> {
+    fn apply(&self, secret: Option<Secret>, blank: &History) -> Result<Option<Secret>, Failure> {
         let is_new = self.is_creation && secret.is_none();
-        let mut secret = live(secret.or_else(|| is_new.then(|| Secret::of(History::default()))))?;
+        let mut secret = live(secret.or_else(|| is_new.then(|| Secret::of(blank.clone()))))?;
         let is_repeat = match self.value {
             Some(_) => secret.has_used(&self.token),
             None => self.is_creation && secret.note.creation.as_ref() == Some(&self.token),

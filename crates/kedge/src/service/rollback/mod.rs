@@ -94,17 +94,15 @@ impl Rollback {
 
 impl Asker<'_> {
     async fn plan(&self, prefix: &str, time_s: u32) -> Result<Plan, Error> {
-        let (mut plan, mut histories) = (Plan::default(), BTreeMap::new());
-        let mut after = None::<String>;
-        loop {
-            let names = || self.client.names(prefix, after.as_deref());
-            let page = self.patience.persist(names).await?;
-            let names = page.secrets.into_iter().map(|it| it.name);
-            histories.append(&mut self.histories(names).await?);
-            after = page.next;
-            if after.is_none() {
-                break;
-            }
+        let mut plan = Plan::default();
+        let mut histories = self
+            .listed(prefix, |prefix, after| Query::Names { prefix, after })
+            .await?;
+        if self.patience.persist(|| self.client.has_format_5()).await? {
+            histories.extend(
+                self.listed(prefix, |prefix, after| Query::Binned { prefix, after })
+                    .await?,
+            );
         }
         // After the histories, so that these tell of all that is in them.
         let changes = match self.changes(prefix, time_s, true).await {
@@ -166,6 +164,27 @@ impl Asker<'_> {
             }
         }
         Ok(plan)
+    }
+
+    /// The histories of the names on all of a listing's pages.
+    async fn listed(
+        &self,
+        prefix: &str,
+        query: fn(String, Option<String>) -> Query,
+    ) -> Result<BTreeMap<String, History>, Error> {
+        let (mut histories, mut after) = (BTreeMap::new(), None);
+        loop {
+            let ask = || self.client.query(query(prefix.into(), after.clone()));
+            let Found::Names(page) = self.patience.persist(ask).await? else {
+                unreachable!("a query's answer is of its kind")
+            };
+            let names = page.secrets.into_iter().map(|it| it.name);
+            histories.append(&mut self.histories(names).await?);
+            after = page.next;
+            if after.is_none() {
+                return Ok(histories);
+            }
+        }
     }
 
     async fn histories(
@@ -247,7 +266,7 @@ impl Asker<'_> {
         let is_hidden = history.revisions.iter().any(is_hidden);
         // No condition tells one hidden version from another.
         if (is_hidden || current(history).is_none())
-            && self.history(name, Values::None).await?.version != history.version
+            && self.history(name, Values::Writers).await?.version != history.version
         {
             return Err(changed());
         }

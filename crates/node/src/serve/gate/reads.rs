@@ -15,7 +15,8 @@ use kedge_core::{
     frames::Change,
     ids::AppId,
     limits,
-    log::Key,
+    log::{Key, Record},
+    named::KeyState,
     policy::{App, Caller, Policy, Right, Sight},
     query::{Found, Query, Selection, Values},
     session::MAX_LIFETIME_LAG_MS,
@@ -105,9 +106,10 @@ impl Permit {
                 Query::History { name, values } => {
                     Found::History(reader.history(&judge.key(name)?, *values)?)
                 }
-                Query::Names { prefix, after } => {
+                Query::Names { prefix, after } | Query::Binned { prefix, after } => {
+                    let of_binned = matches!(query, Query::Binned { .. });
                     let (sight, prefix) = judge.sight(Right::List, prefix)?;
-                    Found::Names(reader.names(sight, prefix, after.as_deref())?)
+                    Found::Names(reader.names(sight, prefix, after.as_deref(), of_binned)?)
                 }
                 Query::Key(name) => Found::Key(judge.describe(reader, name)?),
                 Query::KeyLabels(name) => {
@@ -115,11 +117,17 @@ impl Permit {
                     // † A key's values are its seeds.
                     Found::History(reader.history(&key, Values::None)?)
                 }
-                Query::Keys { prefix, after } | Query::Aliases { prefix, after } => {
-                    let of_aliases = matches!(query, Query::Aliases { .. });
+                Query::Keys { prefix, after }
+                | Query::Aliases { prefix, after }
+                | Query::DoomedKeys { prefix, after } => {
+                    let is_listed = |record: &Record<()>| match query {
+                        Query::DoomedKeys { .. } => KeyState::of(record).doomed_from_s.is_some(),
+                        Query::Aliases { .. } => record.revisions.is_empty(),
+                        _ => !record.revisions.is_empty(),
+                    };
                     let prefix = judge.named(Right::Describe, prefix)?;
                     judge.touched.set(Touched::Everything);
-                    Found::Names(reader.key_names(&prefix, after.as_deref(), of_aliases)?)
+                    Found::Names(reader.key_names(&prefix, after.as_deref(), is_listed)?)
                 }
                 Query::Use(_) => unreachable!("uses go through `unlock`"),
                 Query::Timeline(_) => unreachable!("the store has none"),

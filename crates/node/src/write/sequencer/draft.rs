@@ -2,6 +2,7 @@
 
 mod amend;
 mod append;
+mod bin;
 mod decided;
 mod forgotten;
 mod import;

@@ -157,7 +157,7 @@ fn a_fast_writer_lengthens_no_lifetime_by_over_a_minute() {
 #[test]
 fn nothing_begins_to_last_under_a_date_that_is_older_than_its_retries_may_be() {
     let change = |it| Write::new("key", Action::Key(it), Condition::Always);
-    for write in [put("token", Some(5)), change(KeyChange::Destroy(3600))] {
+    for write in [put("token", Some(5)), change(KeyChange::Destroy(86_400))] {
         for (age_ms, is_keyed, is_done) in [
             (MINUTE / 2, false, true),
             (2 * MINUTE, false, false),
@@ -184,6 +184,7 @@ fn neither_clock_alone_ends_a_keys_wait() {
         let mut scene = Scene::new();
         let change = |it| Write::new("key", Action::Key(it), Condition::Always);
         scene.write(change(KeyChange::Create(Default::default())));
+        scene.set_safeguards(3600, 0);
         scene.write(change(KeyChange::Destroy(3600)));
         scene.set_time(time_ms);
         scene.clock_ms = Some(clock_ms);

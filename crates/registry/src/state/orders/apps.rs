@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_core::{
+    clock::spell_seconds,
     ids::AppName,
     policy::{PolicyChange, Quota, Rates},
 };
@@ -61,6 +62,10 @@ impl Planner<'_> {
         self.about(format!("quota {name}"));
         self.replaces(now, new);
         self.takes_away(lost.map(|it| format!("its quota of {it}")));
+        self.takes_away(
+            now.into_iter()
+                .flat_map(|now| lost_safeguards(name, now, new)),
+        );
         require(!self.app(name)?.revoked, format!("app {name} is revoked"))?;
         Ok(vec![Step::Set(PolicyChange::App(name.clone(), new))])
     }
@@ -71,4 +76,21 @@ impl Planner<'_> {
         self.app(name)?;
         Ok(vec![Step::Set(PolicyChange::Rates(name.clone(), new))])
     }
+}
+
+fn lost_safeguards(app: &AppName, now: Quota, new: Quota) -> impl Iterator<Item = String> {
+    let times = [
+        (
+            "least wait before a key is destroyed",
+            now.min_destroy_wait_s.0,
+            new.min_destroy_wait_s.0,
+        ),
+        (
+            "time in which a delete can be undone",
+            now.keep_deleted_s,
+            new.keep_deleted_s,
+        ),
+    ];
+    let shortened = times.into_iter().filter(|(_, now, new)| now > new);
+    shortened.map(move |(what, now, _)| format!("app {app}'s {what}, of {}", spell_seconds(now)))
 }

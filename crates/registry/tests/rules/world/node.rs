@@ -283,6 +283,7 @@ impl Node {
         } else {
             let height = self.boot.stamp.map(|it| it.head.height);
             let report = Report {
+                doomed_keys: None,
                 seed: self.script.seed,
                 served: self.script.is_swamped.then(|| {
                     Box::new(kedge_core::status::Served {

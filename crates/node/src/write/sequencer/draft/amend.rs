@@ -10,7 +10,7 @@ use kedge_core::{
 };
 
 use super::{
-    Draft, Facts,
+    Draft, Facts, bin,
     revisions::{Edit, REVISION_BYTES},
 };
 use crate::message::ClientWrite;
@@ -25,14 +25,18 @@ impl Draft {
         job: &ClientWrite,
         facts: &Facts<'_>,
     ) -> Outcome {
+        // Its labels name revisions by number, so its writer must know of a binned secret's too.
         let seen = old.as_ref().filter(|it| !it.expired);
         if seen.map_or(0, |it| it.version) != amendment.unchanged_since {
             let current = seen.and_then(Record::current).map(|it| it.version);
             return Outcome::VersionMismatch { current };
         }
         let settings = self.settings(key.app, facts);
+        let heir = bin::heir(&job.hashed.write.action, seen);
         let mut edit = Edit {
-            record: seen.cloned().unwrap_or_else(|| Record::empty(key)),
+            record: heir
+                .or_else(|| seen.cloned())
+                .unwrap_or_else(|| Record::empty(key)),
             now_s: self.lifetimes.now_s(),
             usual: quota.versions,
         };

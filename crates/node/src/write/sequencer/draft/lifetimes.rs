@@ -98,7 +98,7 @@ impl Lifetimes {
             return;
         };
         // Most apps have nothing that could be erased, and each sweep would look at all that have written.
-        let leave = match usage.idempotency_keys + usage.expired {
+        let leave = match usage.idempotency_keys + usage.expired + usage.binned {
             0 => &mut Leave::default(),
             _ => self.leave.entry(app).or_default(),
         };
@@ -368,6 +368,12 @@ impl Draft {
                 excess_secrets,
                 leave.clock_ms.saturating_sub(HELD_BACK_MS),
             ),
+            (
+                Queue::Binned,
+                usize::MAX,
+                0,
+                agreed_ms.saturating_sub(1000 * u64::from(quota.keep_deleted_s) + SLACK_MS),
+            ),
         ] {
             let limit = most.min(limit - keys.len());
             let mut due = facts
@@ -407,7 +413,7 @@ impl Draft {
 
     pub(super) fn erase(&mut self, record: Record, facts: &Facts<'_>) {
         let (key, version) = (record.key.clone(), self.header.version + 1);
-        let effect = match record.expired {
+        let effect = match record.is_gone() {
             true => Effect::Erase { key, version },
             false => Effect::Delete { key, version },
         };

@@ -2,10 +2,11 @@
 
 use bytes::Bytes;
 use kedge_core::{
+    clock::CLIENT_CLOCK_SLACK_MS,
     format::Format,
     ids::AppId,
     log::{Effect, Key, Record, Revision, ValueRef},
-    named::{KeyChange, KeyRefusal, KeyState},
+    named::{DEFAULT_WAIT_SECONDS, KeyChange, KeyRefusal, KeyState},
     policy::Quota,
     revise::{Added, MAX_KEPT},
     wire,
@@ -41,15 +42,27 @@ impl Draft {
         };
         // † Hosts can push cluster time ahead, so a client that tells no time has seen no wait pass.
         let clock_s = (job.id.clock_ms()).map_or(0, |ms| (ms / 1000) as u32);
-        if matches!(change, KeyChange::Destroy(_)) {
+        // Admins can't set it at format 4, and a sequencer of release 0.4.0 would not keep to it.
+        let least_wait_s = match facts.format >= Format::V5 {
+            true => quota.min_destroy_wait_s.0,
+            false => 0,
+        };
+        if matches!(change, KeyChange::Destroy(_) | KeyChange::Retire(_)) {
             self.lifetimes.begin_wait();
         }
         let mut record = old.clone().unwrap_or_else(|| Record::empty(key.clone()));
-        if let Err(refusal) = edit(&mut record, change, [now_s, clock_s]) {
+        if let Err(refusal) = edit(&mut record, change, [now_s, clock_s], least_wait_s) {
             return Some(Outcome::KeyRefused(refusal));
         }
-        if matches!(change, KeyChange::Destroy(_)) && self.lifetimes.would_begin_late(job) {
-            return Some(Outcome::TimeInDoubt);
+        if let (KeyChange::Destroy(_), Some(end_s)) = (change, KeyState::of(&record).doomed_from_s)
+        {
+            // † After an outage the date is the writer's word, and an early one would use up the wait.
+            let is_cut_short = least_wait_s > 0
+                && 1000 * u64::from(end_s.saturating_sub(least_wait_s)) + CLIENT_CLOCK_SLACK_MS
+                    < facts.now?.latest_ms;
+            if is_cut_short || self.lifetimes.would_begin_late(job) {
+                return Some(Outcome::TimeInDoubt);
+            }
         }
         let mut value = Bytes::new();
         if matches!(change, KeyChange::Create(_) | KeyChange::Rotate) {
@@ -90,7 +103,13 @@ impl Draft {
 }
 
 /// All but a new version's seed. `times` are the cluster's and the client's, in seconds.
-fn edit(record: &mut Record, change: KeyChange, times: [u32; 2]) -> Result<(), KeyRefusal> {
+fn edit(
+    record: &mut Record,
+    change: KeyChange,
+    times: [u32; 2],
+    least_wait_s: u32,
+) -> Result<(), KeyRefusal> {
+    let is_before = |end_s: u32| times.iter().any(|now_s| *now_s < end_s);
     let mut state = KeyState::of(record);
     let newest = record.revisions.last().map(|it| it.number);
     match (change, newest, state.doomed_from_s) {
@@ -103,7 +122,7 @@ fn edit(record: &mut Record, change: KeyChange, times: [u32; 2]) -> Result<(), K
         (KeyChange::Confirm | KeyChange::Cancel, _, None) => return Err(KeyRefusal::NotDoomed),
         (KeyChange::Cancel, ..) => state.doomed_from_s = None,
         // † No clock destroys a key, and none but a client's own can cut its wait short.
-        (KeyChange::Confirm, _, Some(from_s)) if times.iter().any(|now_s| *now_s < from_s) => {
+        (KeyChange::Confirm, _, Some(from_s)) if is_before(from_s) => {
             return Err(KeyRefusal::TooEarly);
         }
         (KeyChange::Confirm | KeyChange::Label | KeyChange::Import, ..) => {}
@@ -112,7 +131,13 @@ fn edit(record: &mut Record, change: KeyChange, times: [u32; 2]) -> Result<(), K
         (KeyChange::Create(_), ..) => return Err(KeyRefusal::Exists),
         (KeyChange::Enable, ..) => state.is_disabled = false,
         (KeyChange::AllowDeletion(allows), ..) => state.allows_deletion = allows,
+        // Clients send the default as a number, and Vault's can choose no other. So from there on it is lengthened instead.
+        (KeyChange::Destroy(wait_s), ..) if wait_s < least_wait_s.min(DEFAULT_WAIT_SECONDS) => {
+            return Err(KeyRefusal::WaitTooShort(least_wait_s));
+        }
         (KeyChange::Destroy(wait_s), ..) => {
+            // † No writer alone ends a key sooner than the admins allow.
+            let wait_s = wait_s.max(least_wait_s);
             state.doomed_from_s = Some(times[0].max(times[1]).saturating_add(wait_s));
         }
         (KeyChange::Retire(below), Some(newest), _) if u64::from(below) > newest => {
@@ -124,10 +149,15 @@ fn edit(record: &mut Record, change: KeyChange, times: [u32; 2]) -> Result<(), K
             }
         }
         (KeyChange::Rotate, ..) if record.revisions.len() < MAX_KEPT as usize => {}
-        (KeyChange::Rotate, ..) if record.revisions[0].is_live() => {
-            return Err(KeyRefusal::TooManyVersions);
+        (KeyChange::Rotate, ..) => {
+            let retired_s = record.revisions[0].deleted_s.unwrap_or(0);
+            // † Dropping a version destroys it, and a thousand rotations take seconds.
+            let is_early = least_wait_s > 0 && is_before(retired_s.saturating_add(least_wait_s));
+            if record.revisions[0].is_live() || is_early {
+                return Err(KeyRefusal::TooManyVersions);
+            }
+            record.revisions.remove(0);
         }
-        (KeyChange::Rotate, ..) => drop(record.revisions.remove(0)),
     }
     state.store_in(record);
     Ok(())

@@ -13,7 +13,7 @@ use kedge_core::{
 
 use kedge_store::Usage;
 
-use super::{Draft, Facts, revisions::Edit};
+use super::{Draft, Facts, bin, revisions::Edit};
 use crate::{HashedWrite, message::ClientWrite};
 
 pub(super) use super::revisions::REVISION_BYTES;
@@ -61,7 +61,7 @@ impl Draft {
         let Some(old) = self.settle(&key, job, facts) else {
             return Some(Outcome::TimeInDoubt);
         };
-        let seen = old.as_ref().filter(|old| !old.expired);
+        let seen = bin::seen_by(&write.action, old.as_ref());
         let current = seen.and_then(Record::current).map(|it| it.version);
         if !write.condition.holds(current) {
             return Some(Outcome::VersionMismatch { current });
@@ -87,13 +87,15 @@ impl Draft {
         let mut edit = Edit {
             record: match seen {
                 Some(seen) => seen.with_key(key),
-                None => Record::empty(key),
+                None => {
+                    bin::heir(&write.action, old.as_ref()).unwrap_or_else(|| Record::empty(key))
+                }
             },
             now_s: self.lifetimes.now_s(),
             usual: quota.versions,
         };
         edit.record.version = version;
-        let verdict = match &write.action {
+        let mut verdict = match &write.action {
             // It also erases a history whose newest value Vault's delete has hidden.
             Action::Delete if seen.is_none() => Verdict::Leave(Outcome::NotFound),
             Action::Delete => Verdict::Erase,
@@ -122,6 +124,10 @@ impl Draft {
             }
             Action::Revise(revise) => self.revise(revise, &mut edit, seen, [value, stored], facts),
         };
+        if matches!(verdict, Verdict::Erase) && quota.keep_deleted_s > 0 {
+            edit.bin();
+            verdict = Verdict::Store(Outcome::Done { version });
+        }
         let are_labels = |text: &[u8]| {
             let labels = seen.and_then(|it| it.details.as_ref()?.labels);
             labels.is_some_and(|it| it.has_hash(self.digest_key.value_hash(text)))
@@ -173,7 +179,7 @@ impl Draft {
                 let settings = self.settings(app, facts);
                 let own = edit.record.details.as_ref().map(|it| it.settings);
                 match follows {
-                    Some(number) if *number != newest => return mismatch,
+                    Some(number) if *number != old.map_or(0, |_| newest) => return mismatch,
                     None if settings.must_follow || own.is_some_and(|it| it.must_follow) => {
                         return Verdict::Leave(Outcome::MustFollow);
                     }
@@ -192,7 +198,9 @@ impl Draft {
                 let hide = |it: &mut Revision| it.deleted_s = it.deleted_s.or(Some(now_s));
                 edit.change(numbers.as_deref().unwrap_or(&[newest]), hide)
             }
-            Revise::Undelete(numbers) => edit.change(numbers, |it| it.deleted_s = None),
+            Revise::Undelete(numbers) => {
+                edit.unbin() | edit.change(numbers, |it| it.deleted_s = None)
+            }
             Revise::Destroy(numbers) => edit.change(numbers, |it| it.value = None),
             Revise::Purge if old.is_some() => return Verdict::Erase,
             Revise::Purge => false,

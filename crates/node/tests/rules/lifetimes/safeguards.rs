@@ -1,0 +1,156 @@
+//! The least wait before a key is destroyed, and deleted secrets that are kept for a time.
+
+use kedge_core::{
+    named::{DEFAULT_WAIT_SECONDS, KeyRefusal},
+    policy::LeastWait,
+    query::{Found, Query, Values},
+    revise::MAX_KEPT,
+};
+
+use super::*;
+
+const DAY_S: u32 = 86_400;
+
+impl Scene {
+    pub(super) fn set_safeguards(&mut self, least_wait_s: u32, keep_deleted_s: u32) {
+        let quota = Quota {
+            min_destroy_wait_s: LeastWait(least_wait_s),
+            keep_deleted_s,
+            ..Quota::of_new_app()
+        };
+        let change = PolicyChange::App(self.caller.app.clone(), quota);
+        self.script.change_policy(change);
+        self.confirm();
+    }
+
+    fn with_key() -> Self {
+        let mut scene = Self::new();
+        scene.done(key(KeyChange::Create(Default::default())));
+        scene
+    }
+
+    fn done(&mut self, write: Write) -> u64 {
+        self.write(write).into_result().unwrap()
+    }
+
+    fn has_history(&mut self, values: Values) -> bool {
+        let name = "db".into();
+        let found = self
+            .permit()
+            .query(&self.caller, &Query::History { name, values });
+        found.unwrap() != Found::History(None)
+    }
+
+    fn gives(&mut self, which: Which) -> bool {
+        self.permit().get(&self.caller, "db", which).is_ok()
+    }
+}
+
+fn key(change: KeyChange) -> Write {
+    Write::new("key", Action::Key(change), Condition::Always)
+}
+
+fn always(action: Action) -> Write {
+    Write::new("db", action, Condition::Always)
+}
+
+#[test]
+fn no_key_is_destroyed_sooner_than_its_apps_least_wait() {
+    let mut scene = Scene::with_key();
+    let too_short = Outcome::KeyRefused(KeyRefusal::WaitTooShort(DAY_S));
+    assert_eq!(scene.write(key(KeyChange::Destroy(DAY_S - 1))), too_short);
+    scene.set_safeguards(30 * DAY_S, 0);
+    scene.done(key(KeyChange::Destroy(DEFAULT_WAIT_SECONDS)));
+    scene.set_clocks(START + 29 * DAY);
+    let too_early = Outcome::KeyRefused(KeyRefusal::TooEarly);
+    assert_eq!(scene.write(key(KeyChange::Confirm)), too_early);
+    scene.set_clocks(START + 31 * DAY);
+    scene.done(key(KeyChange::Confirm));
+}
+
+#[test]
+fn no_writer_dates_a_destruction_before_an_outage() {
+    let mut scene = Scene::with_key();
+    scene.now = Some(Span {
+        earliest_ms: START,
+        latest_ms: START + 2 * DAY,
+    });
+    scene.confirm();
+    assert_eq!(
+        scene.write(key(KeyChange::Destroy(DAY_S))),
+        Outcome::TimeInDoubt
+    );
+    scene.clock_ms = Some(START + 2 * DAY);
+    scene.done(key(KeyChange::Destroy(DAY_S)));
+}
+
+#[test]
+fn rotations_push_out_no_version_before_the_least_wait() {
+    let mut scene = Scene::with_key();
+    for _ in 0..9 {
+        scene.forward((0..MAX_KEPT / 9).map(|_| key(KeyChange::Rotate)));
+        scene.run();
+    }
+    scene.done(key(KeyChange::Retire(MAX_KEPT)));
+    let refused = Outcome::KeyRefused(KeyRefusal::TooManyVersions);
+    assert_eq!(scene.write(key(KeyChange::Rotate)), refused);
+    scene.set_time(START + 2 * DAY);
+    assert_eq!(scene.write(key(KeyChange::Rotate)), refused);
+    scene.set_clocks(START + 2 * DAY);
+    scene.done(key(KeyChange::Rotate));
+}
+
+#[test]
+fn a_kept_secret_is_gone_to_reads_and_writes_until_it_is_undeleted() {
+    for delete in [Action::Delete, Action::Revise(Revise::Purge)] {
+        let mut scene = Scene::new();
+        scene.set_safeguards(DAY_S, DAY_S);
+        let first = Which::Version(scene.done(put("db", None)));
+        scene.done(put("db", None));
+        scene.forward([always(delete)]);
+        assert_eq!(changes(&scene.run()), [("db", false)]);
+        assert!(!scene.gives(Which::Current) && !scene.gives(first));
+        assert!(!scene.has_history(Values::All) && scene.has_history(Values::Writers));
+        assert_eq!(scene.write(always(Action::Delete)), Outcome::NotFound);
+        for revise in [Revise::Purge, Revise::Destroy(vec![1, 2])] {
+            assert_eq!(scene.done(always(Action::Revise(revise))), 0);
+        }
+        scene.forward([always(Action::Revise(Revise::Undelete(vec![2])))]);
+        assert_eq!(changes(&scene.run()), [("db", true)]);
+        scene.set_clocks(START + 2 * DAY);
+        scene.done(put("other", None));
+        assert!(scene.gives(Which::Current) && scene.gives(first));
+    }
+}
+
+#[test]
+fn a_new_secret_of_that_name_keeps_the_old_values_hidden() {
+    let mut scene = Scene::new();
+    scene.set_safeguards(DAY_S, DAY_S);
+    let first = Which::Version(scene.done(put("db", None)));
+    scene.done(put("db", None));
+    scene.done(always(Action::Delete));
+    let (value, follows) = ("value".into(), Some(0));
+    scene.done(always(Action::Revise(Revise::Add { value, follows })));
+    assert!(scene.gives(Which::Current) && !scene.gives(first));
+    scene.done(always(Action::Revise(Revise::Undelete(vec![1]))));
+    assert!(scene.gives(first));
+}
+
+#[test]
+fn a_kept_secret_is_erased_only_once_both_clocks_have_passed_its_time() {
+    let mut scene = Scene::new();
+    scene.set_safeguards(DAY_S, 2 * DAY_S);
+    scene.done(put("db", None));
+    scene.done(always(Action::Delete));
+    for (days, clock_days, is_kept) in [(1, 1, true), (3, 1, true), (3, 3, false)] {
+        scene.set_time(START + days * DAY);
+        scene.clock_ms = Some(START + clock_days * DAY);
+        scene.forward([put("other", None)]);
+        assert_eq!(
+            changes(&[scene.run(), scene.run()].concat()),
+            [("other", true)]
+        );
+        assert_eq!(scene.has_history(Values::Writers), is_kept);
+    }
+}
