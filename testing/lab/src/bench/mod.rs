@@ -3,12 +3,13 @@
 //! The loops are closed, except the fleet's, and nothing stands between the processes. Builds are compared by this command's output, so
 //! its options, operations and lines must keep their meaning.
 
+mod arrivals;
 mod fleet;
 pub(crate) mod loops;
 pub(crate) mod operation;
 mod watches;
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,6 +37,9 @@ pub struct Options {
     /// Instead, time this many watches, idle and beside 200 writes a second.
     #[arg(long, value_name = "N", conflicts_with = "only")]
     pub watches: Option<NonZeroUsize>,
+    /// Instead, time new clients, with certificates and then with logins, which replace this many of a fleet's each second.
+    #[arg(long, value_name = "N", conflicts_with_all = ["only", "watches"])]
+    pub arrivals: Option<NonZeroU16>,
     /// Key nodes.
     #[arg(long, value_name = "N", default_value = "3")]
     pub nodes: NonZeroUsize,
@@ -97,6 +101,14 @@ pub fn run(options: &Options, mut print: impl FnMut(&str, f64)) -> Result<()> {
                 &format!("watches.{figure}"),
                 (value * 100.0).round() / 100.0,
             );
+        }
+        return Ok(());
+    }
+    if let Some(per_s) = options.arrivals {
+        let mut shape = Operation::Fleet.shape();
+        shape.clients = options.clients.map_or(shape.clients, NonZeroUsize::get);
+        for (figure, value) in bench.arrivals(&loops, shape, per_s.get().into())? {
+            print(&figure, (value * 100.0).round() / 100.0);
         }
         return Ok(());
     }
@@ -187,20 +199,7 @@ impl Bench {
                 // So that they arrive a few at a time.
                 caller.derive("first", "").await?;
             }
-            let lane = |number: u32| Lane {
-                operation,
-                caller: caller.clone(),
-                derives: self.derives.clone(),
-                secrets: match operation {
-                    Operation::Hmac => self.keys.clone(),
-                    _ => self.secrets.clone(),
-                },
-                rng: rand::SeedableRng::seed_from_u64(number.into()),
-                own_key: SECRETS + number,
-                value_bytes: shape.value_bytes,
-                writes: rand::random::<u64>() >> 1,
-                written: None,
-            };
+            let lane = |number| self.lane(operation, caller.clone(), number, shape);
             Ok(shape.lanes(client).map(lane).collect())
         };
         let mut loops = *loops;
@@ -211,6 +210,23 @@ impl Bench {
         Ok(figures
             .with_context(|| format!("cannot time {operation:?}"))?
             .times(operation.units()))
+    }
+
+    fn lane(&self, operation: Operation, caller: Caller, number: u32, shape: Shape) -> Lane {
+        Lane {
+            operation,
+            caller,
+            derives: self.derives.clone(),
+            secrets: match operation {
+                Operation::Hmac => self.keys.clone(),
+                _ => self.secrets.clone(),
+            },
+            rng: rand::SeedableRng::seed_from_u64(number.into()),
+            own_key: SECRETS + number,
+            value_bytes: shape.value_bytes,
+            writes: rand::random::<u64>() >> 1,
+            written: None,
+        }
     }
 
     /// Of every server, the registry and the authority too.
