@@ -1,5 +1,7 @@
 //! Asks the registry for a certificate, [by way of any node](kedge_core::login).
 
+mod nearest;
+
 use std::{
     collections::VecDeque,
     io,
@@ -26,7 +28,6 @@ use kedge_core::{
     policy::CaName,
     wire,
 };
-use kedge_sockets::{connect, look_up};
 use rand::seq::SliceRandom;
 use rustls::pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer};
 use serde::{Deserialize, Serialize};
@@ -39,13 +40,18 @@ use tokio::{
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use zeroize::Zeroizing;
 
-use crate::{Credential, Error, Trust, driver, files, surroundings::unix_ms};
+use self::nearest::Nearest;
+use crate::{
+    Credential, Error, Trust,
+    driver::{self, LoginCredit, Staying},
+    files,
+    surroundings::unix_ms,
+};
 
-/// How long a handshake has before another node is dialled beside it.
+/// How long a handshake has before another node is dialled beside it, besides its round trip.
 const DIAL_PATIENCE: Duration = Duration::from_millis(50);
 /// How long the registry's verdict has before another node is asked too, besides what the handshake took.
 const VERDICT_PATIENCE: Duration = Duration::from_millis(200);
-const MAX_NODES_TRIED: usize = 8;
 const PUBLISH_PAUSE: Duration = Duration::from_millis(200);
 
 /// Cheap to clone.
@@ -68,8 +74,35 @@ pub struct Issued {
 enum Step {
     /// With how long the handshake took.
     Connected(Box<TlsStream<TcpStream>>, Duration),
+    Undialled(io::Error),
+    /// It has brought no ruling.
+    Unheard(Error),
     /// The registry's own word.
-    Ruled(Result<Verdict, Error>),
+    Ruled(Result<Verdict, Error>, Option<Staying>),
+}
+
+/// How a client goes about a plea.
+#[derive(Default)]
+pub(crate) struct Errand {
+    credit: LoginCredit,
+    is_repeat: bool,
+    /// Whether it asks the node to keep the connection.
+    stays: bool,
+}
+
+impl Errand {
+    pub fn staying() -> Self {
+        Self {
+            stays: true,
+            ..Self::default()
+        }
+    }
+}
+
+/// The node that fetched a verdict.
+pub(crate) struct Carrier {
+    pub address: String,
+    pub staying: Option<Staying>,
 }
 
 type MakePlea = Arc<dyn Fn(&Envelope) -> Result<Plea, Error> + Send + Sync>;
@@ -82,16 +115,17 @@ impl Notary {
         token: &str,
         secret: Option<Hash>,
     ) -> Result<Issued, Error> {
-        Ok(self.trade(issuer, token, secret).await?.0)
+        let errand = &mut Errand::default();
+        Ok(self.trade(issuer, token, secret, errand).await?.0)
     }
 
-    /// Also returns the address of the node that carried the login.
     async fn trade(
         &self,
         issuer: &CaName,
         token: &str,
         secret: Option<Hash>,
-    ) -> Result<(Issued, String), Error> {
+        errand: &mut Errand,
+    ) -> Result<(Issued, Carrier), Error> {
         if token.len() > MAX_TOKEN_BYTES {
             return Err(Error::new(Code::TooLarge, "a token is at most 16 KiB"));
         }
@@ -114,14 +148,16 @@ impl Notary {
                 secret,
             })
         };
-        let (verdict, by) = self.plead(Arc::new(plea)).await?;
+        let (verdict, by) = self.plead(Arc::new(plea), errand).await?;
         let credential = Credential::of(certificate(verdict)?, signer);
         Ok((Issued { credential, key }, by))
     }
 
     /// A new certificate for the same key, instance, rights and lifetime.
     pub async fn renew(&self, old: &Credential) -> Result<Credential, Error> {
-        let (verdict, _) = self.plead(signed(old, Wish::Renew)).await?;
+        let (verdict, _) = self
+            .plead(signed(old, Wish::Renew), &mut Errand::default())
+            .await?;
         let renewed = Credential::of(certificate(verdict)?, old.0.key.clone());
         // The new certificate names no more of the master secret than the old.
         Ok(Credential(renewed.0, old.1))
@@ -151,7 +187,7 @@ impl Notary {
             }
         };
         loop {
-            let verdict = self.plead(plea.clone()).await;
+            let verdict = self.plead(plea.clone(), &mut Errand::default()).await;
             if let (Verdict::Listed, _) = verdict.map_err(|it| in_doubt(it, was_taken))? {
                 return Ok(was_taken);
             }
@@ -164,11 +200,13 @@ impl Notary {
         }
     }
 
-    /// In the order in which to try them.
-    fn nodes(&self) -> VecDeque<String> {
+    /// In the order in which to try them. A repeat may have credit for only one, so chance picks that.
+    fn nodes(&self, is_repeat: bool) -> Vec<String> {
         let nodes = self.seeds.iter().filter(|it| !it.starts_with(SEED_PREFIX));
         let mut nodes = Vec::from_iter(nodes.cloned());
-        nodes.shuffle(&mut rand::rng());
+        if is_repeat {
+            nodes.shuffle(&mut rand::rng());
+        }
         // A running client outlives its seeds, and its last lease lists the present members.
         if let Some((_, roster)) = self.trust.rosters.lock().front() {
             let mut members = Vec::from_iter(roster.0.iter().map(|it| it.address.clone()));
@@ -183,87 +221,114 @@ impl Notary {
                 .flatten()
                 .collect();
         }
-        nodes.into()
+        nodes
     }
 
     /// Ends with the registry's first verdict and the node that fetched it, or once some nodes have failed to.
     ///
     /// Dials race, and only the winner carries the plea, until its verdict is late too. Each patience doubles when it
-    /// runs out, so that a crowd that is slow does not grow.
-    async fn plead(&self, plea: MakePlea) -> Result<(Verdict, String), Error> {
-        let (mut nodes, mut steps, mut connected) = (self.nodes(), JoinSet::new(), VecDeque::new());
+    /// runs out, and each dial spends credit, so that a crowd that is slow or refused does not grow.
+    async fn plead(
+        &self,
+        plea: MakePlea,
+        errand: &mut Errand,
+    ) -> Result<(Verdict, Carrier), Error> {
+        let (credit, stays) = (&mut errand.credit, errand.stays);
+        let nodes = self.nodes(std::mem::replace(&mut errand.is_repeat, true));
+        let mut nodes = Nearest::new(nodes, self.source);
+        let (mut steps, mut connected) = (JoinSet::new(), VecDeque::new());
         let replicas = Vec::from_iter(driver::replicas_among(&self.seeds));
         let mut directions = Box::pin(driver::find_nodes(&replicas, &self.trust));
         let (mut may_ask, mut has_trouble) = (!replicas.is_empty(), nodes.is_empty());
         let (mut dial_patience, mut verdict_patience) = (DIAL_PATIENCE, VERDICT_PATIENCE);
         let began = Instant::now();
-        let (mut dial_at, mut plead_at, mut dialled) = (began, began, Vec::new());
-        let (mut tried, mut failure) = (0, failed("no node answered in time"));
+        let (mut dial_at, mut plead_at) = (began, began);
+        let mut failure = failed("no node answered in time");
         loop {
             let now = Instant::now();
             if let Some((address, stream, took)) = connected.pop_front_if(|_| now >= plead_at) {
                 let (notary, plea, address): (_, _, String) = (self.clone(), plea.clone(), address);
                 steps.spawn(async move {
-                    let ruled = notary.plead_at(&address, stream, &plea).await?;
-                    Ok((Step::Ruled(ruled), address))
+                    let (mut stream, wish): (Box<_>, _) = (stream, stays.then(driver::Wish::new));
+                    let after = wish.as_ref().map_or(Vec::new(), driver::Wish::message);
+                    let ruled = notary.plead_at(&address, &mut stream, &plea, &after).await;
+                    let staying = wish.map(|wish| Staying {
+                        stream,
+                        handshake: took,
+                        wish,
+                    });
+                    let step = ruled.map_or_else(Step::Unheard, |it| Step::Ruled(it, staying));
+                    (step, address)
                 });
                 plead_at = now + verdict_patience + took;
                 (dial_at, verdict_patience) = (plead_at, 2 * verdict_patience);
             }
-            let may_dial = tried < MAX_NODES_TRIED && connected.is_empty() && !nodes.is_empty();
-            if let Some(address) = nodes.pop_front_if(|_| may_dial && now >= dial_at) {
-                if !steps.is_empty() {
-                    dial_patience *= 2;
-                }
-                (tried, dial_at) = (tried + 1, now + dial_patience);
-                nodes.retain(|it| *it != address);
-                dialled.push(address.clone());
-                let notary = self.clone();
-                steps.spawn(async move {
-                    let dialled = notary.dial(&address).await;
-                    Ok((
-                        dialled.map_err(|it| driver::explain(&address, &it))?,
-                        address,
-                    ))
-                });
-                continue;
-            }
-            if steps.is_empty() && !may_dial && !may_ask {
+            let may_dial = connected.is_empty() && now >= dial_at;
+            if steps.is_empty() && connected.is_empty() && nodes.is_empty() && !may_ask {
                 return Err(failure);
             }
             tokio::select! {
                 biased;
-                Some(Ok(step)) = steps.join_next() => match step {
-                    Ok((Step::Ruled(verdict), address)) => return Ok((verdict?, address)),
-                    Ok((Step::Connected(stream, took), address)) => connected.push_back((address, stream, took)),
-                    Err(error) => (failure, dial_at, plead_at, has_trouble) = (error, now, now, true),
-                },
+                Some(Ok((step, address))) = steps.join_next() => {
+                    failure = match step {
+                        Step::Ruled(verdict, staying) => return Ok((verdict?, Carrier { address, staying })),
+                        Step::Connected(stream, took) => {
+                            connected.push_back((address, stream, took));
+                            continue;
+                        }
+                        Step::Undialled(error) => {
+                            credit.dial_failed(&error);
+                            driver::explain(&address, &error)
+                        }
+                        Step::Unheard(error) => {
+                            if error.code == Code::Overloaded {
+                                credit.registry_is_full();
+                            }
+                            // Only the registry can refuse for good.
+                            failed(error.message)
+                        }
+                    };
+                    (dial_at, plead_at, has_trouble) = (now, now, true);
+                }
                 () = sleep_until(began + DEADLINE) => return Err(failure),
+                (address, reached) = nodes.next(credit), if may_dial => {
+                    if let Ok((_, round_trip)) = reached {
+                        dial_patience *= if steps.is_empty() { 1 } else { 2 };
+                        dial_at = Instant::now() + round_trip + dial_patience;
+                    }
+                    let notary = self.clone();
+                    steps.spawn(async move {
+                        let step = async { notary.shake_hands(reached?).await };
+                        (step.await.unwrap_or_else(Step::Undialled), address)
+                    });
+                }
                 found = &mut directions, if may_ask && has_trouble => {
-                    let untried = found.into_iter().filter(|it| !dialled.contains(it));
-                    untried.rev().for_each(|it| nodes.push_front(it));
-                    (may_ask, tried) = (false, tried / 2);
+                    nodes.prefer(found);
+                    may_ask = false;
                 }
                 () = sleep_until(plead_at), if !connected.is_empty() => {}
-                () = sleep_until(dial_at), if may_dial || !has_trouble => has_trouble = true,
+                () = sleep_until(dial_at), if now < dial_at => {}
+                () = sleep_until(dial_at.max(began + DIAL_PATIENCE)), if !has_trouble => has_trouble = true,
             }
         }
     }
 
-    /// The inner result is the registry's own word.
+    /// The inner result is the registry's own word. `after` is sent with the plea.
     async fn plead_at(
         &self,
         address: &str,
-        mut stream: Box<TlsStream<TcpStream>>,
+        stream: &mut TlsStream<TcpStream>,
         plea: &MakePlea,
+        after: &[u8],
     ) -> Result<Result<Verdict, Error>, Error> {
         let explain = |error: io::Error| driver::explain(address, &error);
         let forged = || failed(format!("{address:?}: its answer is not the registry's"));
         let key = match self.trust.petition_key.get() {
             Some(key) => key,
             None => match ask(
-                &mut stream,
+                stream,
                 &self.trust.signer.map_or(Petition::Key, Petition::KeyOf),
+                &[],
             )
             .await
             .map_err(explain)?
@@ -274,13 +339,13 @@ impl Notary {
                     let key = *key.map_err(|_| forged())?;
                     self.trust.petition_key.get_or_init(|| key)
                 }
-                Ruling::Unheard(error) => return Err(unheard(error)),
+                Ruling::Unheard(error) => return Err(error.into()),
                 Ruling::Sealed { .. } => return Err(forged()),
             },
         };
         let envelope = Envelope::new(&mut rand::rng());
         let petition = envelope.seal_plea(&plea(&envelope)?, key, &mut rand::rng());
-        match ask(&mut stream, &petition.map_err(failed)?)
+        match ask(stream, &petition.map_err(failed)?, after)
             .await
             .map_err(explain)?
         {
@@ -288,24 +353,28 @@ impl Notary {
                 let verdict = envelope.open_verdict(&salt, &verdict).ok_or_else(forged)?;
                 Ok(verdict.map_err(Into::into))
             }
-            Ruling::Unheard(error) => Err(unheard(error)),
+            Ruling::Unheard(error) => Err(error.into()),
             Ruling::Key(_) => Err(forged()),
         }
     }
 
-    async fn dial(&self, address: &str) -> io::Result<Step> {
-        let (found, began) = (look_up(address).await?, Instant::now());
-        let tcp = connect(found, self.source).await?;
+    async fn shake_hands(&self, (tcp, round_trip): (TcpStream, Duration)) -> io::Result<Step> {
+        let began = Instant::now();
         let connector = TlsConnector::from(self.trust.anonymous_tls());
         let name = tcp.peer_addr()?.ip().into();
         let connector = connector.with_alpn(vec![login::ALPN.into()]);
         let stream = connector.connect(name, tcp).await?;
-        Ok(Step::Connected(stream.into(), began.elapsed()))
+        Ok(Step::Connected(stream.into(), round_trip + began.elapsed()))
     }
 }
 
-async fn ask(stream: &mut TlsStream<TcpStream>, petition: &Petition) -> io::Result<Ruling> {
-    stream.write_all(&login::framed(petition)).await?;
+async fn ask(
+    stream: &mut TlsStream<TcpStream>,
+    petition: &Petition,
+    after: &[u8],
+) -> io::Result<Ruling> {
+    let message = [&login::framed(petition), after].concat();
+    stream.write_all(&message).await?;
     stream.flush().await?;
     let mut bytes = vec![0; (stream.read_u32().await? as usize).min(MAX_MESSAGE_BYTES)];
     stream.read_exact(&mut bytes).await?;
@@ -334,11 +403,6 @@ fn certificate(verdict: Verdict) -> Result<Bytes, Error> {
     }
 }
 
-/// Only the registry can refuse for good.
-fn unheard(error: kedge_core::error::Error) -> Error {
-    failed(error.message)
-}
-
 fn failed(why: impl ToString) -> Error {
     Error::new(Code::Unavailable, why.to_string())
 }
@@ -357,17 +421,22 @@ pub struct Login {
 
 impl Login {
     pub async fn run(&self, notary: &Notary) -> Result<Issued, Error> {
-        Ok(self.trade(notary).await?.0)
+        Ok(self.trade(notary, &mut Errand::default()).await?.0)
     }
 
-    /// Also returns the address of the node that carried the login.
-    pub(crate) async fn trade(&self, notary: &Notary) -> Result<(Issued, String), Error> {
+    pub(crate) async fn trade(
+        &self,
+        notary: &Notary,
+        errand: &mut Errand,
+    ) -> Result<(Issued, Carrier), Error> {
         let path = self.token_file.clone();
         let token = tokio::task::spawn_blocking(move || files::read_text(&path)).await;
         let token = token
             .map_err(|it| it.to_string())
             .and_then(|it| it.map_err(|it| it.to_string()));
         let token = token.map_err(|why| Error::new(Code::Invalid, why))?;
-        notary.trade(&self.issuer, token.trim(), self.secret).await
+        notary
+            .trade(&self.issuer, token.trim(), self.secret, errand)
+            .await
     }
 }

@@ -18,8 +18,8 @@ use tokio::{
 
 use crate::{
     Config, Credential, Error, Notary, Profile,
-    driver::{self, Command, Operation},
-    notary::Login,
+    driver::{self, Command, Kept, Operation},
+    notary::{Errand, Login},
     surroundings::{unix_ms, uptime},
 };
 
@@ -180,8 +180,9 @@ pub(crate) async fn keep_logged_in(
     (commands, receiver): (mpsc::WeakSender<Command>, mpsc::Receiver<Command>),
 ) {
     let (mut first, mut backoff) = (Some((receiver, region)), Backoff(FIRST_PAUSE));
+    let mut errand = Errand::staying();
     while commands.strong_count() > 0 {
-        let (credential, by) = match login.trade(&notary).await {
+        let (credential, by) = match login.trade(&notary, &mut errand).await {
             Ok((issued, by)) => (issued.credential, by),
             Err(mut error) => {
                 error.message.insert_str(0, "cannot log in: ");
@@ -204,14 +205,19 @@ pub(crate) async fn keep_logged_in(
         let lapses_ms = lifetime_ms.map_or(u64::MAX, |it| {
             uptime().as_millis() as u64 + it - (it / 4).min(2000)
         });
-        backoff = Backoff(FIRST_PAUSE);
+        (backoff, errand) = (Backoff(FIRST_PAUSE), Errand::default());
         if let Some((receiver, region)) = first.take() {
             // The node that has just answered comes first, so that no bad one is waited for twice.
-            let others = notary.seeds.iter().filter(|it| **it != by);
-            let seeds = Vec::from_iter([&by].into_iter().chain(others).cloned());
+            let others = notary.seeds.iter().filter(|it| **it != by.address);
+            let seeds = Vec::from_iter([&by.address].into_iter().chain(others).cloned());
+            let kept = by.staying.map(|staying| Kept {
+                address: by.address,
+                staying,
+                credential: credential.clone(),
+            });
             let mut config = Config::new(seeds, notary.trust.clone(), credential);
             (config.region, config.source) = (region, notary.source);
-            driver::start(config, receiver);
+            driver::start_with(kept, config, receiver);
         } else if let Some(commands) = commands.upgrade() {
             let _ = commands.send(Command::Credential(credential)).await;
         }

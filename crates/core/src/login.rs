@@ -2,6 +2,9 @@
 //!
 //! A key node only carries a *petition* and its *ruling*. Both are sealed between the client and the
 //! registry, so no node sees a token, and none can issue anything.
+//!
+//! A client that is about to use its certificate can keep the connection, which saves it a handshake. It sends a [`Stay`]
+//! with its plea, gets a [`WELCOME`] with the ruling, and goes on in [frames](crate::frames) after a [`Proof`].
 
 use std::time::Duration;
 
@@ -29,7 +32,11 @@ pub const BACKDATE: Duration = Duration::from_secs(24 * 60 * 60);
 /// The organizational unit in the subject of a certificate that may renew itself.
 pub const RENEWABLE: &str = "renewable";
 
+/// One byte. A node of release 0.4.0 closes the connection instead.
+pub const WELCOME: u8 = 1;
+
 const BINDING: &[u8] = b"kedge petition";
+const PROOF_LABEL: &[u8] = b"EXPORTER-kedge-login-proof-1";
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Petition {
@@ -54,6 +61,20 @@ pub enum Ruling {
     },
     /// Anyone's word, so the client tries another node.
     Unheard(Error),
+}
+
+/// The protocols of the [hello](crate::hello) that a handshake with the new certificate would have had.
+#[derive(Serialize, Deserialize)]
+pub struct Stay(pub Vec<Vec<u8>>);
+
+/// In place of the client's certificate and signature in a handshake.
+#[derive(Serialize, Deserialize)]
+pub struct Proof {
+    pub certificate: Vec<u8>,
+    /// As TLS numbers it.
+    pub scheme: u16,
+    /// Of [`Proof::to_sign`].
+    pub signature: Vec<u8>,
 }
 
 /// What the audit trail is to say of a ruling.
@@ -135,6 +156,17 @@ impl Wish {
         let challenge = envelope.0.subkey("kedge petition challenge", &[]);
         let hash = Hash::of("kedge wish", &(challenge.expose(), self));
         [BINDING, &hash.0].concat()
+    }
+}
+
+impl Proof {
+    /// `export` is the connection's TLS exporter, which takes a buffer, a label and a context. So the signature serves on
+    /// no other connection.
+    pub fn to_sign<'a, E>(
+        certificate: &'a [u8],
+        export: impl FnOnce([u8; 32], &'a [u8], &'a [u8]) -> Result<[u8; 32], E>,
+    ) -> Result<Vec<u8>, E> {
+        Ok([PROOF_LABEL, &export([0; 32], PROOF_LABEL, certificate)?].concat())
     }
 }
 

@@ -17,6 +17,7 @@ use kedge_core::{
     frames,
     hello::{Hello, Need},
     limits::DEADLINE,
+    login,
     status::Refusal,
 };
 use kedge_service::{
@@ -192,7 +193,7 @@ impl Connections {
             let _held = (listed, offer);
             // Each protocol's state is boxed, so that a connection pays only for its own.
             match stream.get_ref().1.alpn_protocol() {
-                Some(frames::ALPN) => {
+                Some(frames::ALPN | login::ALPN) => {
                     Box::pin(framed::serve(stream, served, hello, leasing, used)).await
                 }
                 Some(http2::ALPN) => Box::pin(http2::serve(stream, served)).await,

@@ -1,36 +1,81 @@
-//! A connection that has no certificate yet, and may only [petition](kedge_core::login) for one.
+//! A connection that has no certificate yet. It may [petition](kedge_core::login) for one, and then stay as its holder.
 
 use std::{io, net::IpAddr};
 
+use futures_util::FutureExt as _;
 use kedge_core::{
-    login::{MAX_MESSAGE_BYTES, Petition, framed},
+    hello::Hello,
+    login::{MAX_MESSAGE_BYTES, Petition, Proof, Stay, WELCOME, framed},
     wire,
 };
-use kedge_service::Lane;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use kedge_service::{Lane, Leasing};
+use rustls::{crypto::WebPkiSupportedAlgorithms, pki_types::CertificateDer};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 
-use crate::socket::Stream;
+use crate::{identity, socket::Stream};
+
+/// A caller that has asked to stay.
+pub struct Staying {
+    pub hello: Hello,
+    pub leasing: Option<Leasing>,
+}
 
 /// It ends with its one sealed plea, so each costs its sender a handshake, and so a turn at the door.
-pub async fn serve(mut stream: Box<Stream>, from: IpAddr, lane: &Lane) -> io::Result<()> {
+pub async fn serve(stream: &mut Stream, from: IpAddr, lane: &Lane) -> io::Result<Option<Staying>> {
     for _ in 0..2 {
-        let length = stream.read_u32().await?;
-        if length as usize > MAX_MESSAGE_BYTES {
-            return Err(io::ErrorKind::InvalidData.into());
-        }
-        let mut bytes = Vec::new();
-        (&mut stream)
-            .take(length.into())
-            .read_to_end(&mut bytes)
-            .await?;
-        let petition: Petition = wire::decode(&bytes).map_err(io::Error::other)?;
+        let petition: Petition = wire::decode(&read(stream).await?).map_err(io::Error::other)?;
         let is_last = matches!(petition, Petition::Sealed { .. });
-        let ruling = lane.petition(from, petition).await;
-        stream.write_all(&framed(&ruling)).await?;
+        let has_more = is_last && matches!(stream.fill_buf().now_or_never(), Some(Ok([_, ..])));
+        let staying = match has_more {
+            true => Some(stay(&read(stream).await?, lane)?),
+            false => None,
+        };
+        let mut answer = framed(&lane.petition(from, petition).await);
+        answer.extend(staying.is_some().then_some(WELCOME));
+        stream.write_all(&answer).await?;
         stream.flush().await?;
-        if is_last {
+        if staying.is_some() {
+            return Ok(staying);
+        } else if is_last {
             break;
         }
     }
-    stream.shutdown().await
+    stream.shutdown().await.map(|()| None)
+}
+
+/// The certificate whose key a staying caller has. Nothing else about it has been checked.
+pub async fn proven_certificate(
+    stream: &mut Stream,
+    algorithms: &WebPkiSupportedAlgorithms,
+) -> io::Result<CertificateDer<'static>> {
+    let proof: Proof = wire::decode(&read(stream).await?).map_err(io::Error::other)?;
+    let export = |bytes, label, context| {
+        (stream.get_ref().1).export_keying_material(bytes, label, Some(context))
+    };
+    let signed = Proof::to_sign(&proof.certificate, export).map_err(io::Error::other)?;
+    let (leaf, scheme) = (proof.certificate.into(), proof.scheme.into());
+    // † A certificate is no secret: every node that a client has called has seen it.
+    match identity::has_signed(&leaf, scheme, &signed, &proof.signature, algorithms) {
+        true => Ok(leaf),
+        false => Err(io::ErrorKind::PermissionDenied.into()),
+    }
+}
+
+/// Its first lease shares the petition's round trip to the registry.
+fn stay(message: &[u8], lane: &Lane) -> io::Result<Staying> {
+    let Stay(protocols) = wire::decode(message).map_err(io::Error::other)?;
+    let hello = Hello::read(protocols.iter().map(Vec::as_slice));
+    let hello = hello.ok_or(io::ErrorKind::InvalidData)?;
+    let leasing = hello.nonce.map(|nonce| lane.begin_lease(nonce));
+    Ok(Staying { hello, leasing })
+}
+
+async fn read(stream: &mut Stream) -> io::Result<Vec<u8>> {
+    let length = stream.read_u32().await?;
+    if length as usize > MAX_MESSAGE_BYTES {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let mut bytes = Vec::new();
+    stream.take(length.into()).read_to_end(&mut bytes).await?;
+    Ok(bytes)
 }

@@ -2,6 +2,7 @@
 
 use std::{
     fmt, io,
+    net::IpAddr,
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::UNIX_EPOCH,
 };
@@ -32,7 +33,8 @@ use tokio_rustls::LazyConfigAcceptor;
 
 use crate::{
     certificates::Certificates,
-    http1, http2, identity, login,
+    http1, http2, identity,
+    login::{self, Staying},
     socket::{Socket, Stream},
     unjudged,
 };
@@ -85,7 +87,7 @@ impl Tls {
             return Err(io::ErrorKind::NotConnected.into());
         }
         let mut start = LazyConfigAcceptor::new(Acceptor::default(), Socket::new(stream)).await?;
-        let hello = start.client_hello().alpn().and_then(Hello::read);
+        let mut hello = start.client_hello().alpn().and_then(Hello::read);
         let pinned = start.client_hello().alpn().and_then(pin_among);
         start.io.awaits_turn = true;
         tokio::select! {
@@ -99,7 +101,7 @@ impl Tls {
         }
         start.io.awaits_turn = false;
         let nonce = hello.and_then(|hello| hello.nonce);
-        let leasing = nonce.map(|nonce| lane.begin_lease(nonce));
+        let mut leasing = nonce.map(|nonce| lane.begin_lease(nonce));
         let provider = self.provider_for(&start.client_hello());
         let gate = &lane.service.gate;
         let may_refuse =
@@ -141,10 +143,12 @@ impl Tls {
         // A resumed session would skip the verifier.
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
-        let stream = Box::new(start.into_stream(Arc::new(config)).await?);
+        let mut stream = Box::new(start.into_stream(Arc::new(config)).await?);
         if is_login {
-            Box::pin(login::serve(stream, from, lane)).await?;
-            return Ok(None);
+            let Some(staying) = Box::pin(verifier.log_in(&mut stream, from, lane)).await? else {
+                return Ok(None);
+            };
+            (hello, leasing) = (Some(staying.hello), staying.leasing);
         }
         let Some(mut caller) = verifier.caller.get().cloned() else {
             Box::pin(unjudged::turn_away(stream, refuges(gate))).await?;
@@ -179,6 +183,24 @@ struct Verifier {
     algorithms: WebPkiSupportedAlgorithms,
     /// Only a claim, until the handshake has ended.
     caller: OnceLock<Caller>,
+}
+
+impl Verifier {
+    /// `None` unless the caller stays, and has been identified. One that is closed dials again, and then hears why.
+    async fn log_in(
+        &self,
+        stream: &mut Stream,
+        from: IpAddr,
+        lane: &Lane,
+    ) -> io::Result<Option<Staying>> {
+        let staying = login::serve(stream, from, lane).await?;
+        if staying.is_some()
+            && let Ok(leaf) = login::proven_certificate(stream, &self.algorithms).await
+        {
+            _ = self.verify_client_cert(&leaf, &[], UnixTime::now());
+        }
+        Ok(staying.filter(|_| self.caller.get().is_some()))
+    }
 }
 
 impl ClientCertVerifier for Verifier {

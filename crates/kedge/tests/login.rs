@@ -480,3 +480,47 @@ fn a_login_hardly_waits_for_a_paused_node() {
     let best = (0..10).map(|_| runtime.block_on(first_key())).min();
     assert!(best < Some(Duration::from_millis(250)), "{best:?}");
 }
+
+/// The connections that its nodes have taken, however they ended.
+fn callers(cluster: &Cluster) -> f64 {
+    let names = ["kedge_handshakes_total", "kedge_handshakes_failed_total"];
+    let counts = |node| names.map(|name| common::metric(node, name).unwrap());
+    cluster.manifest.nodes.iter().flat_map(counts).sum()
+}
+
+#[test]
+fn a_login_and_the_first_key_take_one_handshake() {
+    let (cluster, _) = with_issuer(MAP);
+    let node = &cluster.manifest.nodes[0];
+    let mut profile = Profile::load(cluster.path("ci.toml")).unwrap();
+    profile.seeds = vec![node.url.replace("https://", "")];
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let first_key = async || {
+        let (before, client) = (callers(&cluster), Client::from_profile(&profile).unwrap());
+        client.derive("k", "", 32).await.unwrap();
+        (callers(&cluster) - before) as u32
+    };
+    // A stall of this machine makes a client dial again.
+    assert_eq!((0..5).map(|_| runtime.block_on(first_key())).min(), Some(1));
+}
+
+#[test]
+fn logins_that_no_node_can_carry_use_up_their_credit() {
+    let (mut cluster, _) = with_issuer(MAP);
+    for replica in cluster.manifest.registry.clone() {
+        cluster.kill(&replica);
+    }
+    let nodes = cluster.manifest.nodes.iter();
+    let mut profile = Profile::load(cluster.path("ci.toml")).unwrap();
+    profile.seeds = Vec::from_iter(nodes.map(|it| it.url.replace("https://", "")));
+    let before = callers(&cluster);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::from_profile(&profile).unwrap();
+        let error = client.derive("k", "", 32).await.unwrap_err();
+        assert_eq!(error.code, Code::Unavailable);
+        tokio::time::sleep(Duration::from_secs(4)).await;
+    });
+    // Eight, and a probe in 2 s on average.
+    let handshakes = callers(&cluster) - before;
+    assert!((5.0..=17.0).contains(&handshakes), "{handshakes}");
+}

@@ -93,7 +93,8 @@ impl Service {
     }
 
     async fn carry(&self, from: IpAddr, petition: Petition) -> Result<Ruling, Error> {
-        if self.gate.standing().view.is_none() {
+        // Its client can do nothing meanwhile, so it had better try elsewhere.
+        if self.gate.standing().view.is_none() || self.gate.is_out_of_touch() {
             return Err(Refusal::NoRegistry.into());
         }
         let is_for_key = matches!(petition, Petition::Key);

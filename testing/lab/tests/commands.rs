@@ -192,6 +192,15 @@ fn bench_prints_every_figure_of_every_operation() {
 }
 
 #[test]
+fn bench_times_newcomers_with_certificates_and_with_tokens() {
+    let args = "bench --arrivals 10 --seconds 1 --clients 20 --client-threads 1 --server-threads 1";
+    let printed = finish(&mut lab(Path::new("."), args), &[0]);
+    let counts = (printed.lines()).filter_map(|line| line.split_once(".handshakes "));
+    let ways = counts.filter(|(_, count)| count.parse::<f64>().unwrap() >= 0.5);
+    assert_eq!(Vec::from_iter(ways.map(|it| it.0)), ["arrival", "login"]);
+}
+
+#[test]
 fn compare_times_the_chosen_rows_and_refuses_an_unknown_one() {
     let args = "compare --runs 1 --seconds 1 --only bare3.http2,agent_one,command";
     let printed = finish(&mut lab(Path::new("."), args), &[0]);

@@ -20,6 +20,7 @@ use kedge_core::{
     hello::Hello,
     ids::IncarnationId,
     limits::DEADLINE,
+    login,
 };
 use kedge_sockets::{connect, look_up};
 use rustls::{AlertDescription as Alert, ClientConfig, server::ParsedCertificate};
@@ -76,6 +77,16 @@ pub(super) enum Miss {
     Failed,
 }
 
+impl Miss {
+    pub fn of(error: &io::Error) -> Self {
+        match tls_error(error) {
+            Some(rustls::Error::AlertReceived(Alert::InternalError)) => Self::TurnedAway,
+            None if error.kind() != io::ErrorKind::TimedOut => Self::Absent,
+            _ => Self::Failed,
+        }
+    }
+}
+
 trait Stream: AsyncBufRead + AsyncWrite + Send + Unpin {
     fn wants_flush(&self) -> bool {
         false
@@ -98,27 +109,12 @@ impl Connection {
         tls: Arc<ClientConfig>,
         hello: Hello,
     ) -> Result<Box<Self>, Undialled> {
-        let open = |incarnation, handshake, stream: Box<dyn Stream>, offered| {
-            Box::new(Self {
-                incarnation,
-                handshake,
-                stream: Some(stream),
-                offered,
-                has_answered: false,
-                path: None,
-                needed: None,
-                waking: None,
-                inbox: Vec::new(),
-                outbox: Vec::new(),
-                written: 0,
-            })
-        };
         let dial = async {
             if let Some(dialled) = surroundings::replaced(|it| it.dial(&address, hello)) {
                 let ((incarnation, pipe, session), took) = in_time(dialled).await?;
                 let offered =
                     session.map(|(keys, post)| Path::new(&keys, Carrier::Simulated(post)));
-                return Ok(open(
+                return Ok(Self::open(
                     incarnation,
                     took,
                     Box::new(BufReader::new(pipe)),
@@ -128,28 +124,52 @@ impl Connection {
             let found = look_up(&address).await?;
             let shake_hands = async {
                 let tcp = connect(found, source).await?;
-                let (local, node) = (tcp.local_addr()?, tcp.peer_addr()?);
+                let name = tcp.peer_addr()?.ip().into();
                 let protocols = [hello.protocols(), tls.alpn_protocols.clone()].concat();
                 let connector = TlsConnector::from(tls);
-                let stream = connector
-                    .with_alpn(protocols)
-                    .connect(node.ip().into(), tcp);
-                Ok((stream.await?, Carrier::Unopened { local, node }))
+                connector.with_alpn(protocols).connect(name, tcp).await
             };
-            let ((stream, carrier), took) = in_time(shake_hands).await?;
-            let tls = stream.get_ref().1;
-            let keys = tls.export_keying_material([0; _], EXPORTER_LABEL, None);
-            let keys = Zeroizing::new(keys.map_err(io::Error::other)?);
-            let offered = Path::new(&keys, carrier);
-            Ok(open(identify(tls)?, took, Box::new(stream), Some(offered)))
+            let (stream, took) = in_time(shake_hands).await?;
+            Self::over(stream, took)
         };
         dial.await.map_err(|error: io::Error| Undialled {
-            miss: match tls_error(&error) {
-                Some(rustls::Error::AlertReceived(Alert::InternalError)) => Miss::TurnedAway,
-                None if error.kind() != io::ErrorKind::TimedOut => Miss::Absent,
-                _ => Miss::Failed,
-            },
+            miss: Miss::of(&error),
             error: explain(&address, &error),
+        })
+    }
+
+    pub fn over(stream: TlsStream<TcpStream>, handshake: Duration) -> io::Result<Box<Self>> {
+        let (tcp, tls) = stream.get_ref();
+        let (local, node) = (tcp.local_addr()?, tcp.peer_addr()?);
+        let keys = tls.export_keying_material([0; _], EXPORTER_LABEL, None);
+        let keys = Zeroizing::new(keys.map_err(io::Error::other)?);
+        let offered = Some(Path::new(&keys, Carrier::Unopened { local, node }));
+        Ok(Self::open(
+            identify(tls)?,
+            handshake,
+            Box::new(stream),
+            offered,
+        ))
+    }
+
+    fn open(
+        incarnation: IncarnationId,
+        handshake: Duration,
+        stream: Box<dyn Stream>,
+        offered: Option<Path>,
+    ) -> Box<Self> {
+        Box::new(Self {
+            incarnation,
+            handshake,
+            stream: Some(stream),
+            offered,
+            has_answered: false,
+            path: None,
+            needed: None,
+            waking: None,
+            inbox: Vec::new(),
+            outbox: Vec::new(),
+            written: 0,
         })
     }
 
@@ -215,7 +235,9 @@ impl Connection {
 }
 
 /// Also returns how long it took.
-async fn in_time<T>(dial: impl Future<Output = io::Result<T>>) -> io::Result<(T, Duration)> {
+pub(super) async fn in_time<T>(
+    dial: impl Future<Output = io::Result<T>>,
+) -> io::Result<(T, Duration)> {
     let began = Instant::now();
     let dialled = tokio::time::timeout(DIAL_TIMEOUT, dial).await??;
     Ok((dialled, began.elapsed()))
@@ -260,7 +282,8 @@ fn tls_error(error: &io::Error) -> Option<&rustls::Error> {
 
 fn identify(tls: &rustls::ClientConnection) -> io::Result<IncarnationId> {
     let certificate = tls.peer_certificates().and_then(<[_]>::first);
-    let certificate = certificate.filter(|_| tls.alpn_protocol() == Some(frames::ALPN));
+    let is_client_port = matches!(tls.alpn_protocol(), Some(frames::ALPN | login::ALPN));
+    let certificate = certificate.filter(|_| is_client_port);
     let certificate = certificate.ok_or(io::Error::other("it is not a key node's client port"))?;
     let certificate = ParsedCertificate::try_from(certificate).map_err(io::Error::other)?;
     let key = certificate.subject_public_key_info();

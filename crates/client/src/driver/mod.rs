@@ -13,6 +13,7 @@ mod connection;
 mod credit;
 mod lease;
 mod link;
+mod login;
 mod operation;
 mod pool;
 mod replies;
@@ -27,6 +28,7 @@ use std::{
 
 pub(crate) use connection::explain;
 use kedge_core::{format::Format, lease::LEASE_LIFETIME};
+pub(crate) use login::{Kept, LoginCredit, Staying, Wish};
 pub(crate) use operation::{Answer, Derive, Operation};
 use parking_lot::Mutex;
 pub(crate) use pool::replicas_among;
@@ -83,6 +85,11 @@ pub(crate) fn channel() -> (mpsc::Sender<Command>, mpsc::Receiver<Command>) {
 }
 
 pub(crate) fn start(config: Config, commands: mpsc::Receiver<Command>) {
+    start_with(None, config, commands);
+}
+
+/// `kept` stands in for the first dial to its node.
+pub(crate) fn start_with(kept: Option<Kept>, config: Config, commands: mpsc::Receiver<Command>) {
     let now = Instant::now();
     let mut driver = Driver {
         commands,
@@ -97,6 +104,7 @@ pub(crate) fn start(config: Config, commands: mpsc::Receiver<Command>) {
         renewal: 0,
         next_call: None,
     };
+    driver.pool.keep(kept);
     tokio::spawn(async move {
         let mut timer = pin!(tokio::time::sleep_until(now));
         let mut burst = Vec::new();

@@ -5,6 +5,7 @@ mod denials;
 mod held;
 mod leases;
 mod loans;
+mod logins;
 mod marks;
 mod memory;
 mod truth;

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use kedge_client::{Client, Config, Notary, Profile, Trust};
 use tokio::runtime::Builder;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
@@ -85,7 +85,11 @@ impl Bench {
                 while let Ok(wait) = waits.try_recv() {
                     first.add(wait, DEADLINE);
                 }
-                let wait = |share| first.quantile_ms(share).context("no newcomer got an answer");
+                let wait = |share| {
+                    first
+                        .quantile_ms(share)
+                        .context("no newcomer got an answer")
+                };
                 let own = [
                     ("per_s", per_s),
                     ("cpu_ms", nodes + replicas),

@@ -24,6 +24,7 @@ use crate::{
         connection::{Connection, Miss, Undialled},
         credit::Claim,
         link::{Health, LOST, Link},
+        login::Kept,
     },
     surroundings::jittered,
 };
@@ -42,8 +43,10 @@ pub(super) struct Dial {
     /// Made while every link was silent.
     pub is_for_silence: bool,
     offered: Option<Challenge>,
-    future: Pin<Box<dyn Future<Output = Result<Box<Connection>, Undialled>> + Send>>,
+    future: Dialling,
 }
+
+type Dialling = Pin<Box<dyn Future<Output = Result<Box<Connection>, Undialled>> + Send>>;
 
 /// How the search for a node that serves is going.
 pub(super) struct Search {
@@ -84,6 +87,10 @@ impl Search {
 }
 
 impl Pool {
+    pub fn keep(&mut self, kept: Option<Kept>) {
+        self.seeds.kept = kept.map(Box::new);
+    }
+
     /// Returns whether any dial has ended, well or badly.
     pub fn poll_dials(&mut self, cx: &mut Context<'_>, epoch: u64) -> bool {
         self.unpolled = false;
@@ -174,9 +181,15 @@ impl Pool {
         if self.credit.spend(Claim::Dial(need), now).is_err() {
             return;
         }
-        let offered = (need != Need::Spare && self.atlas.is_blank()).then(Challenge::new);
+        let kept = self.seeds.kept.take().filter(|it| it.address == address);
+        let challenge = || kept.as_deref().map_or_else(Challenge::new, Kept::challenge);
+        let offered = (need != Need::Spare && self.atlas.is_blank()).then(challenge);
         let hello = Hello::new(offered.map(|offered| offered.nonce), need);
         let future = Connection::dial(address.clone(), self.source, tls.clone(), hello);
+        let mut future: Dialling = Box::pin(future);
+        if let Some(kept) = kept {
+            future = Box::pin(kept.open_or(future));
+        }
         self.dials.push(Dial {
             address,
             target,
@@ -186,7 +199,7 @@ impl Pool {
                 && !self.links.is_empty()
                 && self.are_all_silent(now),
             offered,
-            future: Box::pin(future),
+            future,
         });
         self.unpolled = true;
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kedge_core::beacon::SEED_PREFIX;
 
-use crate::surroundings::random;
+use crate::{driver::login::Kept, surroundings::random};
 
 pub(super) struct Seeds {
     all: Arc<[String]>,
@@ -14,6 +14,8 @@ pub(super) struct Seeds {
     /// Best last.
     listed: Option<Vec<String>>,
     is_listeds_turn: bool,
+    /// A connection to the first, from its login.
+    pub kept: Option<Box<Kept>>,
 }
 
 pub(crate) fn replicas_among(seeds: &[String]) -> impl Iterator<Item = String> {
@@ -31,6 +33,7 @@ impl Seeds {
             replica: None,
             listed: None,
             is_listeds_turn: true,
+            kept: None,
         }
     }
 
