@@ -176,6 +176,10 @@ pub enum Reply<'a> {
     },
     /// Likewise: this node is [starved](crate::lag), so prefer another of its region.
     Starved,
+    /// Likewise, with each lease: its [spacing](datagram::pacer::spacing), for a time when it does not answer.
+    Spacing {
+        ms: u16,
+    },
 }
 
 impl ReplyFrame<'_> {

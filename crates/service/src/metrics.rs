@@ -124,6 +124,11 @@ impl Service {
     pub fn sessions(&self) -> usize {
         self.meters.iter().map(|it| it.sessions.0.used()).sum()
     }
+
+    /// Its sessions and connections, for each client thread.
+    pub fn crowd(&self) -> usize {
+        (self.sessions() + self.connections.used()) / self.meters.len()
+    }
 }
 
 impl Default for Memory {

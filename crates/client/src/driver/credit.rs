@@ -10,12 +10,20 @@
 use std::time::Duration;
 
 use kedge_core::hello::Need;
+use rand::RngExt;
 use tokio::time::Instant;
 
-use crate::surroundings::jittered;
+use crate::surroundings::{jittered, random};
 
 /// Savings beyond a reserve fade in about this long, so that they follow the present rate.
 const MEMORY: Duration = Duration::from_secs(10);
+/// The time between two probes grows from one spacing to so many, in case a node has less CPU than it thinks.
+const MOST_SPACINGS: u64 = 4;
+/// A dial costs a node about as much as so many probes, even if it is turned away.
+const DIAL_SPREAD: u32 = 10;
+/// That of 250 clients for each thread.
+const CROWDS_SPACING: Duration = Duration::from_millis(50);
+const LONGEST_DIAL_DELAY: Duration = Duration::from_secs(16);
 
 /// What credit is spent on. Each kind has an account, so that hedges can't use up what a dial needs.
 #[derive(Clone, Copy)]
@@ -99,6 +107,10 @@ pub(super) struct Credit {
     is_awaited: bool,
     /// Since then, a node has been found to serve.
     has_news: bool,
+    /// Unknown with nodes of release 0.4.0.
+    spacing: Option<Duration>,
+    /// How much longer this client waits before a silence of all its nodes makes it dial.
+    pub dial_delay: Duration,
 }
 
 struct Account {
@@ -120,7 +132,33 @@ impl Credit {
             }),
             is_awaited: false,
             has_news: false,
+            spacing: None,
+            dial_delay: Duration::ZERO,
         }
+    }
+
+    /// As its nodes [have asked](kedge_core::frames::datagram::pacer::spacing).
+    pub fn set_spacing(&mut self, spacing: Duration) {
+        self.spacing = Some(spacing);
+        let spread = (DIAL_SPREAD * spacing).min(LONGEST_DIAL_DELAY);
+        self.dial_delay = spread.mul_f32(random(|rng| rng.random()));
+    }
+
+    /// Whether its nodes have so many clients that a dial from each would hold them up.
+    pub fn is_in_a_crowd(&self) -> bool {
+        self.spacing >= Some(CROWDS_SPACING)
+    }
+
+    fn terms(&self, kind: Kind) -> Terms {
+        let mut terms = kind.terms();
+        if let (Kind::Packet, Some(spacing)) = (kind, self.spacing) {
+            let (ms, (least, most)) = (spacing.as_millis() as u64, terms.probe_ms);
+            terms.probe_ms = (
+                ms.clamp(least, most),
+                (MOST_SPACINGS * ms).clamp(least, most),
+            );
+        }
+        terms
     }
 
     pub fn allows(&self, claim: Claim, now: Instant) -> bool {
@@ -132,7 +170,7 @@ impl Credit {
     /// Fails with when to ask again, unless [`Self::take_relief`] says so sooner.
     pub fn spend(&mut self, claim: Claim, now: Instant) -> Result<(), Instant> {
         let ((kind, least, _), is_allowed) = (claim.terms(), self.allows(claim, now));
-        let (account, terms) = (&mut self.accounts[kind as usize], kind.terms());
+        let (terms, account) = (self.terms(kind), &mut self.accounts[kind as usize]);
         if !is_allowed {
             self.is_awaited |= matches!(kind, Kind::Packet);
             let next = Some(account.probe_at).filter(|at| *at > now);
@@ -152,10 +190,10 @@ impl Credit {
     /// A server has no room for such claims, and the next must wait for `pause` at least.
     pub fn refused(&mut self, claim: Claim, pause: Duration, now: Instant) {
         let (kind, least, may_probe) = claim.terms();
-        let account = &mut self.accounts[kind as usize];
+        let (terms, account) = (self.terms(kind), &mut self.accounts[kind as usize]);
         account.balance = account.balance.min(least - 1.0);
         if may_probe {
-            account.put_off_probe(&kind.terms(), now);
+            account.put_off_probe(&terms, now);
             account.probe_at = account.probe_at.max(now + pause);
         }
     }

@@ -1,22 +1,26 @@
 //! A connection, with what the client has learned of the node at its end.
 
+mod pause;
+
 use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
     error::Code,
-    frames::{self, Request, RequestFrame, datagram::pacer::LONGEST_PAUSE},
+    frames::{self, Request, RequestFrame},
     ids::{IncarnationId, NodeId},
     timing::RENEWAL_BEAT,
 };
 use rustls::ClientConfig;
 use tokio::time::Instant;
 
+pub(super) use self::pause::Fresh;
+use self::pause::Pause;
 use super::{
     challenge::Challenge,
     connection::Connection,
     credit::{Claim, Credit},
 };
-use crate::{Error, surroundings::jittered};
+use crate::Error;
 
 pub(super) type LinkId = u32;
 
@@ -30,8 +34,6 @@ const STALL: Duration = Duration::from_secs(10);
 const STARVED_FOR: Duration = Duration::from_secs(30);
 /// A datagram that has had no reply for this long will probably have none.
 pub(super) const LOST: Duration = Duration::from_secs(1);
-/// The most that gathered requests wait beyond a pause for a new one, which can still be on time.
-const LONGEST_GRACE: Duration = Duration::from_secs(1);
 /// A node whose queue takes this long is short of CPU, and a copy or a handshake would add to that.
 const BUSY: Duration = Duration::from_millis(10);
 /// Against distance. All then leave for a region 80 ms away before their node would begin to ignore some.
@@ -133,6 +135,8 @@ pub(super) struct Link {
     pub opened: Instant,
     pub used: Instant,
     pub heard: Instant,
+    /// When it was last asked for a lease.
+    pub renewed: Instant,
     /// When it last gave the outcome of a write.
     pub wrote: Option<Instant>,
     /// When a watch last told it the client's time.
@@ -145,6 +149,8 @@ pub(super) struct Link {
     pub is_owed_renewal: bool,
     /// When its node last called back.
     pub called: Option<Instant>,
+    /// As its node last asked.
+    pub spacing: Duration,
     /// The shortest wait for a pong.
     pub quickest: Duration,
     /// Set once it can't be used any more.
@@ -157,8 +163,7 @@ pub(super) struct Link {
     starved_until: Instant,
     /// Since when it has said nothing, although it was sent a datagram that it could answer alone.
     unanswered: Option<Instant>,
-    /// When the pause that it has asked for ends: for a new request, and for those that have gathered.
-    pause: Option<(Instant, Instant)>,
+    pub pause: Option<Pause>,
     /// How long it last said that requests wait for its CPU, and when.
     stated: Option<(Duration, Instant)>,
     meters: [Meter; 3],
@@ -189,6 +194,7 @@ impl Link {
             quickest: Duration::MAX,
             retired: false,
             heard: now,
+            renewed: now,
             wrote: None,
             told_time: now,
             pinged: now,
@@ -196,6 +202,7 @@ impl Link {
             asked: 0,
             is_owed_renewal: false,
             called: None,
+            spacing: Duration::ZERO,
             broken: None,
             ping_left: None,
             stalled_until: now,
@@ -254,20 +261,17 @@ impl Link {
     }
 
     pub fn paused_until(&self) -> Option<Instant> {
-        self.pause.map(|(_, for_all)| for_all)
+        self.pause.map(|pause| pause.ends(Fresh::None))
     }
 
     /// A pause is never lengthened, so that no node can keep a client from asking it, and then from leaving it.
     pub fn pause_for(&mut self, pause: Duration, now: Instant) {
-        let pause = pause.min(LONGEST_PAUSE);
-        let ends = now + (pause + jittered(pause)) / 2;
-        (self.pause).get_or_insert((ends, ends + LONGEST_GRACE.min(pause / 3)));
+        self.pause.get_or_insert(Pause::new(pause, now));
     }
 
     /// Returns whether a pause has just ended.
-    pub fn end_pause_by(&mut self, now: Instant, has_new_request: bool) -> bool {
-        let ends = |(for_new, for_all)| if has_new_request { for_new } else { for_all };
-        self.pause.take_if(|it| ends(*it) <= now).is_some()
+    pub fn end_pause_by(&mut self, now: Instant, fresh: Fresh) -> bool {
+        self.pause.take_if(|it| it.ends(fresh) <= now).is_some()
     }
 
     pub fn end_pause(&mut self) {
@@ -278,8 +282,7 @@ impl Link {
     pub fn called_back(&mut self, now: Instant) {
         (self.heard, self.unanswered) = (now, None);
         (self.called, self.stated) = (Some(now), None);
-        let is_long = |it: &(Instant, Instant)| it.0 > now + LONGEST_GRACE;
-        self.pause = (self.pause.filter(is_long)).map(|_| (now, now + LONGEST_GRACE));
+        self.pause = self.pause.and_then(|pause| pause.called_back(now));
         self.awaits_pong &= self.ping_left.is_none();
         self.stalled_until = now;
         (self.meters.iter_mut()).for_each(|it| (it.served, it.timing) = (Some(now), None));
@@ -344,7 +347,9 @@ impl Link {
     pub fn ask(&mut self, id: u64, epoch: u64, request: Request<'_>, pace: Pace, now: Instant) {
         self.used = now;
         self.asked += 1;
-        self.is_owed_renewal &= pace != Pace::Lease;
+        if pace == Pace::Lease {
+            (self.renewed, self.is_owed_renewal) = (now, false);
+        }
         let held = match pace == Pace::Lease && self.connection.is_resting() {
             true => RENEWAL_BEAT,
             false => Duration::ZERO,

@@ -22,7 +22,7 @@ use kedge_core::{
     frames::MAX_DIRECTIONS,
     hello::Need,
     ids::{IncarnationId, NodeId},
-    lease::Roster,
+    lease::{LEASE_RENEWAL, Roster},
 };
 use rustls::ClientConfig;
 use tokio::time::Instant;
@@ -37,7 +37,7 @@ use super::{
     beacon::Beacon,
     connection::explain,
     credit::Credit,
-    link::{Health, Link, LinkId, Pace},
+    link::{Fresh, Health, Link, LinkId, Pace},
 };
 use crate::{Config, Credential, Error, Trust, surroundings::jittered};
 
@@ -52,8 +52,6 @@ const PROBATION: Duration = Duration::from_secs(1);
 const FIRST_LEASE_PATIENCE: Duration = Duration::from_millis(110);
 /// While no node answers, none is to blame, and new links would only bring handshakes when they wake.
 const STALL: Duration = Duration::from_secs(12);
-/// For a turn at any node. With chance and a renewal's own interval, it is still within a lease.
-const LONGEST_WAIT: Duration = Duration::from_secs(4);
 const UPKEEP_BUSY: Duration = Duration::from_millis(250);
 /// Long enough that a fleet's cold start is over first, and that a dead region is seldom dialled.
 const REFUGE_INTERVAL: Duration = Duration::from_secs(8);
@@ -90,6 +88,8 @@ pub(super) struct Pool {
     doubted: Option<Instant>,
     /// Twice as far off as the end of the last pause that came with a useful answer.
     paced_until: Instant,
+    /// When the last request was made, unless a pause has ended since.
+    requested: Option<Instant>,
 }
 
 impl Pool {
@@ -108,6 +108,7 @@ impl Pool {
             vouched: Vec::new(),
             deaf_at: now,
             paced_until: now,
+            requested: None,
             doubted: None,
             directions: None,
             seeds: Seeds::new(config.seeds),
@@ -176,19 +177,33 @@ impl Pool {
 
     /// Whatever its nodes ask, some turn comes soon enough for the client to keep its lease.
     pub fn pause(&mut self, index: usize, pause: Duration, now: Instant) {
-        let is_soon = |link: &Link| link.paused_until().is_none_or(|at| at < now + LONGEST_WAIT);
-        let mut others = self.links.iter().filter(|it| it.id != self.links[index].id);
-        let pause = match others.any(|link| link.answers(now) && is_soon(link)) {
-            true => pause,
-            false => pause.min(LONGEST_WAIT),
-        };
         self.links[index].pause_for(pause, now);
+        let asker = self.links[index].id;
+        let renewals = self.links.iter().map(|link| now - link.renewed);
+        let lease_age = renewals.fold(LEASE_RENEWAL, Duration::min);
+        let answering = (self.links.iter_mut()).filter(|it| it.id == asker || it.answers(now));
+        if let Some(next) = answering.min_by_key(|link| link.paused_until()) {
+            next.pause = next.pause.map(|pause| pause.within_a_lease(lease_age, now));
+        }
     }
 
     /// Returns whether any has ended.
     pub fn end_pauses(&mut self, now: Instant, has_new_request: bool) -> bool {
-        let ended = |link: &mut Link| link.end_pause_by(now, has_new_request);
-        self.links.iter_mut().map(ended).filter(|it| *it).count() > 0
+        let fresh = match has_new_request {
+            true => Fresh::beside(self.requested.replace(now).map(|at| now - at)),
+            false => Fresh::None,
+        };
+        // One turn carries all that waits, so the other nodes' are kept for later.
+        let has_ended = (self.links.iter_mut()).any(|link| link.end_pause_by(now, fresh));
+        self.requested.take_if(|_| has_ended);
+        has_ended
+    }
+
+    /// A node that has just started has few clients, and may get all the others'. So the most crowded decides.
+    pub fn space(&mut self, index: usize, spacing: Duration) {
+        self.links[index].spacing = spacing;
+        let widest = self.links.iter().map(|link| link.spacing).max();
+        self.credit.set_spacing(widest.unwrap_or(spacing));
     }
 
     /// `spent` is the credit that a request took, if it went to other nodes first or found this one silent.

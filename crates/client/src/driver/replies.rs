@@ -104,6 +104,9 @@ impl Driver {
         if let Reply::Starved = reply {
             return link.starved(now);
         }
+        if let Reply::Spacing { ms } = reply {
+            return self.pool.space(index, Duration::from_millis(ms.into()));
+        }
         if let (0, Reply::Status(app)) = (id, &reply) {
             link.app = Some((*app).into());
             return;

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_core::{
     format::Format,
-    frames::datagram::pacer::{self, Arrival, BETWEEN_PASSES, TICK},
+    frames::datagram::pacer::{self, Arrival, BETWEEN_PASSES, PULSE, TICK},
 };
 use kedge_service::turns;
 use parking_lot::Mutex;
@@ -16,32 +16,34 @@ use super::{
     survey::SHARDS_A_STEP,
 };
 
-/// A shorter outage has slowed no client down.
-const LOOK_EVERY: Duration = Duration::from_millis(250);
-
 /// A shorter pause makes nobody late, so no app needs to be spared it.
 const WORTH_A_SURVEY: Duration = Duration::from_millis(100);
 
+pub(super) fn is_due_a_pause(remote: &Remote, arrival: Arrival) -> bool {
+    arrival.is_late() && remote.client.format >= Format::V5
+}
+
 impl Port {
+    /// For a datagram that gets no answer. The session is called once there is room.
+    pub(super) fn owe_call(&self, remote: &mut Remote) {
+        remote.place.dropped(self.now());
+        self.owes_calls.notify_one();
+    }
+
     pub(super) fn now(&self) -> Duration {
         (turns::Step::current().began).saturating_duration_since(self.bound)
     }
 
-    /// The frame that asks this session for a pause, if one of `least` or more is due.
-    pub(super) fn pause(
-        &self,
-        remote: &mut Remote,
-        arrival: Arrival,
-        least: Duration,
-    ) -> Option<Vec<u8>> {
-        if !arrival.is_late() || remote.client.format < Format::V5 {
+    /// The frame that asks this session for a pause, if one is due.
+    pub(super) fn pause(&self, remote: &mut Remote, arrival: Arrival) -> Option<Vec<u8>> {
+        if !is_due_a_pause(remote, arrival) {
             return None;
         }
         let pause = self.pacer.lock().pause(self.now(), arrival)?;
         if pause > WORTH_A_SURVEY {
             self.is_short.notify_one();
         }
-        if pause < least || self.modest.lock().contains(&remote.client.caller.app) {
+        if self.modest.lock().contains(&remote.client.caller.app) {
             return None;
         }
         remote.place.told(self.now(), pause);
@@ -62,7 +64,7 @@ impl Datagrams {
                         sleep(TICK).await;
                         room = port.pacer.lock().tick(port.now());
                     }
-                    room -= usize::from(self.call(&remote, &call));
+                    room = self.call(&remote, &call, room);
                 }
                 if shard % SHARDS_A_STEP == 0 {
                     turns::pause().await;
@@ -77,7 +79,12 @@ impl Datagrams {
     pub(super) async fn call_back_after_outages(&self) {
         loop {
             while self.lane.serves() {
-                sleep(LOOK_EVERY).await;
+                let before = self.port.now();
+                sleep(PULSE).await;
+                let now = self.port.now();
+                if (self.port.pacer.lock()).pulse(now, now.saturating_sub(before)) {
+                    self.port.owes_calls.notify_one();
+                }
             }
             self.lane.until_it_serves().await;
             self.port.pacer.lock().owe_all(self.port.now());
@@ -90,19 +97,20 @@ impl Datagrams {
         can_hear && self.port.pacer.lock().owes(remote.place, self.port.now())
     }
 
-    /// Returns whether it has sent the call.
-    fn call(&self, remote: &Arc<Mutex<Remote>>, call: &[u8]) -> bool {
+    /// Returns what is left of this tick's `room`.
+    fn call(&self, remote: &Arc<Mutex<Remote>>, call: &[u8], room: usize) -> usize {
         let mut remote = remote.lock();
         if !self.owes(&remote) {
-            return false;
+            return room;
         }
         // The node may have room for other apps only.
         if remote.client.line_wait() >= TICK {
             self.port.owes_calls.notify_one();
-            return false;
+            self.port.pacer.lock().pass_over();
+            return 1;
         }
         remote.place.told(self.port.now(), Duration::ZERO);
         remote.send_frames(call);
-        true
+        room - 1
     }
 }

@@ -30,7 +30,7 @@ use kedge_core::{
     error::Code,
     frames::datagram::{
         self, Message, SessionId, Unopened,
-        pacer::{Arrival, LONG_PAUSE, Pacer},
+        pacer::{Arrival, Pacer},
         sieve::{
             Sieve,
             spared::{Pace, Spared},
@@ -107,7 +107,7 @@ impl Port {
     }
 
     /// The queue forms in the kernel when many apps share the load, and in an app's line when one makes it. A
-    /// refusal would cost as much as the answer, so the session gets one call once there is room.
+    /// refusal would cost as much as the answer, and so would a pause: a session that is due one is answered.
     fn drops(
         &self,
         remote: &mut Remote,
@@ -115,17 +115,14 @@ impl Port {
         waited: Duration,
         arrival: Arrival,
     ) -> bool {
-        let Some(count) = datagram::stale_derives(frames, waited) else {
+        let stale = datagram::stale_derives(frames, waited);
+        let Some(count) = stale.filter(|_| !call_back::is_due_a_pause(remote, arrival)) else {
             return false;
         };
         for _ in 0..count {
             (remote.client).count(Op::Derive, Call::new(0), Some(Code::Unavailable));
         }
-        remote.place.dropped(self.now());
-        self.owes_calls.notify_one();
-        if let Some(pause) = self.pause(remote, arrival, LONG_PAUSE) {
-            remote.send_frames(&pause);
-        }
+        self.owe_call(remote);
         true
     }
 }
@@ -217,6 +214,7 @@ impl Datagrams {
         let mut remote = shared.lock();
         remote.pace.note(self.lane.seconds());
         if !sieve.passes_for_app(datagram, remote.client.line_wait()) {
+            self.port.owe_call(&mut remote);
             return None;
         }
         let message = match remote.session.open(datagram) {
@@ -324,10 +322,7 @@ async fn answer(
         answers.state_queue(arrival.waited);
         remote.stated_ms = answers.stated_ms;
         remote.place.answered(port.now());
-        (answers.out).extend(
-            port.pause(&mut remote, arrival, Duration::ZERO)
-                .unwrap_or_default(),
-        );
+        (answers.out).extend(port.pause(&mut remote, arrival).unwrap_or_default());
     }
     let hints = answers.out.len();
     let send = |answers: &mut Answers<'_>| {

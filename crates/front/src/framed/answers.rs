@@ -10,7 +10,7 @@ use kedge_core::{
     derive::DeriveRequest,
     error::{Code, Error},
     format::Format,
-    frames::{self, FrameError, Read, Reply, ReplyFrame, Request, RequestFrame},
+    frames::{self, FrameError, Read, Reply, ReplyFrame, Request, RequestFrame, datagram::pacer},
     query::Query,
 };
 use kedge_service::{
@@ -295,6 +295,9 @@ impl<'a> Answers<'a> {
             Answer::Status(status) => self.reply(id, Reply::Status(&status.to_string())),
             Answer::Lease(leased) => {
                 let (lease, roster, format) = *leased;
+                if self.client.format >= Format::V5 {
+                    self.hint(0, pacer::spacing(self.client.lane.service.crowd()));
+                }
                 self.reply(
                     id,
                     Reply::Leased {

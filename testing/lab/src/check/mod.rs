@@ -208,6 +208,7 @@ impl Checker {
                 .collect(),
             servers: timeline.servers.clone(),
             waits_csv: waits.csv(start),
+            apps_csv: waits.apps_csv(),
             late_csv: late::csv(timeline, &waits),
         }
     }

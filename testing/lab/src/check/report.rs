@@ -42,6 +42,8 @@ pub struct Report {
     pub waits_csv: String,
     #[serde(skip)]
     pub late_csv: String,
+    #[serde(skip)]
+    pub apps_csv: String,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -119,11 +121,13 @@ impl Report {
             .value
     }
 
-    /// Writes `report.json`, the waits of each second as `waits.csv`, and the late requests as `late.csv`.
+    /// Writes `report.json`, the waits of each second as `waits.csv`, the late requests as `late.csv`, and
+    /// each app's counts as `apps.csv`.
     pub fn write(&self, folder: &Path) -> Result<()> {
         let write = || {
             fs::create_dir_all(folder)?;
             fs::write(folder.join("report.json"), serde_json::to_vec_pretty(self)?)?;
+            fs::write(folder.join("apps.csv"), &self.apps_csv)?;
             fs::write(folder.join("late.csv"), &self.late_csv)?;
             fs::write(folder.join("waits.csv"), &self.waits_csv)
         };

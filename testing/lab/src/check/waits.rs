@@ -47,6 +47,8 @@ pub struct Waits {
     /// By the position of the client's region.
     pub by_region: BTreeMap<(u8, Class), Tally>,
     pub by_client: BTreeMap<(ClientKind, Class), Tally>,
+    /// The requests, and those on time.
+    by_app: BTreeMap<(u32, Class), (u64, u64)>,
     pub late: Vec<Late>,
     writes: Vec<Write>,
     write_answers: Vec<Micros>,
@@ -111,6 +113,7 @@ impl Waits {
             tally.late_starting += u64::from(is_late && starting);
             tally.worst_lag = tally.worst_lag.max(record.lag.into());
         }
+        self.count_for((record.app, class), (1, u64::from(!is_late)));
         if is_late {
             self.late.push(Late {
                 due: record.due,
@@ -134,6 +137,19 @@ impl Waits {
         }
     }
 
+    fn count_for(&mut self, key: (u32, Class), (requests, on_time): (u64, u64)) {
+        let counts = self.by_app.entry(key).or_default();
+        *counts = (counts.0 + requests, counts.1 + on_time);
+    }
+
+    pub fn apps_csv(&self) -> String {
+        let mut csv = String::from("app,class,requests,on_time\n");
+        for ((app, class), (requests, on_time)) in &self.by_app {
+            _ = writeln!(csv, "{app},{},{requests},{on_time}", class.name());
+        }
+        csv
+    }
+
     pub fn merge(mut self, mut other: Self) -> Self {
         for (key, tally) in other.by_second {
             self.by_second.entry(key).or_default().merge(&tally);
@@ -143,6 +159,9 @@ impl Waits {
         }
         for (key, tally) in other.by_client {
             self.by_client.entry(key).or_default().merge(&tally);
+        }
+        for (key, counts) in other.by_app {
+            self.count_for(key, counts);
         }
         self.late.append(&mut other.late);
         for (node, at) in other.last_answer {

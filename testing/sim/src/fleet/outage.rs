@@ -32,6 +32,11 @@ impl Fleet {
         assert!(handshakes < 2.4, "{handshakes} handshakes each");
     }
 
+    fn cut(&self, is_cut: bool) {
+        self.lose(100 * u32::from(is_cut));
+        (self.nodes.iter()).for_each(|node| node.ignores_dials.store(is_cut, Relaxed));
+    }
+
     fn restart(&mut self, numbers: &[usize]) {
         for &number in numbers {
             self.nodes[number] = self.nodes[number].restarted();
@@ -62,5 +67,34 @@ async fn a_fleet_falls_quiet_in_a_stall_and_is_on_time_a_second_after_it() {
         let sent = fleet.sent(end - 1..end) as f64 / fleet.sent(calm.end - 1..calm.end) as f64;
         assert!(after > 0.99, "{after} after {seconds} s");
         assert!(sent < 3.0 / seconds as f64, "{sent} after {seconds} s");
+    }
+}
+
+/// It takes over half of the nodes' time, so they have little for its dials.
+#[tokio::test(start_paused = true)]
+async fn a_fleet_near_the_capacity_is_on_time_a_second_after_a_stall() {
+    let mut fleet = Fleet::on_machines(Udp::Open, true).await;
+    for (seconds, recovery) in [(3, 1), (10, 2)] {
+        fleet.run(15, USUAL).await;
+        fleet.stall(|_| true, seconds as u64);
+        fleet.run(seconds, USUAL).await;
+        let after = fleet.recovery(recovery).await;
+        assert!(after > 0.99, "{after} after {seconds} s");
+    }
+}
+
+/// No node knows of it, so none calls back.
+#[tokio::test(start_paused = true)]
+async fn a_small_fleet_is_on_time_at_once_after_a_cut_in_its_own_network() {
+    let mut fleet = Fleet::sized(Udp::Open, 1, (6, 20));
+    fleet.grow(CLIENTS / 6);
+    for seconds in [3, 8, 20] {
+        fleet.run(20, USUAL).await;
+        fleet.cut(true);
+        fleet.run(seconds, USUAL).await;
+        fleet.cut(false);
+        let first_second = fleet.run(1, USUAL).await;
+        let share = fleet.share(first_second).await;
+        assert!(share > 0.85, "{share} after {seconds} s");
     }
 }

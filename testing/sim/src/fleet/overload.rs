@@ -68,10 +68,21 @@ async fn at_three_and_five_times_the_capacity_goodput_stays_and_all_is_on_time_t
     }
 }
 
-/// Thirty nodes of two cores each.
 #[tokio::test(start_paused = true)]
-#[ignore = "it takes over 7 GB and about two hours, and has not yet been run to its end"]
-async fn a_quarter_of_a_million_clients_keep_their_goodput_and_come_back_from_an_outage() {
+async fn goodput_stays_in_the_first_ten_seconds_of_an_overload_too() {
+    let mut fleet = Fleet::on_machines(Udp::Open, true).await;
+    for (times, least) in [(3, 0.7), (5, 0.4)] {
+        fleet.run(15, USUAL).await;
+        fleet.slow(2 * times);
+        let onset = fleet.run(10, USUAL).await;
+        fleet.slow(1);
+        let goodput = fleet.share(onset).await * f64::from(times);
+        assert!(goodput > least, "{goodput} at {times} times");
+    }
+}
+
+/// On thirty nodes of two cores each, of whose time they take half.
+async fn a_quarter_of_a_million_clients() -> Fleet {
     let mut fleet = Fleet::sized(Udp::Open, 1, (30, 42));
     fleet.charge_for_packets(true);
     for _ in 0..20 {
@@ -79,17 +90,29 @@ async fn a_quarter_of_a_million_clients_keep_their_goodput_and_come_back_from_an
         fleet.run(1, 0).await;
     }
     fleet.run(20, 0).await;
+    fleet
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "it takes over 7 GB and most of an hour"]
+async fn a_quarter_of_a_million_clients_keep_their_goodput_at_three_times_the_capacity() {
+    let mut fleet = a_quarter_of_a_million_clients().await;
     let (share, _) = fleet.overload(6, 16, 2).await;
     assert!(3.0 * share > 0.9, "{share}");
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "it takes over 7 GB and about an hour"]
+async fn a_quarter_of_a_million_clients_come_back_from_an_outage() {
+    let mut fleet = a_quarter_of_a_million_clients().await;
     fleet.lose_two_regions(12, 5).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_apps_clients_are_on_time_again_after_a_minutes_overload() {
-    Fleet::on_machines(Udp::Open, false)
-        .await
-        .overload(6, 60, 2)
-        .await;
+async fn one_apps_clients_keep_their_goodput_and_are_on_time_again_after_a_minutes_overload() {
+    let mut fleet = Fleet::on_machines(Udp::Open, false).await;
+    let (share, _) = fleet.overload(6, 60, 2).await;
+    assert!(3.0 * share > 0.9, "{share}");
 }
 
 #[tokio::test(start_paused = true)]

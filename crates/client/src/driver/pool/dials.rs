@@ -4,6 +4,7 @@
 //! silence that caused it ends, since otherwise the node may have paid for it already.
 
 use std::{
+    io::ErrorKind,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
@@ -13,15 +14,16 @@ use std::{
 use kedge_core::{
     hello::{Hello, Need},
     ids::IncarnationId,
+    limits::DEADLINE,
 };
 use rustls::ClientConfig;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Pool, SILENCE};
 use crate::{
     driver::{
         challenge::Challenge,
-        connection::{Connection, Miss, Undialled},
+        connection::{Connection, Miss, Undialled, explain},
         credit::Claim,
         link::{Health, LOST, Link},
         login::Kept,
@@ -31,6 +33,9 @@ use crate::{
 
 /// A node that turns a caller away is alive and full. A client with sessions will be called back, so it leaves it at that for so long.
 const NO_ROOM: Duration = Duration::from_secs(8);
+/// TCP repeats a request to connect after a second.
+const SHORT_DIAL: Duration = Duration::from_millis(800);
+const BETWEEN_SHORT_DIALS: Duration = Duration::from_secs(2);
 /// After a scale-in most of the roster is gone while the rest is well, so the pause grows slowly.
 const MISSES_A_DOUBLING: u32 = 4;
 
@@ -190,7 +195,7 @@ impl Pool {
         if let Some(kept) = kept {
             future = Box::pin(kept.open_or(future));
         }
-        self.dials.push(Dial {
+        let dial = Dial {
             address,
             target,
             need,
@@ -200,8 +205,35 @@ impl Pool {
                 && self.are_all_silent(now),
             offered,
             future,
-        });
+        };
+        self.dials.push(self.shortened(dial));
         self.unpolled = true;
+    }
+
+    /// Silent nodes are likely to be swamped or stalled. A crowd whose dials stayed open would repeat each to the
+    /// first kind, and be waiting for its handshakes when the second wakes. So it hangs up, and only then waits.
+    fn shortened(&self, dial: Dial) -> Dial {
+        let rests = self.links.iter().all(|link| link.connection.is_resting());
+        if !(dial.is_for_silence && rests && self.credit.is_in_a_crowd()) {
+            return dial;
+        }
+        let round_trips = self.links.iter().map(|link| link.quickest);
+        let round_trip = round_trips.filter(|it| *it < DEADLINE).max();
+        let patience = SHORT_DIAL.max(4 * round_trip.unwrap_or_default());
+        let (attempt, over) = (
+            timeout(patience, dial.future),
+            sleep(BETWEEN_SHORT_DIALS + self.credit.dial_delay),
+        );
+        let error = explain(&dial.address, &ErrorKind::TimedOut.into());
+        let future = Box::pin(async move {
+            let Ok(dialled) = attempt.await else {
+                over.await;
+                let miss = Miss::Failed;
+                return Err(Undialled { error, miss });
+            };
+            dialled
+        });
+        Dial { future, ..dial }
     }
 
     fn add_link(&mut self, dial: Dial, connection: Box<Connection>, epoch: u64, now: Instant) {

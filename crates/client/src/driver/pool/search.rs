@@ -39,7 +39,10 @@ impl Pool {
             Some(link.heard.max(since) + link.queue_patience(now))
         });
         let count = silent_since.clone().count() as u32;
-        Some(silent_since.max()? + DOUBT * count.pow(2))
+        // Sessions are called back, so a crowd need not all dial to learn that its nodes are only stalled.
+        let rests = self.links.iter().any(|link| link.connection.is_resting());
+        let delay = self.credit.dial_delay * u32::from(rests && count > 1);
+        Some(silent_since.max()? + DOUBT * count.pow(2) + delay)
     }
 
     /// Opens one more link, for a request that has tried them all. Returns when to ask again.

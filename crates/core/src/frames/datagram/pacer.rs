@@ -13,20 +13,34 @@ use std::time::Duration;
 use super::sieve::{QUEUE, Sieve};
 use crate::frames::{self, Reply, ReplyFrame};
 
-/// Beyond what this saves, only the sieve helps.
-pub const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+/// A client's three nodes then give it just the turns that keep its lease. Beyond that, only the sieve helps.
+pub const LONGEST_PAUSE: Duration = Duration::from_secs(20);
 /// How often a node that owes calls looks for room.
 pub const TICK: Duration = Duration::from_millis(10);
 /// Between two passes through all sessions, which bounds the time that passes take.
 pub const BETWEEN_PASSES: Duration = Duration::from_millis(100);
+/// How often a node looks whether it has been stopped, or out of service. A shorter outage has slowed no client down.
+pub const PULSE: Duration = Duration::from_millis(250);
 /// A shorter pause would gather nothing.
 const LEAST_PAUSE: Duration = Duration::from_millis(10);
-/// From this length, a pause is worth a packet of its own to a session whose datagram is dropped.
-pub const LONG_PAUSE: Duration = Duration::from_secs(1);
+/// No burst brings a pause of this length.
+const LONG_PAUSE: Duration = Duration::from_secs(1);
 /// The fastest that the end of the pause moves, as a multiple of real time.
 const MOST_GROWTH: f32 = 4.0;
 /// The least and the most in a tick with room.
 const CALLS: (f32, f32) = (2.0, 1024.0);
+
+/// A client probes one of its three nodes at a time, so at this much for each session a silent fleet takes about
+/// a sixth of what a thread can answer.
+const SPACING_EACH: Duration = Duration::from_micros(200);
+
+/// A node that is swamped or stalled can ask for no pause. So it says beforehand how far apart each client's
+/// probes must be, for those of one thread's `crowd` to leave it time to answer.
+pub fn spacing(crowd: usize) -> Reply<'static> {
+    let spacing = SPACING_EACH.saturating_mul(crowd as u32);
+    let ms = spacing.min(LONGEST_PAUSE).as_millis() as u16;
+    Reply::Spacing { ms }
+}
 
 /// Asks for this pause. None at all is a call back.
 pub fn wait_frame(pause: Duration) -> Vec<u8> {
@@ -51,6 +65,10 @@ pub struct Pacer {
     /// In a tick.
     calls: f32,
     unspent: f32,
+    /// Datagrams, since the last pass ended.
+    has_lost: bool,
+    /// In this pass.
+    has_passed_over: bool,
 }
 
 /// What a node remembers of one session, to know whether it owes it a call.
@@ -112,11 +130,10 @@ impl Pacer {
         self.line(now) >= LONG_PAUSE
     }
 
-    /// How long datagrams wait, or would if no client kept a pause.
+    /// How long datagrams wait, or would if no client kept a pause or waited for its call.
     pub fn backlog(&self, now: Duration, sieve: &Sieve) -> Duration {
-        sieve
-            .backlog()
-            .max(QUEUE * self.is_past_capacity(now).into())
+        let is_awaited = self.is_past_capacity(now) || self.has_lost;
+        sieve.backlog().max(QUEUE * is_awaited.into())
     }
 
     /// After each look for datagrams, with how long they were in the kernel. Returns whether some may have been lost.
@@ -126,9 +143,24 @@ impl Pacer {
         // The aim is at most a third of what the kernel's buffer holds.
         let may_have_lost = waited >= 3 * sieve.aim() || !sieve.is_open();
         if may_have_lost {
-            self.owe_all(now);
+            self.lost(now);
         }
         may_have_lost
+    }
+
+    /// Each [`PULSE`], with the time since the last. Returns as [`Self::note`] does: when a whole machine stops,
+    /// datagrams are lost before its kernel dates them.
+    pub fn pulse(&mut self, now: Duration, passed: Duration) -> bool {
+        let was_stopped = passed >= 2 * PULSE;
+        if was_stopped {
+            self.lost(now);
+        }
+        was_stopped
+    }
+
+    fn lost(&mut self, now: Duration) {
+        self.has_lost = true;
+        self.owe_all(now);
     }
 
     /// The node can't tell who has asked in vain, so each session that it has not answered since gets a call.
@@ -157,9 +189,17 @@ impl Pacer {
         self.unspent as usize
     }
 
-    /// After a pass that has called every session that waited.
+    /// For a session that is not called, since its own app has a queue. The reader sees no such queue.
+    pub fn pass_over(&mut self) {
+        (self.has_passed_over, self.calls) = (true, 0.0);
+    }
+
+    /// If it has called every session that waited, their pauses were too long.
     pub fn pass_ended(&mut self, now: Duration) {
-        (self.booked, self.calls) = (now + self.line(now) / 2, 0.0);
+        (self.calls, self.has_lost) = (0.0, false);
+        if !std::mem::take(&mut self.has_passed_over) {
+            self.booked = now + self.line(now) / 2;
+        }
     }
 }
 
@@ -210,6 +250,21 @@ mod tests {
 
         sieve.note(MS * 4000, MS * 2900, QUEUE);
         assert!(!Arrival::new(MS * 2900, &sieve).is_late());
+    }
+
+    #[test]
+    fn a_queue_in_one_apps_line_neither_shortens_pauses_nor_saves_up_calls() {
+        let (mut pacer, now) = (Pacer::default(), MS * 3000);
+        let late = Arrival::new(QUEUE, &sieve());
+        (1000..3000).for_each(|ms| _ = pacer.pause(MS * ms, late));
+        let line = pacer.line(now);
+        assert!((0..50).map(|_| pacer.tick(now)).max() > Some(20));
+        pacer.pass_over();
+        assert_eq!(pacer.tick(now), 2);
+        pacer.pass_ended(now);
+        assert_eq!(pacer.line(now), line);
+        pacer.pass_ended(now);
+        assert_eq!(pacer.line(now), line / 2);
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::{
 
 use kedge_core::frames::datagram::{
     Message,
-    pacer::{BETWEEN_PASSES, TICK, wait_frame},
+    pacer::{BETWEEN_PASSES, PULSE, TICK, wait_frame},
 };
 use tokio::time::sleep;
 
@@ -24,10 +24,12 @@ impl Node {
                     sleep(TICK).await;
                     self.backlog();
                     room = self.pacer.lock().unwrap().tick(self.born.elapsed());
-                    let line = Duration::from_millis(self.queue_ms.load(Relaxed));
-                    room *= usize::from(line < TICK || self.app.try_lock().is_ok());
                 }
-                if self.owes(&remote) && !self.is_dead.load(Relaxed) {
+                if self.owes(&remote) && self.line_wait() >= TICK {
+                    self.owes_calls.notify_one();
+                    self.pacer.lock().unwrap().pass_over();
+                    room = 1;
+                } else if self.owes(&remote) && !self.is_dead.load(Relaxed) {
                     room = room.saturating_sub(1);
                     (remote.place.lock().unwrap().get_or_insert_default())
                         .told(self.born.elapsed(), Duration::ZERO);
@@ -47,6 +49,18 @@ impl Node {
             self.registry.until_up().await;
             self.pacer.lock().unwrap().owe_all(self.born.elapsed());
             self.owes_calls.notify_one();
+        }
+    }
+
+    pub(super) async fn call_back_after_stalls(self: Arc<Self>) {
+        while !self.is_dead.load(Relaxed) {
+            let before = self.born.elapsed();
+            sleep(PULSE).await;
+            drop(self.thread.lock().await);
+            let now = self.born.elapsed();
+            if self.pacer.lock().unwrap().pulse(now, now - before) {
+                self.owes_calls.notify_one();
+            }
         }
     }
 
