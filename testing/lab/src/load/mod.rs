@@ -59,8 +59,11 @@ enum Order {
 
 /// A client may hold a stream and a datagram socket for each of three nodes, and a process may open 20,000 files.
 const CLIENTS_A_PROCESS: f64 = 2000.0;
-/// Well below what one thread can send, so that the load's own queue adds little to a wait.
+/// What one thread can send, from clients whose requests share packets.
 const REQUESTS_A_PROCESS: f64 = 15_000.0;
+/// Beside the servers, a request that is alone in its packet costs the load up to 200 µs, and a fault brings
+/// handshakes and hedges. See journal/two-untuned-workloads.md.
+const LONE_REQUESTS_A_PROCESS: f64 = 2000.0;
 const SECRETS_A_PROCESS: f64 = 1e6;
 const RECORD_EXTENSION: &str = "record";
 
@@ -85,6 +88,10 @@ impl Load {
             .max(workload.secrets as f64 / SECRETS_A_PROCESS);
         // Every machine computes the same count, so their shards fit together.
         let enough = (needed / f64::from(share.count)).ceil() as u32;
+        let enough = match share.count {
+            1 => enough.max(processes_for_lone_requests(workload)?),
+            _ => enough,
+        };
         let processes = workload.load_processes.map_or(enough, Into::into);
         let processes = processes.min(workload.clients / share.count);
         let (group, program, began) = (
@@ -168,6 +175,13 @@ impl Load {
             .iter_mut()
             .try_for_each(|worker| worker.tell(&order))
     }
+}
+
+/// As far as half of this machine's cores go.
+fn processes_for_lone_requests(workload: &Workload) -> Result<u32> {
+    let cores = std::thread::available_parallelism()?.get() as u32;
+    let wanted = (workload.peak_per_s() / LONE_REQUESTS_A_PROCESS).ceil() as u32;
+    Ok(wanted.min(cores / 2))
 }
 
 /// Creates the apps that a workload uses, gives its orders, and lists the issuer of its tokens.
