@@ -64,6 +64,7 @@ async fn at_three_and_five_times_the_capacity_goodput_stays_and_all_is_on_time_t
     for (times, least) in [(3, 0.9), (5, 0.75)] {
         let (share, _) = fleet.overload(2 * times, 24, 2).await;
         let goodput = share * f64::from(times);
+        println!("{times} times the capacity: a goodput of {goodput:.2}");
         assert!(goodput > least, "{goodput} at {times} times");
     }
 }
@@ -77,6 +78,7 @@ async fn goodput_stays_in_the_first_ten_seconds_of_an_overload_too() {
         let onset = fleet.run(10, USUAL).await;
         fleet.slow(1);
         let goodput = fleet.share(onset).await * f64::from(times);
+        println!("{times} times the capacity: a goodput of {goodput:.2}");
         assert!(goodput > least, "{goodput} at {times} times");
     }
 }
