@@ -132,7 +132,9 @@ impl Pool {
         };
         self.search.paused_until = now + patience;
         let (need, has_lapsed) = (self.need(now), !leased && !self.atlas.is_blank());
-        let (most, trial) = match has_lapsed {
+        // A crowd's dials in a silence are few and short, so its search need not stop with its leases.
+        let goes_on = self.credit.is_in_a_crowd() && self.are_all_silent(now);
+        let (most, trial) = match has_lapsed && !goes_on {
             true => (MAX_LAPSED_LINKS, self.lapsed_trial(now)),
             false => (MAX_LINKS, DIAL_PATIENCE),
         };
