@@ -562,10 +562,16 @@ fn a_node_of_rival_admins_holds_a_recovery_up_until_it_is_stopped() {
     let order = world.recovery(|it| (it.accept_loss, it.keep) = (true, Some(kept)));
     stays_pending(&mut world, &order, "other admins");
     world.stop_nodes([2]);
-    accept_named_loss(&mut world);
+    let (admins, tip) = (
+        world.view().policy.admins.clone(),
+        world.nodes[0].tip.clone(),
+    );
+    let loss = accept_named_loss(&mut world);
+    assert_eq!((loss.version, loss.keeps), (10, tip.unwrap().head()));
     world.reboot(2);
     world.run(5000);
     assert!(world.status().objectors.is_empty());
+    assert_eq!(world.view().policy.admins, admins);
 }
 
 /// Node 2 has written under one `admin set`, and the others have since made so many that never heard of it.
@@ -588,6 +594,21 @@ fn rival_admins(sets: usize) -> World {
         world.run(500);
     }
     world
+}
+
+#[test]
+fn no_recovery_goes_on_from_a_disk_whose_keys_it_gives_up() {
+    let mut world = rival_admins(2);
+    world.stop_nodes(0..2);
+    bring_back(&mut world, 2);
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "other admins");
+    let order = world.recovery(|it| it.accept_loss = true);
+    stays_pending(&mut world, &order, "other admins");
+    world.stop_nodes([2]);
+    world.reboot(0);
+    let tip = world.nodes[0].tip.clone().unwrap();
+    assert_eq!(accept_named_loss(&mut world).keeps, tip.head());
 }
 
 #[test]

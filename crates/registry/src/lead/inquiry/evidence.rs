@@ -239,7 +239,13 @@ impl<'a> Evidence<'a> {
         }
         let theirs = histories.iter().filter(|it| it.holds(other, fact.head));
         let shared = theirs.flat_map(|other| ours().filter_map(|it| it.shared_version(other)));
-        shared.max().map_or(Parting::Unknown, Parting::After)
+        // An objector may have been stopped, and show no history. Its term still names its branch, if that is one of ours.
+        let by_term = ours().filter_map(|it| {
+            let begun = it.0.iter().take_while(|it| it.term <= other);
+            let theirs = Branches(begun.cloned().collect());
+            (it.shared_version(&theirs)).filter(|_| theirs.holds(other, fact.head))
+        });
+        (shared.max().or_else(|| by_term.min())).map_or(Parting::Unknown, Parting::After)
     }
 
     /// No write in that block has a higher version.
