@@ -9,7 +9,8 @@
 [sends plain clients elsewhere](../a-cut-or-an-election.md) at once. With 24 nodes and 8 busy loops on 8 cores, 1 of 14 read-backs had such a 503, and without the loops none of 36.
 With the proxies stopped for 0.1 s, 8 of 8 had, and without that none of 8. The first guess, a silent sequencer, was wrong: reads need none. The failed run kept no messages.
 
-**Fix.** A refused read is asked again at the same node. That counts as late, as every other delay does, and gives exit 2 as before. The whole read-back has 15 such repeats, 0.2 s apart, and more fail the short run too. At first each read had 15 s, which a second reader found too loose.
+**Fix.** Each proxy measures its own stalls. One refusal or silence fails the run, unless it is the 503 of a node that is cut off, and a proxy stood still for 45 ms within the last 0.5 s.
+Only that read is asked again. It counts as late, and gives exit 2. Two earlier fixes asked for no proof of a stall, and model readers found both too loose: 15 s for each read, and then 15 repeats in all.
 That run was also killed after 540 s, and had taken 501. It now has 1,200.
 
 ## The excuses

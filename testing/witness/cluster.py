@@ -218,6 +218,10 @@ class Cluster:
         sent = await self._order({})
         return [sent[node.ip] for node in self.nodes]
 
+    async def has_stalled(self, since: float) -> bool:
+        """Whether a busy machine has stopped a proxy, and so cut its links."""
+        return bool((await self._order({"since": since}))["stalled"])
+
     async def isolate(self, hosts: list[Host], among: list[Host] | None = None) -> None:
         others = [host for host in among or self.servers if host not in hosts]
         pairs = [(a, b) for a in hosts for b in others]

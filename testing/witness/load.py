@@ -18,9 +18,9 @@ from math import inf
 from pathlib import Path
 from time import monotonic
 
-from .cluster import REGIONS, Cluster, Stuck
+from .cluster import PATIENCE, REGIONS, Cluster, Stuck
 from .host import DIRECT_PORT, METRICS_PORT, Host
-from .record import INFORMATIVE, NO_ANSWER, Call, Figure, Record, Sample, Span, Stream
+from .record import INFORMATIVE, Call, Figure, Record, Sample, Span, Stream
 from .recorder import digest, send, watch
 from .wire import BROKEN, Route
 
@@ -30,10 +30,31 @@ MARK = "kingfisher"
 HOT = [f"hot/{MARK}{end}" for end in ("", "/a b", "/a+b", "/100%41", "/é鍵", "2")]
 MOST_IN_FLIGHT = 12  # on one route
 LONGEST_TTL = 4
-# In the whole read-back, each after a pause of 0.2 s.
-MOST_REPEATS = 15
+CUT_OFF = "cannot reach a majority of the registry"
+# After a cut a node refuses until its quorum checks are back from the farthest replicas.
+HEALING_S = 0.5
 
 Ask = Callable[[Route], Coroutine[None, None, None]]
+
+
+async def demand(
+    cluster: Cluster, record: Record, asks: Sequence[Callable[[], Awaitable[Call]]]
+) -> None:
+    """A calm cluster refuses no read. It is not calm while a proxy finds that its own stall has cut the links."""
+    deadline = monotonic() + PATIENCE
+    while monotonic() < deadline:
+        calls = await asyncio.gather(*(ask() for ask in asks))
+        refused = {a: c for a, c in zip(asks, calls) if c.status not in (200, 404)}
+        if not refused:
+            return
+        for call in refused.values():
+            is_cut = call.status == 503 and CUT_OFF in call.message
+            if not (is_cut and await cluster.has_stalled(call.sent - HEALING_S)):
+                raise Stuck(f"the calm cluster refused a read: {call} {call.message}")
+        asks, what = list(refused), "reads that a stalled proxy got refused"
+        record.figures.append(Figure("timely", what, len(asks), most=0))
+        await asyncio.sleep(HEALING_S)
+    raise Stuck("the proxies keep stalling, so the cluster is never calm")
 
 
 class Load:
@@ -417,31 +438,8 @@ class Load:
             self.record.samples.append(Sample(node.name, at, *own, answers))
 
     async def read_back(self) -> None:
-        """Reads each secret once more, and lists them all at every node.
-
-        A busy machine stalls the proxies, which to a node is a cut. So a 503 is only late, while there are few.
-        """
-        repeats = 0
-
-        async def insist(asks: Sequence[Callable[[], Awaitable[Call]]]) -> None:
-            nonlocal repeats
-            while True:
-                calls = await asyncio.gather(*(ask() for ask in asks))
-                refused = [
-                    it for it in zip(asks, calls) if it[1].status not in (200, 404)
-                ]
-                if not refused:
-                    return
-                for _, call in refused:
-                    if call.status > NO_ANSWER and call.status != 503:
-                        raise Stuck(f"no cut explains the refusal {call}")
-                asks, repeats = [ask for ask, _ in refused], repeats + 1
-                what = f"refusals by the calm cluster, such as {refused[0][1]}"
-                if repeats > MOST_REPEATS:
-                    raise Stuck(f"there is no end of {what}")
-                self.record.figures.append(Figure("timely", what, len(asks), most=0))
-                await asyncio.sleep(0.2)
-
+        """Reads each secret once more, and lists them all at every node."""
+        insist = partial(demand, self.cluster, self.record)
         for app in APPS:
             routes = [self.route(f"{app}-plain", node) for node in self.cluster.nodes]
             await insist([partial(self.list, route, "", 100) for route in routes])

@@ -4,6 +4,7 @@ Its first input line is {"routes": [[ip, port, hidden port, is for clients]], "r
 "cut" and "break", as lists of [from, to] pairs. A cut keeps bytes back, as TCP does, until the next list leaves it out, and loses datagrams.
 A break closes the connections and loses what was under way. The answer is the bytes that each address has sent so far
 to other servers, and under "datagrams" the number of those on clients' ports. A line's "weather" says what becomes of the latter.
+Under "stalled" the answer has 1 if this process was kept from running after the line's "since".
 """
 
 import asyncio
@@ -14,6 +15,8 @@ import sys
 from collections import Counter, deque
 from contextlib import suppress
 from functools import partial
+from math import inf
+from time import monotonic
 from typing import Any
 
 ROUND_TRIP_MS = [[0, 65, 80], [65, 0, 140], [80, 140, 0]]
@@ -21,6 +24,9 @@ ROUND_TRIP_MS = [[0, 65, 80], [65, 0, 140], [80, 140, 0]]
 MOST_CHUNKS_HELD = 1024
 FORGET_AFTER_S = 15
 LATEST_COPY_S = 14
+# A node gives a quorum check 90 ms at least, and the check passes a proxy each way.
+SHORTEST_STALL_S = 0.045
+TICK_S = 0.005
 
 
 class Network:
@@ -31,6 +37,16 @@ class Network:
         self.sent: Counter[str] = Counter()
         # The shares of datagrams that are "lost", "altered", "late" and "replayed".
         self.weather: dict[str, float] = {}
+        self.ticked_at, self.stalled_until = monotonic(), 0.0
+
+    def tick(self) -> None:
+        last, self.ticked_at = self.ticked_at, monotonic()
+        if self.ticked_at - last >= SHORTEST_STALL_S:
+            self.stalled_until = self.ticked_at
+
+    def keep_ticking(self) -> None:
+        self.tick()
+        asyncio.get_running_loop().call_later(TICK_S, self.keep_ticking)
 
     def befalls(self, harm: str) -> bool:
         return random.random() < self.weather.get(harm, 0)
@@ -199,6 +215,7 @@ async def main() -> None:
         await loop.create_server(partial(Accepted, *route), ip, port)
         relay = partial(Datagrams, *route)
         await loop.create_datagram_endpoint(relay, (ip, port))
+    network.keep_ticking()
     print("{}", flush=True)
     while line := await orders.readline():
         order = json.loads(line)
@@ -209,7 +226,9 @@ async def main() -> None:
             if end.way in broken:
                 end.snap()
             end.pass_on()
-        print(json.dumps(network.sent), flush=True)
+        network.tick()
+        stalled = int(network.stalled_until > order.get("since", inf))
+        print(json.dumps({**network.sent, "stalled": stalled}), flush=True)
 
 
 if __name__ == "__main__":

@@ -48,6 +48,7 @@ class Call:
     values: list[str] = field(default_factory=list)
     # Of a history, newest first: each version with its writer.
     writers: list[tuple[int, str]] = field(default_factory=list)
+    message: str = ""  # of an error
     is_http2: bool = False
     tells_time: bool = (
         False  # a plain derive with `Kedge-Time`, which a lease may answer

@@ -148,7 +148,7 @@ def _take(call: Call, status: int, headers: dict[str, str], answer: bytes) -> No
         return
     fields = json.loads(answer)
     if status != 200:
-        call.code = fields["code"]
+        call.code, call.message = fields["code"], fields["message"]
     elif call.op == "history":
         call.writers = [(v["version"], v["writer"] or "") for v in fields["versions"]]
         call.version = call.writers[0][0]
