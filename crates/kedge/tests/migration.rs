@@ -369,21 +369,47 @@ fn vaults_clients_keep_their_numbers_and_deleted_values() {
 
     let agent = start_agent(old.command(&profile));
     let first = write("db", "first", 0);
-    let (second, gone) = (write("db", "second", first), write("gone", "kept", 0));
-    assert_eq!(vault("DELETE", "data/gone", json!({})).status, 204);
-    assert_ne!(copies()["secrets"], json!([]));
+    let second = write("db", "second", first);
+    let deleted = [
+        ("gone", "a"),
+        ("gone", "b"),
+        ("anew", "c"),
+        ("gone/below", "d"),
+    ];
+    let deleted = deleted.map(|(name, value)| {
+        let number = write(name, value, 0);
+        let path = format!("data/{name}");
+        assert_eq!(vault("DELETE", &path, json!({})).status, 204);
+        (name, value, number)
+    });
+    direct.put("anew", "live").ok();
+    assert_eq!(copies()["secrets"].as_array().unwrap().len(), deleted.len());
     drop(agent);
     restart_held(&mut cluster);
     raise(&cluster);
 
+    let reader = cluster.path("reader.toml");
+    let issue = ["app", "issue", "demo", "--out", reader.to_str().unwrap()];
+    cluster.admin(&issue).ok();
+    let copy = copies()["secrets"][0]["name"].take();
+    let got = kedge(&reader).args(["get", copy.as_str().unwrap()]).run();
+    got.fails(7, "deleted value");
+
     let _agent = start_agent(kedge(&profile));
     wait_until("the copies to move", || copies()["secrets"] == json!([]));
-    assert_eq!(vault("GET", "data/gone", json!({})).status, 404);
-    assert_eq!(
-        vault("POST", "undelete/gone", json!({"versions": [gone]})).status,
-        204
-    );
-    assert_eq!(read("data/gone"), json!({"field": "kept"}));
+    let gone = vault("GET", "data/gone", json!({}));
+    assert_eq!(gone.status, 404);
+    assert_eq!(gone.json()["data"]["data"], Value::Null);
+    assert_eq!(gone.json()["data"]["metadata"]["version"], deleted[1].2);
+    for (name, value, number) in deleted {
+        let (path, body) = (format!("undelete/{name}"), json!({"versions": [number]}));
+        assert_eq!(vault("POST", &path, body).status, 204);
+        let found = read(&format!("data/{name}?version={number}"));
+        assert_eq!(found, json!({"field": value}));
+    }
+    assert_eq!(read("data/gone"), json!({"field": "b"}));
+    assert_eq!(direct.get("gone").json(), json!({"field": "b"}));
+    assert_eq!(direct.get("anew").ok(), "live");
     assert_eq!(write("db", "third", second), second + 1);
     assert_eq!(
         read(&format!("data/db?version={first}")),

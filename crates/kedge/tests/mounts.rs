@@ -2,9 +2,15 @@
 
 mod common;
 
-use std::{fs, os::unix::fs::symlink, process::Command};
+use std::{
+    fs,
+    os::unix::fs::symlink,
+    process::Command,
+    time::{Duration, Instant},
+};
 
-use common::{Cluster, Run, Server, signal, wait_for, wait_until};
+use common::{Answer, Cluster, Curl, Run, Server, signal, wait_for, wait_until};
+use kedge_core::status::Refusal;
 use rustix::process::Signal;
 
 /// From the advice of `status`.
@@ -88,15 +94,27 @@ fn change(servers: &[Server], how: impl Fn(&Server)) {
     }
 }
 
+/// Only a boot that has not yet been given its slot, and so has no certificate, may hang up in place of a 503.
+#[track_caller]
+fn assert_unavailable(cluster: &Cluster, node: usize, ask: impl Fn(&Curl) -> Answer) {
+    let readiness = || Some(common::page(&cluster.manifest.nodes[node], "/readyz"));
+    let why = wait_for("its start", || readiness().filter(|it| !it.is_empty()));
+    let (curl, asked_at) = (cluster.curl("demo", node), Instant::now());
+    let status = ask(&curl).status;
+    let unseated = [Refusal::Registering, Refusal::Waiting];
+    let hung_up = status == 0 && asked_at.elapsed() < Duration::from_secs(5);
+    assert!(
+        status == 503 || hung_up && unseated.iter().any(|it| why.contains(&it.to_string())),
+        "node {node} says {status}, and at /readyz: {why}"
+    );
+}
+
 /// Every node refuses, both until `status` gives this advice and then.
 #[track_caller]
 fn assert_refuses(cluster: &Cluster, advice: &str) {
     wait_until(advice, || {
         let is_given = cluster.admin(&["status"]).text().contains(advice);
-        for node in 0..3 {
-            let status = cluster.curl("demo", node).get("name").status;
-            assert!([0, 503].contains(&status), "node {node} says {status}");
-        }
+        (0..3).for_each(|node| assert_unavailable(cluster, node, |it| it.get("name")));
         is_given
     });
 }
@@ -332,7 +350,7 @@ mod in_a_mount_namespace {
                 fs::write(server.data.join("not-mounted"), "").unwrap();
             });
             assert_refuses(&cluster, EMPTY);
-            assert_ne!(cluster.curl("demo", 0).put("name", "hidden").status, 200);
+            assert_unavailable(&cluster, 0, |it| it.put("name", "hidden"));
             change(&all, bind);
             assert_eq!(first_answer(&cluster), "true");
             while_paused(&all, detach);

@@ -32,6 +32,7 @@ pub const MOMENT: Duration = Duration::from_millis(10);
 pub const SECOND: Duration = Duration::from_secs(1);
 
 pub struct Script {
+    root: TrustRoot,
     pub node: Node,
     pub disk: Arc<MemDisk>,
     /// What the registry would say now.
@@ -59,11 +60,15 @@ pub fn secret() -> MasterSecret {
 }
 
 pub fn root() -> TrustRoot {
+    root_at(Format::NEWEST)
+}
+
+fn root_at(format: Format) -> TrustRoot {
     TrustRoot {
         registry: SigningKey::from_seed(&key(2)).public(),
         replicas: vec![NodeId::default(); 3],
         min_nodes: 3,
-        ..TrustRoot::empty(Format::NEWEST)
+        ..TrustRoot::empty(format)
     }
 }
 
@@ -109,9 +114,9 @@ fn tls_key(epoch: u64) -> Vec<u8> {
     epoch.to_be_bytes().into()
 }
 
-fn start_node(disk: &Arc<MemDisk>, epoch: u64) -> Node {
+fn start_node(root: &TrustRoot, disk: &Arc<MemDisk>, epoch: u64) -> Node {
     let setup = Setup {
-        root: root(),
+        root: root.clone(),
         node: NodeId([ME as u8; 16]),
         region: "a".into(),
         tls_key: tls_key(epoch),
@@ -130,11 +135,16 @@ fn start_node(disk: &Arc<MemDisk>, epoch: u64) -> Node {
 impl Script {
     /// Registered, and without the secret.
     pub fn joining() -> Self {
-        let (disk, header) = (MemDisk::new(), Header::genesis());
+        Self::joining_at(Format::NEWEST)
+    }
+
+    fn joining_at(format: Format) -> Self {
+        let (root, disk, header) = (root_at(format), MemDisk::new(), Header::genesis());
         let mut script = Self {
-            node: start_node(&disk, 0),
+            node: start_node(&root, &disk, 0),
             disk,
-            view: View::first(&root()),
+            view: View::first(&root),
+            root,
             stamp: Stamp {
                 era: 0,
                 epoch: 0,
@@ -165,9 +175,13 @@ impl Script {
     }
 
     pub fn serving() -> Self {
-        let mut script = Self::joining();
+        Self::serving_at(Format::NEWEST)
+    }
+
+    pub fn serving_at(format: Format) -> Self {
+        let mut script = Self::joining_at(format);
         let (holder, id, nonce) = script.await_secret_question();
-        let binding = exchange_binding(&root().cluster(), &holder, &script.process(ME), nonce);
+        let binding = exchange_binding(&script.root.cluster(), &holder, &script.process(ME), nonce);
         let answer = seal(&secret(), &binding);
         script.hear(holder, Message::Answer { id, answer });
         script.confirm();
@@ -226,7 +240,10 @@ impl Script {
 
     pub fn reboot(&mut self) {
         self.replace(ME);
-        (self.node, self.now) = (start_node(&self.disk, self.view.epoch), Duration::ZERO);
+        (self.node, self.now) = (
+            start_node(&self.root, &self.disk, self.view.epoch),
+            Duration::ZERO,
+        );
         self.outputs.clear();
         self.admit(1);
     }
@@ -335,7 +352,7 @@ impl Script {
     pub fn signed_view(&self, seed: &SecretKey) -> SignedView {
         SignedView {
             view: Arc::new(self.view.clone()),
-            seal: SigningKey::from_seed(seed).sign(&root().cluster(), self.view.seal()),
+            seal: SigningKey::from_seed(seed).sign(&self.root.cluster(), self.view.seal()),
         }
     }
 

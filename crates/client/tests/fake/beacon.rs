@@ -5,14 +5,14 @@ use kedge_core::{
     lease::{MerklePath, RosterEntry},
     wire,
 };
-use tokio::net::UdpSocket;
+use tokio::net::{TcpListener, UdpSocket};
 
 use super::Cluster;
 
 impl Cluster {
     /// Returns its seed.
     pub async fn beacon(&self) -> String {
-        let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let (socket, reserved) = bind().await;
         let seed = format!("{SEED_PREFIX}{}", socket.local_addr().unwrap());
         let (state, mut datagram) = (self.state.clone(), [0; DATAGRAM_BYTES]);
         let answer = move |query: Query| {
@@ -42,13 +42,25 @@ impl Cluster {
             })
         };
         tokio::spawn(async move {
-            while let Ok((_, client)) = socket.recv_from(&mut datagram).await {
-                // Clients also try UDP at their nodes' TCP ports, one of which may have this number.
-                if let Some(query) = Query::decode(&datagram) {
-                    let _ = socket.send_to(&answer(query), client).await;
-                }
+            let _reserved = reserved;
+            while let Ok((length, client)) = socket.recv_from(&mut datagram).await {
+                let bytes = &datagram[..length];
+                let query = Query::decode(bytes)
+                    .unwrap_or_else(|| panic!("{client} sent the beacon {bytes:02x?}"));
+                let _ = socket.send_to(&answer(query), client).await;
             }
         });
         seed
+    }
+}
+
+/// Clients also try UDP at their nodes' TCP ports. So, as a replica does, it holds its number for both.
+async fn bind() -> (UdpSocket, TcpListener) {
+    loop {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        match UdpSocket::bind(listener.local_addr().unwrap()).await {
+            Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {}
+            socket => return (socket.unwrap(), listener),
+        }
     }
 }

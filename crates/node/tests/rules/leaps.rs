@@ -167,14 +167,21 @@ fn an_old_key_and_a_new_one_each_leap_once() {
 
 #[test]
 fn at_the_end_of_an_era_writes_are_refused_with_the_way_on() {
-    let (mut scene, last) = (Scene::new(), last_client_version(0));
-    restart(&mut scene, |it| {
-        it.leaps.version = last - TERM_GAP - CHOICES
-    });
-    assert!(put(&mut scene).into_result().unwrap() <= last);
-    next_term(&mut scene);
-    let error = put(&mut scene).into_result().unwrap_err();
-    assert!(error.code == Code::QuotaExceeded && error.message.contains("kedge recover"));
+    let start_at = |version| {
+        let mut scene = Scene::new();
+        restart(&mut scene, |it| it.leaps.version = version);
+        scene
+    };
+    // Every scene draws the same leap for its term.
+    let leap = put(&mut start_at(0)).into_result().unwrap();
+    let version = last_client_version(0);
+    let mut scene = start_at(version - leap);
+    assert_eq!(put(&mut scene), Outcome::Done { version });
+    for _ in 0..2 {
+        let error = put(&mut scene).into_result().unwrap_err();
+        assert!(error.code == Code::QuotaExceeded && error.message.contains("kedge recover"));
+        next_term(&mut scene);
+    }
 
     scene.script.view.era += 1;
     scene.script.stamp.era += 1;

@@ -4,11 +4,13 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use kedge_core::{
     error::Code,
+    format::Format,
     ids::{Hash, Nonce},
     log::{Block, Head, Header},
     policy::{Fate, PolicyChange},
     session::{ToNode, ToRegistry},
     status::Refusal,
+    view::Change,
     write::{Action, Condition, Outcome, Receipt, Write, WriteId},
 };
 use kedge_node::{Ask, Event, Message, Output, Reply, Request};
@@ -362,6 +364,24 @@ fn a_node_with_many_damaged_values_refuses() {
     script.confirm();
     zero_the_log(&mut script);
     assert_eq!(script.refusal(), Some(Refusal::Copying));
+}
+
+#[test]
+fn a_retry_is_known_although_the_format_has_risen() {
+    let mut script = Script::serving_at(Format::V4);
+    script.begin_term(ME);
+    let blocks = [Format::V4, Format::V5].map(|format| {
+        script.change(Change::Format(format));
+        script.confirm();
+        request_write(&mut script);
+        script.pass(MOMENT);
+        script.last_block().unwrap()
+    });
+    assert_eq!(blocks.each_ref().map(|it| it.effects().len()), [1, 0]);
+    assert_eq!(
+        blocks.map(|it| it.receipts()[0].outcome),
+        [Outcome::Done { version: 1 }; 2]
+    );
 }
 
 #[test]
