@@ -232,6 +232,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A profile with an abandoned line of admins is refused by an older registry](bugs/a-stale-line-shuts-an-admin-out.md)
 - [A stalled reader of the log froze a server](bugs/a-stalled-log-reader-froze-a-server.md)
 - [A planned stop took the quorum if another replica's disk had just hung](bugs/a-stop-just-after-a-disk-hung.md)
+- [A stopped objector made the shown loss total](bugs/a-stopped-objector-made-the-loss-total.md)
 - [A stopping leader handed over to nobody](bugs/a-stopping-leader-had-no-heir.md)
 - [A storm of joins that was short of CPU fed itself](bugs/a-storm-of-joins-fed-itself.md)
 - [One admin could prolong a probation, and so stay in office](bugs/a-thief-prolonged-the-probation.md)
