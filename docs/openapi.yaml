@@ -294,7 +294,7 @@ paths:
                 type: object
                 properties:
                   name: {type: string}
-                  kind: {enum: [aes256, ed25519, p256, hmac]}
+                  kind: {enum: [aes256, ed25519, p256, hmac, p384, rsa2048, rsa3072, rsa4096, oaep2048, oaep3072, oaep4096]}
                   state: {enum: [enabled, disabled, to_be_destroyed]}
                   destroy_from: {type: [integer, "null"]}
                   versions:
@@ -328,7 +328,7 @@ paths:
               required: [action]
               properties:
                 action: {enum: [create, rotate, retire, disable, enable, destroy, confirm, cancel]}
-                kind: {enum: [aes256, ed25519, p256, hmac], description: For create}
+                kind: {enum: [aes256, ed25519, p256, hmac, p384, rsa2048, rsa3072, rsa4096, oaep2048, oaep3072, oaep4096], description: For create}
                 below: {type: integer, description: For retire}
                 wait: {type: integer, default: 604800, description: "For destroy, in seconds"}
       responses:
@@ -499,6 +499,12 @@ components:
         associated_data: {type: string, contentEncoding: base64}
         signature: {type: string, contentEncoding: base64, description: The HMAC or signature to check}
         version: {type: integer, description: A check needs it. Otherwise the default is the newest}
+        hash: {enum: [sha1, sha224, sha256, sha384, sha512], description: "Of a signature, an HMAC or OAEP"}
+        padding:
+          description: Of an RSA signature
+          oneOf:
+            - {enum: [pkcs1, pss, pss_max]}
+            - {type: object, required: [pss_salt], properties: {pss_salt: {type: integer, description: In bytes}}}
     KeyUsed:
       type: object
       properties:

@@ -128,6 +128,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [AWS's protocols in the agent](aws-protocols.md)
 - [Keys from elsewhere](imported-keys.md)
 - [Signing a digest](signing-a-digest.md)
+- [RSA and P-384](rsa.md)
 
 ## Using and running it
 - [Trying it as a new user](trying-it-as-a-new-user.md)

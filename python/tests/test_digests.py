@@ -3,32 +3,20 @@
 import base64
 import hashlib
 import shutil
-import subprocess
 
 import kedge
 import pytest
-from conftest import KEDGE, PATIENCE
+from conftest import KEDGE
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.serialization import load_pem_public_key
 from hvac.exceptions import InvalidRequest
+from keys import b64, run
 
 pytest_plugins = ["aws"]
 
 MESSAGE = b"pay 5"
 DIGEST = hashlib.sha256(MESSAGE).digest()
-
-
-def b64(data):
-    return base64.b64encode(data).decode()
-
-
-def run(*command, feed=b"", code=0):
-    ran = subprocess.run(
-        command, input=feed, capture_output=True, timeout=PATIENCE, check=False
-    )
-    assert ran.returncode == code, ran.stderr
-    return ran.stdout
 
 
 def test_a_digest_stands_for_its_message(client, folder):

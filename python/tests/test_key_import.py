@@ -20,66 +20,9 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.serialization import Encoding, PrivateFormat
 from hvac.exceptions import InvalidPath, InvalidRequest
+from keys import Key, b64, run
 
-
-def b64(data):
-    return base64.b64encode(data).decode()
-
-
-class Key:
-    """One name, in Vault or behind the agent."""
-
-    def __init__(self, vault, name):
-        self.vault, self.name = vault, name
-
-    def ask(self, section, end="", **data):
-        answer = self.vault.write_data(f"transit/{section}/{self.name}{end}", data=data)
-        return answer["data"] if isinstance(answer, dict) else None
-
-    def create(self, **options):
-        self.ask("keys", exportable=True, allow_plaintext_backup=True, **options)
-
-    def read(self, section="keys"):
-        return self.vault.adapter.get(f"/v1/transit/{section}/{self.name}")["data"]
-
-    def backup(self):
-        return self.read("backup")["backup"]
-
-    def rotate(self):
-        self.ask("keys", "/rotate")
-
-    def encrypt(self, data, **more):
-        return self.ask("encrypt", plaintext=b64(data), **more)["ciphertext"]
-
-    def decrypt(self, sealed, **more):
-        opened = self.ask("decrypt", ciphertext=sealed, **more)
-        return base64.b64decode(opened["plaintext"])
-
-
-@pytest.fixture
-def there(real_vault, folder):
-    if "transit/" not in real_vault.sys.list_mounted_secrets_engines()["data"]:
-        real_vault.sys.enable_secrets_engine("transit")
-    return Key(real_vault, folder)
-
-
-@pytest.fixture
-def here(agent, folder):
-    return Key(agent, folder)
-
-
-@pytest.fixture
-def keys(cluster, folder):
-    def run(verb, *options, feed=b"", code=0):
-        profile = cluster["apps"]["demo"]["profile"]
-        command = [KEDGE, "--profile", profile, "keys", verb, folder, *options]
-        ran = subprocess.run(
-            command, input=feed, capture_output=True, timeout=PATIENCE, check=False
-        )
-        assert ran.returncode == code, ran.stderr
-        return (ran.stderr if code else ran.stdout).decode()
-
-    return run
+pytest_plugins = ["keys"]
 
 
 @pytest.mark.parametrize("derived", [False, True])
@@ -202,7 +145,6 @@ def test_a_thousand_versions_fit_and_no_more(there, here, keys):
     ("options", "cause"),
     [
         ({"type": "ecdsa-p521"}, "type of key"),
-        ({"type": "rsa-2048"}, "type of key"),
         ({"type": "ed25519", "derived": True}, "derived"),
         ({"derived": True, "convergent_encryption": True}, "convergent"),
         ({"auto_rotate_period": "24h"}, "auto_rotate_period"),
@@ -257,6 +199,12 @@ def test_a_private_key_is_the_same_in_any_form_and_signs(keys, here, is_p256):
             "--pkcs8=-",
             feed=written(key, form=PrivateFormat.TraditionalOpenSSL),
         )
+        for form in (["-no_public"], ["-conv_form", "compressed"]):
+            keys(
+                "import",
+                "--pkcs8=-",
+                feed=run("openssl", "ec", *form, feed=written(key)),
+            )
     else:
         key, how = ed25519.Ed25519PrivateKey.generate(), []
     pasted = b"\xef\xbb\xbf" + written(key).replace(b"\n", b"\r\n  ")
@@ -276,8 +224,8 @@ def test_a_bad_file_is_refused_with_its_cause_and_never_quoted(keys):
         ("--pkcs8=-", written(key, password=b"p"), "encrypted"),
         ("--pkcs8=-", written(key) * 2, "several"),
         ("--pkcs8=-", written(key)[:-40], "cut short"),
-        ("--pkcs8=-", written(rsa.generate_private_key(65537, 2048)), "RSA"),
-        ("--pkcs8=-", written(ec.generate_private_key(ec.SECP256K1())), "curves"),
+        ("--pkcs8=-", written(rsa.generate_private_key(65537, 1024)), "2,048"),
+        ("--pkcs8=-", written(ec.generate_private_key(ec.SECP256K1())), "P-384"),
         ("--vault-backup=-", b64(b'{"policy": "qqqqqqqq"}').encode(), "whole backup"),
     ]:
         said = keys("import", *options.split(), feed=file, code=1)

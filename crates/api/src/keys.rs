@@ -14,7 +14,8 @@ use kedge_core::{
     error::{Code, Error},
     limits,
     named::{
-        DEFAULT_WAIT_SECONDS, KeyChange, KeyInfo, KeyOp, KeyUse, KeyUses, KeyVersion, Kind, Used,
+        DEFAULT_WAIT_SECONDS, KeyChange, KeyInfo, KeyOp, KeyUse, KeyUses, KeyVersion, Kind,
+        Padding, Sha, Used, rsa_public,
     },
     query::{Found, Query},
     revise::Added,
@@ -72,6 +73,8 @@ struct UseJson {
     signature: Option<String>,
     #[serde(default)]
     version: u32,
+    hash: Option<Sha>,
+    padding: Option<Padding>,
 }
 
 #[derive(Deserialize)]
@@ -210,7 +213,9 @@ impl UseJson {
             let bytes = STANDARD.decode(text.unwrap_or_default()).map(Bytes::from);
             bytes.map_err(|_| invalid("`data`, `associated_data` and `signature` are in base64"))
         };
-        Ok(KeyUse::new(self.op, &self.key, bytes(self.data)?, bytes(extra)?).at(self.version))
+        let mut asked = KeyUse::new(self.op, &self.key, bytes(self.data)?, bytes(extra)?);
+        (asked.method.hash, asked.method.padding) = (self.hash, self.padding);
+        Ok(asked.at(self.version))
     }
 }
 
@@ -250,10 +255,9 @@ pub fn describe_key(name: &str, KeyInfo { state, versions }: &KeyInfo) -> Value 
 
 /// RFC 7517. A key that can't be used has none, so that nobody goes on trusting it.
 pub fn jwks(name: &str, KeyInfo { state, versions }: &KeyInfo) -> Result<Value, Error> {
-    if !state.kind.signs() {
-        return Err(invalid(
-            "only a key of kind ed25519 or p256 has public keys",
-        ));
+    let kind = state.kind;
+    if !kind.signs() && !kind.is_rsa() {
+        return Err(invalid(format!("a key of kind {kind} has no public keys")));
     }
     let text = |bytes: &[u8]| URL_SAFE_NO_PAD.encode(bytes);
     let key = |it: &KeyVersion| {
@@ -261,16 +265,24 @@ pub fn jwks(name: &str, KeyInfo { state, versions }: &KeyInfo) -> Result<Value, 
             .public_key
             .as_ref()
             .filter(|_| state.check_usable().is_ok())?;
-        let mut key = match state.kind {
+        let on_curve = |curve: &str, algorithm: &str| {
+            let (x, y) = public.get(1..)?.split_at_checked(kind.curve_bytes()?)?;
+            Some(json!({"kty": "EC", "crv": curve, "alg": algorithm, "x": text(x), "y": text(y)}))
+        };
+        let mut key = match kind {
             Kind::Ed25519 => {
                 json!({"kty": "OKP", "crv": "Ed25519", "alg": "EdDSA", "x": text(public)})
             }
+            Kind::P256 => on_curve("P-256", "ES256")?,
+            Kind::P384 => on_curve("P-384", "ES384")?,
+            // It names no `alg`, since it has several.
             _ => {
-                let (x, y) = public.get(1..)?.split_at_checked(32)?;
-                json!({"kty": "EC", "crv": "P-256", "alg": "ES256", "x": text(x), "y": text(y)})
+                let [n, e] = rsa_public::numbers(public)?;
+                json!({"kty": "RSA", "n": text(&n), "e": text(&e)})
             }
         };
-        (key["use"], key["kid"]) = ("sig".into(), format!("{name}:{}", it.number).into());
+        let purpose = if kind.signs() { "sig" } else { "enc" };
+        (key["use"], key["kid"]) = (purpose.into(), format!("{name}:{}", it.number).into());
         Some(key)
     };
     Ok(json!({"keys": Vec::from_iter(versions.iter().rev().filter_map(key))}))

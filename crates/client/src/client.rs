@@ -345,7 +345,7 @@ impl Client {
     pub async fn query(&self, mut query: Query) -> Result<Found, Error> {
         if let Query::Use(uses) = &mut query {
             if uses.needs_format_5() {
-                Box::pin(self.needs_format_5("a digest")).await?;
+                Box::pin(self.needs_format_5("a digest, or a choice of hash or padding,")).await?;
             }
             uses.seen.1 = self.changed_keys.load(Relaxed);
         }

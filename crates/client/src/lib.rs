@@ -44,7 +44,7 @@ pub use kedge_core::{
     log::{Settings, ValueKind},
     named::{
         Algorithm, ImportedVersion, KeyChange, KeyImport, KeyInfo, KeyOp, KeyState, KeyUse,
-        KeyVersion, Kind, Material, Used,
+        KeyVersion, Kind, Material, Method, Padding, Sha, Used, with_version,
     },
     query::{History, Kept, Named, Secrets, Selection, Values},
     revise::{Added, Revise, SettingsChange},

@@ -131,7 +131,7 @@ impl Generations {
         let past = last.max(self.floor(era as u32));
         let newest = key.revisions.last().and_then(|it| it.value);
         // † An imported number has not leapt, and a lost history may have imported and rotated the same key.
-        let newest = newest.filter(|it| !crate::named::is_material(*it));
+        let newest = newest.filter(|it| !crate::named::was_imported(*it));
         let after = match self.leaps.version {
             0 => past,
             // † A history that the disks have lost may have rotated this key, or made one of its name.

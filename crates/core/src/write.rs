@@ -9,7 +9,7 @@ use crate::{
     error::{Code, Error},
     ids::Nonce,
     limits,
-    named::{KeyChange, KeyImport, KeyRefusal, Kind},
+    named::{KeyChange, KeyImport, KeyRefusal},
     revise::{Added, Revise},
 };
 
@@ -78,8 +78,8 @@ impl Action {
             Self::Revise(Revise::NoteKind { .. } | Revise::Amend(_))
                 | Self::LabelKey { .. }
                 | Self::ImportKey(_)
-                | Self::Key(KeyChange::Create(Kind::Hmac) | KeyChange::Label | KeyChange::Import)
-        )
+                | Self::Key(KeyChange::Label | KeyChange::Import)
+        ) || matches!(self, Self::Key(KeyChange::Create(kind)) if kind.needs_format_5())
     }
 
     /// A put with no lifetime.

@@ -1,13 +1,12 @@
 //! A file with one key: AES or HMAC bytes, or a private key in PEM or DER.
 
-use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED_SIGNING, EcdsaKeyPair, Ed25519KeyPair};
 use base64::{
     Engine,
     prelude::{BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD},
 };
 use kedge_core::{
     error::{Code, Error},
-    named::{Algorithm, Material},
+    named::{Algorithm, Kind, Material},
 };
 use kedge_files::{decode_text, tidy_pem};
 use rustls_pki_types::{PrivateKeyDer, pem::PemObject};
@@ -45,10 +44,27 @@ pub fn hmac(file: &[u8], encoding: Encoding) -> Result<Material, Error> {
     material.check().map(|()| material)
 }
 
-/// PKCS#8, or the SEC 1 that `openssl ecparam` writes.
+/// PKCS#8, or the SEC 1 and PKCS#1 that OpenSSL calls traditional.
 pub fn private_key(file: &[u8]) -> Result<Material, Error> {
+    let why =
+        "this is no private key of Ed25519, P-256, P-384, or RSA with 2,048, 3,072 or 4,096 bits";
+    of_any_kind(&der(file)?, Kind::signs).ok_or_else(|| invalid(why))
+}
+
+/// The same for an RSA key that is never to sign.
+pub fn oaep_key(file: &[u8]) -> Result<Material, Error> {
+    let why = "this is no private key of RSA with 2,048, 3,072 or 4,096 bits";
+    of_any_kind(&der(file)?, |it| !it.signs()).ok_or_else(|| invalid(why))
+}
+
+fn of_any_kind(der: &[u8], is_wanted: fn(Kind) -> bool) -> Option<Material> {
+    let mut kinds = Kind::ALL.iter().filter(|it| is_wanted(**it));
+    kinds.find_map(|it| Material::of_private_key(*it, der))
+}
+
+fn der(file: &[u8]) -> Result<Vec<u8>, Error> {
     let Some(text) = decode_text(file).filter(|it| it.contains("-----BEGIN")) else {
-        return from_der(file);
+        return Ok(file.into());
     };
     if text.contains("BEGIN ENCRYPTED") || text.contains("4,ENCRYPTED") {
         return Err(invalid(
@@ -58,25 +74,10 @@ pub fn private_key(file: &[u8]) -> Result<Material, Error> {
     let keys: Result<Vec<_>, _> =
         PrivateKeyDer::pem_slice_iter(tidy_pem(&text).as_bytes()).collect();
     match keys.as_deref() {
-        Ok([key]) => from_der(key.secret_der()),
+        Ok([key]) => Ok(key.secret_der().into()),
         Ok([]) => Err(invalid("this PEM has no section `BEGIN PRIVATE KEY`")),
         Ok(_) => Err(invalid("this PEM has several private keys; give one")),
         Err(_) => Err(invalid("this PEM is damaged, or has been cut short")),
-    }
-}
-
-/// It is encoded anew, so that PEM and DER of one key give the same material.
-fn from_der(der: &[u8]) -> Result<Material, Error> {
-    let ed25519 = Ed25519KeyPair::from_pkcs8(der).map(|it| (Algorithm::Ed25519, it.to_pkcs8v1()));
-    let found = ed25519.or_else(|_| {
-        EcdsaKeyPair::from_private_key_der(&ECDSA_P256_SHA256_FIXED_SIGNING, der)
-            .map(|it| (Algorithm::P256, it.to_pkcs8v1()))
-    });
-    match found {
-        Ok((algorithm, Ok(pkcs8))) => Ok(Material::new(algorithm, pkcs8.as_ref())),
-        _ => Err(invalid(
-            "this is no Ed25519 or P-256 private key in PKCS#8; RSA and other curves are not supported",
-        )),
     }
 }
 

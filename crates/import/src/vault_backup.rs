@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use aws_lc_rs::{
-    agreement::{ECDH_P256, PrivateKey},
-    encoding::{AsDer, Pkcs8V1Der},
+    encoding::AsDer,
+    rsa::{self, KeyPairComponents, PublicKeyComponents},
     signature::Ed25519KeyPair,
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
@@ -21,8 +21,8 @@ use crate::key_file::invalid;
 
 /// Vault's number for deriving keys by HKDF with SHA-256.
 const HKDF: u32 = 1;
-/// Of a number below 2^256.
-const MAX_DIGITS: usize = 78;
+/// Of a number below 2^4096.
+const MAX_DIGITS: usize = 1234;
 
 #[derive(Deserialize)]
 struct Backup {
@@ -61,10 +61,24 @@ struct Archive {
 struct Entry {
     key: Option<String>,
     hmac_key: Option<String>,
-    /// A JSON number, too large for any of serde's.
-    ec_d: Option<Box<RawValue>>,
+    ec_d: Option<Number>,
+    rsa_key: Option<RsaKey>,
     creation_time: Option<u32>,
 }
+
+/// As Go's `rsa.PrivateKey` is written.
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct RsaKey {
+    n: Number,
+    e: Number,
+    d: Number,
+    primes: [Number; 2],
+}
+
+/// Too large for any of serde's.
+#[derive(Deserialize)]
+struct Number(Box<RawValue>);
 
 /// The key's name in Vault, and the key.
 pub fn parse(text: &str) -> Result<(String, KeyImport), Error> {
@@ -102,7 +116,7 @@ impl Backup {
         let mut material = entry.material(algorithm)?;
         material.scheme.context = match (policy.derived, algorithm.kind()) {
             (true, _) => ContextUse::Derives,
-            (false, Kind::Aes256) => ContextUse::Ignored,
+            (false, kind) if kind.encrypts() => ContextUse::Ignored,
             (false, _) => ContextUse::Bound,
         };
         Some(ImportedVersion {
@@ -127,13 +141,17 @@ impl Policy {
                 "each version that decrypts here can also encrypt; lower min_encryption_version to min_decryption_version in Vault, and back it up again"
             }
             0 => return Ok(Algorithm::Aes256),
-            1 => return Ok(Algorithm::P256),
-            2 => return Ok(Algorithm::Ed25519),
+            1 => return Ok(Algorithm::Pair(Kind::P256)),
+            2 => return Ok(Algorithm::Pair(Kind::Ed25519)),
+            3 => return Ok(Algorithm::Pair(Kind::Rsa2048)),
+            4 => return Ok(Algorithm::Pair(Kind::Rsa4096)),
             5 => return Ok(Algorithm::ChaCha20),
+            6 => return Ok(Algorithm::Pair(Kind::P384)),
             8 => return Ok(Algorithm::Aes128),
+            9 => return Ok(Algorithm::Pair(Kind::Rsa3072)),
             11 => return Ok(Algorithm::Hmac),
             _ => {
-                "this type of key is not supported; those that are: aes128-gcm96, aes256-gcm96, chacha20-poly1305, ed25519, ecdsa-p256 and hmac"
+                "this type of key is not supported; those that are: aes128-gcm96, aes256-gcm96, chacha20-poly1305, ed25519, ecdsa-p256, ecdsa-p384, rsa-2048, rsa-3072, rsa-4096 and hmac"
             }
         };
         Err(invalid(why))
@@ -143,12 +161,16 @@ impl Policy {
 impl Entry {
     fn material(&self, algorithm: Algorithm) -> Option<Material> {
         let key = || BASE64_STANDARD.decode(self.key.as_ref()?).ok();
-        let key = match algorithm {
-            Algorithm::P256 => p256_pkcs8(self.ec_d.as_ref()?.get())?,
-            Algorithm::Ed25519 => ed25519_pkcs8(&key()?)?,
-            _ => key()?,
+        let mut material = match algorithm {
+            Algorithm::Pair(kind) => match kind {
+                Kind::Ed25519 => Material::of_private_key(kind, &ed25519_pkcs8(&key()?)?)?,
+                Kind::P256 | Kind::P384 => {
+                    Material::of_scalar(kind, &self.ec_d.as_ref()?.value()?.to_bytes_be())?
+                }
+                _ => Material::of_private_key(kind, &self.rsa_key.as_ref()?.pkcs8()?)?,
+            },
+            _ => Material::new(algorithm, &key()?),
         };
-        let mut material = Material::new(algorithm, &key);
         // A key of the type hmac uses `key`, whatever `hmac_key` says.
         if let Some(text) = (self.hmac_key.as_ref()).filter(|_| algorithm != Algorithm::Hmac) {
             material.hmac_key = BASE64_STANDARD.decode(text).ok()?.into();
@@ -164,11 +186,32 @@ fn ed25519_pkcs8(key: &[u8]) -> Option<Vec<u8>> {
     Some(pair.to_pkcs8v1().ok()?.as_ref().into())
 }
 
-fn p256_pkcs8(decimal: &str) -> Option<Vec<u8>> {
-    let decimal = Some(decimal).filter(|it| it.len() <= MAX_DIGITS)?;
-    let digits = decimal.parse::<BigUint>().ok()?.to_bytes_be();
-    let scalar = [[0; 32].get(digits.len()..)?, &digits].concat();
-    let key = PrivateKey::from_private_key(&ECDH_P256, &scalar).ok()?;
-    let der: Pkcs8V1Der = key.as_der().ok()?;
-    Some(der.as_ref().into())
+impl RsaKey {
+    /// Not every release of Go writes the three numbers that follow from the others.
+    fn pkcs8(&self) -> Option<Vec<u8>> {
+        let [p, q] = &self.primes;
+        let (d, p, q) = (self.d.value()?, p.value()?, q.value()?);
+        let exponent = |prime: &BigUint| (prime.bits() > 1).then(|| &d % (prime - 1u8));
+        let components = KeyPairComponents {
+            public_key: PublicKeyComponents {
+                n: self.n.value()?.to_bytes_be(),
+                e: self.e.value()?.to_bytes_be(),
+            },
+            d: d.to_bytes_be(),
+            p: p.to_bytes_be(),
+            q: q.to_bytes_be(),
+            dP: exponent(&p)?.to_bytes_be(),
+            dQ: exponent(&q)?.to_bytes_be(),
+            qInv: q.modinv(&p)?.to_bytes_be(),
+        };
+        let pair = rsa::KeyPair::from_components(&components).ok()?;
+        Some(pair.as_der().ok()?.as_ref().into())
+    }
+}
+
+impl Number {
+    fn value(&self) -> Option<BigUint> {
+        let decimal = Some(self.0.get()).filter(|it| it.len() <= MAX_DIGITS);
+        decimal?.parse().ok()
+    }
 }

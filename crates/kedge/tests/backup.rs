@@ -181,6 +181,7 @@ fn a_development_clusters_admin_undoes_a_bad_deploy_and_clones_the_cluster() {
     put(&cluster, "other", "db/changed", "the other's");
     let keys = |line: &str| run(&cluster.path(""), Some("dev/apps/demo.toml"), line).ok();
     keys("keys create db/key");
+    keys("keys create db/rsa --kind rsa2048");
     fs::write(cluster.path("key.hex"), "07".repeat(32)).unwrap();
     let import = "keys import db/imported --aes key.hex --encoding hex";
     keys(import);
@@ -240,7 +241,12 @@ fn a_development_clusters_admin_undoes_a_bad_deploy_and_clones_the_cluster() {
     let shape = format!("--authority {ip}:7400 --registry a={ip}:7410 --node a={ip}:7443");
     let again = format!("restore file --out again --old-is-dead --share share {shape}");
     run(&cluster.path(""), Some("clone/cluster/admin.toml"), &again).fails(1, "still serves");
-    for line in ["keys hmac db/key", "keys hmac db/imported", import] {
+    for line in [
+        "keys hmac db/key",
+        "keys hmac db/imported",
+        "keys sign db/rsa",
+        import,
+    ] {
         assert_eq!(clone(line), keys(line));
     }
     assert_eq!(

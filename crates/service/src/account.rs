@@ -36,11 +36,19 @@ pub struct Account {
     pub watches: Share,
     pub disk: Arc<Semaphore>,
     pub loans: Semaphore,
+    pub slow: SlowTurns,
     pub allowances: Allowances,
     /// Since the node's last review.
     pub refused: AtomicU64,
     pub busy_us: AtomicU64,
     spending: Mutex<Spending>,
+}
+
+/// Each lets one request at a time go on to the [threads for slow work](crate::slow).
+pub struct SlowTurns {
+    pub uses: Arc<Semaphore>,
+    pub batch: Arc<Semaphore>,
+    pub key: Arc<Semaphore>,
 }
 
 struct Spending {
@@ -53,11 +61,13 @@ struct Spending {
 
 impl Account {
     pub fn new(connections: Share, watches: Share) -> Self {
+        let [uses, batch, key] = [(); 3].map(|()| Arc::new(Semaphore::new(1)));
         Self {
             connections,
             watches,
             disk: Arc::new(Semaphore::new(aside::READS_AN_APP)),
             loans: Semaphore::new(LOANS_AN_APP),
+            slow: SlowTurns { uses, batch, key },
             allowances: Allowances::default(),
             refused: AtomicU64::new(0),
             busy_us: AtomicU64::new(0),

@@ -34,15 +34,25 @@ impl Batches {
         work: impl Iterator<Item = T> + Send + 'static,
         call: Call,
     ) -> Result<Vec<T>, Error> {
-        let (turn, (tell, told)) = (self.turn.clone(), oneshot::channel());
-        // A task of its own, or a connection that is stuck in a write would keep the turn.
-        let _task = self.line.spawn(async move {
+        let turn = self.turn.clone();
+        let in_turn = async move {
             let begin_by = call.arrived + DEADLINE / 2;
             let turn = timeout_at(begin_by, turn.acquire()).await;
-            if turn.is_ok() && Instant::now() < begin_by {
-                let _ = tell.send(finish(work, call).await);
+            match turn.is_ok() && Instant::now() < begin_by {
+                true => finish(work, call).await,
+                false => Err(overloaded()),
             }
-        });
+        };
+        self.apart(in_turn).await
+    }
+
+    /// In a task of its own, or a connection that is stuck in a write would keep its app's turn.
+    pub async fn apart<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (tell, told) = oneshot::channel();
+        let _task = self.line.spawn(async move { drop(tell.send(work.await)) });
         told.await.unwrap_or_else(|_| Err(overloaded()))
     }
 }

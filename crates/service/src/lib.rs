@@ -25,6 +25,7 @@ mod relay;
 mod rounds;
 mod service;
 mod shares;
+mod slow;
 mod stalls;
 mod ticket;
 pub mod turns;

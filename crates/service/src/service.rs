@@ -36,6 +36,7 @@ use crate::{
     petitions::Petitions,
     recent::{Recent, Review},
     shares::Pool,
+    slow::SlowThreads,
     stalls::Stalls,
 };
 
@@ -70,6 +71,7 @@ pub struct Service {
     pub(crate) watches: Pool,
     pub(crate) disk: Arc<Semaphore>,
     pub(crate) parser: Arc<Semaphore>,
+    pub(crate) slow: SlowThreads,
     pub(crate) petitions: Petitions,
     pub(crate) timings: Timings,
     pub(crate) stalls: Arc<Mutex<Stalls>>,
@@ -89,6 +91,7 @@ impl Service {
             gather: Gather::new(lanes),
             history: History::default(),
             trail: setup.audit.map(start_trail).transpose()?,
+            slow: SlowThreads::new(setup.host.clone(), lanes),
             host: setup.host,
             connections: Pool::new(setup.connections),
             watches: Pool::new(MAX_WATCHES),

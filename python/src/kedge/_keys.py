@@ -21,6 +21,21 @@ Op = Literal[
     "sign_digest",
     "verify_digest",
 ]
+Kind = Literal[
+    "aes256",
+    "ed25519",
+    "p256",
+    "p384",
+    "hmac",
+    "rsa2048",
+    "rsa3072",
+    "rsa4096",
+    "oaep2048",
+    "oaep3072",
+    "oaep4096",
+]
+Hash = Literal["sha1", "sha224", "sha256", "sha384", "sha512"]
+Padding = Literal["pkcs1", "pss", "pss_max"]
 
 
 @dataclass(frozen=True)
@@ -32,6 +47,8 @@ class Use:
     data: bytes = field(default=b"", repr=False)
     extra: bytes = b""
     version: int = 0
+    hash: Hash | None = None
+    padding: Padding | None = None
 
 
 @dataclass(frozen=True)
@@ -54,9 +71,7 @@ class Keys:
     ) -> None:
         self._ask, self._write = ask, write
 
-    def create(
-        self, name: str, kind: Literal["aes256", "ed25519", "p256", "hmac"] = "aes256"
-    ) -> int:
+    def create(self, name: str, kind: Kind = "aes256") -> int:
         return self._change(name, action="create", kind=kind)
 
     def rotate(self, name: str) -> int:
@@ -99,8 +114,19 @@ class Keys:
     def encrypt(self, key: str, plaintext: bytes, associated: bytes = b"") -> bytes:
         return self.use(Use("encrypt", key, plaintext, associated)).data
 
-    def decrypt(self, key: str, ciphertext: bytes, associated: bytes = b"") -> bytes:
-        return self.use(Use("decrypt", key, ciphertext, associated)).data
+    def decrypt(
+        self,
+        key: str,
+        ciphertext: bytes,
+        associated: bytes = b"",
+        *,
+        bare: int | None = None,
+        hash: Hash | None = None,
+    ) -> bytes:
+        """`bare` is the version with which another program made a ciphertext that names none."""
+        if bare is not None:
+            ciphertext = b"\2" + bare.to_bytes(4, "big") + ciphertext
+        return self.use(Use("decrypt", key, ciphertext, associated, hash=hash)).data
 
     def rewrap(self, key: str, ciphertext: bytes, associated: bytes = b"") -> bytes:
         return self.use(Use("rewrap", key, ciphertext, associated)).data
@@ -114,11 +140,29 @@ class Keys:
     def check_hmac(self, key: str, message: bytes, hmac: bytes, version: int) -> bool:
         return self.use(Use("check_hmac", key, message, hmac, version)).valid
 
-    def sign(self, key: str, message: bytes, version: int = 0) -> Used:
-        return self.use(Use("sign", key, message, version=version))
+    def sign(
+        self,
+        key: str,
+        message: bytes,
+        version: int = 0,
+        *,
+        hash: Hash | None = None,
+        padding: Padding | None = None,
+    ) -> Used:
+        return self.use(Use("sign", key, message, b"", version, hash, padding))
 
-    def verify(self, key: str, message: bytes, signature: bytes, version: int) -> bool:
-        return self.use(Use("verify", key, message, signature, version)).valid
+    def verify(
+        self,
+        key: str,
+        message: bytes,
+        signature: bytes,
+        version: int,
+        *,
+        hash: Hash | None = None,
+        padding: Padding | None = None,
+    ) -> bool:
+        asked = Use("verify", key, message, signature, version, hash, padding)
+        return self.use(asked).valid
 
     def use(self, use: Use) -> Used:
         return _used(self._ask("POST", "/v1/use", _request(use)))
@@ -140,7 +184,9 @@ class Keys:
 def _request(use: Use) -> dict[str, object]:
     is_check = use.op in ("check_hmac", "verify", "verify_digest")
     extra = "signature" if is_check else "associated_data"
+    method = {"hash": use.hash, "padding": use.padding}
     return {
+        **{name: it for name, it in method.items() if it is not None},
         "op": use.op,
         "key": use.key,
         "data": base64.b64encode(use.data).decode(),

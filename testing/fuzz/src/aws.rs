@@ -57,7 +57,7 @@ pub fn aws_names(input: &[u8]) {
     if let Some((key, ciphertext)) = blob::unwrap(input) {
         assert_eq!(blob::wrap(key, ciphertext), input);
     }
-    if let Some(fixed) = from_asn1(input) {
+    for fixed in [32, 48].into_iter().filter_map(|it| from_asn1(input, it)) {
         assert_eq!(to_asn1(&fixed), input);
     }
     let text = String::from_utf8_lossy(input);

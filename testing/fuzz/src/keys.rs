@@ -22,7 +22,8 @@ const P256: &str =
 pub fn key_file(input: &[u8]) {
     let symmetric = [Encoding::Hex, Encoding::Base64, Encoding::Raw]
         .map(|it| [key_file::aes(input, it), key_file::hmac(input, it)]);
-    let all = (symmetric.into_iter().flatten()).chain([key_file::private_key(input)]);
+    let all = (symmetric.into_iter().flatten())
+        .chain([key_file::private_key(input), key_file::oaep_key(input)]);
     all.flatten().for_each(|it| assert_works(&it.into(), input));
 }
 
@@ -30,7 +31,12 @@ pub fn file_seeds() -> Vec<Vec<u8>> {
     let pem = |it| format!("-----BEGIN PRIVATE KEY-----\n{it}\n-----END PRIVATE KEY-----\n");
     let mut seeds = texts(&[&"0a".repeat(16), &pem(ED25519), &pem(P256)]);
     seeds.extend([ED25519, P256].map(|it| BASE64_STANDARD.decode(it).unwrap()));
+    seeds.extend(generated().map(|it| it.key.to_vec()));
     seeds
+}
+
+fn generated() -> [Material; 2] {
+    [Kind::P384, Kind::Rsa2048].map(|it| Material::generate(it).unwrap())
 }
 
 /// The input is the JSON inside the base64.
@@ -42,17 +48,20 @@ pub fn key_backup(input: &[u8]) {
 
 pub fn backup_seeds() -> Vec<Vec<u8>> {
     let key = BASE64_STANDARD.encode([7; 32]);
-    let entry = serde_json::json!({"key": key, "hmac_key": key, "ec_d": 77, "creation_time": 1});
+    let rsa = serde_json::json!({"N": 77, "E": 7, "D": 13, "Primes": [7, 11]});
+    let entry = serde_json::json!({"key": key, "hmac_key": key, "ec_d": 77, "rsa_key": rsa, "creation_time": 1});
     let backup = |key_type| {
         let json = serde_json::json!({"archived_keys": {"keys": [entry]}, "policy": {
             "name": "k", "type": key_type, "keys": {"3": entry}, "latest_version": 3,
             "min_decryption_version": 3, "min_available_version": 2, "derived": key_type == 5,
             "kdf": 1, "convergent_encryption": false, "deletion_allowed": false,
         }});
-        assert!(vault_backup::parse(&BASE64_STANDARD.encode(json.to_string())).is_ok());
+        let parsed = vault_backup::parse(&BASE64_STANDARD.encode(json.to_string()));
+        // That RSA key is too short.
+        assert_eq!(parsed.is_ok(), key_type != 3);
         json.to_string().into()
     };
-    [0, 1, 5, 11].map(backup).into()
+    [0, 1, 3, 5, 6, 11].map(backup).into()
 }
 
 /// What a client sends a node.
@@ -67,7 +76,9 @@ pub fn key_import(input: &[u8]) {
 pub fn import_seeds() -> Vec<Vec<u8>> {
     let private = |it| key_file::private_key(&BASE64_STANDARD.decode(it).unwrap()).unwrap();
     let aes = Material::new(Algorithm::Aes128, &[7; 16]);
-    ([aes, private(ED25519), private(P256)].map(|it| wire::encode(&KeyImport::from(it)))).into()
+    let [p384, rsa] = generated();
+    ([aes, private(ED25519), private(P256), p384, rsa].map(|it| wire::encode(&KeyImport::from(it))))
+        .into()
 }
 
 fn assert_works(import: &KeyImport, message: &[u8]) {
@@ -86,7 +97,11 @@ fn assert_works(import: &KeyImport, message: &[u8]) {
             false => (KeyOp::Hmac, KeyOp::CheckHmac),
         };
         run(check, message, &run(make, message, &[]).unwrap()).unwrap();
-        if kind == Kind::Aes256 {
+        if kind.encrypts() {
+            let message =
+                &message[..message
+                    .len()
+                    .min(if kind.is_rsa() { 190 } else { usize::MAX })];
             let extra = with_context(b"context", message);
             let sealed = run(KeyOp::Encrypt, message, &extra).unwrap();
             assert_eq!(run(KeyOp::Decrypt, &sealed, &extra).unwrap(), message);

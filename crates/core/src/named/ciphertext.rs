@@ -6,7 +6,7 @@ use crate::{
 };
 
 pub(super) const LAYOUT: u8 = 1;
-/// An imported version's: the key's version, and then a nonce, the ciphertext and its tag.
+/// An imported version's, and RSA's: the key's version, and then what any other program would write.
 const IMPORTED_LAYOUT: u8 = 2;
 const IMPORTED_OVERHEAD: usize = 5 + aws_lc_rs::aead::NONCE_LEN + Cipher::TAG_BYTES;
 
@@ -39,8 +39,13 @@ pub fn from_vaults(version: u32, bytes: &[u8]) -> Vec<u8> {
     // One nonce in 2^40 starts like a seed's header. Its ciphertext still opens, since `to_vaults` undoes both cases.
     match bytes.first() == Some(&LAYOUT) && version_of(bytes).is_ok_and(|it| it == version) {
         true => bytes.into(),
-        false => [&imported_header(version)[..], bytes].concat(),
+        false => with_version(version, bytes),
     }
+}
+
+/// The ciphertext that stands for what another program has encrypted with this version of a key.
+pub fn with_version(version: u32, bare: &[u8]) -> Vec<u8> {
+    [&imported_header(version)[..], bare].concat()
 }
 
 /// The reverse of [`from_vaults`]. In Vault's interface, an imported version's ciphertext has no header.

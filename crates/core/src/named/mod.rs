@@ -1,21 +1,25 @@
 //! Named keys: random seeds that an app makes by name, which never leave the cluster.
 //!
 //! A key is a record in [`Space::Key`](crate::log::Space), and each of its revisions' values is the seed of one version,
-//! or the [`Material`] of one that was imported.
+//! or the [`Material`] of one that was imported or generated.
 
 mod ciphertext;
 mod import;
 mod kind;
 mod material;
+mod method;
+mod oaep;
+pub mod rsa_public;
 mod seed;
 mod signer;
 
 use bytes::Bytes;
-pub use ciphertext::{from_vaults, to_vaults, version_of, with_context};
+pub use ciphertext::{from_vaults, to_vaults, version_of, with_context, with_version};
 pub use import::{ImportedVersion, KeyImport};
 pub use kind::{Algorithm, ContextUse, Kind, Scheme};
 pub use material::Material;
-pub use seed::{Seed, Unlocked, is_material};
+pub use method::{Method, Padding, Sha};
+pub use seed::{Seed, Unlocked, was_imported};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -125,7 +129,7 @@ pub struct KeyVersion {
     pub number: u32,
     pub created_s: u32,
     pub is_retired: bool,
-    /// Of a signing key's version that is not retired: Ed25519's 32 bytes, or P-256's uncompressed point.
+    /// Of a version that is not retired: Ed25519's 32 bytes, a curve's uncompressed point, or RSA's PKCS#1.
     pub public_key: Option<Bytes>,
     /// It has existed outside the cluster.
     #[serde(with = "since_5")]
@@ -149,7 +153,7 @@ pub enum KeyOp {
     CheckHmac,
     Sign,
     Verify,
-    /// [`Self::Sign`] with P-256, of a message that is given as its SHA-256. It needs format 5.
+    /// [`Self::Sign`] with ECDSA or RSA, of a message that is given as its hash. It needs format 5.
     SignDigest,
     /// The same for [`Self::Verify`].
     VerifyDigest,
@@ -166,6 +170,8 @@ pub struct KeyUse {
     pub extra: Bytes,
     /// Of the key, or 0 for the newest. A ciphertext names its own, and a check needs one.
     pub version: u32,
+    #[serde(with = "since_5")]
+    pub method: Method,
 }
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -191,9 +197,8 @@ impl KeyState {
     /// A key borrows the fields of a secret's details, so every layout of a record can hold it.
     pub fn of<K>(record: &Record<K>) -> Self {
         let details = record.details.as_deref().copied().unwrap_or_default();
-        let kinds = [Kind::Aes256, Kind::Ed25519, Kind::P256, Kind::Hmac];
         Self {
-            kind: kinds[usize::from(details.settings.keep as u8) % kinds.len()],
+            kind: Kind::ALL[usize::from(details.settings.keep as u8) % Kind::ALL.len()],
             is_disabled: details.settings.must_follow,
             doomed_from_s: Some(details.updated_s).filter(|it| *it > 0),
             allows_deletion: details.settings.keep & Self::ALLOWS_DELETION != 0,
@@ -287,7 +292,13 @@ impl KeyUse {
             data: data.into(),
             extra: extra.into(),
             version: 0,
+            method: Method::default(),
         }
+    }
+
+    pub fn by(self, method: impl Into<Method>) -> Self {
+        let method = method.into();
+        Self { method, ..self }
     }
 
     pub fn at(self, version: u32) -> Self {
@@ -327,7 +338,9 @@ impl KeyUse {
 impl KeyUses {
     /// Release 0.4.0 can't decode it.
     pub fn needs_format_5(&self) -> bool {
-        self.uses.iter().any(|it| it.op.of_message() != it.op)
+        self.uses
+            .iter()
+            .any(|it| it.op.of_message() != it.op || it.method != Method::default())
     }
 
     pub fn check(&self) -> Result<(), Error> {

@@ -2,12 +2,8 @@
 
 use aws_lc_rs::{
     agreement::{ECDH_P256, PrivateKey},
-    digest::{Digest, SHA256},
     hmac,
-    signature::{
-        ECDSA_P256_SHA256_FIXED, ECDSA_P256_SHA256_FIXED_SIGNING, ED25519, EcdsaKeyPair,
-        Ed25519KeyPair, UnparsedPublicKey,
-    },
+    signature::{EcdsaKeyPair, Ed25519KeyPair},
 };
 use bytes::Bytes;
 use hkdf::Hkdf;
@@ -19,7 +15,8 @@ use super::{
     ciphertext::{HEADER_BYTES, LAYOUT, OVERHEAD, SALT_BYTES, invalid, unopened},
     kind::Scheme,
     material::Material,
-    signer::Signer,
+    method::Sha,
+    signer::{Signed, Signer, ecdsa},
 };
 use crate::{
     crypto::{Cipher, SecretKey},
@@ -40,15 +37,15 @@ pub struct Seed {
 #[derive(Clone)]
 enum Secret {
     Random(RandomSeed),
-    Imported(Material),
+    Whole(Material),
 }
 
 #[derive(Clone)]
 struct RandomSeed(SecretKey);
 
-/// Whether this value of a key's record is [`Material`].
-pub fn is_material(value: ValueRef) -> bool {
-    value.secret_len() > SEED_BYTES
+/// Whether this value of a key's record has come from elsewhere. Only an import keeps its whole hash.
+pub fn was_imported(value: ValueRef) -> bool {
+    value.secret_len() > SEED_BYTES && value.shortened() != value
 }
 
 /// The seeds for one use, as [`KeyUse::versions`] orders them. It gives out none.
@@ -59,54 +56,73 @@ pub struct Unlocked {
 }
 
 impl Unlocked {
-    pub fn run(&self, asked: &KeyUse, rng: &mut impl CryptoRng) -> Result<Used, Error> {
-        let KeyUse {
-            op, data, extra, ..
-        } = asked;
-        let fits = match op {
-            KeyOp::Hmac | KeyOp::CheckHmac => true,
-            KeyOp::Sign | KeyOp::Verify => self.kind.signs(),
-            KeyOp::SignDigest | KeyOp::VerifyDigest => self.kind == Kind::P256,
-            _ => self.kind == Kind::Aes256,
-        };
-        if !fits {
-            let (kind, op) = (self.kind, <&str>::from(op));
-            return Err(invalid(format!("a key of kind {kind} can't {op}")));
+    /// Whether it takes from a fifth of a millisecond to several.
+    pub fn is_slow(&self, op: KeyOp) -> bool {
+        match op.of_message() {
+            KeyOp::Sign | KeyOp::Decrypt | KeyOp::Rewrap => self.kind.is_generated(),
+            KeyOp::Verify => self.kind == Kind::P384,
+            _ => false,
         }
+    }
+
+    fn check_fit(&self, asked: &KeyUse) -> Result<(), Error> {
+        let (kind, is_rsa) = (self.kind, self.kind.is_rsa());
+        let (fits, takes_hash, takes_padding) = match asked.op {
+            KeyOp::Hmac | KeyOp::CheckHmac => (true, true, false),
+            KeyOp::Sign | KeyOp::Verify => (kind.signs(), kind.usual_hash().is_some(), is_rsa),
+            KeyOp::SignDigest | KeyOp::VerifyDigest => (kind.usual_hash().is_some(), true, is_rsa),
+            _ => (kind.encrypts(), is_rsa, false),
+        };
+        let how = match asked.method {
+            _ if !fits => "",
+            method if method.hash.is_some() && !takes_hash => " with a choice of hash",
+            method if method.padding.is_some() && !takes_padding => " with a choice of padding",
+            _ => return Ok(()),
+        };
+        let op = <&str>::from(asked.op);
+        Err(invalid(format!("a key of kind {kind} can't {op}{how}")))
+    }
+
+    pub fn run(&self, asked: &KeyUse, rng: &mut impl CryptoRng) -> Result<Used, Error> {
+        self.check_fit(asked)?;
+        let KeyUse {
+            op,
+            data,
+            extra,
+            method,
+            ..
+        } = asked;
+        let hash = method.hash.unwrap_or_default();
+        let how = (&extra[..], hash);
         let [opening, making] = &self.seeds;
         let seed = making
             .as_ref()
             .or(opening.as_ref())
             .expect("each use has a seed");
-        let open = || opening.as_ref().unwrap_or(seed).decrypt(data, extra);
+        let open = || opening.as_ref().unwrap_or(seed).decrypt(data, how);
         let checked = |is_right: bool| {
             let why = "it does not match this message and this version of the key";
             (is_right.then(Vec::new)).ok_or_else(|| Error::new(Code::VersionMismatch, why))
         };
-        let digest = || {
-            Digest::import_less_safe(data, &SHA256)
-                .map_err(|_| invalid("a digest is the 32 bytes of a SHA-256"))
-        };
+        let signed = || Signed::new(self.kind, *method, data, op.of_message() != *op);
         let mut plaintext = Bytes::new();
         let data = match op {
-            KeyOp::Encrypt => seed.encrypt(data, extra, rng)?,
+            KeyOp::Encrypt => seed.encrypt(data, how, rng)?,
             KeyOp::Decrypt => open()?,
-            KeyOp::Rewrap => seed.encrypt(&zeroize::Zeroizing::new(open()?), extra, rng)?,
+            KeyOp::Rewrap => seed.encrypt(&zeroize::Zeroizing::new(open()?), how, rng)?,
             KeyOp::DataKey => {
                 plaintext = Bytes::copy_from_slice(SecretKey::random(rng).expose());
-                seed.encrypt(&plaintext, extra, rng)?
+                seed.encrypt(&plaintext, how, rng)?
             }
-            KeyOp::Hmac => hmac::sign(&seed.hmac_key(), data).as_ref().into(),
-            KeyOp::CheckHmac => checked(hmac::verify(&seed.hmac_key(), data, extra).is_ok())?,
-            KeyOp::Sign => seed.signer(self.kind)?.sign(data),
-            KeyOp::Verify => checked(seed.verifies(self.kind, data, extra))?,
-            KeyOp::SignDigest => {
-                (seed.signer(self.kind)?.sign_digest(&digest()?)).expect("P-256 signs any digest")
+            KeyOp::Hmac => hmac::sign(&seed.hmac_key(hash), data).as_ref().into(),
+            KeyOp::CheckHmac => checked(hmac::verify(&seed.hmac_key(hash), data, extra).is_ok())?,
+            KeyOp::Sign | KeyOp::SignDigest => {
+                let signed = signed()?;
+                seed.signer(self.kind, signed.hash())?.sign(&signed)?
             }
-            KeyOp::VerifyDigest => {
+            KeyOp::Verify | KeyOp::VerifyDigest => {
                 let public = seed.public_key(self.kind).unwrap_or_default();
-                let public = UnparsedPublicKey::new(&ECDSA_P256_SHA256_FIXED, public);
-                checked(public.verify_digest(&digest()?, extra).is_ok())?
+                checked(signed()?.matches(self.kind, &public, extra))?
             }
         };
         Ok(Used {
@@ -121,71 +137,63 @@ impl Seed {
     pub fn new(version: u32, stored: &[u8]) -> Option<Self> {
         let secret = match <[u8; SEED_BYTES]>::try_from(stored) {
             Ok(seed) => Secret::Random(RandomSeed(SecretKey::from_bytes(seed))),
-            Err(_) => Secret::Imported(wire::decode(stored).ok()?),
+            Err(_) => Secret::Whole(wire::decode(stored).ok()?),
         };
         Some(Self { version, secret })
     }
 
-    /// Of an imported version.
+    /// Of a version that has no seed.
     pub fn scheme(&self) -> Option<Scheme> {
         match &self.secret {
             Secret::Random(_) => None,
-            Secret::Imported(material) => Some(material.scheme),
+            Secret::Whole(material) => Some(material.scheme),
         }
     }
 
     pub fn public_key(&self, kind: Kind) -> Option<Bytes> {
         match (&self.secret, kind) {
-            (_, Kind::Aes256 | Kind::Hmac) => None,
+            (Secret::Whole(material), _) => material.public_key.clone(),
             // Making the pair would multiply on the curve again.
             (Secret::Random(seed), Kind::P256) => Some(seed.p256().1),
-            _ => Some(self.signer(kind).ok()?.public_key()),
+            (Secret::Random(seed), Kind::Ed25519) => {
+                Some(Signer::Ed25519(seed.ed25519()).public_key())
+            }
+            (Secret::Random(_), _) => None,
         }
     }
 
     fn encrypt(
         &self,
         plaintext: &[u8],
-        associated: &[u8],
+        how: (&[u8], Sha),
         rng: &mut impl CryptoRng,
     ) -> Result<Vec<u8>, Error> {
         match &self.secret {
-            Secret::Random(it) => Ok(it.encrypt(self.version, plaintext, associated, rng)),
-            Secret::Imported(it) => it.encrypt(self.version, plaintext, associated, rng),
+            Secret::Random(it) => Ok(it.encrypt(self.version, plaintext, how.0, rng)),
+            Secret::Whole(it) => it.encrypt(self.version, plaintext, how, rng),
         }
     }
 
-    fn decrypt(&self, ciphertext: &[u8], associated: &[u8]) -> Result<Vec<u8>, Error> {
+    fn decrypt(&self, ciphertext: &[u8], how: (&[u8], Sha)) -> Result<Vec<u8>, Error> {
         match &self.secret {
-            Secret::Random(it) => it.decrypt(ciphertext, associated),
-            Secret::Imported(it) => it.decrypt(ciphertext, associated),
+            Secret::Random(it) => it.decrypt(ciphertext, how.0),
+            Secret::Whole(it) => it.decrypt(ciphertext, how),
         }
     }
 
-    fn hmac_key(&self) -> hmac::Key {
-        let key = |bytes: &[u8]| hmac::Key::new(hmac::HMAC_SHA256, bytes);
+    fn hmac_key(&self, hash: Sha) -> hmac::Key {
+        let key = |bytes: &[u8]| hmac::Key::new(hash.hmac(), bytes);
         match &self.secret {
             Secret::Random(it) => key(it.subkey("kedge named key: hmac", &[]).expose()),
-            Secret::Imported(it) => key(&it.hmac_key),
+            Secret::Whole(it) => key(&it.hmac_key),
         }
     }
 
-    fn signer(&self, kind: Kind) -> Result<Signer, Error> {
+    fn signer(&self, kind: Kind, hash: Sha) -> Result<Signer, Error> {
         match &self.secret {
-            Secret::Random(it) => Ok(it.signer(kind)),
-            Secret::Imported(it) => it.signer(),
+            Secret::Random(it) => Ok(it.signer(kind, hash)),
+            Secret::Whole(it) => it.signer(hash),
         }
-    }
-
-    fn verifies(&self, kind: Kind, message: &[u8], signature: &[u8]) -> bool {
-        let public = self.public_key(kind).unwrap_or_default();
-        match kind {
-            Kind::Ed25519 => UnparsedPublicKey::new(&ED25519, public).verify(message, signature),
-            _ => {
-                UnparsedPublicKey::new(&ECDSA_P256_SHA256_FIXED, public).verify(message, signature)
-            }
-        }
-        .is_ok()
     }
 }
 
@@ -220,17 +228,17 @@ impl RandomSeed {
         Cipher::new(&self.subkey("kedge named key: encrypt", header))
     }
 
-    fn signer(&self, kind: Kind) -> Signer {
+    fn signer(&self, kind: Kind, hash: Sha) -> Signer {
         if kind == Kind::Ed25519 {
             return Signer::Ed25519(self.ed25519());
         }
         let (scalar, point) = self.p256();
         let pair = EcdsaKeyPair::from_private_key_and_public_key(
-            &ECDSA_P256_SHA256_FIXED_SIGNING,
+            ecdsa(Kind::P256, hash),
             scalar.expose(),
             &point,
         );
-        Signer::P256(pair.expect("they belong together"))
+        Signer::Ecdsa(pair.expect("they belong together"))
     }
 
     fn ed25519(&self) -> Ed25519KeyPair {

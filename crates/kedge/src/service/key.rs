@@ -8,7 +8,10 @@ use std::{
 use anyhow::{Context, Result};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::{Args, Subcommand};
-use kedge_client::{Client, Code, Error, KeyChange, KeyInfo, KeyOp, KeyUse, Kind};
+use kedge_client::{
+    Client, Code, Error, KeyChange, KeyInfo, KeyOp, KeyUse, Kind, Method, Padding, Sha,
+    with_version,
+};
 use kedge_core::named::{DEFAULT_WAIT_SECONDS, MAX_DATA_BYTES};
 use serde_json::{Value, json};
 
@@ -23,7 +26,8 @@ pub enum Command {
     /// Make a key from a new random seed
     Create {
         name: String,
-        /// aes256 encrypts; ed25519 and p256 sign. All make HMACs, and hmac does only that
+        /// aes256 encrypts; ed25519, p256 and p384 sign; rsa2048, rsa3072 and rsa4096 do both, and oaep2048,
+        /// oaep3072 and oaep4096 only encrypt. All make HMACs, and hmac does only that
         #[arg(long, default_value_t)]
         kind: Kind,
     },
@@ -66,26 +70,39 @@ pub enum Command {
         #[arg(long)]
         to_be_destroyed: bool,
     },
-    /// Print a signing key's public keys as a JWKS
+    /// Print a key's public keys as a JWKS
     Jwks { name: String },
+    /// Print one version's public key in PEM
+    Public {
+        name: String,
+        /// [default: the newest]
+        #[arg(long)]
+        version: Option<u32>,
+    },
     /// Encrypt standard input, and print the ciphertext in base64
     Encrypt(Sealing),
     /// Decrypt the base64 on standard input, and print the very bytes
-    Decrypt(Sealing),
+    Decrypt {
+        #[command(flatten)]
+        sealing: Sealing,
+        /// The ciphertext names no version, since another program made it, with this one
+        #[arg(long, value_name = "VERSION", value_parser = clap::value_parser!(u32).range(1..))]
+        bare: Option<u32>,
+    },
     /// Turn the ciphertext on standard input into one under the newest version
     Rewrap(Sealing),
     /// Print 32 random bytes and then their ciphertext, in base64
     DataKey(Sealing),
     /// Print VERSION:BASE64, an HMAC of standard input
-    Hmac { name: String },
+    Hmac(Proving),
     /// Print VERSION:BASE64, a signature of standard input
-    Sign { name: String },
+    Sign(Proving),
     /// Check an HMAC of standard input. Exits with 4 if it does not match
     CheckHmac(Check),
     /// Check a signature of standard input. Exits with 4 if it does not match
     Verify(Check),
-    /// Like sign, for a p256 key, but standard input is the 32 bytes of the message's SHA-256
-    SignDigest { name: String },
+    /// Like sign, but standard input is the bytes of the message's hash. Not for ed25519
+    SignDigest(Proving),
     /// The same for verify
     VerifyDigest(Check),
 }
@@ -102,11 +119,26 @@ pub struct Sealing {
         allow_hyphen_values = true
     )]
     associated_data: String,
+    /// For RSA's OAEP: sha1, sha256, sha384 or sha512 [default: sha256]
+    #[arg(long)]
+    hash: Option<Sha>,
+}
+
+#[derive(Args)]
+pub struct Proving {
+    name: String,
+    /// sha224, sha256, sha384 or sha512, or for an HMAC sha1 [default: sha256; a p384 key signs with sha384]
+    #[arg(long)]
+    hash: Option<Sha>,
+    /// For an RSA signature: pkcs1; pss; or pss_max, which has the longest salt [default: pkcs1]
+    #[arg(long)]
+    padding: Option<Padding>,
 }
 
 #[derive(Args)]
 pub struct Check {
-    name: String,
+    #[command(flatten)]
+    proving: Proving,
     #[arg(value_name = "VERSION:BASE64")]
     proof: String,
 }
@@ -146,6 +178,9 @@ impl Command {
             Self::Jwks { name } => {
                 return print_line(kedge_api::jwks(&name, &client.key(&name).await?)?);
             }
+            Self::Public { name, version } => {
+                return print_public(&client.key(&name).await?, version, json);
+            }
             using => return use_key(client, using.into_use()?, json).await,
         };
         let version = client.change_key(&name, change).await?;
@@ -158,8 +193,20 @@ impl Command {
     }
 
     fn into_use(self) -> Result<KeyUse> {
-        let sealing =
-            |op, it: Sealing, data| Ok(KeyUse::new(op, &it.name, data, it.associated_data));
+        let sealing = |op, it: Sealing, data| {
+            let (hash, padding) = (it.hash, None);
+            Ok(KeyUse::new(op, &it.name, data, it.associated_data).by(Method { hash, padding }))
+        };
+        let proving = |op,
+                       Proving {
+                           name,
+                           hash,
+                           padding,
+                       },
+                       proof|
+         -> Result<KeyUse> {
+            Ok(KeyUse::new(op, &name, input()?, proof).by(Method { hash, padding }))
+        };
         let check = |op, it: Check| {
             let parts = it.proof.trim().split_once(':');
             let parts = parts.and_then(|(version, text)| {
@@ -167,16 +214,19 @@ impl Command {
             });
             let (version, proof) =
                 parts.ok_or_else(|| invalid("give VERSION:BASE64, as it was printed"))?;
-            Ok(KeyUse::new(op, &it.name, input()?, proof).at(version))
+            Ok(proving(op, it.proving, proof)?.at(version))
         };
         match self {
             Self::Encrypt(it) => sealing(KeyOp::Encrypt, it, input()?),
-            Self::Decrypt(it) => sealing(KeyOp::Decrypt, it, ciphertext()?),
+            Self::Decrypt { sealing: it, bare } => match bare {
+                Some(version) => sealing(KeyOp::Decrypt, it, with_version(version, &ciphertext()?)),
+                None => sealing(KeyOp::Decrypt, it, ciphertext()?),
+            },
             Self::Rewrap(it) => sealing(KeyOp::Rewrap, it, ciphertext()?),
             Self::DataKey(it) => sealing(KeyOp::DataKey, it, Vec::new()),
-            Self::Hmac { name } => Ok(KeyUse::new(KeyOp::Hmac, &name, input()?, "")),
-            Self::Sign { name } => Ok(KeyUse::new(KeyOp::Sign, &name, input()?, "")),
-            Self::SignDigest { name } => Ok(KeyUse::new(KeyOp::SignDigest, &name, input()?, "")),
+            Self::Hmac(it) => proving(KeyOp::Hmac, it, Vec::new()),
+            Self::Sign(it) => proving(KeyOp::Sign, it, Vec::new()),
+            Self::SignDigest(it) => proving(KeyOp::SignDigest, it, Vec::new()),
             Self::VerifyDigest(it) => check(KeyOp::VerifyDigest, it),
             Self::CheckHmac(it) => check(KeyOp::CheckHmac, it),
             Self::Verify(it) => check(KeyOp::Verify, it),
@@ -200,6 +250,20 @@ async fn use_key(client: &Client, asked: KeyUse, json: bool) -> Result<()> {
             print_line(format!("{}:{text}", used.version))
         }
         KeyOp::CheckHmac | KeyOp::Verify | KeyOp::VerifyDigest => print_line("It matches."),
+    }
+}
+
+fn print_public(info: &KeyInfo, version: Option<u32>, json: bool) -> Result<()> {
+    info.state.check_usable()?;
+    let found = (info.versions.iter()).rfind(|it| version.is_none_or(|number| number == it.number));
+    let found = found.and_then(|it| Some((it.number, it.public_key.as_ref()?)));
+    let (version, public) = found.ok_or_else(|| {
+        invalid("this key has no public key, or none of that version in use; see `kedge keys show`")
+    })?;
+    let pem = kedge_agent::asn1::public_key_pem(info.state.kind, public);
+    match json {
+        true => print_line(json!({"version": version, "pem": pem})),
+        false => report::print(pem.as_bytes()),
     }
 }
 

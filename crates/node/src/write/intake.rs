@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use kedge_core::{
     error::{Code, Error},
+    format::since_5,
     log::DigestKey,
+    named::Material,
     policy::Caller,
     wire,
     write::{Write, WriteId},
@@ -30,6 +32,9 @@ pub struct HashedWrite {
     pub request_hash: [u8; 16],
     /// For [`kedge_core::log::ValueRef::hash`]; a delete has none.
     pub value_hash: [u8; 16],
+    /// It is no part of the request, so a retry is known for one although it brings another key.
+    #[serde(with = "since_5")]
+    pub generated: Option<Box<Material>>,
 }
 
 impl TakenWrite {
@@ -41,6 +46,12 @@ impl TakenWrite {
             clock_ms: None,
             attempt_ms: None,
         })
+    }
+
+    /// Gives it the new version of a key that [is generated](kedge_core::named::Kind::is_generated).
+    pub fn bring(&mut self, generated: Material) {
+        let write = Arc::get_mut(&mut self.write).expect("it has not been sent on");
+        write.generated = Some(Box::new(generated));
     }
 
     pub fn write(&self) -> &Write {
@@ -62,6 +73,7 @@ impl HashedWrite {
             write,
             request_hash: key.value_hash(&bytes),
             value_hash,
+            generated: None,
         }
     }
 

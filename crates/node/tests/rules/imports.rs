@@ -62,3 +62,13 @@ fn a_reservation_that_an_import_has_passed_gives_no_number() {
     import(&mut scene, &[(1, 1), (2, 2), (3, 3)]).unwrap();
     assert_eq!(change_key(&mut scene, "k", KeyChange::Rotate), Ok(4));
 }
+
+#[test]
+fn no_seed_stands_in_for_a_key_that_its_node_has_not_generated() {
+    let mut scene = Scene::new();
+    let create = write("k", Action::Key(KeyChange::Create(Kind::Rsa2048)));
+    assert_eq!(
+        scene.write(create),
+        Outcome::KeyRefused(KeyRefusal::Missing)
+    );
+}

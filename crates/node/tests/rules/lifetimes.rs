@@ -73,6 +73,7 @@ impl Scene {
                 hashed: Arc::new(HashedWrite {
                     request_hash: hash(&kedge_core::wire::encode(&write)),
                     value_hash: hash(b"value"),
+                    generated: None,
                     write,
                 }),
             }),

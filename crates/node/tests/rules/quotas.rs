@@ -310,6 +310,7 @@ fn decide(script: &mut Script, caller: Caller, writes: Vec<Write>) -> Vec<Outcom
             hashed: Arc::new(HashedWrite {
                 request_hash: [0; 16],
                 value_hash: [0; 16],
+                generated: None,
                 write,
             }),
         }),

@@ -10,6 +10,7 @@ mod loans;
 mod named;
 mod reads;
 mod request;
+mod slow;
 mod stamps;
 mod watch;
 mod writes;

@@ -63,7 +63,7 @@ impl Client {
         let format = || self.gate().standing().view.as_ref().map(|view| view.format);
         // A peer of release 0.4.0 may have to answer it.
         if asked.needs_format_5() && format().is_some_and(|it| it < Format::V5) {
-            let why = "a digest needs format 5; ask an admin to run `kedge format raise`";
+            let why = "a digest, or a choice of hash or padding, needs format 5; ask an admin to run `kedge format raise`";
             return Err(Error::new(Code::Invalid, why));
         }
         let uses = &asked.uses[..];
@@ -100,7 +100,14 @@ impl Client {
         let run = |asked: &KeyUse, unlocked: Result<Unlocked, Error>| {
             unlocked?.run(asked, &mut rand::rng())
         };
-        let results = if uses.len() <= batches::SHORT {
+        let is_slow = |(asked, it): (&KeyUse, &Result<Unlocked, Error>)| {
+            it.as_ref().is_ok_and(|it| it.is_slow(asked.op))
+        };
+        let results = if uses.iter().zip(&unlocked).any(is_slow) {
+            let work = std::iter::zip(uses.to_vec(), unlocked);
+            let jobs = Vec::from_iter(work.map(|(asked, it)| move || run(&asked, it)));
+            Box::pin(self.compute(jobs, call)).await?
+        } else if uses.len() <= batches::SHORT {
             let work = uses.iter().zip(unlocked);
             batches::finish(work.map(|(asked, it)| run(asked, it)), call).await?
         } else {

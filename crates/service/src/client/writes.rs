@@ -64,11 +64,18 @@ impl Client {
         }
         let clock_ms = id.map_or(call.clock_ms(), |id| id.clock_ms());
         self.gate().check_date(clock_ms)?;
+        let generated = match write.action {
+            Action::Key(change) => Box::pin(self.generate(&write.name, change, call)).await?,
+            _ => None,
+        };
 
         let Writing {
             write, id, held, ..
         } = *unsent.take().expect("it is sent once");
         let mut write = self.gate().take_write(write)?;
+        if let Some(generated) = generated {
+            write.bring(generated);
+        }
         write.clock_ms = clock_ms;
         let format = || self.gate().standing().view.as_ref().map(|view| view.format);
         let stamp = call.stamp.filter(|_| format() >= Some(Format::V5));

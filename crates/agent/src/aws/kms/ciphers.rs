@@ -1,14 +1,15 @@
 //! Encrypting, decrypting and making data keys.
 
 use bytes::Bytes;
-use kedge_client::KeyOp;
+use kedge_client::{Code, KeyOp, KeyUse, Kind, Used, with_version};
+use kedge_core::named::to_vaults;
 use rand::Rng as _;
 use serde_json::json;
 
 use super::{
     blob,
     key::{Key, bad_ciphertext, id_in},
-    specs::{ENCRYPTS, SYMMETRIC},
+    specs::{self, ENCRYPTS, SYMMETRIC},
 };
 use crate::aws::{
     call::Call,
@@ -30,24 +31,64 @@ impl Cipher {
     const USUAL: [&str; 2] = ["EncryptionAlgorithm", "EncryptionContext"];
 
     fn parse(input: &mut Input, [algorithm, context]: [&'static str; 2]) -> Result<Self, Failure> {
-        Ok(Self {
+        let cipher = Self {
             algorithm: ENCRYPTS
                 .algorithm(input, algorithm)?
                 .unwrap_or(SYMMETRIC.into()),
             associated: blob::bind(&input.pairs(context).or_default()?),
-        })
+        };
+        match cipher.is_rsa() && !cipher.associated.is_empty() {
+            true => Err(invalid(format!("an RSA key takes no {context}"))),
+            false => Ok(cipher),
+        }
     }
 
-    async fn run(
+    /// Its blobs are what OpenSSL would write, and name neither key nor version.
+    fn is_rsa(&self) -> bool {
+        self.algorithm != SYMMETRIC
+    }
+
+    /// The result's `data` is a whole blob.
+    async fn seal(
         &self,
         key: &Key<'_>,
         op: KeyOp,
         data: impl Into<Bytes>,
-    ) -> Result<Bytes, Failure> {
-        Ok(key
+    ) -> Result<Used, Failure> {
+        let mut used = key
             .run(op, &self.algorithm, data, self.associated.clone())
-            .await?
-            .data)
+            .await?;
+        let bare = to_vaults(&used.data);
+        // The cluster encrypts with any RSA key, whatever AWS would call its algorithm and its usage.
+        if bare.len() < used.data.len()
+            && Kind::ALL
+                .iter()
+                .any(|it| it.rsa_bytes() == Some(bare.len()))
+        {
+            key.fitting(&self.algorithm).await?;
+        }
+        used.data = match self.is_rsa() {
+            true => used.data.slice_ref(bare),
+            false => blob::wrap(&key.id.name, &used.data).into(),
+        };
+        Ok(used)
+    }
+
+    async fn open(&self, key: &Key<'_>, sealed: Vec<u8>) -> Result<Bytes, Failure> {
+        if !self.is_rsa() {
+            let opened = key.run(KeyOp::Decrypt, SYMMETRIC, sealed, self.associated.clone());
+            return Ok(opened.await?.data);
+        }
+        let (info, method) = (
+            key.fitting(&self.algorithm).await?,
+            specs::method(&self.algorithm),
+        );
+        let ask = |it| {
+            KeyUse::new(KeyOp::Decrypt, &key.id.name, with_version(it, &sealed), "").by(method)
+        };
+        let opened = key.try_versions(&info, Code::Invalid, ask).await?;
+        let why = "this blob was made with another key or algorithm, or it is damaged";
+        Ok(opened.ok_or_else(|| bad_ciphertext(why))?.data)
     }
 }
 
@@ -55,9 +96,9 @@ pub(super) async fn encrypt(call: &Call<'_>, mut input: Input) -> Answer {
     let plaintext = input.bytes("Plaintext", 1..=4096).required()?;
     let cipher = Cipher::parse(&mut input, Cipher::USUAL)?;
     let key = Key::to_use(call, input).await?;
-    let sealed = cipher.run(&key, KeyOp::Encrypt, plaintext).await?;
+    let sealed = cipher.seal(&key, KeyOp::Encrypt, plaintext).await?;
     Ok(json!({
-        "CiphertextBlob": base64(blob::wrap(&key.id.name, &sealed)),
+        "CiphertextBlob": base64(sealed.data),
         "KeyId": key.id.arn(),
         "EncryptionAlgorithm": cipher.algorithm,
     }))
@@ -65,9 +106,9 @@ pub(super) async fn encrypt(call: &Call<'_>, mut input: Input) -> Answer {
 
 pub(super) async fn decrypt(call: &Call<'_>, mut input: Input) -> Answer {
     let cipher = Cipher::parse(&mut input, Cipher::USUAL)?;
-    let (key, sealed) = source(call, input, "KeyId").await?;
+    let (key, sealed) = source(call, input, "KeyId", &cipher).await?;
     Ok(json!({
-        "Plaintext": base64(cipher.run(&key, KeyOp::Decrypt, sealed).await?),
+        "Plaintext": base64(cipher.open(&key, sealed).await?),
         "KeyId": key.id.arn(),
         "EncryptionAlgorithm": cipher.algorithm,
     }))
@@ -86,16 +127,16 @@ pub(super) async fn re_encrypt(call: &Call<'_>, mut input: Input) -> Answer {
         ],
     )?;
     let to = id_in(&mut input, "DestinationKeyId").required()?;
-    let (from, sealed) = source(call, input, "SourceKeyId").await?;
+    let (from, sealed) = source(call, input, "SourceKeyId", &old).await?;
     let to = Key::find(call, &to).await?;
-    let sealed = if from.id.name == to.id.name && old == new {
-        new.run(&to, KeyOp::Rewrap, sealed).await?
+    let sealed = if from.id.name == to.id.name && old == new && !old.is_rsa() {
+        new.seal(&to, KeyOp::Rewrap, sealed).await?
     } else {
-        let plaintext = old.run(&from, KeyOp::Decrypt, sealed).await?;
-        new.run(&to, KeyOp::Encrypt, plaintext).await?
+        let plaintext = old.open(&from, sealed).await?;
+        new.seal(&to, KeyOp::Encrypt, plaintext).await?
     };
     Ok(json!({
-        "CiphertextBlob": base64(blob::wrap(&to.id.name, &sealed)),
+        "CiphertextBlob": base64(sealed.data),
         "SourceKeyId": from.id.arn(),
         "KeyId": to.id.arn(),
         "SourceEncryptionAlgorithm": old.algorithm,
@@ -114,17 +155,20 @@ pub(super) async fn data_key(call: &Call<'_>, mut input: Input, shows_it: bool) 
         (None, Some(length)) => length,
         _ => return Err(invalid("give either KeySpec or NumberOfBytes")),
     };
-    let associated = blob::bind(&input.pairs("EncryptionContext").or_default()?);
+    let cipher = Cipher {
+        algorithm: SYMMETRIC.into(),
+        associated: blob::bind(&input.pairs("EncryptionContext").or_default()?),
+    };
     let key = Key::to_use(call, input).await?;
     let (op, own) = match length {
         DATA_KEY_BYTES => (KeyOp::DataKey, None),
         _ => (KeyOp::Encrypt, Some(random_bytes(length))),
     };
-    let used = key
-        .run(op, SYMMETRIC, own.clone().unwrap_or_default(), associated)
+    let used = cipher
+        .seal(&key, op, own.clone().unwrap_or_default())
         .await?;
     Ok(json!({
-        "CiphertextBlob": base64(blob::wrap(&key.id.name, &used.data)),
+        "CiphertextBlob": base64(used.data),
         "Plaintext": shows_it.then(|| base64(own.unwrap_or(used.plaintext))),
         "KeyId": key.id.arn(),
     }))
@@ -147,10 +191,16 @@ async fn source<'a>(
     call: &'a Call<'a>,
     mut input: Input,
     field: &'static str,
+    cipher: &Cipher,
 ) -> Result<(Key<'a>, Vec<u8>), Failure> {
     let blob = input.bytes("CiphertextBlob", 1..=6144).required()?;
     let expected = id_in(&mut input, field).optional()?;
     input.finish()?;
+    if cipher.is_rsa() {
+        let named =
+            expected.ok_or_else(|| invalid(format!("an RSA key's blob needs a {field}")))?;
+        return Ok((Key::find(call, &named).await?, blob));
+    }
     let why = "this is no CiphertextBlob of Kedge's, or it is damaged; one that AWS made opens only there";
     let (name, sealed) = blob::unwrap(&blob).ok_or_else(|| bad_ciphertext(why))?;
     let key = match expected {

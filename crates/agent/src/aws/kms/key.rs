@@ -16,6 +16,9 @@ use crate::aws::{
     input::{Field, Input},
 };
 
+/// So many of the longest messages fit in one batch.
+const VERSIONS_AT_ONCE: usize = 64;
+
 pub(super) struct Key<'a> {
     call: &'a Call<'a>,
     /// Never an alias.
@@ -94,7 +97,7 @@ impl<'a> Key<'a> {
         data: impl Into<Bytes>,
         associated: Vec<u8>,
     ) -> Result<Used, Failure> {
-        let asked = KeyUse::new(op, &self.id.name, data, associated);
+        let asked = KeyUse::new(op, &self.id.name, data, associated).by(specs::method(algorithm));
         let error = match self.call.backend.client.use_key(asked).await {
             Err(error) if matches!(error.code, Code::Forbidden | Code::Invalid) => error,
             result => return Ok(result?),
@@ -108,6 +111,37 @@ impl<'a> Key<'a> {
             (Code::Invalid, KeyOp::Decrypt | KeyOp::Rewrap) => bad_ciphertext(&error.message),
             _ => error.into(),
         })
+    }
+
+    /// Fails unless the key can be used for this algorithm.
+    pub async fn fitting(&self, algorithm: &str) -> Result<KeyInfo, Failure> {
+        let info = self.info().await?;
+        check_fit(info.state, algorithm).map(|()| info)
+    }
+
+    /// AWS's signatures, MACs and RSA ciphertexts name no version, since it rotates no such key.
+    /// So after the newest, each that is not retired is tried, while the result is the code `misfit`.
+    pub async fn try_versions(
+        &self,
+        info: &KeyInfo,
+        misfit: Code,
+        ask: impl Fn(u32) -> KeyUse,
+    ) -> Result<Option<Used>, Failure> {
+        let mut live = info.versions.iter().rev().filter(|it| !it.is_retired);
+        let mut count = 1;
+        loop {
+            let batch = Vec::from_iter(live.by_ref().take(count).map(|it| ask(it.number)));
+            if batch.is_empty() {
+                return Ok(None);
+            }
+            for result in self.call.backend.client.use_keys(batch).await? {
+                match result {
+                    Err(error) if error.code == misfit => {}
+                    result => return Ok(Some(result?)),
+                }
+            }
+            count = VERSIONS_AT_ONCE.min(8 * count);
+        }
     }
 }
 

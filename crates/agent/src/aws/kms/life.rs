@@ -32,7 +32,7 @@ pub(super) async fn create(call: &Call<'_>, mut input: Input) -> Answer {
     let tags = tags::Change::first(&mut input, &TAGS)?;
     input.finish()?;
     let has_labels = !description.is_empty() || !tags.is_empty();
-    if has_labels || kind == Kind::Hmac {
+    if has_labels || kind.needs_format_5() {
         call.needs_format_5(NEED_LABELS).await?;
     }
     // A retry arrives at the same name, and so finishes what a failed attempt began.

@@ -16,7 +16,7 @@ pub(super) const TAGS: Form = Form {
     value: "TagValue",
     excess: "LimitExceededException",
 };
-pub(super) const NEED_LABELS: &str = "aliases, descriptions, tags or HMAC keys";
+pub(super) const NEED_LABELS: &str = "aliases, descriptions, tags or HMAC, RSA and P-384 keys";
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct KeyNote {

@@ -1,11 +1,11 @@
 //! Making and checking signatures and MACs, which differ only in their names.
 
 use bytes::Bytes;
-use kedge_client::{Code, KeyInfo, KeyOp, KeyUse};
+use kedge_client::{Code, KeyOp, KeyUse};
 use serde_json::json;
 
 use super::{
-    key::{Key, check_fit},
+    key::Key,
     specs::{self, DIGEST, MAKES_MACS, MESSAGE_TYPES, SIGNS, Usage},
 };
 use crate::aws::{
@@ -13,9 +13,6 @@ use crate::aws::{
     failure::{Answer, Failure, invalid},
     input::{Input, base64},
 };
-
-/// So many of the longest messages fit in one batch.
-const VERSIONS_AT_ONCE: usize = 64;
 
 pub(super) struct Proof {
     usage: Usage,
@@ -78,12 +75,6 @@ impl<'a> Asked<'a> {
             algorithm,
         })
     }
-
-    /// Fails unless the key can be used for this algorithm.
-    async fn fitting_key(&self) -> Result<KeyInfo, Failure> {
-        let info = self.key.info().await?;
-        check_fit(info.state, &self.algorithm).map(|()| info)
-    }
 }
 
 pub(super) async fn make(call: &Call<'_>, input: Input, proof: &Proof) -> Answer {
@@ -96,7 +87,7 @@ pub(super) async fn make(call: &Call<'_>, input: Input, proof: &Proof) -> Answer
     } = &asked;
     // Each waits for the registry, so they go together.
     let (fits, made) = tokio::join!(
-        asked.fitting_key(),
+        key.fitting(algorithm),
         key.run(*op, algorithm, message.clone(), Vec::new())
     );
     let made = fits.and(made)?;
@@ -107,34 +98,24 @@ pub(super) async fn make(call: &Call<'_>, input: Input, proof: &Proof) -> Answer
     }))
 }
 
-/// AWS's proofs name no version, since it rotates no such key. So after the newest, each that is not retired is tried.
 pub(super) async fn check(call: &Call<'_>, mut input: Input, proof: &Proof) -> Answer {
     let given = input.bytes(proof.field, 1..=6144).required()?;
     let asked = Asked::parse(call, input, proof, proof.check).await?;
-    let info = asked.fitting_key().await?;
+    let info = asked.key.fitting(&asked.algorithm).await?;
     let mismatch = || {
         Failure::new(
             proof.mismatch,
             "it does not match this message and this key",
         )
     };
-    let given = Bytes::from(specs::from_aws(&asked.algorithm, given).ok_or_else(mismatch)?);
+    let given = Bytes::from(specs::from_aws(info.state.kind, given).ok_or_else(mismatch)?);
     let check = KeyUse::new(asked.op, &asked.key.id.name, asked.message, given);
-    let live = info.versions.iter().rev().filter(|it| !it.is_retired);
-    let uses = Vec::from_iter(live.map(|it| check.clone().at(it.number)));
-    let (newest, older) = uses.split_at(uses.len().min(1));
-    for batch in [newest].into_iter().chain(older.chunks(VERSIONS_AT_ONCE)) {
-        for result in call.backend.client.use_keys(batch.into()).await? {
-            match result {
-                Err(error) if error.code == Code::VersionMismatch => continue,
-                result => result?,
-            };
-            return Ok(json!({
-                "KeyId": asked.key.id.arn(),
-                proof.verdict_field: true,
-                proof.algorithm_field: asked.algorithm,
-            }));
-        }
-    }
-    Err(mismatch())
+    let check = check.by(specs::method(&asked.algorithm));
+    let found = (asked.key).try_versions(&info, Code::VersionMismatch, |it| check.clone().at(it));
+    found.await?.ok_or_else(mismatch)?;
+    Ok(json!({
+        "KeyId": asked.key.id.arn(),
+        proof.verdict_field: true,
+        proof.algorithm_field: asked.algorithm,
+    }))
 }

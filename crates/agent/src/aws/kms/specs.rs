@@ -1,6 +1,8 @@
 //! AWS's names for Kedge's kinds of keys, and for what each does. No other file has any of them.
 
-use kedge_client::Kind;
+use std::collections::BTreeSet;
+
+use kedge_client::{Kind, Method, Padding, Sha};
 use serde_json::{Value, json};
 
 use crate::{
@@ -37,7 +39,15 @@ pub(super) const MAKES_MACS: Usage = Usage {
     field: "MacAlgorithms",
 };
 
-const KINDS: [Kind; 4] = [Kind::Aes256, Kind::Hmac, Kind::P256, Kind::Ed25519];
+const RSA_SIGNATURES: &[&str] = &[
+    "RSASSA_PKCS1_V1_5_SHA_256",
+    "RSASSA_PKCS1_V1_5_SHA_384",
+    "RSASSA_PKCS1_V1_5_SHA_512",
+    "RSASSA_PSS_SHA_256",
+    "RSASSA_PSS_SHA_384",
+    "RSASSA_PSS_SHA_512",
+];
+const RSA_CIPHERS: &[&str] = &["RSAES_OAEP_SHA_1", "RSAES_OAEP_SHA_256"];
 
 /// A kind's key spec, usage and algorithms.
 fn spec(kind: Kind) -> (&'static str, Usage, &'static [&'static str]) {
@@ -46,7 +56,27 @@ fn spec(kind: Kind) -> (&'static str, Usage, &'static [&'static str]) {
         Kind::Hmac => ("HMAC_256", MAKES_MACS, &["HMAC_SHA_256"]),
         Kind::P256 => ("ECC_NIST_P256", SIGNS, &["ECDSA_SHA_256"]),
         Kind::Ed25519 => ("ECC_NIST_EDWARDS25519", SIGNS, &["ED25519_SHA_512"]),
+        Kind::P384 => ("ECC_NIST_P384", SIGNS, &["ECDSA_SHA_384"]),
+        Kind::Rsa2048 => ("RSA_2048", SIGNS, RSA_SIGNATURES),
+        Kind::Rsa3072 => ("RSA_3072", SIGNS, RSA_SIGNATURES),
+        Kind::Rsa4096 => ("RSA_4096", SIGNS, RSA_SIGNATURES),
+        Kind::Oaep2048 => ("RSA_2048", ENCRYPTS, RSA_CIPHERS),
+        Kind::Oaep3072 => ("RSA_3072", ENCRYPTS, RSA_CIPHERS),
+        Kind::Oaep4096 => ("RSA_4096", ENCRYPTS, RSA_CIPHERS),
     }
+}
+
+/// Every other algorithm than RSA's is its kind's usual one.
+pub(super) fn method(algorithm: &str) -> Method {
+    let (scheme, bits) = algorithm.rsplit_once("_SHA_").unwrap_or_default();
+    let padding = match scheme {
+        "RSASSA_PKCS1_V1_5" => Some(Padding::Pkcs1),
+        "RSASSA_PSS" => Some(Padding::Pss),
+        "RSAES_OAEP" => None,
+        _ => return Method::default(),
+    };
+    let hash = format!("sha{bits}").parse::<Sha>().ok();
+    Method { hash, padding }
 }
 
 /// A signature or a MAC as AWS's clients have it, from the cluster's form.
@@ -57,10 +87,10 @@ pub(super) fn to_aws(algorithm: &str, proof: &[u8]) -> Vec<u8> {
     }
 }
 
-pub(super) fn from_aws(algorithm: &str, proof: Vec<u8>) -> Option<Vec<u8>> {
-    match algorithm.starts_with("ECDSA_") {
-        true => from_asn1(&proof),
-        false => Some(proof),
+pub(super) fn from_aws(kind: Kind, proof: Vec<u8>) -> Option<Vec<u8>> {
+    match kind.curve_bytes() {
+        Some(width) => from_asn1(&proof, width),
+        None => Some(proof),
     }
 }
 
@@ -73,16 +103,25 @@ pub(super) fn wanted_kind(input: &mut Input) -> Result<Kind, Failure> {
         }
         (new, former) => new.or(former).unwrap_or(SYMMETRIC.into()),
     };
-    let Some(kind) = KINDS.into_iter().find(|it| spec(*it).0 == wanted) else {
-        let all = KINDS.map(|it| spec(it).0).join(", ");
+    let kinds = Vec::from_iter(Kind::ALL.iter().copied().filter(|it| spec(*it).0 == wanted));
+    if kinds.is_empty() {
+        let all = BTreeSet::from_iter(Kind::ALL.iter().map(|it| spec(*it).0));
+        let all = Vec::from_iter(all).join(", ");
         return Err(Failure::Unsupported(format!(
             "the KeySpec {wanted:?}; it has {all}"
         )));
-    };
-    let (given, usage) = (input.word("KeyUsage").optional()?, spec(kind).1.name);
-    match given.as_deref().unwrap_or(ENCRYPTS.name) == usage {
-        true => Ok(kind),
-        false => Err(invalid(format!("the KeyUsage of {wanted} must be {usage}"))),
+    }
+    let given = input
+        .word("KeyUsage")
+        .optional()?
+        .unwrap_or(ENCRYPTS.name.into());
+    let usages = Vec::from_iter(kinds.iter().map(|it| spec(*it).1.name));
+    match usages.iter().position(|it| *it == given) {
+        Some(at) => Ok(kinds[at]),
+        None => Err(invalid(format!(
+            "the KeyUsage of {wanted} must be {}",
+            usages.join(" or ")
+        ))),
     }
 }
 
@@ -93,8 +132,13 @@ impl Usage {
         input: &mut Input,
         field: &'static str,
     ) -> Result<Option<String>, Failure> {
-        let specs = KINDS.into_iter().map(spec).filter(|it| it.1 == *self);
-        input.choice(field, &Vec::from_iter(specs.flat_map(|it| it.2).copied()))
+        let specs = Kind::ALL
+            .iter()
+            .map(|it| spec(*it))
+            .filter(|it| it.1 == *self);
+        let mut lists = Vec::from_iter(specs.map(|it| it.2));
+        lists.dedup();
+        input.choice(field, &lists.concat())
     }
 }
 

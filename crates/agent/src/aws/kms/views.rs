@@ -53,8 +53,8 @@ pub(super) async fn public_key(call: &Call<'_>, input: Input) -> Answer {
     let KeyInfo { state, versions } = key.info().await?;
     check_enabled(state)?;
     let public = versions.last().and_then(|it| it.public_key.as_ref());
-    let public = public
-        .ok_or_else(|| Failure::Unsupported("GetPublicKey for a key that does not sign".into()))?;
+    let public =
+        public.ok_or_else(|| Failure::Unsupported("GetPublicKey for a symmetric key".into()))?;
     let public = base64(public_key_info(state.kind, public));
     Ok(specs::describe(
         state.kind,

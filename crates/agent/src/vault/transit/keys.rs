@@ -8,7 +8,7 @@ use kedge_core::named::{Algorithm, ContextUse, DEFAULT_WAIT_SECONDS};
 use kedge_import::vault_backup;
 use serde_json::{Value, json};
 
-use crate::asn1::public_key_info;
+use crate::asn1::public_key_pem;
 use crate::vault::{
     answer::{self, Answer, Failure, invalid, missing, refused, time, unsupported},
     fields::Fields,
@@ -18,15 +18,13 @@ pub(super) async fn create(client: &Client, name: &str, mut fields: Fields) -> A
     refuse_options(&mut fields, &["derived", "convergent_encryption"])?;
     let named = fields.text("type")?;
     let kind = match named.as_deref() {
-        None | Some("aes256-gcm96") => Kind::Aes256,
-        Some("ed25519") => Kind::Ed25519,
-        Some("ecdsa-p256") => Kind::P256,
+        None => Kind::Aes256,
         Some("hmac") => return for_hmacs(client, name).await,
-        _ => {
-            return Err(unsupported(
-                "this type of key; there are aes256-gcm96, ed25519 and ecdsa-p256",
-            ));
-        }
+        Some(named) => *(Kind::ALL.iter().find(|it| type_of(**it) == named)).ok_or_else(|| {
+            unsupported(
+                "this type of key; there are aes256-gcm96, ed25519, ecdsa-p256, ecdsa-p384, rsa-2048, rsa-3072 and rsa-4096",
+            )
+        })?,
     };
     fields.refuse_rest(&["name"])?;
     match client.change_key(name, KeyChange::Create(kind)).await {
@@ -160,20 +158,15 @@ fn show(name: &str, KeyInfo { state, versions }: KeyInfo) -> Answer {
     }
     let live = versions.iter().filter(|it| !it.is_retired);
     let keys = BTreeMap::from_iter(live.map(|it| (it.number, describe(state.kind, it))));
-    let encrypts = state.kind == Kind::Aes256;
+    let encrypts = state.kind.encrypts();
     let scheme = versions.last().and_then(|it| it.scheme);
     let is_derived = scheme.is_some_and(|it| it.context == ContextUse::Derives);
     Ok(answer::data(&json!({
         "name": name,
-        "type": match state.kind {
-            Kind::Aes256 => match scheme.map(|it| it.algorithm) {
-                Some(Algorithm::Aes128) => "aes128-gcm96",
-                Some(Algorithm::ChaCha20) => "chacha20-poly1305",
-                _ => "aes256-gcm96",
-            },
-            Kind::Ed25519 => "ed25519",
-            Kind::P256 => "ecdsa-p256",
-            Kind::Hmac => "hmac",
+        "type": match scheme.map(|it| it.algorithm) {
+            Some(Algorithm::Aes128) => "aes128-gcm96",
+            Some(Algorithm::ChaCha20) => "chacha20-poly1305",
+            _ => type_of(state.kind),
         },
         "latest_version": keys.keys().last(),
         "min_decryption_version": keys.keys().next(),
@@ -193,22 +186,28 @@ fn show(name: &str, KeyInfo { state, versions }: KeyInfo) -> Answer {
     })))
 }
 
+fn type_of(kind: Kind) -> &'static str {
+    match kind {
+        Kind::Aes256 => "aes256-gcm96",
+        Kind::Ed25519 => "ed25519",
+        Kind::P256 => "ecdsa-p256",
+        Kind::P384 => "ecdsa-p384",
+        Kind::Hmac => "hmac",
+        Kind::Rsa2048 | Kind::Oaep2048 => "rsa-2048",
+        Kind::Rsa3072 | Kind::Oaep3072 => "rsa-3072",
+        Kind::Rsa4096 | Kind::Oaep4096 => "rsa-4096",
+    }
+}
+
 fn describe(kind: Kind, version: &KeyVersion) -> Value {
     let Some(public) = &version.public_key else {
         return version.created_s.into();
     };
     let (name, text) = match kind {
-        Kind::P256 => {
-            let text = BASE64_STANDARD.encode(public_key_info(kind, public));
-            let (first, second) = text.split_at(64);
-            (
-                "P-256",
-                format!(
-                    "-----BEGIN PUBLIC KEY-----\n{first}\n{second}\n-----END PUBLIC KEY-----\n"
-                ),
-            )
-        }
-        _ => ("ed25519", BASE64_STANDARD.encode(public)),
+        Kind::Ed25519 => ("ed25519", BASE64_STANDARD.encode(public)),
+        Kind::P256 => ("P-256", public_key_pem(kind, public)),
+        Kind::P384 => ("P-384", public_key_pem(kind, public)),
+        _ => (type_of(kind), public_key_pem(kind, public)),
     };
     json!({"name": name, "public_key": text, "creation_time": time(version.created_s), "certificate_chain": ""})
 }

@@ -1,6 +1,7 @@
 //! Vault's transit engine, under the mount `transit/`. Its keys are Kedge's named keys.
 
 mod keys;
+mod methods;
 mod tools;
 mod uses;
 
@@ -28,9 +29,8 @@ pub(super) async fn answer(
     let fields = Fields::parse(&read_body(body, MAX_BODY_BYTES).await?)?;
     let [list] = decode_query(head.uri.query(), ["list"])?;
     let (client, (section, name)) = (&backend.client, path.split_once('/').unwrap_or((path, "")));
-    let run = |op, name| uses::run(client, op, name, fields.clone(), true);
-    // The only hash that it has may end the path.
-    let hashed = name.strip_suffix("/sha2-256").unwrap_or(name);
+    let run = |op, name| uses::run(client, op, (name, None), fields.clone(), true);
+    let prove = |op| uses::run(client, op, split_hash(name), fields.clone(), true);
     match (method, section) {
         ("LIST" | "GET", "keys") if method == "LIST" || asks_to_list(list.as_deref()) => match name
         {
@@ -60,15 +60,14 @@ pub(super) async fn answer(
         ("POST", "rewrap") => run(KeyOp::Rewrap, name).await,
         ("POST", "datakey") => match name.split_once('/') {
             Some(("plaintext", name)) => run(KeyOp::DataKey, name).await,
-            Some(("wrapped", name)) => uses::run(client, KeyOp::DataKey, name, fields, false).await,
+            Some(("wrapped", name)) => {
+                uses::run(client, KeyOp::DataKey, (name, None), fields, false).await
+            }
             _ => Err(unknown()),
         },
-        ("POST", "hmac" | "sign" | "verify") if names_a_hash(hashed) => {
-            Err(unsupported("hashes other than sha2-256"))
-        }
-        ("POST", "hmac") => run(KeyOp::Hmac, hashed).await,
-        ("POST", "sign") => run(KeyOp::Sign, hashed).await,
-        ("POST", "verify") => run(KeyOp::Verify, hashed).await,
+        ("POST", "hmac") => prove(KeyOp::Hmac).await,
+        ("POST", "sign") => prove(KeyOp::Sign).await,
+        ("POST", "verify") => prove(KeyOp::Verify).await,
         ("POST", "random") => tools::random(name, fields),
         ("POST", "hash") => tools::hash(name, fields),
         _ => Err(unknown()),
@@ -76,10 +75,12 @@ pub(super) async fn answer(
 }
 
 /// A key's name may have slashes, so only Vault's own names for hashes are taken for one.
-fn names_a_hash(path: &str) -> bool {
-    path.rsplit_once('/').is_some_and(|(_, last)| {
-        last == "sha1" || last.starts_with("sha2-") || last.starts_with("sha3-")
-    })
+fn split_hash(path: &str) -> (&str, Option<&str>) {
+    let is_hash = |it: &str| it == "sha1" || it.starts_with("sha2-") || it.starts_with("sha3-");
+    match path.rsplit_once('/') {
+        Some((key, last)) if is_hash(last) => (key, Some(last)),
+        _ => (path, None),
+    }
 }
 
 fn unknown() -> super::Failure {
@@ -91,5 +92,8 @@ fn unknown() -> super::Failure {
 #[test]
 fn a_keys_name_is_not_taken_for_a_hash() {
     let paths = ["team/shared", "sha2-512", "key/sha2-512", "team/key/sha1"];
-    assert_eq!(paths.map(names_a_hash), [false, false, true, true]);
+    assert_eq!(
+        paths.map(|it| split_hash(it).1.is_some()),
+        [false, false, true, true]
+    );
 }

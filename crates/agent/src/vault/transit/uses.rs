@@ -6,24 +6,19 @@ use base64::{
 };
 use hyper::StatusCode;
 use kedge_api::render;
-use kedge_client::{Client, Code, Error, KeyChange, KeyOp, KeyUse, Kind, Used};
+use kedge_client::{Client, Code, Error, KeyChange, KeyOp, KeyUse, Kind, Padding, Used};
 use kedge_core::named::{from_vaults, to_vaults, with_context};
 use serde_json::{Value, json};
 
+use super::methods::{Choice, check_scheme};
 use crate::asn1::{from_asn1, to_asn1};
 use crate::vault::{
     answer::{self, Answer, Failure, invalid, refused, unsupported},
     fields::Fields,
 };
 
-/// Only a batch's answer, or an RSA key, has a use for these.
-const HARMLESS: [&str; 5] = [
-    "name",
-    "padding_scheme",
-    "reference",
-    "salt_length",
-    "signature_algorithm",
-];
+/// Only a batch's answer has a use for these.
+const HARMLESS: [&str; 2] = ["name", "reference"];
 /// As in Vault, a batch takes their place.
 const REPLACED_BY_BATCH: [&str; 5] = ["ciphertext", "hmac", "input", "plaintext", "signature"];
 
@@ -31,10 +26,11 @@ const REPLACED_BY_BATCH: [&str; 5] = ["ciphertext", "hmac", "input", "plaintext"
 #[derive(Clone, Copy)]
 struct Options {
     version: u32,
-    /// Signatures are as in JWS: P-256's are two numbers end to end, and all are in base64url.
+    /// Signatures are as in JWS: ECDSA's are two numbers end to end, and all are in base64url.
     is_jws: bool,
-    /// P-256's are in ASN.1.
-    is_asn1: bool,
+    /// Known only for signatures.
+    kind: Kind,
+    choice: Choice,
     is_prehashed: bool,
     shows_data_key: bool,
 }
@@ -42,27 +38,29 @@ struct Options {
 pub(super) async fn run(
     client: &Client,
     op: KeyOp,
-    key: &str,
+    (key, hash): (&str, Option<&str>),
     mut fields: Fields,
     shows_data_key: bool,
 ) -> Answer {
-    let mut options = Options::parse(&mut fields, shows_data_key)?;
+    let mut options = Options::parse(&mut fields, hash, shows_data_key)?;
     let partial = fields.number("partial_failure_response_code")?;
     let batch = fields.list("batch_input")?;
     let is_batch = batch.is_some();
     if is_batch {
-        fields.refuse_rest(&[HARMLESS, REPLACED_BY_BATCH].concat())?;
+        fields.refuse_rest(&[&HARMLESS[..], &REPLACED_BY_BATCH].concat())?;
     }
     let mut items = batch.unwrap_or(vec![fields]);
     let signs =
         op == KeyOp::Sign || (op == KeyOp::Verify && items.iter().any(|it| it.has("signature")));
     // Only the key's kind says how a signature is written.
-    options.is_asn1 = signs
-        && !options.is_jws
-        && client.key(key).await.map_err(refused)?.state.kind == Kind::P256;
+    if signs {
+        options.kind = client.key(key).await.map_err(refused)?.state.kind;
+    }
 
     let read = |item: &mut Fields| {
         let mut asked = options.read(op, key, item)?;
+        asked.method = options.choice.method(asked.op, options.kind);
+        check_scheme(item)?;
         if options.is_prehashed {
             asked.op = (asked.op.of_digest())
                 .ok_or_else(|| unsupported("`prehashed`, but for signatures"))?;
@@ -72,6 +70,9 @@ pub(super) async fn run(
     let asked = Vec::from_iter(items.iter_mut().map(read));
     let uses = Vec::from_iter(asked.iter().flatten().cloned());
     let mut results = client.use_keys(uses.clone()).await?;
+    for padding in options.choice.other_paddings() {
+        retry_mismatches(client, *padding, &uses, &mut results).await?;
+    }
     let is_missing =
         |it: &Result<Used, Error>| it.as_ref().is_err_and(|it| it.code == Code::NotFound);
     let fits_a_new_key = uses.iter().any(|it| it.version <= 1);
@@ -133,19 +134,41 @@ pub(super) async fn run(
     ))
 }
 
+async fn retry_mismatches(
+    client: &Client,
+    padding: Padding,
+    uses: &[KeyUse],
+    results: &mut [Result<Used, Error>],
+) -> Result<(), Error> {
+    let again = uses.iter().zip(results).filter_map(|(asked, result)| {
+        result
+            .as_ref()
+            .err()
+            .filter(|it| it.code == Code::VersionMismatch)?;
+        let mut asked = asked.clone();
+        *asked.method.padding.as_mut()? = padding;
+        Some((asked, result))
+    });
+    let (uses, results): (Vec<_>, Vec<_>) = again.unzip();
+    if !uses.is_empty() {
+        for (result, new) in results.into_iter().zip(client.use_keys(uses).await?) {
+            *result = new;
+        }
+    }
+    Ok(())
+}
+
 impl Options {
-    fn parse(fields: &mut Fields, shows_data_key: bool) -> Result<Self, Failure> {
+    fn parse(
+        fields: &mut Fields,
+        hash: Option<&str>,
+        shows_data_key: bool,
+    ) -> Result<Self, Failure> {
         if fields.flag("convergent_encryption")? == Some(true) {
             return Err(unsupported("convergent_encryption"));
         }
-        for (option, only) in [
-            ("algorithm", "sha2-256"),
-            ("hash_algorithm", "sha2-256"),
-            ("type", "aes256-gcm96"),
-        ] {
-            if fields.text(option)?.is_some_and(|it| it != only) {
-                return Err(unsupported(&format!("any `{option}` but {only} here")));
-            }
+        if fields.text("type")?.is_some_and(|it| it != "aes256-gcm96") {
+            return Err(unsupported("any `type` but aes256-gcm96 here"));
         }
         if fields.number("bits")?.is_some_and(|it| it != 256) {
             return Err(unsupported("data keys of other than 256 bits"));
@@ -158,10 +181,16 @@ impl Options {
         Ok(Self {
             version: version(fields)?.unwrap_or(0),
             is_jws,
-            is_asn1: false,
+            kind: Kind::default(),
+            choice: Choice::parse(hash, fields)?,
             is_prehashed: fields.flag("prehashed")? == Some(true),
             shows_data_key,
         })
+    }
+
+    /// The width of a signature's numbers, if they are to be in ASN.1.
+    fn asn1_width(self) -> Option<usize> {
+        self.kind.curve_bytes().filter(|_| !self.is_jws)
     }
 
     fn read(self, op: KeyOp, key: &str, item: &mut Fields) -> Result<KeyUse, Failure> {
@@ -203,8 +232,10 @@ impl Options {
                     (None, Some(text)) => (KeyOp::CheckHmac, unmark(&text, false)?),
                     _ => return Err(invalid("give either `signature` or `hmac`")),
                 };
-                if op == KeyOp::Verify && self.is_asn1 {
-                    proof = from_asn1(&proof)
+                if op == KeyOp::Verify
+                    && let Some(width) = self.asn1_width()
+                {
+                    proof = from_asn1(&proof, width)
                         .ok_or_else(|| invalid("this signature is not in ASN.1"))?;
                 }
                 return Ok(KeyUse::new(op, key, input, proof).at(version));
@@ -226,7 +257,7 @@ impl Options {
         };
         let text = match op {
             KeyOp::Sign if self.is_jws => BASE64_URL_SAFE_NO_PAD.encode(&data),
-            KeyOp::Sign if self.is_asn1 => BASE64_STANDARD.encode(to_asn1(&data)),
+            KeyOp::Sign if self.asn1_width().is_some() => BASE64_STANDARD.encode(to_asn1(&data)),
             KeyOp::Encrypt | KeyOp::Rewrap | KeyOp::DataKey => {
                 BASE64_STANDARD.encode(to_vaults(&data))
             }

@@ -3,7 +3,7 @@
 use kedge_core::{
     error::{Code, Error},
     log::{ERA_SHIFT, Key},
-    named::{KeyInfo, KeyRefusal, KeyState, KeyUse, KeyVersion, Seed, Unlocked, is_material},
+    named::{KeyInfo, KeyRefusal, KeyState, KeyUse, KeyVersion, Seed, Unlocked, was_imported},
     policy::{Caller, Right},
     revise::MAX_KEPT,
 };
@@ -66,13 +66,14 @@ impl Judge<'_> {
         let state = KeyState::of(&record);
         let versions = record.revisions.iter().map(|it| {
             let seed = seed(&seeds, it.number);
+            let is_imported = it.value.is_some_and(was_imported);
             KeyVersion {
                 number: it.number as u32,
                 created_s: it.created_s,
                 is_retired: !it.is_live(),
                 public_key: seed.as_ref().and_then(|it| it.public_key(state.kind)),
-                is_imported: it.value.is_some_and(is_material),
-                scheme: seed.and_then(|it| it.scheme()),
+                is_imported,
+                scheme: seed.and_then(|it| it.scheme()).filter(|_| is_imported),
             }
         });
         let versions = versions.collect();

@@ -68,13 +68,19 @@ impl Draft {
         if matches!(change, KeyChange::Create(_) | KeyChange::Rotate) {
             let fresh = |purpose| self.fresh.subkey(purpose, &wire::encode(&(&key, version)));
             let (seed, chance) = (fresh("seed"), chance_of(&fresh("leap")));
+            let kind = KeyState::of(&record).kind;
+            value = match &job.hashed.generated {
+                _ if !kind.is_generated() => Bytes::copy_from_slice(seed.expose()),
+                Some(it) if it.scheme.algorithm.kind() == kind => wire::encode(it).into(),
+                // The write's node did not find this key, so it has been missing since the request began.
+                _ => return Some(Outcome::KeyRefused(KeyRefusal::Missing)),
+            };
             let Some(number) = self.next_number(&record, chance, facts) else {
                 return Some(Outcome::KeyRefused(KeyRefusal::OutOfNumbers));
             };
             if facts.format >= Format::V5 && !self.reserve(&key, number, facts) {
                 return None;
             }
-            value = Bytes::copy_from_slice(seed.expose());
             let (len, hash) = (value.len() as u32, self.digest_key.value_hash(&value));
             record.revisions.push(Revision {
                 number: number.into(),
