@@ -24,6 +24,10 @@ const REST_TICKS: u64 = 600;
 #[derive(Default)]
 pub(super) struct Echo {
     waiting: BTreeMap<PackedKey, Written>,
+    /// Since the last tick.
+    changes: usize,
+    /// From when too many waited, until a calm tick. Echoing some of a flood would spare no checkpoint.
+    is_flood: bool,
     /// The tick at which a checkpoint must stand in for echoes that were left out.
     checkpoint_at: Option<u64>,
     rests_until: u64,
@@ -39,11 +43,12 @@ struct Written {
 impl Store {
     /// For a block that has just been applied.
     pub(crate) fn echo_later(&mut self, block: &Block) {
-        let waiting = &mut self.maintenance.echo.waiting;
-        if waiting.len() + block.entries().len() > BATCHES_WAITING * self.shared.tuning.batch_items
-        {
+        let (now, echo) = (self.maintenance.ticks, &mut self.maintenance.echo);
+        let (waiting, count) = (&mut echo.waiting, block.entries().len());
+        echo.changes += count;
+        echo.is_flood |= waiting.len() + count > BATCHES_WAITING * self.shared.tuning.batch_items;
+        if echo.is_flood && count > 0 {
             waiting.clear();
-            let (now, echo) = (self.maintenance.ticks, &mut self.maintenance.echo);
             return echo.checkpoint_at = Some(echo.rests_until.max(now + EBB_TICKS));
         }
         let (position, is_repeated) = (self.log.appended_bytes(), false);
@@ -63,6 +68,7 @@ impl Store {
 
     pub(super) fn echo(&mut self) {
         let (now, echo) = (self.maintenance.ticks, &mut self.maintenance.echo);
+        echo.is_flood &= std::mem::take(&mut echo.changes) > self.shared.tuning.batch_items / 2;
         if echo.checkpoint_at.take_if(|at| now >= *at).is_some() {
             echo.rests_until = now + REST_TICKS;
             self.maintenance.checkpoints.want();
