@@ -61,6 +61,12 @@ impl Ticket {
         Ok(&self.confirmed().await?.permit)
     }
 
+    /// Once [`Self::permit`] has given it.
+    pub(crate) fn granted(&self) -> &Permit {
+        let confirmed = self.0.get().and_then(|it| it.as_ref().ok());
+        &confirmed.expect("its round has succeeded").permit
+    }
+
     /// Fails if the app's turn then comes so late that its caller has probably gone.
     pub async fn permit_by(&self, deadline: Instant) -> Result<&Permit, Error> {
         // Only a request that has used up some of its time needs a timer.

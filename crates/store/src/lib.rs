@@ -32,6 +32,7 @@ mod past;
 mod queries;
 mod reader;
 mod sealed;
+mod seeds;
 mod snapshot;
 mod state;
 mod store;

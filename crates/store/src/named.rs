@@ -7,11 +7,12 @@ use kedge_core::{
     log::{Key, Record, Revision},
     status::DoomedKeys,
 };
+use smallvec::SmallVec;
 
 use crate::{
     ReadError, Reader, Store,
     file::Source,
-    index::{NAME_START, pack},
+    index::{NAME_START, pack, pack_inline},
 };
 
 /// The most seeds that a thread reads which may not wait for the disk.
@@ -19,8 +20,8 @@ const QUICK_SEEDS: usize = 8;
 /// How many apps a report of doomed keys names.
 const NAMED_APPS: usize = 16;
 
-/// A key's record, and some of its seeds by their numbers.
-pub type KeyRecord = (Record<()>, Vec<(u64, Bytes)>);
+/// A key's record, and some of its seeds with their numbers, in no order.
+pub type KeyRecord = (Record<()>, SmallVec<[(u64, Bytes); 2]>);
 
 impl Store {
     /// The highest version that a majority has stored, or `None` while that is unknown.
@@ -50,7 +51,7 @@ impl Reader {
         key: &Key,
         wants: impl Fn(&Revision, bool) -> bool,
     ) -> Result<Option<KeyRecord>, ReadError> {
-        let (key, state) = (pack(key), self.verified()?);
+        let (key, state) = (pack_inline(key.parts()), self.verified()?);
         let Some(mut entry) = state.index.get(&key) else {
             return Ok(None);
         };
@@ -66,16 +67,23 @@ impl Reader {
         entry.held.revisions.truncate(count);
         let revisions = entry.held.revisions.iter().rev().enumerate();
         let wanted = revisions.filter(|(age, it)| wants(it, *age == 0));
-        let locate = |(_, it): (_, &Revision)| {
-            Some((it.number, state.locate(entry.placed(it.readable()?)?)))
-        };
-        let located = Vec::from_iter(wanted.filter_map(locate));
+        let place = |(_, it): (_, &Revision)| Some((it.number, entry.placed(it.readable()?)?));
+        let (mut seeds, mut unread) = (SmallVec::new(), Vec::new());
+        for (number, placed) in wanted.filter_map(place) {
+            match self.0.seeds.get(placed) {
+                Some(seed) => seeds.push((number, seed)),
+                None => unread.push((number, state.locate(placed))),
+            }
+        }
         drop(state);
-        if self.2 == Source::Cache && located.len() > QUICK_SEEDS {
+        if self.2 == Source::Cache && seeds.len() + unread.len() > QUICK_SEEDS {
             return Err(ReadError::NotCached);
         }
-        let read = |(number, located)| Ok((number, self.value(&key, &located)?.0));
-        let seeds = located.into_iter().map(read).collect::<Result<_, _>>()?;
+        for (number, located) in unread {
+            let (seed, _) = self.value(&key, &located)?;
+            self.0.seeds.keep(located.placed, &seed);
+            seeds.push((number, seed));
+        }
         Ok(Some((entry.held, seeds)))
     }
 

@@ -19,7 +19,7 @@ use parking_lot::RwLockReadGuard;
 use crate::{
     CopyReply, CopyRequest, ReadError, copy,
     file::Source,
-    index::{Entry, NAME_START, Queue, owner, pack, pack_parts},
+    index::{Entry, NAME_START, Queue, owner, pack_inline, pack_parts},
     state::{Located, Shared, State},
 };
 
@@ -30,11 +30,18 @@ pub(crate) const MAX_HIDDEN: usize = 16_384;
 #[derive(Clone)]
 pub struct Reader(pub(crate) Arc<Shared>, pub(crate) Ends, pub(crate) Source);
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Ends {
     /// Secrets that end before this time count as expired.
     hidden_before_ms: u64,
-    met: Option<Arc<MetEnds>>,
+    met: Option<MetEnds>,
+}
+
+/// A copy of a reader notes nothing.
+impl Clone for Ends {
+    fn clone(&self) -> Self {
+        Self { met: None, ..*self }
+    }
 }
 
 /// The two ends that are nearest to changing a read's answer.
@@ -67,10 +74,10 @@ impl Reader {
 
     /// One that notes the ends of the secrets that its reads meet, hidden ones too.
     pub fn noting_ends(mut self) -> Self {
-        self.1.met = Some(Arc::new(MetEnds {
+        self.1.met = Some(MetEnds {
             first_live_ms: u64::MAX.into(),
             last_expired_ms: 0.into(),
-        }));
+        });
         self
     }
 
@@ -141,7 +148,7 @@ impl Reader {
 
     /// Returns the version and the value.
     pub fn get(&self, key: &Key, which: Which) -> Result<Option<(u64, Bytes)>, ReadError> {
-        let key = pack(key);
+        let key = pack_inline(key.parts());
         let state = self.verified()?;
         let found = state.index.get(&key).and_then(|entry| {
             let entry = self.as_seen(entry);
@@ -161,7 +168,10 @@ impl Reader {
         };
         let located = state.locate(placed);
         drop(state);
-        let (value, _) = self.value(&key, &located)?;
+        let value = match self.2 {
+            Source::Cache => located.cached_secret().ok_or(ReadError::NotCached)?,
+            Source::Disk => self.value(&key, &located)?.0,
+        };
         Ok(Some((version, value)))
     }
 

@@ -17,6 +17,7 @@ use crate::{
     ballast::Ballast,
     file::{DataFile, Source},
     index::{Entry, Index, PackedKey, Place, Placed, pack},
+    seeds::Seeds,
 };
 
 /// Reports beyond this are dropped: the next read or the scrub finds that damage again.
@@ -31,6 +32,7 @@ pub struct Shared {
     pub damaged: Mutex<Vec<(PackedKey, Place)>>,
     /// Of upkeep's reads, which go one by one.
     pub(crate) reads: AtomicU64,
+    pub(crate) seeds: Seeds,
     /// Taken before `state`.
     pub(crate) snapshots: Mutex<Snapshots>,
 }
@@ -114,6 +116,17 @@ impl Located {
     }
 
     pub fn read_from(&self, source: Source) -> Option<Bytes> {
+        self.stored(source).map(Bytes::from)
+    }
+
+    /// Without its writer's name, and so without the allocation that sharing a buffer takes.
+    pub fn cached_secret(&self) -> Option<Bytes> {
+        let mut stored = self.stored(Source::Cache)?;
+        stored.truncate(self.placed.value.secret_len());
+        Some(stored.into_boxed_slice().into())
+    }
+
+    fn stored(&self, source: Source) -> Option<Vec<u8>> {
         self.segment.as_ref()?.read_value(
             self.placed.place.undoubted().offset.into(),
             &self.placed.value,

@@ -1,6 +1,10 @@
 //! Reads: after a confirm, from the cache on this thread or else from the disk on another.
 
-use std::{borrow::Borrow as _, sync::atomic::Ordering::Relaxed};
+use std::{
+    borrow::Borrow as _,
+    ops::ControlFlow::{self, Break, Continue},
+    sync::atomic::Ordering::Relaxed,
+};
 
 use bytes::Bytes;
 use kedge_audit::Event;
@@ -14,7 +18,7 @@ use kedge_core::{
 use kedge_node::{Lent, Lookup, Permit};
 
 use super::{
-    Answer, Client,
+    Answer, Client, Unread,
     loans::{Source, misfit},
 };
 use crate::{
@@ -243,27 +247,39 @@ impl Client {
         Ok(ticket)
     }
 
-    /// † No client thread waits for the disk.
-    pub(super) async fn read<A: ToOwned<Owned: Send + 'static> + ?Sized, T: Send + 'static>(
+    /// The ticket has its permit.
+    pub(super) fn read<A: ToOwned<Owned: Send + 'static> + ?Sized, T: Send + 'static>(
         &self,
         ticket: &Ticket,
         asked: &A,
         read: impl Fn(&A, &Permit, &Caller) -> Result<T, Error> + Send + 'static,
         bytes: fn(&T) -> usize,
         call: Call,
-    ) -> Result<T, Error> {
-        let permit = ticket.permit().await?;
-        // A permit is large. Its copy ends with this block or is boxed, so that no waiting read needs room for it.
-        let unmarked = {
-            let quick = permit.dated(call.clock_ms()).cached_only();
-            match read(asked, &quick, &self.caller) {
-                Err(error) if error.reason == Some(Reason::NotCached) => None,
-                found if quick.is_marked() => return found,
-                found => Some(Box::pin(async move { once_marked(&quick, found).await })),
+    ) -> impl Future<Output = Result<T, Error>> {
+        let begun = self.begin_read(ticket.granted(), asked, read, bytes, call);
+        async move {
+            match begun {
+                Break(found) => found,
+                Continue(rest) => rest.await,
             }
-        };
-        if let Some(found) = unmarked {
-            return found.await;
+        }
+    }
+
+    /// Nearly every read ends here. The rest of any other is boxed, so that those which wait for a confirm are small.
+    fn begin_read<A: ToOwned<Owned: Send + 'static> + ?Sized, T: Send + 'static>(
+        &self,
+        permit: &Permit,
+        asked: &A,
+        read: impl Fn(&A, &Permit, &Caller) -> Result<T, Error> + Send + 'static,
+        bytes: fn(&T) -> usize,
+        call: Call,
+    ) -> ControlFlow<Result<T, Error>, Unread<'_, T>> {
+        // † No client thread waits for the disk.
+        let quick = permit.dated(call.clock_ms()).cached_only();
+        match read(asked, &quick, &self.caller) {
+            Err(error) if error.reason == Some(Reason::NotCached) => {}
+            found if quick.is_marked() => return Break(found),
+            found => return Continue(Box::pin(async move { once_marked(&quick, found).await })),
         }
         self.lane.meters.cold_reads.fetch_add(1, Relaxed);
         let (asked, caller) = (asked.to_owned(), self.caller.clone());
@@ -276,12 +292,11 @@ impl Client {
         };
         let service = &self.lane.service;
         let places = [&self.app.account.disk, &service.disk];
-        Box::pin(async move {
+        Continue(Box::pin(async move {
             let done = aside::run(&*service.host, places, call.deadline(), from_disk);
             let (found, permit, _held) = done.await?;
             once_marked(&permit, found).await
-        })
-        .await
+        }))
     }
 
     /// An overloaded read is only counted, and `denials` records a forbidden one.

@@ -26,6 +26,14 @@ pub fn pack_bytes(app: AppId, space: Space, name: &[u8]) -> PackedKey {
     [&app.0[..], &[space as u8], name].concat()
 }
 
+/// As [`pack_bytes`], but seldom on the heap.
+pub fn pack_inline((app, space, name): (AppId, Space, &[u8])) -> SmallVec<[u8; 128]> {
+    let mut key = SmallVec::from_slice(&app.0);
+    key.push(space as u8);
+    key.extend_from_slice(name);
+    key
+}
+
 pub fn unpack(key: &[u8]) -> Key {
     let (app, space) = owner(key);
     let name = String::from_utf8_lossy(&key[NAME_START..]).into();

@@ -20,7 +20,8 @@ use std::{
 use ends::Ends;
 pub use ends::Queue;
 pub use entry::{
-    END, Entry, NAME_START, PackedKey, Place, Placed, owner, pack, pack_bytes, pack_parts, unpack,
+    END, Entry, NAME_START, PackedKey, Place, Placed, owner, pack, pack_bytes, pack_inline,
+    pack_parts, unpack,
 };
 use kedge_core::log::{Digest, DigestKey, Key, Record, ValueRef};
 use leaf::Leaf;

@@ -6,14 +6,13 @@ use kedge_core::{
     ids::AppId,
     log::{Digest, Puts, PutsRecord, Space},
 };
-use smallvec::SmallVec;
 
-use super::{Entry, Index, Place, Placed, cell};
+use super::{Entry, Index, Place, Placed, cell, pack_inline};
 
 impl Index {
     /// `None` if the secret has a record that [`Puts`] can't hold.
     pub fn puts(&self, app: AppId, name: &[u8]) -> Option<Puts<'_>> {
-        let key = pack(app, name);
+        let key = pack_inline((app, Space::Secret, name));
         match self.leaf_of(&key).1.find_cell(&key) {
             (_, Some(cell)) => Some(cell.puts()?.0),
             (_, None) => Some(Puts::default()),
@@ -28,7 +27,7 @@ impl Index {
         shift: Option<Digest>,
         room: &mut Vec<u8>,
     ) {
-        let key = pack(record.app, record.name);
+        let key = pack_inline((record.app, Space::Secret, record.name));
         let whole = |old: Option<&Entry>| Some(Entry::new(&record.puts.decode(()), place, old));
         // Checks the quick path against the general one. Off in release builds, since it does each put twice; the cost
         // was not measured. Build with debug assertions after changing either path. See journal/a-put-on-the-bytes.md.
@@ -85,14 +84,6 @@ impl Index {
         }
         Some(())
     }
-}
-
-/// As [`super::pack`], but seldom on the heap.
-fn pack(app: AppId, name: &[u8]) -> SmallVec<[u8; 128]> {
-    let mut key = SmallVec::from_slice(&app.0);
-    key.push(Space::Secret as u8);
-    key.extend_from_slice(name);
-    key
 }
 
 #[cfg(test)]

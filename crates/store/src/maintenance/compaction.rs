@@ -65,6 +65,7 @@ impl Store {
             let state = self.shared.state.read();
             ids.retain(|id| used(&state, *id) == 0 && !self.may_have_missing(&state, *id));
             drop(state);
+            self.shared.seeds.clear();
             for id in ids {
                 self.maintenance.lost.remove(&id);
                 if let Some(segment) = self.shared.state.write().segments.remove(&id) {

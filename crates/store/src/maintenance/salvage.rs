@@ -68,7 +68,7 @@ impl Search {
                 if let Some(wanted) = missing.get(&value.version).filter(|it| it.1 == value) {
                     let bytes = segment.read_value(offset, &value, Source::Disk);
                     is_sound &= bytes.is_some();
-                    found.extend(bytes.map(|bytes| (wanted.clone(), bytes)));
+                    found.extend(bytes.map(|bytes| (wanted.clone(), bytes.into())));
                 }
             }
             if is_sound {

@@ -1,0 +1,48 @@
+//! The seeds that were read lately. Reading one from its file costs more than most uses of a key do.
+//!
+//! Invariant: only the index says whether a seed may be used, and where it lies. This holds what was found at a
+//! place, which never changes, so nothing here can be out of date.
+
+use std::sync::OnceLock;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+
+use crate::index::Placed;
+
+/// About 1.5 MB, once a key has been used.
+const SLOTS: usize = 1 << 14;
+/// Longer ones are RSA keys, whose arithmetic dwarfs the read.
+const MAX_BYTES: usize = 512;
+
+#[derive(Default)]
+pub struct Seeds(OnceLock<Box<[Slot]>>);
+
+type Slot = Mutex<Option<(Placed, SmallVec<[u8; 32]>)>>;
+
+impl Seeds {
+    pub fn get(&self, placed: Placed) -> Option<Bytes> {
+        let slot = self.0.get()?[slot_of(placed)].lock();
+        let (_, seed) = slot.as_ref().filter(|(held, _)| *held == placed)?;
+        Some(Bytes::copy_from_slice(seed))
+    }
+
+    pub fn keep(&self, placed: Placed, seed: &[u8]) {
+        if seed.len() <= MAX_BYTES {
+            let empty = || (0..SLOTS).map(|_| Slot::default()).collect();
+            *self.0.get_or_init(empty)[slot_of(placed)].lock() = Some((placed, seed.into()));
+        }
+    }
+
+    /// For when a segment goes, so that a destroyed seed stays here no longer than on the disk.
+    pub fn clear(&self) {
+        for slot in self.0.get().into_iter().flatten() {
+            *slot.lock() = None;
+        }
+    }
+}
+
+fn slot_of(placed: Placed) -> usize {
+    placed.value.version as usize % SLOTS
+}
