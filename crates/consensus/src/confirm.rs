@@ -16,11 +16,11 @@ use crate::{
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
-/// A round that overlaps no other, and starts this soon after the last, asks only the last quorum. That happens only
-/// where rounds are short and frequent, and saves about a third of their messages. After as long it asks everyone.
+/// If the last round took less than this, the next asks only its quorum, which saves about a third of the messages.
+/// After as long it asks everyone.
 const QUICK: Duration = Duration::from_millis(5);
 /// Everyone is asked this often, so that a faster quorum is found.
-const THRIFTY_FOR: Duration = Duration::from_millis(50);
+const THRIFTY_FOR: Duration = Duration::from_millis(100);
 
 /// Enough for a new round every 0.15 ms over the longest link. Beyond it, confirms wait to share a round.
 const MAX_ROUNDS: usize = 1024;
@@ -43,6 +43,7 @@ pub(crate) struct Confirms {
     /// The slots that answered the last round first, and until when they alone may be asked.
     quorum: Slots,
     thrifty_until: Duration,
+    was_quick: bool,
 }
 
 /// Whether each slot is meant.
@@ -72,6 +73,7 @@ impl Confirms {
             fates: BTreeMap::new(),
             quorum: EVERYONE,
             thrifty_until: Duration::ZERO,
+            was_quick: false,
         }
     }
 
@@ -83,6 +85,7 @@ impl Confirms {
 
     /// The number of a round to send now, if one is due, and whom to ask. A retry is a new round.
     pub fn start_round(&mut self, now: Duration) -> Option<(u64, Slots)> {
+        self.was_quick |= self.rounds.is_empty() && now < self.started_at + QUICK;
         let fresh = self.asked > self.started && self.rounds.len() < MAX_ROUNDS;
         let overdue = self.asked > self.answered && now >= self.retry_at;
         if !fresh && !overdue {
@@ -91,9 +94,8 @@ impl Confirms {
         if self.rounds.len() == MAX_ROUNDS {
             self.rounds.pop_first();
         }
-        self.started = self.asked;
-        let is_quick = now < std::mem::replace(&mut self.started_at, now) + QUICK;
-        let whom = if self.rounds.is_empty() && is_quick && now < self.thrifty_until {
+        (self.started, self.started_at) = (self.asked, now);
+        let whom = if std::mem::take(&mut self.was_quick) && now < self.thrifty_until {
             self.retry_at = now + QUICK;
             self.quorum
         } else {
@@ -240,6 +242,22 @@ mod tests {
         let asked = |id| whom[usize::from(slot_of(id))];
         assert_eq!([1, 2, 3].map(asked), [true, false, true]);
         assert_eq!(confirms.start_round(ms(1) + QUICK).unwrap().1, EVERYONE);
+    }
+
+    #[test]
+    fn a_round_after_a_pause_asks_the_last_quorum_only_if_that_was_quick() {
+        let ms = Duration::from_millis;
+        for (answered, next, asks_everyone) in [(1, 16, false), (6, 16, true), (1, 200, true)] {
+            let mut confirms = Confirms::new(0, 3);
+            confirms.ask();
+            let (round, _) = confirms.start_round(ms(0)).unwrap();
+            confirms.record(round, follower(3, 5));
+            confirms.record(round, leader(1, 5));
+            assert_eq!(confirms.start_round(ms(answered)), None);
+            confirms.ask();
+            let (_, whom) = confirms.start_round(ms(next)).unwrap();
+            assert_eq!(whom == EVERYONE, asks_everyone, "{answered}, {next}");
+        }
     }
 
     #[test]
