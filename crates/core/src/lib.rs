@@ -50,5 +50,6 @@ pub mod timing;
 mod tls;
 pub mod trust;
 pub mod view;
+pub mod warm;
 pub mod wire;
 pub mod write;

@@ -5,11 +5,12 @@
 
 use std::{
     borrow::Borrow,
-    collections::{BTreeMap, HashMap},
+    collections::BTreeMap,
     ops::{Bound, Index},
     sync::{Arc, OnceLock},
 };
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeMap};
 
 use super::{
@@ -39,7 +40,7 @@ struct Leaf {
     rights_bytes: Aside<OnceLock<usize>>,
     /// A copy of `apps`. A search of the tree follows a pointer for each of a dozen names.
     #[serde(skip)]
-    by_hash: Aside<Arc<OnceLock<HashMap<AppName, App>>>>,
+    by_hash: Aside<Arc<OnceLock<FxHashMap<AppName, App>>>>,
 }
 
 struct AsMap<'a>(&'a Apps);
@@ -53,7 +54,7 @@ impl Apps {
     /// [`Self::get`] for each request. The first call after a change copies the app's leaf.
     pub(super) fn get_often(&self, name: &AppName) -> Option<&App> {
         let leaf = self.leaves.get(self.leaf_of(name.as_str()))?;
-        let copy = || HashMap::from_iter(BTreeMap::clone(&leaf.apps));
+        let copy = || FxHashMap::from_iter(BTreeMap::clone(&leaf.apps));
         leaf.by_hash.0.get_or_init(copy).get(name)
     }
 

@@ -6,7 +6,7 @@
 use std::{
     collections::BTreeMap,
     future::poll_fn,
-    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    hash::BuildHasher,
     sync::{
         Mutex, MutexGuard,
         atomic::{
@@ -22,6 +22,7 @@ use kedge_core::{
     ids::AppId,
     log::Space,
 };
+use rustc_hash::FxBuildHasher;
 
 /// Keys that share a slot only wait for each other's marks. A few hundred are unmarked at the highest rate of writes.
 const SLOTS: usize = 1 << 14;
@@ -176,5 +177,5 @@ fn wake_through(change: u64, mut waiting: MutexGuard<'_, Waiting>) {
 }
 
 fn slot(key: KeyParts<'_>) -> usize {
-    BuildHasherDefault::<DefaultHasher>::new().hash_one(key) as usize % SLOTS
+    FxBuildHasher.hash_one(key) as usize % SLOTS
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use hashbrown::HashMap;
-use kedge_core::ids::AppName;
+use kedge_core::{ids::AppName, warm};
 
 use crate::message::Forwarded;
 
@@ -43,6 +43,21 @@ impl Inbox {
         if term < self.term {
             return;
         }
+        let jobs = || writes.iter().filter_map(|write| write.job.as_ref());
+        warm::each(jobs(), |job| {
+            (
+                job.hashed.write.name.len(),
+                job.hashed.write.condition,
+                job.hashed.value_hash,
+            )
+        });
+        warm::callers(jobs().map(|job| &*job.caller));
+        warm::each(jobs(), |job| {
+            (
+                job.hashed.write.name.bytes().next(),
+                job.hashed.write.weight(),
+            )
+        });
         for write in writes {
             let app = write.job.as_ref().map(|job| job.caller.app.clone());
             let queue = self.queues.entry(app).or_insert_with_key(|app| {
