@@ -26,7 +26,8 @@ pub(super) struct Echo {
     waiting: BTreeMap<PackedKey, Written>,
     /// Since the last tick.
     changes: usize,
-    /// From when too many waited, until a calm tick. Echoing some of a flood would spare no checkpoint.
+    was_busy: bool,
+    /// From the second busy tick in a row, or from when too many waited, until a calm tick.
     is_flood: bool,
     /// The tick at which a checkpoint must stand in for echoes that were left out.
     checkpoint_at: Option<u64>,
@@ -68,7 +69,8 @@ impl Store {
 
     pub(super) fn echo(&mut self) {
         let (now, echo) = (self.maintenance.ticks, &mut self.maintenance.echo);
-        echo.is_flood &= std::mem::take(&mut echo.changes) > self.shared.tuning.batch_items / 2;
+        let is_busy = std::mem::take(&mut echo.changes) > self.shared.tuning.batch_items / 2;
+        (echo.is_flood, echo.was_busy) = (is_busy && (echo.is_flood || echo.was_busy), is_busy);
         if echo.checkpoint_at.take_if(|at| now >= *at).is_some() {
             echo.rests_until = now + REST_TICKS;
             self.maintenance.checkpoints.want();
