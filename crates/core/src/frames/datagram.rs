@@ -19,6 +19,7 @@ use std::{borrow::Cow, time::Duration};
 use crate::{
     crypto::{Cipher, SecretKey},
     frames::{self, Reply, ReplyFrame, Request, RequestFrame},
+    warm,
 };
 
 /// Crosses any path that QUIC does.
@@ -122,6 +123,13 @@ impl Session {
             opened: Window::default(),
             unfinished: Vec::new(),
         }
+    }
+
+    /// [Fetches](warm) their keys.
+    pub fn warm<'a>(sessions: impl Iterator<Item = &'a Self>) {
+        warm::each(sessions, |it| {
+            it.sealing.expose()[0] ^ it.opening.expose()[0]
+        });
     }
 
     /// Whether it seals nothing more.

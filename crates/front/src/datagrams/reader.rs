@@ -7,7 +7,10 @@
 use std::{io, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures_util::FutureExt as _;
-use kedge_core::frames::datagram::sieve::{self, Sieve};
+use kedge_core::frames::datagram::{
+    session_of,
+    sieve::{self, Sieve},
+};
 use kedge_service::turns::{self, Step};
 use tokio::{io::Interest, time::Instant};
 
@@ -96,6 +99,11 @@ impl Datagrams {
             self.port.is_behind.notify_one();
         }
         self.sift(socket, batch.waited(), traffic);
+        if batch.count > 1 {
+            let heard = batch.datagrams().filter(|it| traffic.sieve.passes(it.0));
+            let ids = Vec::from_iter(heard.filter_map(|it| session_of(it.0)));
+            self.port.sessions.warm(&ids);
+        }
         self.take_all(batch, &traffic.sieve);
         is_empty
     }

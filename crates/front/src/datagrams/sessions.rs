@@ -4,8 +4,11 @@
 
 use std::sync::Arc;
 
-use kedge_core::frames::datagram::{
-    self, EXPORTER_LABEL, Message, Session, SessionId, Side, pacer::Place, sieve::spared::Pace,
+use kedge_core::{
+    frames::datagram::{
+        self, EXPORTER_LABEL, Message, Session, SessionId, Side, pacer::Place, sieve::spared::Pace,
+    },
+    warm,
 };
 use kedge_service::{Client, Held};
 use parking_lot::Mutex;
@@ -72,6 +75,24 @@ impl Sessions {
 
     pub fn get(&self, id: SessionId) -> Option<Arc<Mutex<Remote>>> {
         self.shard(id).lock().get(&id).cloned()
+    }
+
+    /// [Fetches](warm) what answering these will read. It passes over any that is locked, or named twice.
+    pub fn warm(&self, ids: &[SessionId]) {
+        warm::each(ids, |&id| self.shard(id).is_locked());
+        let shards = ids
+            .iter()
+            .filter_map(|id| Some((id, self.shard(*id).try_lock()?)));
+        let shards = Vec::from_iter(shards);
+        let found = shards.iter().filter_map(|(id, shard)| shard.get(id));
+        warm::each(found.clone(), |it| (Arc::strong_count(it), it.is_locked()));
+        let remotes = Vec::from_iter(found.filter_map(|it| it.try_lock()));
+        Session::warm(remotes.iter().map(|it| &it.session));
+        warm::each(&remotes, |it| {
+            let to = it.route.as_ref().map(|route| route.to);
+            (to, it.pace, it.stated_ms, Arc::strong_count(&it.client))
+        });
+        Client::warm(remotes.iter().map(|it| &*it.client));
     }
 
     /// What it has asked is still answered.

@@ -12,6 +12,7 @@ mod reads;
 mod request;
 mod slow;
 mod stamps;
+mod warm;
 mod watch;
 mod writes;
 
