@@ -154,6 +154,8 @@ impl Node {
                 unmarked: self.cx.gate.unmarked.clone(),
             });
         }
+        // After the view that came with it, which may bar a client whose allowance this renews.
+        (self.cx.gate.answered_round).store(self.rounds.answered(), SeqCst);
         self.review_spare();
     }
 

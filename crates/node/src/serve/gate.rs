@@ -58,6 +58,8 @@ pub struct Gate {
     /// All that refills have added to the budget.
     granted: AtomicI64,
     refills: AtomicU64,
+    pub(crate) next_round: AtomicU64,
+    pub(crate) answered_round: AtomicU64,
     /// When, on the host's wall clock, the node's news gets too old. After a pause, clients' threads
     /// can run before the node's own has noticed.
     pub(crate) lapses_ms: AtomicU64,
@@ -84,6 +86,15 @@ pub struct Gate {
 pub struct Budget {
     pub refills: u64,
     pub left: i64,
+}
+
+/// How far the node's confirms have got, whoever asked for them.
+#[derive(Debug, Clone, Copy)]
+pub struct RoundNumbers {
+    /// It has not begun.
+    pub next: u64,
+    /// The gate's view is as new as this one's answer.
+    pub answered: u64,
 }
 
 /// For status and metrics.
@@ -240,6 +251,8 @@ impl Gate {
             budget: AtomicI64::new(0),
             granted: AtomicI64::new(0),
             refills: AtomicU64::new(0),
+            next_round: AtomicU64::new(1),
+            answered_round: AtomicU64::new(0),
             lapses_ms: AtomicU64::new(0),
             out_of_touch: AtomicBool::new(false),
             in_touch_until_ms: AtomicU64::new(0),
@@ -310,6 +323,12 @@ impl Gate {
             refills: self.refills.load(SeqCst),
             left: self.budget.load(SeqCst),
         }
+    }
+
+    pub fn rounds(&self) -> RoundNumbers {
+        let answered = self.answered_round.load(SeqCst);
+        let next = self.next_round.load(SeqCst);
+        RoundNumbers { next, answered }
     }
 
     /// Whether the registry's answers are overdue, so that a confirm would probably wait in vain.
@@ -527,7 +546,7 @@ impl Keys<'_> {
 /// Proof that the registry vouched for this node after some requests arrived. Use it for those alone.
 #[derive(Clone)]
 pub struct Permit {
-    pub(crate) gate: Arc<Gate>,
+    pub(crate) gate: Arc<GateOfRound>,
     pub(crate) read: bool,
     pub(crate) is_cached_only: bool,
     pub(crate) awaited: AwaitedChange,
@@ -543,6 +562,17 @@ pub struct Permit {
     pub epoch: u64,
     /// For the root that was sent, with the roster that it names.
     pub lease: Option<(Lease, Arc<Roster>)>,
+}
+
+/// Each read copies its permit. With the gate's own count, all clients' threads would write one cache line for that.
+pub(crate) struct GateOfRound(pub Arc<Gate>);
+
+impl std::ops::Deref for GateOfRound {
+    type Target = Gate;
+
+    fn deref(&self) -> &Gate {
+        &self.0
+    }
 }
 
 /// The last unmarked change that a permit's reads have touched. A copy of the permit has read nothing.

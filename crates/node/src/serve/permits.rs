@@ -19,7 +19,11 @@ use kedge_core::{
     view::View,
 };
 
-use crate::{Permit, Reply, context::Context, serve::rounds::Rounds};
+use crate::{
+    Permit, Reply,
+    context::Context,
+    serve::{gate::GateOfRound, rounds::Rounds},
+};
 
 #[derive(Default)]
 pub(crate) struct Permits {
@@ -146,7 +150,7 @@ impl Permits {
                 is_cached_only: false,
                 clock_ms: None,
                 awaited: Default::default(),
-                gate: cx.gate.clone(),
+                gate: GateOfRound(cx.gate.clone()).into(),
                 read: waiter.read,
                 epoch: cx.view.epoch,
                 head: (stamp.era, stamp.head.height),

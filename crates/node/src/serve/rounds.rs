@@ -3,7 +3,7 @@
 //! † A round vouches only for what arrived before it started. So whoever needs one takes the number
 //! of the *next* round, and waits until that round or a later one has been answered.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::atomic::Ordering::SeqCst, time::Duration};
 
 use kedge_core::{
     ids::Hash,
@@ -81,6 +81,10 @@ impl Rounds {
         self.next
     }
 
+    pub fn answered(&self) -> u64 {
+        self.answered
+    }
+
     pub fn is_answered(&self, round: u64) -> bool {
         self.answered >= round
     }
@@ -152,6 +156,7 @@ impl Rounds {
             spent_before: cx.gate.spent(),
         });
         (self.next, self.wanted, self.started_at) = (id + 1, false, cx.now);
+        cx.gate.next_round.store(self.next, SeqCst);
         cx.tell_registry(
             slot,
             ToRegistry::Confirm(Confirm {

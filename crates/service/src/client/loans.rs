@@ -58,7 +58,7 @@ impl Client {
     }
 
     pub(super) fn owe_reads(&self, reads: usize) {
-        if !self.is_guest {
+        if !self.is_guest && reads > 0 {
             self.app.account.owe(Rate::Reads, reads);
         }
     }
