@@ -46,3 +46,32 @@ impl Seeds {
 fn slot_of(placed: Placed) -> usize {
     placed.value.version as usize % SLOTS
 }
+
+#[cfg(test)]
+mod tests {
+    use kedge_core::log::ValueRef;
+
+    use super::*;
+    use crate::index::Place;
+
+    fn placed(version: usize, segment: u32) -> Placed {
+        let (version, len, hash) = (version as u64, 4, [0; 16]);
+        Placed {
+            value: ValueRef { version, len, hash },
+            place: Place { segment, offset: 9 },
+        }
+    }
+
+    #[test]
+    fn a_seed_is_given_only_for_its_own_version_and_place_until_it_is_cleared() {
+        let seeds = Seeds::default();
+        seeds.keep(placed(7, 1), b"seed");
+        let asked = [placed(7, 1), placed(7 + SLOTS, 1), placed(7, 2)];
+        assert_eq!(
+            asked.map(|it| seeds.get(it)),
+            [Some("seed".into()), None, None]
+        );
+        seeds.clear();
+        assert_eq!(seeds.get(placed(7, 1)), None);
+    }
+}

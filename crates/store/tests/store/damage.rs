@@ -183,6 +183,26 @@ fn a_burst_that_is_too_large_for_an_echo_is_soon_in_a_checkpoint() {
     assert!(node.store.has_all_records());
 }
 
+#[test]
+fn a_flood_on_few_keys_has_no_echo_and_its_last_block_is_soon_in_a_checkpoint() {
+    let (mut truth, mut node) = (Truth::default(), Node::tuned(1, Tuning::default()));
+    let mut go_on = |node: &mut Node, writes: Vec<Write>, ticks| {
+        truth.block(&writes);
+        node.follow(&truth);
+        (0..ticks).for_each(|_| node.tick());
+        node.disk.contents()[&node.files("log")[0]].len()
+    };
+    let sizes = [(); 5].map(|()| go_on(&mut node, puts(0..2100), 1));
+    let [.., after] = [(); 3].map(|()| go_on(&mut node, Vec::new(), 1));
+    assert!(after < sizes[4] + 2100, "an echo took {}", after - sizes[4]);
+    go_on(&mut node, Vec::new(), 20);
+    node.disk
+        .corrupt(&node.files("log")[0], sizes[3] as u64 + 500);
+    node.crash();
+    node.follow(&truth);
+    assert!(node.store.has_all_records());
+}
+
 fn outlasts_damage_to_its_checkpoint(truth: Truth, bytes: usize, step: usize) {
     let mut node = Node::new(1);
     node.follow(&truth);
