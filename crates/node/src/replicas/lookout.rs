@@ -45,7 +45,10 @@ impl Lookout {
         // Once it has begun, a cut lasts until confirms keep up again, whatever the pongs say.
         let mut is_cut_off = self.is_cut_off && rounds.is_overdue();
         if is_wanted && !is_cut_off {
-            replicas.ping_every(LOOK_PERIOD, cx);
+            // A round that was answered says all that pings at its start would have.
+            if cx.due(rounds.answered_from + LOOK_PERIOD) {
+                replicas.ping_every(LOOK_PERIOD, cx);
+            }
             is_cut_off = replicas.are_most_silent(slack, cx)
                 && cx.due(self.unsure_until)
                 && rounds.is_overdue();

@@ -26,7 +26,8 @@ const MAX_OPEN: usize = 256;
 pub(crate) struct Rounds {
     next: u64,
     answered: u64,
-    /// How much of the gate's budget had been spent when that round started.
+    /// When that round started, and how much of the gate's budget had been spent by then.
+    pub answered_from: Duration,
     pub spent_before: i64,
     wanted: bool,
     open: VecDeque<Round>,
@@ -51,6 +52,7 @@ impl Rounds {
         Self {
             next: 1,
             answered: 0,
+            answered_from: Duration::ZERO,
             spent_before: 0,
             wanted: false,
             open: VecDeque::new(),
@@ -182,5 +184,6 @@ impl Rounds {
     /// Releases those who waited for this round, once its answer has been checked and adopted.
     pub fn vouch(&mut self, round: &Round) {
         (self.answered, self.spent_before) = (round.id, round.spent_before);
+        self.answered_from = round.started_at;
     }
 }

@@ -148,6 +148,35 @@ fn a_node_that_hears_a_minority_is_cut_off_within_300_ms_and_until_it_confirms()
 }
 
 #[test]
+fn quick_confirms_stand_in_for_pings_and_a_cut_is_noticed_as_soon() {
+    let mut script = watched();
+    script.outputs.clear();
+    for token in 0..30 {
+        let (read, nonces) = (false, None);
+        script.handle(Event::Request(Request::Confirm {
+            token,
+            read,
+            nonces,
+        }));
+        script.pass(MOMENT);
+        let asked = last_round(&script);
+        answer(&mut script, asked);
+    }
+    let is_ping = |it: &Output| {
+        matches!(
+            it,
+            Output::Registry {
+                message: ToRegistry::Ping { .. },
+                ..
+            }
+        )
+    };
+    assert!(!script.outputs.iter().any(is_ping));
+    let took = unconfirmed(&mut script, &[NEAR], SECOND).unwrap();
+    assert!(took <= Duration::from_millis(300), "{took:?}");
+}
+
+#[test]
 fn an_election_is_no_cut() {
     assert_eq!(unconfirmed(&mut watched(), &[NEAR, FAR], 3 * SECOND), None);
 }

@@ -14,7 +14,7 @@ use std::{
         mpsc::{Receiver, SyncSender, sync_channel},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use kedge_core::ids::ClusterId;
@@ -115,10 +115,12 @@ impl Place {
     }
 
     fn keep_writing(&self, wakes: &Receiver<()>) {
+        let mut due = Instant::now();
         for () in wakes {
+            thread::sleep(due.saturating_duration_since(Instant::now()));
             let rank = *self.newest.lock();
             self.report(self.write(rank));
-            thread::sleep(WRITE_PAUSE);
+            due = Instant::now() + WRITE_PAUSE;
         }
     }
 
