@@ -297,6 +297,7 @@ paths:
                   kind: {enum: [aes256, ed25519, p256, hmac, p384, rsa2048, rsa3072, rsa4096, oaep2048, oaep3072, oaep4096]}
                   state: {enum: [enabled, disabled, to_be_destroyed]}
                   destroy_from: {type: [integer, "null"]}
+                  leases_decrypts: {type: boolean}
                   versions:
                     type: array
                     items:

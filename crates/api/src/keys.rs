@@ -249,6 +249,7 @@ pub fn describe_key(name: &str, KeyInfo { state, versions }: &KeyInfo) -> Value 
             _ => "enabled",
         },
         "destroy_from": state.doomed_from_s,
+        "leases_decrypts": state.leases_decrypts,
         "versions": Vec::from_iter(versions.iter().rev().map(describe)),
     })
 }

@@ -78,6 +78,9 @@ pub enum Event<'a> {
         name: &'a str,
         version: Result<u32, Code>,
         count: u32,
+        /// Decryptions that waited for no confirm.
+        #[serde(with = "kedge_core::format::since_5")]
+        is_leased: bool,
     },
     /// The registry gave the instance a certificate.
     Certified {

@@ -206,6 +206,10 @@ impl ReplyFrame<'_> {
             (Reply::Error(error @ Error { reason, .. }), true) => Reply::Refused(error, reason),
             (Reply::Leased { lease, roster, .. }, false) => Reply::Lease { lease, roster },
             (Reply::Reached(version), false) => Reply::reached(version),
+            (Reply::Found(Found::Key(mut info)), false) => {
+                info.state.leases_decrypts = false;
+                Reply::Found(Found::Key(info))
+            }
             (other, _) => other,
         };
         Self { reply, ..self }

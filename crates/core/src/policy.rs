@@ -140,6 +140,11 @@ pub struct App {
     /// other's names under `@OWNER/` are refused, and never quietly become its own.
     #[serde(with = "since_2")]
     pub shares: BTreeMap<AppName, BTreeSet<String>>,
+    /// The prefixes of the named keys that decrypt under a lease: in about 1 ms, where a confirm across regions
+    /// takes 70. There are none at first, since a revoked client then still gets a few decryptions from a frozen
+    /// node. Name the keys that a request's path waits for. See journal/leased-decrypts.md.
+    #[serde(with = "crate::format::since_5")]
+    pub leased_decrypts: BTreeSet<String>,
 }
 
 /// Whether a revoked app's keys and secrets are to go for good.
@@ -317,6 +322,7 @@ pub enum PolicyChange {
     TimeCorrections(Vec<(u32, u32)>),
     CorrectedAtHeight(u64),
     DropSilentAbove(Option<u16>),
+    LeasedDecrypts(AppName, BTreeSet<String>),
 }
 
 impl Policy {
@@ -488,6 +494,7 @@ impl Policy {
             PolicyChange::TimeCorrections(all) => self.time_corrections = all,
             PolicyChange::CorrectedAtHeight(height) => self.corrected_at_height = height,
             PolicyChange::Rates(name, rates) => self.app_mut(name).rates = rates,
+            PolicyChange::LeasedDecrypts(name, all) => self.app_mut(name).leased_decrypts = all,
         }
     }
 
@@ -501,6 +508,7 @@ impl Policy {
             rates: Rates::default(),
             roles: BTreeMap::new(),
             shares: BTreeMap::new(),
+            leased_decrypts: BTreeSet::new(),
         })
     }
 }

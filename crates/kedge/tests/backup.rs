@@ -62,6 +62,7 @@ fn every_machine_is_lost_and_two_of_three_holders_bring_the_cluster_back() {
     }
     put(&old, "other", "kept", "of another app");
     admin(&old, "app issue demo --instance gone --out gone.toml").ok();
+    admin(&old, "app lease-decrypts demo card/ root").ok();
     let key = old.kedge("demo").args(["derive", "db/main"]).run().ok();
     assert!(admin(&old, "status").text().contains("there is no backup"));
     let load = Load::start(&old.manifest.apps["other"].profile);
@@ -73,6 +74,7 @@ fn every_machine_is_lost_and_two_of_three_holders_bring_the_cluster_back() {
     put(&old, "demo", "changed", "new");
     old.kedge("demo").args(["delete", "deleted"]).run().ok();
     admin(&old, "app revoke demo --instance gone").ok();
+    admin(&old, "app lease-decrypts demo card/").ok();
     let more = as_job("backup --out more --after full --json").json();
     assert!(more["after"].is_string(), "{more}");
     let lost = old.curl("demo", 0).put("lost", "after the backup").json()["version"].as_u64();
@@ -154,6 +156,8 @@ fn every_machine_is_lost_and_two_of_three_holders_bring_the_cluster_back() {
         let status = new_admin("status --json");
         status.code == Some(0) && status.json()["margin"]["members_storing"] == 3
     });
+    let leased = new_admin("app role demo --json").json()["leased_decrypts"].take();
+    assert_eq!(leased, serde_json::json!(["card/"]));
     new_admin("repoint demo.toml gone.toml").ok();
     // The joiner must have it all too.
     servers[4].stop(Signal::KILL);

@@ -260,6 +260,8 @@ pub enum Action {
     DropSilentAbove(u16),
     /// As `Remove`, for the issuer's own nodes. It signs the order itself.
     RemoveAsIssuer(Box<Endorsed<Issuer>>, Vec<NodeId>),
+    /// All the prefixes of the app's named keys that decrypt under a lease from now on.
+    LeaseDecrypts(AppName, BTreeSet<String>),
 }
 
 impl Action {
@@ -269,6 +271,7 @@ impl Action {
             // An old or empty registry may have forgotten the format too.
             Self::Recover(_) => Format::OLDEST,
             Self::DropSilentAbove(_) | Self::RemoveAsIssuer(..) => Format::V5,
+            Self::LeaseDecrypts(..) => Format::V5,
             _ => Format::needed_by(self).max(Format::OLDEST),
         }
     }
@@ -449,6 +452,14 @@ impl fmt::Display for Action {
             Self::Share(owner, with, prefixes) => {
                 write!(f, "let app {with} read {prefixes:?} of app {owner}")
             }
+            Self::LeaseDecrypts(app, prefixes) if prefixes.is_empty() => {
+                write!(f, "lease no decrypts of app {app}")
+            }
+            Self::LeaseDecrypts(app, prefixes) => write!(
+                f,
+                "lease decrypts with the keys {prefixes:?} of app {app}, so that a revoked client may still get {} from each frozen process",
+                kedge_core::limits::MAX_LEASED_DECRYPTS
+            ),
             Self::Withdraw(order) => write!(f, "withdraw the proposal {order}"),
             Self::Prune { clock_ms } => write!(
                 f,

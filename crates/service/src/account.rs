@@ -135,6 +135,8 @@ impl Account {
         spending.paid_at.iter().all(|at| *at <= now)
             && spending.keys.0 != budget.refills
             && self.refused.load(Relaxed) == 0
+            // † One refill may come of a confirm that was held back, and must not renew them.
+            && self.allowances.is_empty()
     }
 }
 
@@ -186,6 +188,17 @@ mod tests {
         (0..4).for_each(|_| _ = take_all(&account(), &mut budget));
         assert!(take_all(&account(), &mut budget) >= 20_000);
         assert_eq!(take_all(&first, &mut Budget { refills: 2, left }), taken);
+    }
+
+    #[test]
+    fn an_account_is_kept_until_two_refills_have_followed_its_clients_last_use() {
+        let account = account();
+        assert!((account.allowances.of("gone").lock()).spend_decrypts(16, 7, Default::default));
+        let is_settled = |refills| {
+            account.allowances.prune(refills);
+            account.is_settled(Budget { refills, left: 0 }, Instant::now())
+        };
+        assert_eq!([8, 9].map(is_settled), [false, true]);
     }
 
     #[test]

@@ -17,6 +17,8 @@ mod dropping;
 mod faults;
 #[cfg(test)]
 mod fleet;
+#[cfg(test)]
+mod leased_decrypts;
 mod mistakes;
 mod oracle;
 mod progress;

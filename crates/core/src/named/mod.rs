@@ -27,7 +27,7 @@ use crate::{
     format::since_5,
     limits::{self, MAX_ANSWER_BYTES},
     log::{Details, Record, Settings},
-    policy::Right,
+    policy::{App, Right},
 };
 
 pub const DEFAULT_WAIT_SECONDS: u32 = 7 * 24 * 60 * 60;
@@ -107,7 +107,7 @@ pub enum KeyRefusal {
     WaitTooShort(u32),
 }
 
-/// All that a key's record says besides its versions.
+/// All that is to be said of a key besides its versions.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyState {
     pub kind: Kind,
@@ -115,6 +115,9 @@ pub struct KeyState {
     /// From when its destruction may be confirmed, in Unix seconds.
     pub doomed_from_s: Option<u32>,
     pub allows_deletion: bool,
+    /// Whether it decrypts under a lease. That is the admins' policy, and no part of its record.
+    #[serde(with = "since_5")]
+    pub leases_decrypts: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -202,6 +205,7 @@ impl KeyState {
             is_disabled: details.settings.must_follow,
             doomed_from_s: Some(details.updated_s).filter(|it| *it > 0),
             allows_deletion: details.settings.keep & Self::ALLOWS_DELETION != 0,
+            leases_decrypts: false,
         }
     }
 
@@ -243,7 +247,7 @@ impl From<KeyRefusal> for Error {
 
 impl KeyOp {
     /// Whether it opens a ciphertext, or makes or tests something that only the key's holder could make.
-    pub fn needs_confirm(self) -> bool {
+    fn needs_confirm(self) -> bool {
         !matches!(
             self,
             Self::Encrypt | Self::DataKey | Self::Verify | Self::VerifyDigest
@@ -303,6 +307,15 @@ impl KeyUse {
 
     pub fn at(self, version: u32) -> Self {
         Self { version, ..self }
+    }
+
+    /// Whether no lease will do for it, in the caller's app.
+    pub fn needs_confirm<'a>(&self, app: impl FnOnce() -> Option<&'a App>) -> bool {
+        // † One forged token is enough, so no order leases a signature or an HMAC.
+        let is_leased =
+            self.op == KeyOp::Decrypt && app().is_some_and(|it| it.leases_decrypts(&self.key));
+        // † The client names its own lease, and a revoked one can have a node that hears no news.
+        self.op.needs_confirm() && !is_leased
     }
 
     /// The version that opens its ciphertext, and the one that makes or checks anything else. 0 is the newest.

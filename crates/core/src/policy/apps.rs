@@ -152,7 +152,14 @@ impl Apps {
 
 impl App {
     pub fn rights_bytes(&self) -> usize {
-        wire::encode(&(&self.roles, &self.shares)).len()
+        // Apart from the others, whose sum replicas of release 0.4.0 must agree with.
+        let leased: usize = self.leased_decrypts.iter().map(|it| 1 + it.len()).sum();
+        wire::encode(&(&self.roles, &self.shares)).len() + leased
+    }
+
+    /// Whether the admins let this named key decrypt under a lease.
+    pub fn leases_decrypts(&self, key: &str) -> bool {
+        self.leased_decrypts.iter().any(|it| key.starts_with(it))
     }
 }
 

@@ -19,7 +19,7 @@ use super::{
     issue::Issue,
     proposal::{self, change},
     revocation::{self, Destroy, Restore, Revoke},
-    roles::{SetRole, Share},
+    roles::{LeaseDecrypts, SetRole, Share},
 };
 use crate::report::{Report, table};
 
@@ -53,6 +53,8 @@ pub enum Command {
     Role(Box<SetRole>),
     /// Let another app read some of an app's secrets
     Share(Share),
+    /// Let some named keys decrypt without waiting for other regions. A revoked client may then still get 16 decrypts from each frozen node
+    LeaseDecrypts(LeaseDecrypts),
     /// Say whether a client may do something, and why
     Can(Can),
     /// Change what an app may store, and how soon its keys and deleted secrets can be erased
@@ -113,6 +115,7 @@ impl Command {
             Self::Destroy(destroy) => destroy.run(operator),
             Self::Role(role) => role.run(operator),
             Self::Share(share) => share.run(operator),
+            Self::LeaseDecrypts(lease) => lease.run(operator),
             Self::Can(can) => can.run(operator),
             Self::Rates { app, rates } => change(operator, &app, |_, now| {
                 Ok(Action::SetRates(app.clone(), rates.over(now.rates)))
@@ -172,6 +175,10 @@ fn list(status: &Status) -> Report {
     let (mut text, uris) = (table(header, rows), count(Scope::Uris));
     if uris > 0 {
         text = format!("{}\nRevoked by URI, in every app: {uris}", text.trim_end());
+    }
+    for (name, app) in (policy.apps.iter()).filter(|it| !it.1.leased_decrypts.is_empty()) {
+        let (before, keys) = (text.trim_end(), &app.leased_decrypts);
+        text = format!("{before}\nApp {name} leases decrypts with the keys {keys:?}");
     }
     json["revoked_uris"] = uris.into();
     Report::new(text, json)

@@ -1,4 +1,4 @@
-//! `kedge app role` and `share`: who may do what with which names.
+//! `kedge app role`, `share` and `lease-decrypts`: who may do what with which names.
 
 use std::collections::BTreeSet;
 
@@ -81,6 +81,18 @@ pub struct Share {
     stop: bool,
 }
 
+#[derive(Args)]
+pub struct LeaseDecrypts {
+    #[arg(value_name = "NAME")]
+    app: AppName,
+    /// The named keys whose names start so, and from now on no others; '' is all
+    #[arg(required_unless_present = "stop", value_name = "PREFIX", value_parser = parse_name_prefix)]
+    prefixes: Vec<String>,
+    /// Make every decrypt wait for the registry again
+    #[arg(long, conflicts_with = "prefixes")]
+    stop: bool,
+}
+
 impl SetRole {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
         let Some(name) = self.role else {
@@ -126,6 +138,13 @@ impl Share {
     }
 }
 
+impl LeaseDecrypts {
+    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+        let action = Action::LeaseDecrypts(self.app.clone(), BTreeSet::from_iter(self.prefixes));
+        change(operator, &self.app, |_, _| Ok(action))
+    }
+}
+
 /// A key's path has no such rules.
 fn parse_name_prefix(text: &str) -> Result<String> {
     let prefix = parse_prefix(text)?;
@@ -165,8 +184,12 @@ fn show(name: &AppName, app: &App, policy: &Policy) -> Report {
     if text.is_empty() {
         text = format!("App {name} has no roles, and shares nothing.");
     }
+    if !app.leased_decrypts.is_empty() {
+        let (before, keys) = (text.trim_end(), &app.leased_decrypts);
+        text = format!("{before}\nIt leases decrypts with the keys {keys:?}");
+    }
     Report::new(
         text,
-        json!({"roles": app.roles, "shares": app.shares, "shared_with_it": taken}),
+        json!({"roles": app.roles, "shares": app.shares, "shared_with_it": taken, "leased_decrypts": app.leased_decrypts}),
     )
 }

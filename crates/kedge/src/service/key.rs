@@ -299,8 +299,14 @@ fn show(name: &str, info: &KeyInfo, json: bool) -> Result<()> {
         (_, true) => "disabled".into(),
         _ => "enabled".into(),
     };
+    let leased = match info.state.leases_decrypts {
+        true => {
+            " The admins let it decrypt under a lease, so a change can take 10 s to reach every client."
+        }
+        false => "",
+    };
     let text = format!(
-        "This {} key is {state}.\n{}",
+        "This {} key is {state}.{leased}\n{}",
         info.state.kind,
         table(["VERSION", "CREATED", "STATE"], rows)
     );

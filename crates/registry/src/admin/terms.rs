@@ -103,6 +103,7 @@ impl Action {
             | Self::SetQuota(..)
             | Self::SetRates(..)
             | Self::Share(..)
+            | Self::LeaseDecrypts(..)
             | Self::Destroy(_, Destruction::Announce { .. } | Destruction::Confirm { .. })
             | Self::DeprecateRelease(_)
             | Self::ReplaceReplica { .. }

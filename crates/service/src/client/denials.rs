@@ -78,7 +78,9 @@ impl Client {
             | Query::Aliases { prefix, .. }
             | Query::DoomedKeys { prefix, .. } => self.denied("key_list", prefix, error),
             Query::Use(asked) if asked.uses.is_empty() => self.denied("use", "", error),
-            Query::Use(asked) => self.record_uses(&asked.uses, std::iter::repeat(Err(error.code))),
+            Query::Use(asked) => {
+                self.record_uses(&asked.uses, 0, std::iter::repeat(Err(error.code)))
+            }
             Query::Timeline(period) => self.denied("watch", &period.prefix, error),
         }
     }

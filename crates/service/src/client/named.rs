@@ -1,10 +1,12 @@
-//! Uses of named keys: after a confirm, or at once under a lease if they only encrypt or verify.
+//! Uses of named keys: after a confirm, or at once under a lease if they only encrypt or verify,
+//! or decrypt with a key for which the admins have allowed that.
 
 use kedge_audit::Event;
 use kedge_core::{
     error::{Code, Error},
     format::Format,
-    named::{KeyUse, KeyUses, Unlocked, Used},
+    limits::MAX_LEASED_DECRYPTS,
+    named::{KeyOp, KeyUse, KeyUses, Unlocked, Used},
     policy::Caller,
     query::{Found, Query},
 };
@@ -26,7 +28,9 @@ impl Client {
         query: &Query,
         mut call: Call,
     ) -> Result<(Call, u64), Error> {
-        if matches!(query, Query::Use(asked) if needs_confirm(&asked.uses)) {
+        // Without a stamp a decryption waits anyway, and is not to wait twice once the allowance is spent.
+        let waits = |uses| self.needs_confirm(uses) || (call.stamp.is_none() && decrypts(uses) > 0);
+        if matches!(query, Query::Use(asked) if waits(&asked.uses)) {
             return Ok((call, 0));
         }
         let Some(vouched) = self.stamped(call) else {
@@ -69,25 +73,25 @@ impl Client {
         let uses = &asked.uses[..];
         let seen = (asked.seen.0.max(confirmed_height), asked.seen.1);
         let mut unlocked = Vec::with_capacity(uses.len());
-        let needs_confirm = needs_confirm(uses);
+        let needs_confirm = call.lease == 0 || self.needs_confirm(uses);
         for part in uses.chunks(FOUND_AT_ONCE).filter(|_| !needs_confirm) {
             if !unlocked.is_empty() {
                 turns::pause().await;
             }
-            let keys = self.leased(call.lease, part.len(), self.unix_ms())?;
-            match keys.and_then(|keys| keys.unlock(&self.caller, part, seen)) {
+            match self.unlock_leased(part, seen, call)? {
                 Some(found) => unlocked.extend(found),
                 None => break,
             }
         }
-        if let rest @ [_, ..] = &uses[unlocked.len()..] {
+        let leased = unlocked.len();
+        if let rest @ [_, ..] = &uses[leased..] {
             let lookup = || Lookup::Query(Query::Use(asked.clone()));
             let source = self.source(1, lookup, call).await?;
             self.owe_reads(rest.len() - 1);
             let ticket = match source {
                 Source::Own(ticket) => ticket,
                 Source::Peer(loan) => match loan.into_result()? {
-                    Lent::Found(Found::Used(results)) => return Ok(self.recorded(uses, results)),
+                    Lent::Found(Found::Used(results)) => return Ok(self.recorded(uses, 0, results)),
                     _ => return Err(misfit()),
                 },
             };
@@ -115,30 +119,69 @@ impl Client {
             let work = work.map(move |(asked, it)| run(&asked, it));
             Box::pin(self.app.batches.run(work, call)).await?
         };
-        Ok(self.recorded(uses, results))
+        Ok(self.recorded(uses, leased, results))
+    }
+
+    /// Spares the allowances a try that would be in vain. [`kedge_node::Keys::unlock`] decides.
+    fn needs_confirm(&self, uses: &[KeyUse]) -> bool {
+        let standing = self.gate().standing();
+        let app = || standing.view.as_ref()?.policy.apps.get(&self.caller.app);
+        decrypts(uses) > MAX_LEASED_DECRYPTS || uses.iter().any(|it| it.needs_confirm(app))
+    }
+
+    /// `None` if they need a confirm.
+    fn unlock_leased(
+        &self,
+        uses: &[KeyUse],
+        seen: (u64, u64),
+        call: Call,
+    ) -> Result<Option<Vec<Result<Unlocked, Error>>>, Error> {
+        let decrypts = decrypts(uses);
+        // † Counted before the caller is judged, so by a view no older than the confirm that made room.
+        if decrypts > 0 && !self.admit_decrypts(decrypts) {
+            return Ok(None);
+        }
+        let keys = self.leased(call.lease, uses.len(), self.unix_ms())?;
+        let unlocked = keys.and_then(|keys| keys.unlock(&self.caller, uses, seen));
+        // The app's rate of reads limits its decryptions either way.
+        if unlocked.is_some() && decrypts > 0 {
+            self.spend_reads(decrypts)?;
+        }
+        Ok(unlocked)
+    }
+
+    fn admit_decrypts(&self, count: usize) -> bool {
+        let confirm = || self.lane.rounds.confirm(Need::View);
+        let refills = self.gate().budget().refills;
+        // One that was barred at its handshake would have a second allowance, outside its app's account.
+        !self.was_barred && (self.allowance.lock()).spend_decrypts(count, refills, confirm)
     }
 
     fn recorded(
         &self,
         uses: &[KeyUse],
+        leased: usize,
         results: Vec<Result<Used, Error>>,
     ) -> Vec<Result<Used, Error>> {
         let outcome =
             |it: &Result<Used, Error>| it.as_ref().map(|it| it.version).map_err(|it| it.code);
-        self.record_uses(uses, results.iter().map(outcome));
+        self.record_uses(uses, leased, results.iter().map(outcome));
         results
     }
 
-    /// Neighbours that are alike share a record.
+    /// The first `leased` waited for no confirm. Neighbours that are alike share a record.
     pub(super) fn record_uses(
         &self,
         uses: &[KeyUse],
+        leased: usize,
         versions: impl Iterator<Item = Result<u32, Code>>,
     ) {
-        let all = (uses.iter().zip(versions))
-            .map(|(it, version)| (it.op.of_message(), it.key.as_str(), version));
+        let all = (uses.iter().zip(versions).enumerate()).map(|(at, (it, version))| {
+            let is_leased = at < leased && it.op == KeyOp::Decrypt;
+            (it.op.of_message(), it.key.as_str(), version, is_leased)
+        });
         let mut all = all.peekable();
-        while let Some(first @ (op, name, version)) = all.next() {
+        while let Some(first @ (op, name, version, is_leased)) = all.next() {
             let count = 1 + std::iter::from_fn(|| all.next_if_eq(&first)).count() as u32;
             // A name that is too long was refused, and must not fill the trail.
             let name = &name[..name.floor_char_boundary(kedge_core::limits::MAX_NAME_BYTES)];
@@ -147,12 +190,12 @@ impl Client {
                 name,
                 version,
                 count,
+                is_leased,
             });
         }
     }
 }
 
-fn needs_confirm(uses: &[KeyUse]) -> bool {
-    // † The client names its own lease, and a revoked one can have a node that hears no news.
-    uses.iter().any(|it| it.op.needs_confirm())
+fn decrypts(uses: &[KeyUse]) -> usize {
+    uses.iter().filter(|it| it.op == KeyOp::Decrypt).count()
 }

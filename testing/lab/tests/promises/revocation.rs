@@ -3,9 +3,10 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use kedge_client::{Code, Error};
+use kedge_client::{Code, Error, KeyChange, Kind};
 use kedge_core::status::Refusal;
-use kedge_lab::cluster::{App, Cluster, Harmed, Id, Spec};
+use kedge_lab::caller::Caller;
+use kedge_lab::cluster::{App, Blocking, Cluster, Harmed, Id, Spec};
 use kedge_lab::host::network::Harm;
 use kedge_lab::wait;
 
@@ -161,6 +162,59 @@ fn a_revoked_client_is_refused_and_gets_no_secret_even_from_a_frozen_node() -> R
 
     scene.cluster[accomplice].shim().mend_clocks()?;
     scene.cluster.mend_network()?;
+    scene.finish().map(drop)
+}
+
+#[test]
+fn a_frozen_node_leases_a_revoked_client_sixteen_decrypts_and_a_disabled_key_ends_in_time()
+-> Result<()> {
+    let mut scene = Scene::start(Spec::new(3))?;
+    let accomplice = without(&scene.cluster.nodes(), &[scene.cluster.sequencer()?])[0];
+    let library = |it: &Blocking| match &it.caller {
+        Caller::Library(client) => client.clone(),
+        _ => unreachable!("it was made so"),
+    };
+    let owner = library(&scene.library);
+    let sealed = scene.cluster.block_on(async {
+        (owner.change_key("card", KeyChange::Create(Kind::Aes256))).await?;
+        owner.encrypt("card", "4242", "").await
+    })?;
+    admin(&scene.cluster, &["app", "lease-decrypts", APP, "card"])?;
+    let thief = scene.library_held_at(accomplice, 200)?.0;
+    let honest = scene.library_held_at(accomplice, 201)?.0;
+    // Its node has then applied all that the two leases name.
+    expect(&honest, "rotated", Some("new"))?;
+    let (thief, honest) = (library(&thief), library(&honest));
+
+    let cluster = &mut scene.cluster;
+    freeze_and_cut_off(cluster, &[accomplice])?;
+    cluster.cut(&[accomplice], &without(&cluster.nodes(), &[accomplice]))?;
+    admin(cluster, &["app", "revoke", APP, "--instance", "i200"])?;
+    let tries = (0..40).map(|_| thief.decrypt("card", sealed.clone(), ""));
+    let (before, stolen, disabled) = cluster.block_on(async {
+        let before = honest.decrypt("card", sealed.clone(), "").await;
+        let disabling = async {
+            let done = owner.change_key("card", KeyChange::Disable).await;
+            done.map(|_| Instant::now())
+        };
+        let (stolen, disabled) = tokio::join!(futures_util::future::join_all(tries), disabling);
+        (before, stolen, disabled)
+    });
+    assert_eq!(before?, "4242");
+    // A request that the library sent twice counts twice.
+    let stolen = stolen.into_iter().flatten().count();
+    assert!((1..=16).contains(&stolen), "it got {stolen}");
+
+    // It has 15 left, so only its lease's end stops it.
+    std::thread::sleep(LIMIT.saturating_sub(disabled?.elapsed()));
+    assert!(
+        cluster
+            .block_on(honest.decrypt("card", sealed, ""))
+            .is_err()
+    );
+    cluster[accomplice].ready()?;
+    cluster[accomplice].shim().mend_clocks()?;
+    cluster.mend_network()?;
     scene.finish().map(drop)
 }
 

@@ -1,6 +1,6 @@
 //! How soon a node answers that is new, or back from a cut, however much it has to fetch.
 
-use std::time::Duration;
+use std::{sync::mpsc, time::Duration};
 
 use kedge_core::{
     error::Code,
@@ -68,15 +68,29 @@ impl World {
     }
 
     fn find(&mut self, pid: Pid, query: Query) -> Checked<Result<Found, Code>> {
+        let told = self.send_query(pid, query, 0)?;
+        self.run_for(SECOND)?;
+        Ok(told.try_recv().expect("it answers within a second"))
+    }
+
+    /// On a new connection, under the lease of this epoch. No time passes.
+    pub(crate) fn send_query(
+        &mut self,
+        pid: Pid,
+        query: Query,
+        lease: u64,
+    ) -> Checked<mpsc::Receiver<Result<Found, Code>>> {
         let (caller, (tell, told)) = (
             self.clients.all[PROBE_CLIENT].caller.clone(),
-            std::sync::mpsc::channel(),
+            mpsc::channel(),
         );
         let port = self.processes[pid].port();
         let task = port
             .serving
             .connect((*caller).clone(), |client, _| async move {
-                let answered = client.answer(Request::Query(&query), Call::new(0)).await;
+                let answered = client
+                    .answer(Request::Query(&query), Call::new(lease))
+                    .await;
                 let found = answered.result.map(|answer| match answer {
                     Answer::Found(found) => found.0,
                     _ => unreachable!("an answer is of its request's kind"),
@@ -85,11 +99,10 @@ impl World {
             });
         port.tasks.push(task);
         self.run_service(pid)?;
-        self.run_for(SECOND)?;
-        Ok(told.try_recv().expect("it answers within a second"))
+        Ok(told)
     }
 
-    fn change_key(&mut self, pid: Pid, change: KeyChange) -> Checked {
+    pub(crate) fn change_key(&mut self, pid: Pid, change: KeyChange) -> Checked {
         let write = Write::new("key", write::Action::Key(change), Condition::Always);
         let caller = self.clients.all[PROBE_CLIENT].caller.clone();
         let gate = self.processes[pid].gate().expect("it runs");

@@ -428,12 +428,14 @@ pub(super) fn describe(
             name,
             version,
             count,
-        } => (
-            op.into(),
-            Some(name),
-            version.err(),
-            json!({"version": version.ok(), "count": count}),
-        ),
+            is_leased,
+        } => {
+            let mut detail = json!({"version": version.ok(), "count": count});
+            if is_leased {
+                detail["leased"] = true.into();
+            }
+            (op.into(), Some(name), version.err(), detail)
+        }
         Event::Follows(head) => ("follows", None, None, json!(head.chain)),
         Event::List { prefix } => ("list", Some(prefix), None, Value::Null),
         Event::Watch { prefix } => ("watch", Some(prefix), None, Value::Null),

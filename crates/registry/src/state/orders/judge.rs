@@ -131,6 +131,7 @@ impl Planner<'_> {
             Action::SetRates(app, rates) => self.set_rates(app, *rates),
             Action::SetRole(app, name, role) => self.set_role(app, name, role.as_ref()),
             Action::Share(owner, with, prefixes) => self.share(owner, with, prefixes),
+            Action::LeaseDecrypts(app, prefixes) => self.lease_decrypts(app, prefixes),
             Action::Destroy(app, step) => self.destroy(app, step),
             Action::AddClientCa(ca) => self.add_client_ca(ca),
             Action::Certify(certify) => self.certify(certify),

@@ -1,4 +1,4 @@
-//! Orders that set an app's roles, and what it shares with other apps.
+//! Orders that set an app's roles, what it shares with other apps, and which of its keys decrypt under a lease.
 
 use std::collections::BTreeSet;
 
@@ -65,6 +65,17 @@ impl Planner<'_> {
             false => self.check_room(owner, new.iter())?,
         }
         let change = PolicyChange::Share(owner.clone(), with.clone(), new.clone());
+        Ok(vec![Step::Set(change)])
+    }
+
+    pub(super) fn lease_decrypts(&mut self, app: &AppName, new: &BTreeSet<String>) -> Planned {
+        self.about(format!("leased decrypts {app}"));
+        self.replaces(self.policy.apps.get(app).map(|it| &it.leased_decrypts), new);
+        self.app(app)?;
+        if !new.is_empty() {
+            self.check_room(app, new.iter())?;
+        }
+        let change = PolicyChange::LeasedDecrypts(app.clone(), new.clone());
         Ok(vec![Step::Set(change)])
     }
 

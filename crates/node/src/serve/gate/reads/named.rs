@@ -42,9 +42,14 @@ impl Keys<'_> {
         if !is_current || version < seen.1 {
             return None;
         }
+        let app = view.policy.apps.get(self.app)?;
+        // Only this view is known to be as new as the lease.
+        if uses.iter().any(|it| it.needs_confirm(|| Some(app))) {
+            return None;
+        }
         let judge = Judge {
             policy: &view.policy,
-            app: view.policy.apps.get(self.app)?,
+            app,
             caller,
             touched: Default::default(),
         };
@@ -63,7 +68,8 @@ impl Judge<'_> {
     pub(super) fn describe(&self, reader: &Reader, name: &str) -> Result<KeyInfo, Failure> {
         let found = reader.key(&self.named(Right::Describe, name)?, |_, _| true)?;
         let (record, seeds) = found.ok_or(Error::from(KeyRefusal::Missing))?;
-        let state = KeyState::of(&record);
+        let mut state = KeyState::of(&record);
+        state.leases_decrypts = state.kind.encrypts() && self.app.leases_decrypts(name);
         let versions = record.revisions.iter().map(|it| {
             let seed = seed(&seeds, it.number);
             let is_imported = it.value.is_some_and(was_imported);
