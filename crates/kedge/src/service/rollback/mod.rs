@@ -57,7 +57,8 @@ struct Asker<'a> {
 struct Plan {
     /// Each history is empty if the secret has been erased, and has the lifetime that the secret is to get.
     entries: BTreeMap<String, (Step, History)>,
-    unchanged: usize,
+    /// `None` if there are more than a page of names, and nothing else needed them all.
+    unchanged: Option<usize>,
     /// Of those that are restored, or as they were, the lifetimes that don't simply stay.
     lifetimes: BTreeMap<String, Lifetime>,
     /// Why it can't say which secrets have been erased or undeleted.
@@ -94,16 +95,35 @@ impl Rollback {
 
 impl Asker<'_> {
     async fn plan(&self, prefix: &str, time_s: u32) -> Result<Plan, Error> {
-        let mut plan = Plan::default();
-        let mut histories = self
-            .listed(prefix, |prefix, after| Query::Names { prefix, after })
-            .await?;
-        if self.patience.persist(|| self.client.has_format_5()).await? {
-            histories.extend(
-                self.listed(prefix, |prefix, after| Query::Binned { prefix, after })
-                    .await?,
-            );
+        let listed = |prefix, after| Query::Names { prefix, after };
+        // While the nodes remember every change since the time, no other secret needs a look.
+        if let Ok(changes) = self.changes(prefix, time_s, true).await {
+            let (names, are_all) = self.names(prefix, listed, 1).await?;
+            let mut plan = self.plan_for(changes.into_keys(), prefix, time_s).await?;
+            if plan.blind.is_none() {
+                plan.unchanged = are_all.then(|| plan.leaves(&names));
+                return Ok(plan);
+            }
         }
+        let (names, mut deleted) = (self.names(prefix, listed, usize::MAX).await?.0, Vec::new());
+        if self.patience.persist(|| self.client.has_format_5()).await? {
+            let binned = |prefix, after| Query::Binned { prefix, after };
+            deleted = self.names(prefix, binned, usize::MAX).await?.0;
+        }
+        let all = names.iter().cloned().chain(deleted);
+        let mut plan = self.plan_for(all, prefix, time_s).await?;
+        plan.unchanged = Some(plan.leaves(&names));
+        Ok(plan)
+    }
+
+    /// For these secrets, and any others that the nodes remember a change to.
+    async fn plan_for(
+        &self,
+        names: impl Iterator<Item = String>,
+        prefix: &str,
+        time_s: u32,
+    ) -> Result<Plan, Error> {
+        let (mut plan, mut histories) = (Plan::default(), self.histories(names).await?);
         // After the histories, so that these tell of all that is in them.
         let changes = match self.changes(prefix, time_s, true).await {
             Ok(changes) => changes,
@@ -158,33 +178,32 @@ impl Asker<'_> {
             if lifetime != Lifetime::Stays {
                 plan.lifetimes.insert(name.clone(), lifetime);
             }
-            match step {
-                Some(step) => drop(plan.entries.insert(name, (step, history))),
-                None => plan.unchanged += usize::from(!history.revisions.is_empty()),
-            }
+            plan.entries.extend(step.map(|it| (name, (it, history))));
         }
         Ok(plan)
     }
 
-    /// The histories of the names on all of a listing's pages.
-    async fn listed(
+    /// Those on a listing's first so many pages, and whether that is all of them.
+    async fn names(
         &self,
         prefix: &str,
         query: fn(String, Option<String>) -> Query,
-    ) -> Result<BTreeMap<String, History>, Error> {
-        let (mut histories, mut after) = (BTreeMap::new(), None);
-        loop {
+        pages: usize,
+    ) -> Result<(Vec<String>, bool), Error> {
+        let (mut names, mut after) = (Vec::new(), None);
+        for _ in 0..pages {
             let ask = || self.client.query(query(prefix.into(), after.clone()));
             let Found::Names(page) = self.patience.persist(ask).await? else {
                 unreachable!("a query's answer is of its kind")
             };
-            let names = page.secrets.into_iter().map(|it| it.name);
-            histories.append(&mut self.histories(names).await?);
+            let more = page.secrets.into_iter().map(|it| it.name);
+            names.extend(more.filter(|it| !it.starts_with(COPIES_FOLDER)));
             after = page.next;
             if after.is_none() {
-                return Ok(histories);
+                break;
             }
         }
+        Ok((names, after.is_none()))
     }
 
     async fn histories(
@@ -318,6 +337,14 @@ impl Asker<'_> {
 }
 
 impl Plan {
+    /// How many of these are as they were.
+    fn leaves(&self, names: &[String]) -> usize {
+        names
+            .iter()
+            .filter(|it| !self.entries.contains_key(*it))
+            .count()
+    }
+
     fn writes(&self) -> impl Iterator<Item = (&str, &(Step, History))> {
         let entries = self.entries.iter().map(|(name, it)| (name.as_str(), it));
         entries.filter(|(_, (step, _))| !matches!(step, Step::Lost(_)))
@@ -379,7 +406,7 @@ impl Plan {
             total("hide"),
             lost,
             timestamp(1000 * u64::from(time_s)),
-            self.unchanged,
+            (self.unchanged).map_or("all the others".into(), |it| it.to_string()),
         );
         let (left_alone, failed) = (total("left_alone"), total("failed"));
         if left_alone + failed > 0 {
