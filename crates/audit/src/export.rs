@@ -11,7 +11,7 @@ use kedge_core::{audit::AuditHead, ids::Nonce, wire};
 use kedge_folder::{Folder, Subfolder, if_found};
 use serde::{Deserialize, Serialize};
 
-use crate::{files::Name, pieces::Pieces};
+use crate::{files::Name, past::Needless, pieces::Pieces};
 
 const PIECE_BYTES: u64 = 4 << 20;
 /// A node takes 128 KiB from an admin, and a chain takes up to 84 bytes.
@@ -48,6 +48,7 @@ pub struct Unseen {
     current: Option<(Name, File)>,
     /// How far each file that was listed has been sent.
     sent: BTreeMap<Name, u64>,
+    needless: Needless,
 }
 
 impl Unseen {
@@ -58,9 +59,14 @@ impl Unseen {
             files: Default::default(),
             current: None,
             sent: BTreeMap::new(),
+            needless: Needless::new(),
         };
         unseen.take_on(unseen.unread()?);
         Ok(unseen)
+    }
+
+    pub fn without(self, needless: Needless) -> Self {
+        Self { needless, ..self }
     }
 
     fn unread(&self) -> io::Result<Vec<Name>> {
@@ -126,9 +132,13 @@ impl Unseen {
         }
         let (name, file) = self.current.as_mut().expect("the loop has found one");
         let mut piece = wire::encode(&name.to_string());
-        let read = file.take(PIECE_BYTES).read_to_end(&mut piece);
+        let rest = file.stream_position()?..u64::MAX;
+        let needed = self.needless.get(name).and_then(|it| it.gaps(&rest).next());
+        let needed = needed.unwrap_or(rest);
+        let most = PIECE_BYTES.min(needed.end - file.seek(SeekFrom::Start(needed.start))?);
+        let read = file.take(most).read_to_end(&mut piece);
         self.sent.insert(*name, file.stream_position()?);
-        if (read.map_err(|it| naming(*name, it))? as u64) < PIECE_BYTES {
+        if (read.map_err(|it| naming(*name, it))? as u64) < most {
             self.current = None;
         }
         Ok(Some(piece))
@@ -228,6 +238,7 @@ mod tests {
             numbers: 3..4,
             closes: false,
             from_ms: 5,
+            reach: None,
             records: Vec::new(),
         };
         draft.add(thinned).and_then(|()| draft.finish()).unwrap();

@@ -20,6 +20,7 @@ use crate::{
     Record,
     batch::{Header, PREFIX_BYTES},
     pieces::Pieces,
+    reach::Reach,
 };
 
 /// A chain's files sort in order.
@@ -43,10 +44,15 @@ pub struct Batches {
     is_in_damage: bool,
 }
 
+pub type Numbered<'a> = Vec<(u64, Record<'a>)>;
+
 pub struct Batch {
     pub header: Header,
     pub head: AuditHead,
+    /// Its records, and from format 5 on its [`Reach`].
     pub plain: Vec<u8>,
+    /// In its file.
+    pub bytes: u64,
 }
 
 /// The trail files that are directly in `folder`. A link or a pipe is none.
@@ -132,6 +138,7 @@ impl Batches {
         Some(Batch {
             plain: header.open(bytes, key)?,
             head: header.head(bytes),
+            bytes: bytes.len() as u64,
             header,
         })
     }
@@ -151,7 +158,15 @@ impl Batch {
         self.header.first_record + 1..self.head.records + 1
     }
 
-    pub fn records(&self) -> Option<Vec<(u64, Record<'_>)>> {
+    pub fn records(&self) -> Option<Numbered<'_>> {
+        Some(self.contents()?.0)
+    }
+
+    pub fn reach(&self) -> Option<Reach> {
+        self.contents()?.1
+    }
+
+    pub fn contents(&self) -> Option<(Numbered<'_>, Option<Reach>)> {
         let mut rest = &self.plain[..];
         let next = |number| {
             let record;
@@ -159,7 +174,8 @@ impl Batch {
             Some((number, record))
         };
         let numbers = self.numbers().take(self.header.records as usize);
-        numbers.map(next).collect()
+        let records = numbers.map(next).collect::<Option<_>>()?;
+        Some((records, wire::decode(rest).ok()))
     }
 }
 

@@ -18,6 +18,7 @@ use crate::{
     Record,
     batch::Sealer,
     files::{Batch, Name, kept_key},
+    reach::Reach,
 };
 
 /// A remnant that has reached this takes in no more of its neighbours.
@@ -32,16 +33,20 @@ pub struct Remnant<'a> {
     pub closes: bool,
     /// The time of the run's first record, kept or not.
     pub from_ms: u64,
+    /// Of the run's last batch.
+    pub reach: Option<Reach>,
     pub records: Vec<(u64, Record<'a>)>,
 }
 
 /// Starts a batch, whose rest is the numbered records.
 #[derive(Serialize, Deserialize)]
-struct Run {
-    chain: Nonce,
+pub struct Run {
+    pub chain: Nonce,
     numbers: Range<u64>,
     closes: bool,
     from_ms: u64,
+    #[serde(with = "kedge_core::format::since_5")]
+    pub reach: Option<Reach>,
 }
 
 /// A kept file in the making.
@@ -54,10 +59,22 @@ pub struct Draft<'a> {
     pub bytes: u64,
 }
 
+impl Run {
+    /// With the rest of the batch.
+    pub fn of(batch: &Batch) -> Option<(Self, &[u8])> {
+        wire::decode_prefix(&batch.plain).ok()
+    }
+
+    /// The number of its last record.
+    pub fn last(&self) -> u64 {
+        self.numbers.end.saturating_sub(1)
+    }
+}
+
 impl<'a> Remnant<'a> {
     /// From a kept file's batch.
     pub fn of(batch: &'a Batch) -> Option<Self> {
-        let (run, mut rest): (Run, _) = wire::decode_prefix(&batch.plain).ok()?;
+        let (run, mut rest) = Run::of(batch)?;
         let mut records = Vec::new();
         while !rest.is_empty() {
             let numbered: (u64, _);
@@ -69,6 +86,7 @@ impl<'a> Remnant<'a> {
             numbers: run.numbers,
             closes: run.closes,
             from_ms: run.from_ms,
+            reach: run.reach,
             records,
         })
     }
@@ -89,12 +107,13 @@ impl<'a> Remnant<'a> {
         if name.is_kept {
             return Self::of(batch);
         }
-        let records = batch.records()?;
+        let (records, reach) = batch.contents()?;
         Some(Self {
             chain: name.chain,
             numbers: batch.numbers(),
             closes: batch.header.closes,
             from_ms: records.first().map_or(u64::MAX, |(_, it)| it.time_ms),
+            reach,
             records,
         })
     }
@@ -132,10 +151,15 @@ impl<'a> Draft<'a> {
                 numbers: remnant.numbers.clone(),
                 closes: false,
                 from_ms: remnant.from_ms,
+                reach: None,
             };
             (run, Vec::new())
         });
         (run.numbers.end, run.closes) = (remnant.numbers.end, remnant.closes);
+        // The batch that closes a chain has neither records nor a reach.
+        if !remnant.numbers.is_empty() {
+            run.reach = remnant.reach;
+        }
         for numbered in &remnant.records {
             *records = wire::encode_onto(numbered, std::mem::take(records));
         }

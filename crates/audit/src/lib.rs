@@ -4,7 +4,7 @@
 //! write of the cluster. `trail` seals them into a `batch` and gives it to the `sink`. When the `files`
 //! outgrow their room, `thin` takes the largest accounts' oldest records, and the rest are `kept`.
 //! `verify` reads it all back against the registry's heads, and `writes` says if a write has no record.
-//! `export` takes what a reader lacks off the node.
+//! `export` takes what a reader lacks off the node, but for the `past` that it does not want.
 
 mod batch;
 mod blocks;
@@ -13,7 +13,9 @@ mod files;
 mod kept;
 mod log;
 mod owner;
+mod past;
 mod pieces;
+mod reach;
 mod record;
 mod sink;
 mod thin;
@@ -27,6 +29,7 @@ pub use files::Name;
 pub use kedge_folder::Subfolder;
 pub use log::Log;
 pub use owner::Owner;
+pub use past::Past;
 pub use record::{Event, Record};
 pub use thin::Room;
 pub use trail::Trail;

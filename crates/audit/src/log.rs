@@ -13,7 +13,7 @@ use std::{
 use kedge_core::wire;
 use parking_lot::Mutex;
 
-use crate::{Record, record::Account};
+use crate::{Record, reach::Reach, record::Account};
 
 /// Ten minutes of a busy node's records.
 pub const CAPACITY: usize = 16 << 20;
@@ -41,6 +41,8 @@ pub(crate) struct Gathered {
     pub bytes: Vec<u8>,
     pub records: u64,
     pub dropped: u64,
+    /// Of the dropped ones too.
+    pub reach: Reach,
 }
 
 impl Log {
@@ -48,6 +50,7 @@ impl Log {
     pub fn record(&self, record: &Record<'_>) {
         self.made.fetch_add(1, Relaxed);
         let State { gathered, taken } = &mut *self.state.lock();
+        gathered.reach.extend(Reach::of(record));
         let start = gathered.bytes.len();
         gathered.bytes = wire::encode_onto(record, mem::take(&mut gathered.bytes));
         let bytes = gathered.bytes.len() - start;

@@ -18,6 +18,7 @@ use crate::{
     Event, Record,
     files::{Batch, Batches, Name},
     kept::Remnant,
+    reach::Reach,
 };
 
 /// The trails' files in some folders, of any number of nodes.
@@ -26,6 +27,8 @@ pub struct Folder {
     files: BTreeSet<(Name, PathBuf)>,
     /// For each chain of which newer files may be absent, the last record that none of those can have.
     complete_through: BTreeMap<Nonce, u64>,
+    /// A batch with no record from this time on, nor any before it in its chain, stands for all of those. None is read or missed.
+    pub since_ms: u64,
 }
 
 /// One boot's chain, as found.
@@ -48,6 +51,9 @@ pub struct Chain {
     /// The kept files that go on beyond that end, so that the next read needs them again.
     #[serde(skip)]
     pub unfinished: BTreeSet<Nonce>,
+    /// The highest version in the records from blocks that were too old to be read.
+    #[serde(skip)]
+    pub passed_version: u64,
 }
 
 /// Records count from 1 in each chain.
@@ -162,9 +168,11 @@ impl Folder {
                         {
                             reader.found.unfinished.insert(name.chain);
                         }
-                        reader.fill(remnant, &mut each)
+                        reader.fill(remnant, self.since_ms, &mut each)
                     }),
-                    false => readers.of(name.chain).follow(&batch, &mut each),
+                    false => readers
+                        .of(name.chain)
+                        .follow(&batch, self.since_ms, &mut each),
                 });
                 if read.is_none() {
                     let reader = readers.of(name.chain);
@@ -252,11 +260,17 @@ impl Reader {
                 problems: Vec::new(),
                 end: at,
                 unfinished: BTreeSet::new(),
+                passed_version: 0,
             },
         }
     }
 
-    fn follow(&mut self, batch: &Batch, each: &mut impl FnMut(Entry<'_>)) -> Option<()> {
+    fn follow(
+        &mut self,
+        batch: &Batch,
+        since_ms: u64,
+        each: &mut impl FnMut(Entry<'_>),
+    ) -> Option<()> {
         let (header, problems) = (&batch.header, &mut self.found.problems);
         // Copies of one file, made at different times, overlap.
         if header.number < self.at.batches {
@@ -272,8 +286,13 @@ impl Reader {
         {
             problems.push(Problem::Forked(header.number));
         }
+        let contents = batch.contents();
+        let reach = contents.as_ref().and_then(|it| it.1);
+        if self.pass_over(batch.numbers().end, reach, since_ms) {
+            return Some(());
+        }
         if header.dropped > 0 {
-            problems.push(Problem::Dropped {
+            self.found.problems.push(Problem::Dropped {
                 first: self.at.records - header.dropped + 1,
                 last: self.at.records,
             });
@@ -281,16 +300,29 @@ impl Reader {
         if !batch.numbers().is_empty() {
             self.accounted.insert(batch.numbers());
         }
-        for (number, record) in batch.records()? {
+        for (number, record) in contents?.0 {
             self.pass_on(number, record, each);
         }
         Some(())
     }
 
-    fn fill(&mut self, remnant: Remnant<'_>, each: &mut impl FnMut(Entry<'_>)) {
+    /// Whether the records before `end` are all old. They are then accounted for.
+    fn pass_over(&mut self, end: u64, reach: Option<Reach>, since_ms: u64) -> bool {
+        // † Only an authentic batch can say that what is absent was old.
+        let Some(reach) = reach.filter(|it| it.time_ms < since_ms && end > 1) else {
+            return false;
+        };
+        self.accounted.insert(1..end);
+        self.thinned.remove(1..end);
+        self.found.passed_version = reach.version.max(self.found.passed_version);
+        true
+    }
+
+    fn fill(&mut self, remnant: Remnant<'_>, since_ms: u64, each: &mut impl FnMut(Entry<'_>)) {
         if remnant.numbers.is_empty() && !remnant.closes {
             return;
         }
+        self.pass_over(remnant.numbers.end, remnant.reach, since_ms);
         self.thinned.extend(self.accounted.gaps(&remnant.numbers));
         if remnant.numbers.end > self.at.records {
             self.at.records = remnant.numbers.end - 1;

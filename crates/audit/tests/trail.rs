@@ -8,10 +8,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kedge_audit::{Chain, Event, Folder, Owner, Problem, Record, Room, Subfolder, Trail, Writes};
+use kedge_audit::{
+    Chain, Event, Folder, Owner, Past, Problem, Record, Room, Seen, Subfolder, Trail, Unseen,
+    Writes,
+};
 use kedge_core::{
     audit::{AuditHead, AuditKey, Verb, WriteRecord},
     crypto::SecretKey,
+    format::Format,
     ids::{AppId, AppName, NodeId},
     log::{Block, ERA_SHIFT, Effect, Header, Key, Notes},
     write::{Outcome, Receipt},
@@ -46,6 +50,10 @@ impl Owner for Node {
 
     fn predecessor(&self) -> Option<AuditHead> {
         self.predecessor
+    }
+
+    fn format(&self) -> Format {
+        Format::NEWEST
     }
 
     fn time_ms(&self) -> u64 {
@@ -304,4 +312,92 @@ fn versions_without_a_record_show_but_those_that_a_recovery_skips_do_not() {
         });
     }
     assert!(writes.gaps().eq([4..=5, 2 * era + 1..=2 * era + 2]));
+}
+
+/// One boot, which makes so many records of 1 KB at each time, in batches of their own.
+fn boot(folder: &TempDir, spells: &[(u64, u64)]) -> AuditHead {
+    let node = Node::default();
+    let (head, trail) = (node.head.clone(), start(folder, node));
+    let (head, prefix) = (|| *head.lock().unwrap(), "n".repeat(1000));
+    for &(time_ms, count) in spells {
+        for number in 0..count {
+            trail.log(0).record(&Record {
+                time_ms,
+                app: if number % 8 == 0 { "modest" } else { "flood" },
+                instance: "web",
+                event: Event::List { prefix: &prefix },
+            });
+        }
+        until(|| {
+            head().is_some_and(|it| it.records == trail.records()) && trail.unwritten_bytes() == 0
+        });
+    }
+    close(&trail, trail.records());
+    until(|| bytes_in(folder.path()) <= ROOM.folder_bytes);
+    head().unwrap()
+}
+
+/// The bytes that were sent, the records from that time on, and the problems.
+fn export(
+    folder: &TempDir,
+    heads: &[AuditHead],
+    [node_ms, reader_ms]: [u64; 2],
+) -> (u64, usize, Vec<Problem>) {
+    let (place, keys) = (
+        Subfolder::at(folder.path()).unwrap(),
+        Node::default().keys(),
+    );
+    let (copy, old) = (
+        TempDir::new().unwrap(),
+        Past::default().before(node_ms, &place, &keys),
+    );
+    for piece in Unseen::new(&place, Seen::default())
+        .unwrap()
+        .without(old.unwrap())
+    {
+        kedge_audit::spool(copy.path(), &piece.unwrap()).unwrap();
+    }
+    let (mut files, mut recent) = (Folder::default(), 0);
+    files.add(copy.path()).unwrap();
+    files.since_ms = reader_ms;
+    let chains = files.read(NODE, &keys, heads, |it| {
+        recent += usize::from(it.record.time_ms >= reader_ms)
+    });
+    let problems = chains.unwrap().into_iter().flat_map(|it| it.problems);
+    (bytes_in(copy.path()), recent, problems.collect())
+}
+
+#[test]
+fn an_export_of_the_last_records_leaves_a_full_trail_where_it_is() {
+    let folder = TempDir::new().unwrap();
+    let flood = |time_ms, spells| vec![(time_ms, 128); spells];
+    let heads = [
+        boot(&folder, &[flood(10, 4), vec![(10, 1)]].concat()),
+        boot(
+            &folder,
+            &[flood(20, 8), vec![(20, 1), (20, 1), (30, 2), (31, 1)]].concat(),
+        ),
+    ];
+    let (all, _, problems) = export(&folder, &heads, [0; 2]);
+    assert!(
+        all > 700_000 && matches!(problems[0], Problem::Removed { .. }),
+        "{all}"
+    );
+    let (sent, recent, problems) = export(&folder, &heads, [30; 2]);
+    assert_eq!((recent, problems), (3, vec![]));
+    // The last run of the first chain, and three batches of the second.
+    assert!(sent < 80_000, "{sent}");
+}
+
+#[test]
+fn no_recent_record_is_passed_over_whatever_the_order_of_times_or_the_node_sends() {
+    let folder = TempDir::new().unwrap();
+    let heads = [boot(
+        &folder,
+        &[(10, 1), (30, 2), (10, 1), (10, 1), (40, 1), (50, 1)],
+    )];
+    let (_, recent, problems) = export(&folder, &heads, [20; 2]);
+    assert_eq!((recent, problems), (4, vec![]));
+    let (.., problems) = export(&folder, &heads, [45, 20]);
+    assert_eq!(problems, [Problem::Missing { first: 1, last: 5 }]);
 }

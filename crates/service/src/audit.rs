@@ -71,6 +71,11 @@ impl Owner for Audited {
         self.0.audit_predecessor.load().as_deref().copied()
     }
 
+    fn format(&self) -> kedge_core::format::Format {
+        let view = &self.0.standing().view;
+        view.as_ref().map(|it| it.format).unwrap_or_default()
+    }
+
     fn time_ms(&self) -> u64 {
         self.0.time_ms()
     }

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kedge_audit::Unseen;
+use kedge_audit::{Past, Unseen};
 use kedge_core::{
     custody::Duty,
     ids::{IncarnationId, PublicKey},
@@ -34,6 +34,7 @@ pub(crate) struct Desk {
     trust: Arc<TrustRoot>,
     /// The folder with the trail.
     audit: Subfolder,
+    past: Past,
     pub network: OnceLock<Network>,
     /// Tells each running errand that its caller wants the next piece.
     running: Mutex<HashMap<IncarnationId, mpsc::SyncSender<()>>>,
@@ -45,6 +46,7 @@ impl Desk {
             gate,
             trust,
             audit,
+            past: Past::default(),
             network: OnceLock::new(),
             running: Mutex::default(),
         })
@@ -106,9 +108,11 @@ impl Desk {
 
     fn begin(&self, errand: &Errand) -> Result<Option<Answer>, String> {
         match *errand {
-            Errand::Audit(ref seen) => {
+            Errand::Audit(ref seen, since_ms) => {
                 let failed = |error| format!("it cannot read its trail: {error}");
+                let old = (self.past).before(since_ms, &self.audit, &self.gate.audit_keys());
                 let pieces = Unseen::new(&self.audit, seen.clone()).map_err(failed)?;
+                let pieces = pieces.without(old.map_err(failed)?);
                 Ok(Some(Box::new(
                     pieces.map(move |piece| piece.map_err(failed)),
                 )))
@@ -129,7 +133,7 @@ impl Desk {
         }
         let duty = match errand {
             Errand::Backup { .. } => Duty::Backup,
-            Errand::Audit(_) => Duty::Audit,
+            Errand::Audit(..) => Duty::Audit,
         };
         let policy = standing.view.as_ref().map(|view| &view.policy);
         match policy.is_some_and(|it| it.admins.keys.contains(key) || it.custody.has(key, &duty)) {

@@ -22,8 +22,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub enum Errand {
     /// Of block `height` or a later one.
     Backup { height: u64, base: Option<Base> },
-    /// The rest of the node's trail, still sealed.
-    Audit(Seen),
+    /// The rest of the node's trail, still sealed. It may leave out what is older than this cluster time.
+    Audit(Seen, #[serde(with = "kedge_core::format::since_5")] u64),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -19,6 +19,7 @@ use kedge_core::{
     audit::Verb,
     branches::Branches,
     error::Code,
+    format::Format,
     ids::{ClusterId, Hash, NodeId, Nonce},
 };
 use kedge_registry::admin::{Member, Members, Trail};
@@ -107,6 +108,8 @@ impl Export {
         // The heads come first, so that a running node's files will soon be ahead of them.
         let nodes = members.nodes.iter().map(|it| it.node);
         let trails = registry.audit(nodes.chain(members.absent.iter().copied()).collect())?;
+        // Nodes of release 0.4.0 can't be told, and send it all.
+        let since_ms = run.since_ms * u64::from(members.format >= Format::V5);
         let written_by = Instant::now() + DISK_PATIENCE;
         for trail in trails {
             let member = members.nodes.iter().find(|it| it.node == trail.node);
@@ -114,7 +117,15 @@ impl Export {
                 let may_wait = member.is_some() && Instant::now() < written_by;
                 let spool = tempfile::tempdir()?;
                 let seen = run.cursor.trails.entry(trail.node).or_default();
-                let fetch = |it| fetch(operator, &registry, (&members, it), seen, spool.path());
+                let fetch = |it| {
+                    fetch(
+                        operator,
+                        &registry,
+                        (&members, it),
+                        (seen, since_ms),
+                        spool.path(),
+                    )
+                };
                 let is_absent = members.absent.contains(&trail.node);
                 let absence = is_absent.then(|| Err("no process has its slot".to_owned()));
                 if let Some(Err(why)) = member.map(fetch).or(absence) {
@@ -126,7 +137,8 @@ impl Export {
                     silent += 1;
                     break;
                 }
-                let files = fetched(&registry, &trail, seen, spool.path())?;
+                let mut files = fetched(&registry, &trail, seen, spool.path())?;
+                files.since_ms = since_ms;
                 if run.trail(&trail, &files, may_wait)? {
                     break;
                 }
@@ -160,14 +172,14 @@ fn fetch(
     operator: &Operator,
     registry: &Registry,
     member: (&Members, &Member),
-    seen: &mut Seen,
+    (seen, since_ms): (&mut Seen, u64),
     spool: &Path,
 ) -> Result<(), String> {
     let (mut kept, mut bytes) = (BTreeSet::new(), 0);
     let fetched = registry.errand(
         operator,
         member,
-        Errand::Audit(seen.for_request()),
+        Errand::Audit(seen.for_request(), since_ms),
         |piece| {
             bytes += piece.len().max(BLOCK_BYTES);
             ensure!(
@@ -281,9 +293,11 @@ impl Run {
             end,
             problems,
             unfinished,
+            passed_version,
             ..
         } in chains
         {
+            self.cursor.unrecorded = passed_version.max(self.cursor.unrecorded);
             let seen = self.cursor.trails.entry(*node).or_default();
             seen.chains.insert(chain, end);
             seen.kept.retain(|it| !unfinished.contains(it));
