@@ -158,10 +158,6 @@ impl Batch {
         self.header.first_record + 1..self.head.records + 1
     }
 
-    pub fn records(&self) -> Option<Numbered<'_>> {
-        Some(self.contents()?.0)
-    }
-
     pub fn reach(&self) -> Option<Reach> {
         self.contents()?.1
     }

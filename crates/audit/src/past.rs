@@ -3,7 +3,7 @@
 //! Each chain's last old batch stays, as the reader's proof. So a mistake here shows as a gap, and hides nothing.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, hash_map::Entry},
     io::{self, Seek as _, SeekFrom},
     ops::Range,
 };
@@ -45,12 +45,12 @@ impl Past {
         let mut old = HashMap::<Nonce, u64>::new();
         for (name, about) in whole {
             let mut end = about.len();
-            if !old.contains_key(&name.chain) {
+            if let Entry::Vacant(unknown) = old.entry(name.chain) {
                 let found = last_old_batch(&folder, (name, end), keys, since_ms);
                 let Some((offset, batch)) = if_found(found)?.flatten() else {
                     continue;
                 };
-                old.insert(name.chain, batch.head.records);
+                unknown.insert(batch.head.records);
                 end = offset;
             }
             needless

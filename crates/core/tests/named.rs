@@ -85,3 +85,25 @@ fn stored_material_opens_a_ciphertext_whose_nonce_looks_like_a_seeds_header() {
     );
     assert_eq!(opened.unwrap(), b"a message that is long enough");
 }
+
+#[test]
+fn a_client_of_format_4_can_read_the_description_of_a_key_that_leases_decrypts() {
+    use kedge_core::{
+        format::Format,
+        frames::{Reply, ReplyFrame},
+        named::{KeyInfo, KeyState},
+        query::Found,
+    };
+    for format in [Format::V4, Format::V5] {
+        let state = KeyState {
+            leases_decrypts: true,
+            ..KeyState::default()
+        };
+        let reply = Reply::Found(Found::Key(KeyInfo {
+            state,
+            versions: Vec::new(),
+        }));
+        let sent = ReplyFrame { id: 1, reply }.for_client(format);
+        assert_eq!(Format::needed_by(&sent) == Format::V5, format == Format::V5);
+    }
+}

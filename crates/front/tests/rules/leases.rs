@@ -3,6 +3,7 @@
 use kedge_core::{
     derive::DeriveRequest,
     named::{KeyOp, KeyUse, KeyUses},
+    policy::PolicyChange,
     query::Query,
 };
 
@@ -151,6 +152,8 @@ fn not_found_comes_with_its_version_and_only_under_a_lease_of_this_branch() {
 struct Plain {
     port: Port,
     stream: BufReader<StreamOwned<ClientConnection, TcpStream>>,
+    /// The last ciphertext that it got.
+    sealed: serde_json::Value,
 }
 
 impl Plain {
@@ -162,7 +165,12 @@ impl Plain {
             "a seed of just thirty-two bytes.",
         );
         let stream = BufReader::new(port.connect(Vec::new()));
-        Self { port, stream }
+        let sealed = "YQ==".into();
+        Self {
+            port,
+            stream,
+            sealed,
+        }
     }
 
     /// The body goes in a write of its own, as many clients send it.
@@ -178,9 +186,9 @@ impl Plain {
     }
 
     fn confirms_of(&mut self, op: &str, header: &str) -> usize {
-        let body = format!(r#"{{"op":"{op}","key":"k","data":"YQ=="}}"#);
+        let body = format!(r#"{{"op":"{op}","key":"k","data":{}}}"#, self.sealed);
         self.send("POST /v1/use", header, &body);
-        let (Self { port, stream }, mut answer, mut confirms) = (self, Vec::new(), 0);
+        let (Self { port, stream, .. }, mut answer, mut confirms) = (&mut *self, Vec::new(), 0);
         thread::scope(|scope| {
             let reader = scope.spawn(|| stream.read_until(b'}', &mut answer).unwrap());
             while !reader.is_finished() {
@@ -192,6 +200,10 @@ impl Plain {
         });
         let answer = String::from_utf8_lossy(&answer);
         assert!(answer.contains("HTTP/1.1 200"), "{answer}");
+        if op == "encrypt" {
+            let body = &answer[answer.find('{').unwrap()..];
+            self.sealed = serde_json::from_str::<serde_json::Value>(body).unwrap()["data"].take();
+        }
         confirms
     }
 }
@@ -215,6 +227,26 @@ fn a_plain_use_of_a_key_takes_one_confirm_and_a_stamped_encryption_none() {
             "{op} with {header}"
         );
     }
+}
+
+#[test]
+fn a_plain_decryption_is_leased_only_by_the_admins_order_and_with_a_stamp() {
+    let mut plain = Plain::start();
+    plain.confirms_of("encrypt", "Kedge-Time: 1000");
+    assert_eq!(plain.confirms_of("decrypt", "Kedge-Time: 1001"), 1);
+    let order = PolicyChange::LeasedDecrypts(caller().app, ["k".into()].into());
+    plain.port.script.change_policy(order);
+    plain.port.script.confirm();
+    assert_eq!(plain.confirms_of("decrypt", "Accept: */*"), 1);
+
+    // No confirm is granted from here on.
+    let body = format!(r#"{{"op":"decrypt","key":"k","data":{}}}"#, plain.sealed);
+    plain.send("POST /v1/use", "Kedge-Time: 1001", &body);
+    let mut status = String::new();
+    while !status.contains("HTTP") {
+        assert!(plain.stream.read_line(&mut status).unwrap() > 0);
+    }
+    assert!(status.contains("200"), "{status}");
 }
 
 #[test]
