@@ -68,3 +68,10 @@ fn the_format_rises_only_once_every_replica_reads_it_and_then_marks_their_logs()
     reboot_replica(&mut world, 2, OLD_RELEASE);
     assert!(world.status().replicas[2].processes.is_empty());
 }
+
+#[test]
+fn leasing_decrypts_needs_format_5() {
+    let mut world = World::at_format(3, Format::V4).with_members(3);
+    let order = Action::LeaseDecrypts("pay".parse().unwrap(), ["card/".into()].into());
+    world.must_refuse(order, "needs format 5");
+}
