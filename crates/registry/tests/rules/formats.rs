@@ -71,7 +71,7 @@ fn the_format_rises_only_once_every_replica_reads_it_and_then_marks_their_logs()
 
 #[test]
 fn leasing_decrypts_needs_format_5() {
-    let mut world = World::at_format(3, Format::V4).with_members(3);
+    let mut world = at_format_4();
     let order = Action::LeaseDecrypts("pay".parse().unwrap(), ["card/".into()].into());
     world.must_refuse(order, "needs format 5");
 }
