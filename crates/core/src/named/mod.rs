@@ -27,7 +27,7 @@ use crate::{
     format::since_5,
     limits::{self, MAX_ANSWER_BYTES},
     log::{Details, Record, Settings},
-    policy::{App, Right},
+    policy::Right,
 };
 
 pub const DEFAULT_WAIT_SECONDS: u32 = 7 * 24 * 60 * 60;
@@ -309,11 +309,10 @@ impl KeyUse {
         Self { version, ..self }
     }
 
-    /// Whether no lease will do for it, in the caller's app.
-    pub fn needs_confirm<'a>(&self, app: impl FnOnce() -> Option<&'a App>) -> bool {
+    /// Whether no lease will do for it. `leases_decrypts` is the policy's word on a key.
+    pub fn needs_confirm(&self, leases_decrypts: impl FnOnce(&str) -> bool) -> bool {
         // † One forged token is enough, so no order leases a signature or an HMAC.
-        let is_leased =
-            self.op == KeyOp::Decrypt && app().is_some_and(|it| it.leases_decrypts(&self.key));
+        let is_leased = self.op == KeyOp::Decrypt && leases_decrypts(&self.key);
         // † The client names its own lease, and a revoked one can have a node that hears no news.
         self.op.needs_confirm() && !is_leased
     }

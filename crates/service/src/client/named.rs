@@ -126,7 +126,8 @@ impl Client {
     fn needs_confirm(&self, uses: &[KeyUse]) -> bool {
         let standing = self.gate().standing();
         let app = || standing.view.as_ref()?.policy.apps.get(&self.caller.app);
-        decrypts(uses) > MAX_LEASED_DECRYPTS || uses.iter().any(|it| it.needs_confirm(app))
+        let leases = |key: &str| app().is_some_and(|it| it.leases_decrypts(key));
+        decrypts(uses) > MAX_LEASED_DECRYPTS || uses.iter().any(|it| it.needs_confirm(leases))
     }
 
     /// `None` if they need a confirm.

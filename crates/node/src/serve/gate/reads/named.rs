@@ -44,7 +44,10 @@ impl Keys<'_> {
         }
         let app = view.policy.apps.get(self.app)?;
         // Only this view is known to be as new as the lease.
-        if uses.iter().any(|it| it.needs_confirm(|| Some(app))) {
+        if uses
+            .iter()
+            .any(|it| it.needs_confirm(|key| app.leases_decrypts(key)))
+        {
             return None;
         }
         let judge = Judge {
