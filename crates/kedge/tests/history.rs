@@ -160,3 +160,23 @@ fn the_copy_with_which_an_old_agent_begins_to_erase_a_history_is_refused() {
     });
     assert_eq!(statuses, [200, 200, 400]);
 }
+
+#[test]
+fn a_plan_reads_only_the_histories_of_what_has_changed() {
+    let cluster = with_app("--versions 2", &["ops"]);
+    let many = Value::from_iter((0..1500).map(|it| (format!("many/{it}"), "old")));
+    run(&cluster, "ops", "import --as-is -", &many.to_string()).ok();
+    let line = format!("rollback many/ --json --dry-run --to {}", moment(&cluster));
+    run(&cluster, "ops", "put many/999", "new").ok();
+    let plan = run(&cluster, "ops", &line, "");
+    assert_eq!(
+        (plan.code, actions(&plan)),
+        (Some(0), json!({"many/999": "restore"}))
+    );
+    let trail = common::wait_for("the read's record", || {
+        let trail = cluster.admin(&["audit", "export"]).ok();
+        let is_read = |it: &str| it.contains(r#""event":"get""#) && it.contains("many/999");
+        trail.lines().any(is_read).then_some(trail)
+    });
+    assert!(trail.matches(r#""event":"list""#).count() < 500);
+}
