@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use kedge_core::{
     frames::Page,
-    named::{KeyChange, KeyImport, KeyInfo, KeyOp, KeyUse, KeyUses, Used},
+    named::{KeyChange, KeyImport, KeyInfo, KeyOp, KeyState, KeyUse, KeyUses, Used},
     query::{Found, Query},
 };
 
@@ -42,7 +42,20 @@ impl Client {
     }
 
     pub async fn key(&self, name: &str) -> Result<KeyInfo, Error> {
-        match self.query(Query::Key(name.into())).await? {
+        self.describe(Query::Key(name.into())).await
+    }
+
+    /// Unlike [`Self::key`], it takes no longer for a key with many versions.
+    pub async fn key_state(&self, name: &str) -> Result<KeyState, Error> {
+        let query = match self.has_format_5().await? {
+            true => Query::KeyState,
+            false => Query::Key,
+        };
+        Ok(self.describe(query(name.into())).await?.state)
+    }
+
+    async fn describe(&self, query: Query) -> Result<KeyInfo, Error> {
+        match self.query(query).await? {
             Found::Key(info) => Ok(info),
             _ => unreachable!("the driver matches answers to operations"),
         }

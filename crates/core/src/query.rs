@@ -55,6 +55,8 @@ pub enum Query {
         prefix: String,
         after: Option<String>,
     },
+    /// Answered by [`Found::Key`], with no versions. It needs format 5.
+    KeyState(String),
 }
 
 /// The changes under a prefix that are dated after a second of cluster time.
@@ -204,7 +206,7 @@ impl Found {
                     | Query::Aliases { .. }
                     | Query::Binned { .. }
                     | Query::DoomedKeys { .. }
-            ) | (Self::Key(_), Query::Key(_))
+            ) | (Self::Key(_), Query::Key(_) | Query::KeyState(_))
                 | (Self::Timeline(_), Query::Timeline(_))
                 | (Self::Settings(_), Query::Settings)
                 | (Self::Secrets(_), Query::Secrets(_))
@@ -215,9 +217,10 @@ impl Found {
 impl Query {
     pub fn check(&self) -> Result<(), Error> {
         match self {
-            Self::History { name, .. } | Self::Key(name) | Self::KeyLabels(name) => {
-                limits::check_name(name)
-            }
+            Self::History { name, .. }
+            | Self::Key(name)
+            | Self::KeyState(name)
+            | Self::KeyLabels(name) => limits::check_name(name),
             Self::Use(uses) => uses.check(),
             Self::Names { prefix, after }
             | Self::Keys { prefix, after }

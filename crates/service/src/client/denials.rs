@@ -73,7 +73,9 @@ impl Client {
                     .iter()
                     .for_each(|it| self.denied("read", it, error));
             }
-            Query::Key(name) | Query::KeyLabels(name) => self.denied("key_describe", name, error),
+            Query::Key(name) | Query::KeyState(name) | Query::KeyLabels(name) => {
+                self.denied("key_describe", name, error)
+            }
             Query::Keys { prefix, .. }
             | Query::Aliases { prefix, .. }
             | Query::DoomedKeys { prefix, .. } => self.denied("key_list", prefix, error),

@@ -71,7 +71,9 @@ impl Client {
         self.gate().authorize_derives(&self.caller)?;
         let places = match &lookup {
             Lookup::Get { .. }
-            | Lookup::Query(Query::Key(_) | Query::KeyLabels(_) | Query::Settings) => 1,
+            | Lookup::Query(
+                Query::Key(_) | Query::KeyState(_) | Query::KeyLabels(_) | Query::Settings,
+            ) => 1,
             Lookup::Query(Query::Use(asked)) => (asked.uses.len() as u32).clamp(1, PLACES_A_PAGE),
             Lookup::List { .. } | Lookup::Query(_) => PLACES_A_PAGE,
         };

@@ -34,7 +34,7 @@ impl Client {
         let kind = match change {
             _ if format < Some(Format::V5) => return Ok(None),
             KeyChange::Create(kind) => kind,
-            KeyChange::Rotate => match self.find(&Query::Key(name.into()), 0, call).await {
+            KeyChange::Rotate => match self.find(&Query::KeyState(name.into()), 0, call).await {
                 Ok(Found::Key(info)) => info.state.kind,
                 Err(error) if error.code != Code::NotFound => return Err(error),
                 // This may be the repeat of a write that was done.

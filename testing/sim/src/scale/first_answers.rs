@@ -196,6 +196,10 @@ fn a_joiner_answers_queries_and_uses_named_keys_as_a_member_does() -> Checked {
         world.change_key(member, change)?;
         let used = world.find(joiner, hmac.clone())?;
         assert!(matches!(used, Ok(Found::Used(it)) if it[0].is_ok() == works));
+        let Ok(Found::Key(info)) = world.find(joiner, Query::KeyState("key".into()))? else {
+            panic!("it has no state");
+        };
+        assert_eq!((info.state.is_disabled, info.versions.len()), (!works, 0));
     }
     assert_eq!(world.processes[joiner].refusal(), Some(Refusal::Copying));
     Ok(())

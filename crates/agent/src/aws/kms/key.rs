@@ -102,8 +102,8 @@ impl<'a> Key<'a> {
             Err(error) if matches!(error.code, Code::Forbidden | Code::Invalid) => error,
             result => return Ok(result?),
         };
-        match self.call.backend.client.key(&self.id.name).await {
-            Ok(info) => check_fit(info.state, algorithm)?,
+        match self.call.backend.client.key_state(&self.id.name).await {
+            Ok(state) => check_fit(state, algorithm)?,
             Err(second) if second.code == Code::Forbidden => {}
             Err(second) => return Err(second.into()),
         }

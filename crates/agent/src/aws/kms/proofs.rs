@@ -5,7 +5,7 @@ use kedge_client::{Code, KeyOp, KeyUse};
 use serde_json::json;
 
 use super::{
-    key::Key,
+    key::{Key, check_fit},
     specs::{self, DIGEST, MAKES_MACS, MESSAGE_TYPES, SIGNS, Usage},
 };
 use crate::aws::{
@@ -86,11 +86,11 @@ pub(super) async fn make(call: &Call<'_>, input: Input, proof: &Proof) -> Answer
         algorithm,
     } = &asked;
     // Each waits for the registry, so they go together.
-    let (fits, made) = tokio::join!(
-        key.fitting(algorithm),
+    let (state, made) = tokio::join!(
+        call.backend.client.key_state(&key.id.name),
         key.run(*op, algorithm, message.clone(), Vec::new())
     );
-    let made = fits.and(made)?;
+    let made = check_fit(state?, algorithm).and(made)?;
     Ok(json!({
         "KeyId": key.id.arn(),
         proof.field: base64(specs::to_aws(algorithm, &made.data)),

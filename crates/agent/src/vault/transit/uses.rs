@@ -54,7 +54,7 @@ pub(super) async fn run(
         op == KeyOp::Sign || (op == KeyOp::Verify && items.iter().any(|it| it.has("signature")));
     // Only the key's kind says how a signature is written.
     if signs {
-        options.kind = client.key(key).await.map_err(refused)?.state.kind;
+        options.kind = client.key_state(key).await.map_err(refused)?.kind;
     }
 
     let read = |item: &mut Fields| {

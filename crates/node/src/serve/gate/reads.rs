@@ -111,7 +111,8 @@ impl Permit {
                     let (sight, prefix) = judge.sight(Right::List, prefix)?;
                     Found::Names(reader.names(sight, prefix, after.as_deref(), of_binned)?)
                 }
-                Query::Key(name) => Found::Key(judge.describe(reader, name)?),
+                Query::Key(name) => Found::Key(judge.describe(reader, name, true)?),
+                Query::KeyState(name) => Found::Key(judge.describe(reader, name, false)?),
                 Query::KeyLabels(name) => {
                     let key = judge.named(Right::Describe, name)?;
                     // † A key's values are its seeds.

@@ -68,12 +68,18 @@ impl Judge<'_> {
         Ok(self.touch(Key::named(self.app.id, name)))
     }
 
-    pub(super) fn describe(&self, reader: &Reader, name: &str) -> Result<KeyInfo, Failure> {
-        let found = reader.key(&self.named(Right::Describe, name)?, |_, _| true)?;
+    pub(super) fn describe(
+        &self,
+        reader: &Reader,
+        name: &str,
+        with_versions: bool,
+    ) -> Result<KeyInfo, Failure> {
+        let found = reader.key(&self.named(Right::Describe, name)?, |_, _| with_versions)?;
         let (record, seeds) = found.ok_or(Error::from(KeyRefusal::Missing))?;
         let mut state = KeyState::of(&record);
         state.leases_decrypts = state.kind.encrypts() && self.app.leases_decrypts(name);
-        let versions = record.revisions.iter().map(|it| {
+        let listed = record.revisions.iter().take_while(|_| with_versions);
+        let versions = listed.map(|it| {
             let seed = seed(&seeds, it.number);
             let is_imported = it.value.is_some_and(was_imported);
             KeyVersion {
