@@ -119,6 +119,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Rotating the master secret](rotation.md)
 - [Named keys](named-keys.md)
 - [Safe deletes](safe-deletes.md)
+- [Policy as a file](policy-as-a-file.md)
 - [A history for each secret](a-history-for-each-secret.md)
 - [Writers, ten versions, and a rollback](history-for-everyone.md)
 - [An audit trail that its host can neither read nor cut](audit-trail.md)

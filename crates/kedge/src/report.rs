@@ -3,12 +3,12 @@
 use std::{
     ffi::OsStr,
     fmt::Display,
-    io::{self, Write},
+    io::{self, IsTerminal, Write},
     process::ExitCode,
     time::{Duration, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 pub use kedge_server::overview::count;
 use serde_json::Value;
@@ -118,6 +118,19 @@ fn a_cell_cannot_add_rows_or_escape_sequences() {
 
 pub fn print_line(line: impl Display) -> Result<()> {
     print(format!("{line}\n").as_bytes())
+}
+
+/// Fails unless a person at a terminal agrees.
+pub fn confirm(question: &str) -> Result<()> {
+    ensure!(
+        io::stdin().is_terminal() && io::stderr().is_terminal(),
+        "nothing was changed, since there is no terminal to ask at; to go ahead, add --yes"
+    );
+    eprint!("{question} Type yes: ");
+    let mut typed = String::new();
+    io::stdin().read_line(&mut typed)?;
+    ensure!(typed.trim() == "yes", "nothing was changed");
+    Ok(())
 }
 
 /// Shown only on a terminal.

@@ -8,6 +8,7 @@ mod logbook;
 mod loss;
 mod outlook;
 mod revocations;
+mod settings;
 mod status;
 #[deny(clippy::wildcard_enum_match_arm)]
 mod terms;
@@ -23,7 +24,7 @@ use kedge_core::{
     custody::CustodyChange,
     format::{Format, since_2, since_3, since_5},
     ids::{AppName, ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey},
-    policy::{Caller, ClientCa, Quota, Rates, Role, RoleName},
+    policy::{Caller, ClientCa, Quota, Rates, Role, RoleName, UriScheme},
     trust::{Endorsed, Succession},
     view::View,
 };
@@ -33,6 +34,7 @@ pub use outlook::Outlook;
 pub(crate) use revocations::Target;
 pub use revocations::{Destruction, Instances, Revocation};
 use serde::{Deserialize, Serialize};
+pub use settings::{Setting, Settings};
 pub use status::{
     AuthorityStatus, Margin, NodeStatus, Outsider, Removal, ReplicaProcess, ReplicaStatus, Status,
 };
@@ -262,6 +264,8 @@ pub enum Action {
     RemoveAsIssuer(Box<Endorsed<Issuer>>, Vec<NodeId>),
     /// All the prefixes of the app's named keys that decrypt under a lease from now on.
     LeaseDecrypts(AppName, BTreeSet<String>),
+    /// All or none.
+    ApplyPolicy(Settings),
 }
 
 impl Action {
@@ -271,7 +275,7 @@ impl Action {
             // An old or empty registry may have forgotten the format too.
             Self::Recover(_) => Format::OLDEST,
             Self::DropSilentAbove(_) | Self::RemoveAsIssuer(..) => Format::V5,
-            Self::LeaseDecrypts(..) => Format::V5,
+            Self::LeaseDecrypts(..) | Self::ApplyPolicy(_) => Format::V5,
             _ => Format::needed_by(self).max(Format::OLDEST),
         }
     }
@@ -416,6 +420,7 @@ impl fmt::Display for Action {
                 )
             }
             Self::Custody(change) => change.fmt(f),
+            Self::ApplyPolicy(settings) => settings.fmt(f),
             Self::Certify(certify) => certify.fmt(f),
             Self::Rotate => f.write_str("make a new generation of the master secret"),
             Self::Retire(app, number, true) => {
@@ -480,6 +485,27 @@ impl fmt::Display for Action {
                 (recover.told).map_or(Ok(()), |loss| write!(f, ", and lose {loss}"))
             }
         }
+    }
+}
+
+impl fmt::Display for Setting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let action = match self.clone() {
+            Self::NewApp(app, quota) => Action::CreateApps(vec![(app, quota)]),
+            Self::Quota(app, quota) => Action::SetQuota(app, quota),
+            Self::Rates(app, rates) => Action::SetRates(app, rates),
+            Self::Role(app, name, role) => Action::SetRole(app, name, role),
+            Self::Share(owner, with, prefixes) => Action::Share(owner, with, prefixes),
+            Self::LeasedDecrypts(app, prefixes) => Action::LeaseDecrypts(app, prefixes),
+            Self::Mappings(ca, mappings) => {
+                return write!(
+                    f,
+                    "trust client CA {ca} for {}",
+                    UriScheme::Mapped(mappings)
+                );
+            }
+        };
+        action.fmt(f)
     }
 }
 

@@ -442,7 +442,7 @@ impl Registry {
             return None;
         }
         let checked =
-            (state.judge(&order.signed)).and_then(|_| order.signed.order.check_has_basis());
+            (state.foretell(&order.signed)).and_then(|_| order.signed.order.check_has_basis());
         if let Err(why) = checked {
             return Some(Answer::Refused(why));
         }

@@ -172,7 +172,7 @@ fn other_way_in(view: &View, id: &Hash) -> Option<String> {
 }
 
 /// By its hash, or by its name.
-fn find(cas: &BTreeMap<Hash, Arc<ClientCa>>, given: &str) -> Result<Hash> {
+pub fn find(cas: &BTreeMap<Hash, Arc<ClientCa>>, given: &str) -> Result<Hash> {
     let is_named = |ca: &ClientCa| {
         ca.named
             .as_ref()

@@ -21,6 +21,7 @@ mod naming;
 mod node;
 mod origin;
 pub mod platform;
+mod policy;
 mod profile;
 mod proposal;
 mod recover;
@@ -56,6 +57,9 @@ pub enum Command {
     /// Manage applications and their clients' certificates
     #[command(subcommand)]
     App(app::Command),
+    /// Keep the apps, their limits, roles and shares, and the CAs' mappings in a file
+    #[command(subcommand)]
+    Policy(policy::Command),
     /// Trust your own CAs, or issuers of tokens, to say who a client is
     #[command(subcommand)]
     Ca(ca::Command),
@@ -113,6 +117,7 @@ impl Command {
             Self::Status(status) => status.run(&mut operator()?),
             Self::Node(command) => command.run(&mut operator()?),
             Self::App(command) => command.run(&mut operator()?),
+            Self::Policy(command) => command.run(&mut operator()?),
             Self::Ca(command) => command.run(&mut operator()?),
             Self::Release(command) => command.run(operator),
             Self::Format(command) => command.run(&mut operator()?),

@@ -10,7 +10,7 @@ use kedge_core::{
     crypto::{Signed, Statement},
     ids::{ClusterId, Hash, PublicKey},
 };
-use kedge_registry::admin::{CHANGED_SINCE, Order};
+use kedge_registry::admin::{Action, CHANGED_SINCE, Order, Outlook, Status};
 use kedge_server::files::Stored;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -67,17 +67,25 @@ impl Origin {
     }
 }
 
+/// A large order is planned here, from a confirmed status, so that no replica stops for it.
+pub fn foresee(registry: &Registry, status: &Status, action: &Action) -> Result<Outlook> {
+    match action.is_large() {
+        true => Ok(action.outlook(&status.view)),
+        false => registry.foresee(action),
+    }
+}
+
 /// Binds an unsigned order to the present state.
 pub fn bind(operator: &mut Operator, order: &mut Order) -> Result<()> {
     if order.action.needs_basis() {
         let registry = Registry::connect(operator)?;
         // A replica that can't read the order could not say why it does not answer.
-        let format = registry.status(operator)?.view.format;
+        let status = registry.status(operator)?;
         order
             .action
-            .check_format(format)
+            .check_format(status.view.format)
             .map_err(anyhow::Error::msg)?;
-        order.basis = Some(registry.foresee(&order.action)?.basis);
+        order.basis = Some(foresee(&registry, &status, &order.action)?.basis);
     }
     Ok(())
 }
@@ -91,7 +99,7 @@ pub fn check_early(operator: &Operator, order: &Order) -> Result<()> {
     let Some(status) = registry.any_status().ok().filter(|it| it.confirmed) else {
         return Ok(());
     };
-    let is_its_basis = order.basis == Some(registry.foresee(&order.action)?.basis);
+    let is_its_basis = order.basis == Some(foresee(&registry, &status, &order.action)?.basis);
     ensure!(
         is_its_basis && order.era == status.view.era && order.after <= status.actions,
         CHANGED_SINCE
@@ -128,7 +136,7 @@ fn prospects(operator: &Operator, order: &Order) -> Result<(String, Vec<String>)
     let registry = Registry::connect(operator)?;
     let status = registry.any_status()?;
     ensure!(status.confirmed, "the registry has no quorum");
-    let outlook = registry.foresee(&order.action)?;
+    let outlook = foresee(&registry, &status, &order.action)?;
     let is_stale = order.basis != Some(outlook.basis);
     let lost = outlook.takes_away.iter().map(|it| one_line(it));
     let lines = match Vec::from_iter(lost).join("\n  ") {

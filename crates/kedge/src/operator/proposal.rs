@@ -287,7 +287,10 @@ impl Proposal {
     fn summary(&mut self, operator: &Operator) -> Report {
         let missing = self.missing(operator);
         let parts = self.change.parts().into_iter();
-        let mut effects: Vec<_> = parts.map(|part| one_line(&part.effect())).collect();
+        let mut effects: Vec<_> = parts
+            .flat_map(|part| part.effects())
+            .map(|it| one_line(&it))
+            .collect();
         if let Change::First(_) = self.change {
             effects.insert(0, charter::terms(operator.trust()));
         }
@@ -378,7 +381,7 @@ trait Part {
     fn sign(&mut self, key: &SigningKey, trust: &TrustRoot);
     fn signers(&self, admins: &AdminSet, cluster: &ClusterId) -> usize;
     fn needed(&self, admins: &AdminSet) -> usize;
-    fn effect(&self) -> String;
+    fn effects(&self) -> Vec<String>;
     fn hash(&self) -> Hash;
     fn has_signature_of(&self, key: &PublicKey) -> bool;
 }
@@ -404,8 +407,8 @@ impl<T: Effect> Part for Endorsed<T> {
         }
     }
 
-    fn effect(&self) -> String {
-        self.statement.effect()
+    fn effects(&self) -> Vec<String> {
+        self.statement.effects()
     }
 
     fn hash(&self) -> Hash {
@@ -419,6 +422,10 @@ impl<T: Effect> Part for Endorsed<T> {
 
 trait Effect: Statement {
     fn effect(&self) -> String;
+
+    fn effects(&self) -> Vec<String> {
+        vec![self.effect()]
+    }
 
     fn needs_one_admin(&self) -> bool {
         false
@@ -436,6 +443,15 @@ impl Effect for Order {
                 )
             }
             action => action.to_string(),
+        }
+    }
+
+    fn effects(&self) -> Vec<String> {
+        match &self.action {
+            Action::ApplyPolicy(settings) if let Ok(list) = settings.list() => {
+                list.iter().map(ToString::to_string).collect()
+            }
+            _ => vec![self.effect()],
         }
     }
 

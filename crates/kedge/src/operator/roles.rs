@@ -146,7 +146,7 @@ impl LeaseDecrypts {
 }
 
 /// A key's path has no such rules.
-fn parse_name_prefix(text: &str) -> Result<String> {
+pub fn parse_name_prefix(text: &str) -> Result<String> {
     let prefix = parse_prefix(text)?;
     let folders = prefix.rsplit_once('/').map_or("_", |(folders, _)| folders);
     (kedge_core::limits::check_name(folders))
@@ -156,7 +156,7 @@ fn parse_name_prefix(text: &str) -> Result<String> {
 }
 
 /// What looks like a pattern would match nothing, or not what was meant.
-fn parse_prefix(text: &str) -> Result<String> {
+pub fn parse_prefix(text: &str) -> Result<String> {
     ensure!(
         !text.contains('*'),
         "a prefix is no pattern: leave out the *, and give '' for every name"

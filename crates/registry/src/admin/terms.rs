@@ -114,7 +114,9 @@ impl Action {
             | Self::Prune { .. }
             | Self::Rotate
             | Self::Retire(..) => USUAL,
-            Self::AddClientCa(_) | Self::SetRole(..) => USUAL.cutting_clients(),
+            Self::AddClientCa(_) | Self::SetRole(..) | Self::ApplyPolicy(_) => {
+                USUAL.cutting_clients()
+            }
             // A majority of key nodes may need one of these before it can end the probation.
             Self::AllowRelease(_) | Self::Remove(_) | Self::CancelRemoval => {
                 USUAL.from(When::OnProbation)

@@ -3,7 +3,7 @@
 //! None is forgotten. The chain is cut into *volumes*, which each replica keeps as
 //! [files](crate::desk). The state holds the newest few, and only the hashes of the rest.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kedge_core::{ids::Hash, wire};
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,9 @@ pub(crate) struct Volumes {
     /// The newest records of orders that needed the threshold, without their descriptions. † One
     /// admin's orders don't count here, or he could make every proposal lapse, his own removal too.
     weighty: VecDeque<ActionRecord>,
+    /// A record has room for one topic. For those that orders have set together, this has the last such record's number.
+    #[serde(with = "kedge_core::format::since_5")]
+    set_together: BTreeMap<[u8; 8], u64>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -69,14 +72,37 @@ impl State {
 
     /// Whether it would have a record at hand, had it been carried out.
     pub(super) fn is_fresh(&self, order: &Order) -> bool {
-        let oldest = self.volumes.weighty.iter().nth_back(ORDER_LIFETIME - 1);
-        let oldest = oldest.map_or(0, |record| record.number);
-        order.era == self.view.era && (oldest..=self.action_count()).contains(&order.after)
+        order.era == self.view.era
+            && (self.oldest_fresh()..=self.action_count()).contains(&order.after)
     }
 
-    pub(super) fn has_set_since(&self, topic: Hash, number: u64) -> bool {
+    fn oldest_fresh(&self) -> u64 {
+        let oldest = self.volumes.weighty.iter().nth_back(ORDER_LIFETIME - 1);
+        oldest.map_or(0, |record| record.number)
+    }
+
+    pub(super) fn has_set_since<'a>(
+        &self,
+        mut topics: impl Iterator<Item = &'a Hash>,
+        number: u64,
+    ) -> bool {
         let newest_first = self.volumes.weighty.iter().rev();
-        (newest_first.take_while(|it| it.number > number)).any(|it| it.topic == Some(topic))
+        let later = newest_first.take_while(|it| it.number > number);
+        let set_alone = BTreeSet::from_iter(later.filter_map(|it| it.topic));
+        topics.any(|it| {
+            set_alone.contains(it) || self.volumes.set_together.get(&it.truncated()) > Some(&number)
+        })
+    }
+
+    /// For the next record.
+    pub(super) fn note_topics(&mut self, topics: &[Hash]) {
+        if topics.is_empty() {
+            return;
+        }
+        let (oldest, number) = (self.oldest_fresh(), self.action_count() + 1);
+        let noted = &mut self.volumes.set_together;
+        noted.retain(|_, set_by| *set_by > oldest);
+        noted.extend(topics.iter().map(|it| (it.truncated(), number)));
     }
 
     pub(super) fn record(&mut self, record: ActionRecord, is_weighty: bool) {

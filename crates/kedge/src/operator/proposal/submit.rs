@@ -22,8 +22,8 @@ use serde_json::json;
 
 use super::{propose, saved::await_saved};
 use crate::{
-    operator::{Operator, Registry, migration, proposal::Change},
-    report::Report,
+    operator::{Operator, Registry, migration, origin, proposal::Change},
+    report::{Report, count},
 };
 
 const CARRIED_OUT: &str =
@@ -39,7 +39,7 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
     }
     let registry = Registry::connect(operator)?;
     let status = registry.status(operator)?;
-    let before = registry.foresee(action)?;
+    let before = origin::foresee(&registry, &status, action)?;
     // Even an order that changes nothing waits here until what it asks for holds.
     let epoch = registry.carry_out(order)?;
     let once_saved = |report| await_saved(&registry, &status.view, report);
@@ -69,7 +69,15 @@ pub fn outcome(action: &Action, changed: bool, epoch: u64) -> Report {
     }
     let json = json!({"changed": true, "done": action.to_string(), "epoch": epoch});
     let next = next_step(action).map(|step| format!("\n{step}"));
-    let text = format!("Done: {action}{}", next.unwrap_or_default());
+    let text = match action {
+        Action::ApplyPolicy(settings) => {
+            format!(
+                "Done: {} of policy",
+                count(settings.list().map_or(0, |it| it.len()), "change")
+            )
+        }
+        _ => format!("Done: {action}{}", next.unwrap_or_default()),
+    };
     Report::new(text, json)
 }
 

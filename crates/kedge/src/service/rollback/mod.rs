@@ -7,7 +7,6 @@ mod plan;
 
 use std::{
     collections::BTreeMap,
-    io::{IsTerminal, stderr, stdin},
     process::ExitCode,
     time::{Duration, SystemTime},
 };
@@ -26,7 +25,7 @@ use self::plan::{Judge, Lifetime, Since, Step, current};
 use super::patience::Patience;
 use crate::{
     exit,
-    report::{Report, count, examples, table, timestamp},
+    report::{Report, confirm, count, examples, table, timestamp},
 };
 
 const AT_ONCE: usize = 64;
@@ -79,7 +78,7 @@ impl Rollback {
         }
         if !self.yes {
             shown.print(json)?;
-            confirm(writes)?;
+            confirm(&format!("Change {}?", count(writes, "secret")))?;
         }
         // The question may have outlasted the first one.
         let patience = Patience::new();
@@ -462,18 +461,6 @@ fn origin(it: &Kept) -> String {
         it.version,
         String::from_iter(time.into_iter().chain(writer))
     )
-}
-
-fn confirm(writes: usize) -> Result<()> {
-    ensure!(
-        stdin().is_terminal() && stderr().is_terminal(),
-        "nothing was changed, since there is no terminal to ask at; to go ahead, add --yes"
-    );
-    eprint!("Change {}? Type yes: ", count(writes, "secret"));
-    let mut typed = String::new();
-    stdin().read_line(&mut typed)?;
-    ensure!(typed.trim() == "yes", "nothing was changed");
-    Ok(())
 }
 
 fn now() -> Duration {

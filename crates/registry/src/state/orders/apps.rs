@@ -62,10 +62,7 @@ impl Planner<'_> {
         self.about(format!("quota {name}"));
         self.replaces(now, new);
         self.takes_away(lost.map(|it| format!("its quota of {it}")));
-        self.takes_away(
-            now.into_iter()
-                .flat_map(|now| lost_safeguards(name, now, new)),
-        );
+        self.takes_away(now.into_iter().flat_map(|now| lost_safeguards(now, new)));
         require(!self.app(name)?.revoked, format!("app {name} is revoked"))?;
         Ok(vec![Step::Set(PolicyChange::App(name.clone(), new))])
     }
@@ -78,7 +75,7 @@ impl Planner<'_> {
     }
 }
 
-fn lost_safeguards(app: &AppName, now: Quota, new: Quota) -> impl Iterator<Item = String> {
+fn lost_safeguards(now: Quota, new: Quota) -> impl Iterator<Item = String> {
     let times = [
         (
             "least wait before a key is destroyed",
@@ -92,5 +89,5 @@ fn lost_safeguards(app: &AppName, now: Quota, new: Quota) -> impl Iterator<Item 
         ),
     ];
     let shortened = times.into_iter().filter(|(_, now, new)| now > new);
-    shortened.map(move |(what, now, _)| format!("app {app}'s {what}, of {}", spell_seconds(now)))
+    shortened.map(|(what, now, _)| format!("its {what}, of {}", spell_seconds(now)))
 }

@@ -3,7 +3,7 @@
 use kedge_core::{
     custody::Duty,
     ids::Hash,
-    policy::{ClientCa, PolicyChange, Subject, UriScheme},
+    policy::{ClientCa, PolicyChange, Subject, UriMapping, UriScheme},
 };
 
 use super::{
@@ -43,6 +43,20 @@ impl Planner<'_> {
         }
         steps.push(Step::Set(PolicyChange::AddClientCa(new.clone())));
         Ok(steps)
+    }
+
+    pub(super) fn set_mappings(&mut self, hash: Hash, mappings: &[UriMapping]) -> Planned {
+        let now = self.policy.client_cas.get(&hash);
+        let uris = UriScheme::Mapped(mappings.into());
+        self.about(format!("ca {hash}"));
+        self.replaces(now.map(|it| &it.uris), &uris);
+        let now = (now.filter(|it| it.uris != UriScheme::Native)).ok_or_else(|| {
+            format!("client CA {hash} is revoked, or is the cluster's own: see `kedge ca list`")
+        })?;
+        let mut new = ClientCa::clone(now);
+        new.uris = uris;
+        self.takes_away(losses(now, &new));
+        Ok(vec![Step::Set(PolicyChange::AddClientCa(new))])
     }
 
     /// It changes nothing. Its record is what lets a replica sign the certificate.

@@ -52,6 +52,9 @@ impl State {
         }
         let mut description = action.to_string();
         description.truncate(description.floor_char_boundary(MAX_DESCRIPTION_BYTES));
+        if plan.refusal.is_none() {
+            self.note_topics(&plan.topics);
+        }
         let record = ActionRecord {
             number: self.action_count() + 1,
             previous: (self.actions.back()).map_or_else(Hash::default, ActionRecord::hash),

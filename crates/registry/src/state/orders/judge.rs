@@ -21,18 +21,35 @@ use crate::{
 impl State {
     /// What fails here leaves no record, so the same order can come again with more signatures.
     pub fn judge(&self, signed: &SignedOrder) -> Result<Plan, String> {
+        self.admit(signed)?;
+        let mut plan = self.plan(signed, false);
+        match self.check_basis(&signed.order, &plan) {
+            Err(why) if signed.order.action.is_large() => {
+                (plan.steps, plan.refusal) = (Vec::new(), Some(Refusal::Final(why)));
+            }
+            checked => checked?,
+        }
+        match plan.refusal {
+            Some(Refusal::Unfit(why)) => Err(why),
+            Some(Refusal::Final(_)) | None => Ok(plan),
+        }
+    }
+
+    /// Fails as [`Self::judge`] would, for the replica that takes the order.
+    pub fn foretell(&self, signed: &SignedOrder) -> Result<(), String> {
+        match signed.order.action.is_large() {
+            true => self.admit(signed),
+            false => self.judge(signed).map(drop),
+        }
+    }
+
+    fn admit(&self, signed: &SignedOrder) -> Result<(), String> {
         let order = &signed.order;
         signed.check_signers(&self.view.policy)?;
         order.action.check_format(self.view.format)?;
         self.check_stage(order)?;
         // † A recovery too. It never lapses, and may give up acknowledged writes.
-        self.check_not_withdrawn(|| order.hash(), &signed.signers)?;
-        let plan = self.plan(signed);
-        self.check_basis(order, &plan)?;
-        match plan.refusal {
-            Some(Refusal::Unfit(why)) => Err(why),
-            Some(Refusal::Final(_)) | None => Ok(plan),
-        }
+        self.check_not_withdrawn(|| order.hash(), &signed.signers)
     }
 
     /// What the action would do if every admin ordered it now.
@@ -44,7 +61,7 @@ impl State {
             action,
             basis: Some(Hash::default()),
         };
-        let plan = self.plan(&SignedOrder::supposed(order, &self.view));
+        let plan = self.plan(&SignedOrder::supposed(order, &self.view), true);
         let refusal = plan.refusal.filter(|_| self.view.format >= Format::V5);
         Outlook {
             refusal: refusal.map(Refusal::into_reason),
@@ -84,18 +101,17 @@ impl State {
         };
         // † A leftover proposal must not undo what was decided after it was made.
         let is_current = plan.outlook.basis == basis
-            && !plan
-                .topic
-                .is_some_and(|it| self.has_set_since(it, order.after));
+            && !self.has_set_since(plan.topic.iter().chain(&plan.topics), order.after);
         require(is_current, CHANGED_SINCE)
     }
 
-    fn plan(&self, signed: &SignedOrder) -> Plan {
+    fn plan(&self, signed: &SignedOrder, is_preview: bool) -> Plan {
         let mut planner = Planner {
             state: self,
             view: &self.view,
             policy: &self.view.policy,
             signed,
+            is_preview,
             plan: Plan::default(),
         };
         match planner.steps_of(&signed.order.action) {
@@ -117,6 +133,11 @@ impl Order {
 }
 
 impl Action {
+    /// Whether planning it holds up quorum checks. Then only the log does, and records any refusal.
+    pub fn is_large(&self) -> bool {
+        matches!(self, Self::ApplyPolicy(_))
+    }
+
     /// Its preview by a view alone, which is all that a basis depends on.
     pub fn outlook(&self, view: &View) -> Outlook {
         State::with_view(Arc::new(view.clone())).preview(self.clone())
@@ -132,6 +153,7 @@ impl Planner<'_> {
             Action::SetRole(app, name, role) => self.set_role(app, name, role.as_ref()),
             Action::Share(owner, with, prefixes) => self.share(owner, with, prefixes),
             Action::LeaseDecrypts(app, prefixes) => self.lease_decrypts(app, prefixes),
+            Action::ApplyPolicy(settings) => self.apply_policy(settings),
             Action::Destroy(app, step) => self.destroy(app, step),
             Action::AddClientCa(ca) => self.add_client_ca(ca),
             Action::Certify(certify) => self.certify(certify),

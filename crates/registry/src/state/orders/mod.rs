@@ -17,6 +17,7 @@ mod revocations;
 mod roles;
 mod rotation;
 mod servers;
+mod settings;
 mod signed;
 #[cfg(test)]
 mod tests;

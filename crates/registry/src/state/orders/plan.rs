@@ -20,6 +20,8 @@ pub(crate) struct Plan {
     pub(super) outlook: Outlook,
     /// Stands for the setting that it replaces. A setting can come back to an earlier value, which a basis does not show.
     pub(super) topic: Option<Hash>,
+    /// The same, for an order that replaces many.
+    pub(super) topics: Vec<Hash>,
     pub(super) steps: Vec<Step>,
     pub(super) refusal: Option<Refusal>,
 }
@@ -63,6 +65,7 @@ pub(super) struct Planner<'a> {
     pub view: &'a View,
     pub policy: &'a Policy,
     pub signed: &'a SignedOrder,
+    pub is_preview: bool,
     pub plan: Plan,
 }
 
@@ -106,7 +109,9 @@ impl<'a> Planner<'a> {
     }
 
     pub fn takes_away(&mut self, lost: impl IntoIterator<Item = String>) {
-        self.plan.outlook.takes_away.extend(lost);
+        if self.is_preview {
+            self.plan.outlook.takes_away.extend(lost);
+        }
     }
 
     pub fn app(&self, name: &AppName) -> Result<&'a App, String> {

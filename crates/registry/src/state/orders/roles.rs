@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use kedge_core::{
     ids::AppName,
     limits::MAX_PATH_BYTES,
-    policy::{PolicyChange, Right, Role, RoleName},
+    policy::{App, Apps, PolicyChange, Right, Role, RoleName},
 };
 
 use super::{
@@ -18,6 +18,7 @@ const MAX_PREFIXES: usize = 64;
 /// Every server holds them, and a whole view is one message.
 const MAX_BYTES_AN_APP: usize = 64 << 10;
 const MAX_BYTES: usize = 8 << 20;
+const NO_ROOM: &str = "roles and shares take at most 64 KiB an app, and 8 MiB in all: delete some";
 
 impl Planner<'_> {
     pub(super) fn set_role(
@@ -92,7 +93,23 @@ impl Planner<'_> {
         let all = self.policy.apps.rights_bytes();
         require(
             self.app(app)?.rights_bytes() < MAX_BYTES_AN_APP && all < MAX_BYTES,
-            "roles and shares take at most 64 KiB an app, and 8 MiB in all: delete some",
+            NO_ROOM,
         )
     }
+}
+
+/// For an order that changes these apps at once. What is too large already may still shrink.
+pub(super) fn check_growth<'a>(
+    [before, after]: [&Apps; 2],
+    changed: impl IntoIterator<Item = &'a AppName>,
+) -> Result<(), String> {
+    let fits = |name| {
+        let bytes = |apps: &Apps| apps.get::<AppName>(name).map_or(0, App::rights_bytes);
+        bytes(after) <= MAX_BYTES_AN_APP || bytes(after) <= bytes(before)
+    };
+    require(
+        changed.into_iter().all(fits)
+            && after.rights_bytes() <= MAX_BYTES.max(before.rights_bytes()),
+        NO_ROOM,
+    )
 }

@@ -1,0 +1,309 @@
+//! The settings that would make the cluster as a policy file says.
+//!
+//! Only what differs is checked, so that an export is accepted whatever an earlier release has allowed.
+
+use std::collections::BTreeSet;
+
+use kedge_core::{
+    clock::parse_seconds,
+    ids::AppName,
+    policy::{App, Grant, LeastWait, Policy, Quota, Rates, Right, Role, UriScheme},
+    revise::{KEPT_BY_PUT, MAX_KEPT},
+    view::View,
+};
+use kedge_registry::admin::{Action, Setting, Settings};
+use serde_json::json;
+use toml::Spanned;
+
+use super::file::{AppEntry, CaEntry, Mistake, PolicyFile, Rate, Texts};
+use crate::{
+    exit,
+    operator::{
+        ca,
+        naming::parse_mapping,
+        roles::{parse_name_prefix, parse_prefix},
+    },
+    report::{Report, count, examples, one_line},
+};
+
+#[derive(Default)]
+pub struct Difference {
+    /// New apps come first.
+    pub settings: Vec<Setting>,
+    /// Where the file has each of them.
+    places: Vec<usize>,
+    takes_away: Vec<String>,
+    left_out: Vec<String>,
+    /// Those of the file's apps.
+    revoked: Vec<String>,
+}
+
+impl Difference {
+    pub fn between(view: &View, file: &PolicyFile) -> Result<Self, Mistake> {
+        let (mut difference, policy) = (Self::default(), &view.policy);
+        for (name, entry) in &file.apps {
+            if !policy.apps.contains_key(name.get_ref()) {
+                difference.add(
+                    name,
+                    Setting::NewApp(name.get_ref().clone(), quota(entry, None)?),
+                );
+            }
+        }
+        for (name, entry) in &file.apps {
+            let now = policy.apps.get(name.get_ref());
+            difference.compare_limits(name, entry, now)?;
+            difference.compare_roles(name, entry, now)?;
+            difference.compare_prefixes(name, entry, now)?;
+        }
+        for (id, entry) in &file.cas {
+            difference.compare_mappings(id, entry, policy)?;
+        }
+        let listed = BTreeSet::from_iter(file.apps.keys().map(Spanned::get_ref));
+        for (name, app) in policy.apps.iter() {
+            match (listed.contains(name), app.revoked) {
+                (true, true) => difference.revoked.push(name.to_string()),
+                (false, false) => difference.left_out.push(name.to_string()),
+                _ => {}
+            }
+        }
+        difference.judge(view)?;
+        Ok(difference)
+    }
+
+    pub fn report(&self) -> Report {
+        let changes = Vec::from_iter(self.settings.iter().map(Setting::to_string));
+        let section = |title: &str, lines: &[String], list: fn(&[String]) -> String| match lines {
+            [] => String::new(),
+            lines => format!("{title}{}\n", list(lines)),
+        };
+        let all = |lines: &[String]| {
+            lines
+                .iter()
+                .map(|it| format!("\n  {}", one_line(it)))
+                .collect()
+        };
+        let (total, exit) = match changes.len() {
+            0 => ("Nothing to change.\n".into(), 0),
+            changes => (
+                format!("{} in all.\n", count(changes, "change")),
+                exit::CONFLICT,
+            ),
+        };
+        let sections = [
+            section("Applying this file would:", &changes, all),
+            section("It would take away:", &self.takes_away, all),
+            section(
+                "These apps are not in the file, and stay as they are:",
+                &self.left_out,
+                examples,
+            ),
+            section(
+                "These apps are revoked, and stay so:",
+                &self.revoked,
+                examples,
+            ),
+            total,
+        ];
+        let json = json!({
+            "changes": changes, "takes_away": self.takes_away,
+            "left_out": self.left_out, "revoked": self.revoked,
+        });
+        let text = sections.concat();
+        Report { text, json, exit }
+    }
+
+    fn add<T>(&mut self, place: &Spanned<T>, setting: Setting) {
+        self.settings.push(setting);
+        self.places.push(place.span().start);
+    }
+
+    /// By the registry's own rules. A refusal is laid to the setting with which it begins.
+    fn judge(&mut self, view: &View) -> Result<(), Mistake> {
+        let of_first = |count: usize| {
+            Action::ApplyPolicy(Settings::new(&self.settings[..count])).outlook(view)
+        };
+        let whole = of_first(self.settings.len());
+        let Some(why) = whole.refusal else {
+            self.takes_away = whole.takes_away;
+            return Ok(());
+        };
+        let counts = Vec::from_iter(1..self.settings.len());
+        let taken = counts.partition_point(|count| of_first(*count).refusal.is_none());
+        Err(Mistake {
+            at: self.places[taken],
+            why: of_first(taken + 1).refusal.unwrap_or(why),
+        })
+    }
+
+    fn compare_limits(
+        &mut self,
+        name: &Spanned<AppName>,
+        entry: &AppEntry,
+        now: Option<&App>,
+    ) -> Result<(), Mistake> {
+        let quota = quota(entry, now)?;
+        if now.is_some_and(|it| it.quota != quota) {
+            self.add(name, Setting::Quota(name.get_ref().clone(), quota));
+        }
+        let rate = |of| entry.rates.get(&of).map(|it| it.get());
+        let rates = Rates {
+            derives: rate(Rate::Derives),
+            reads: rate(Rate::Reads),
+            writes: rate(Rate::Writes),
+        };
+        if rates != now.map(|it| it.rates).unwrap_or_default() {
+            self.add(name, Setting::Rates(name.get_ref().clone(), rates));
+        }
+        Ok(())
+    }
+
+    fn compare_roles(
+        &mut self,
+        app: &Spanned<AppName>,
+        entry: &AppEntry,
+        now: Option<&App>,
+    ) -> Result<(), Mistake> {
+        let setting =
+            |name: &AppName, role| Setting::Role(app.get_ref().clone(), name.clone(), role);
+        let mut unlisted = now.map(|it| it.roles.clone()).unwrap_or_default();
+        for (name, given) in &entry.roles {
+            let grants = BTreeSet::from_iter(given.iter().flat_map(|(&right, prefixes)| {
+                set_of(prefixes)
+                    .into_iter()
+                    .map(move |prefix| Grant { right, prefix })
+            }));
+            let old = unlisted.remove(name.get_ref());
+            if old.is_some_and(|it| BTreeSet::from_iter(it.0.iter().cloned()) == grants) {
+                continue;
+            }
+            for (right, prefixes) in given {
+                match right {
+                    Right::Derive => parse_each(prefixes, parse_prefix)?,
+                    _ => parse_each(prefixes, parse_name_prefix)?,
+                };
+            }
+            self.add(
+                name,
+                setting(name.get_ref(), Some(Role(grants.into_iter().collect()))),
+            );
+        }
+        unlisted
+            .keys()
+            .for_each(|name| self.add(app, setting(name, None)));
+        Ok(())
+    }
+
+    /// Those that it shares, and those whose decrypts it leases.
+    fn compare_prefixes(
+        &mut self,
+        app: &Spanned<AppName>,
+        entry: &AppEntry,
+        now: Option<&App>,
+    ) -> Result<(), Mistake> {
+        let share = |with: &AppName, prefixes| {
+            Setting::Share(app.get_ref().clone(), with.clone(), prefixes)
+        };
+        let mut unlisted = now.map(|it| it.shares.clone()).unwrap_or_default();
+        for (with, given) in &entry.shares {
+            if let Some(prefixes) = new_prefixes(given, unlisted.remove(with.get_ref()))? {
+                self.add(with, share(with.get_ref(), prefixes));
+            }
+        }
+        for (with, _) in unlisted.iter().filter(|(_, it)| !it.is_empty()) {
+            self.add(app, share(with, BTreeSet::new()));
+        }
+        let leased = now.map(|it| it.leased_decrypts.clone());
+        if let Some(prefixes) = new_prefixes(&entry.leased_decrypts, leased)? {
+            self.add(
+                app,
+                Setting::LeasedDecrypts(app.get_ref().clone(), prefixes),
+            );
+        }
+        Ok(())
+    }
+
+    fn compare_mappings(
+        &mut self,
+        id: &Spanned<String>,
+        entry: &CaEntry,
+        policy: &Policy,
+    ) -> Result<(), Mistake> {
+        let find = |cas| {
+            ca::find(cas, id.get_ref())
+                .ok()
+                .and_then(|it| cas.get_key_value(&it))
+        };
+        let Some((&hash, now)) = find(&policy.client_cas).or_else(|| find(&policy.revoked_cas))
+        else {
+            let why = "no CA has this name or hash; `kedge ca list` shows them, and `kedge ca add` trusts a new one";
+            return Err(Mistake::new(id, why));
+        };
+        let given = entry.mappings.iter().map(|it| it.get_ref().clone());
+        if matches!(&now.uris, UriScheme::Mapped(now) if now.iter().map(ToString::to_string).eq(given))
+        {
+            return Ok(());
+        }
+        let mappings = parse_each(&entry.mappings, parse_mapping)?;
+        if mappings.is_empty() {
+            return Err(Mistake::new(
+                id,
+                "a CA needs a mapping; `kedge ca revoke` ends the trust in one",
+            ));
+        } else if now.uris != UriScheme::Mapped(mappings.clone()) {
+            self.add(id, Setting::Mappings(hash, mappings));
+        }
+        Ok(())
+    }
+}
+
+fn quota(entry: &AppEntry, now: Option<&App>) -> Result<Quota, Mistake> {
+    let usual = Quota::of_new_app();
+    let seconds = |given: &Option<Spanned<String>>, usual| match given {
+        Some(text) => parse_seconds(text.get_ref()).map_err(|why| Mistake::new(text, why)),
+        None => Ok(usual),
+    };
+    let versions = entry
+        .versions
+        .as_ref()
+        .map_or(usual.versions, |it| *it.get_ref());
+    if let Some(given) = &entry.versions
+        && now.is_none_or(|it| it.quota.versions != versions)
+        && !(KEPT_BY_PUT..=MAX_KEPT).contains(&versions)
+    {
+        return Err(Mistake::new(given, "an app keeps 2 to 1,000 versions"));
+    }
+    Ok(Quota {
+        secrets: entry.max_secrets.unwrap_or(usual.secrets),
+        bytes: entry.max_bytes.unwrap_or(usual.bytes),
+        versions,
+        min_destroy_wait_s: LeastWait(seconds(
+            &entry.min_destroy_wait,
+            usual.min_destroy_wait_s.0,
+        )?),
+        keep_deleted_s: seconds(&entry.keep_deleted, usual.keep_deleted_s)?,
+    })
+}
+
+/// `None` if they are as they were.
+fn new_prefixes(
+    given: &Texts,
+    now: Option<BTreeSet<String>>,
+) -> Result<Option<BTreeSet<String>>, Mistake> {
+    if set_of(given) == now.unwrap_or_default() {
+        return Ok(None);
+    }
+    Ok(Some(BTreeSet::from_iter(parse_each(
+        given,
+        parse_name_prefix,
+    )?)))
+}
+
+fn set_of(texts: &Texts) -> BTreeSet<String> {
+    texts.iter().map(|it| it.get_ref().clone()).collect()
+}
+
+fn parse_each<T>(texts: &Texts, parse: fn(&str) -> anyhow::Result<T>) -> Result<Vec<T>, Mistake> {
+    let parse =
+        |text: &Spanned<String>| parse(text.get_ref()).map_err(|why| Mistake::new(text, why));
+    texts.iter().map(parse).collect()
+}

@@ -1,0 +1,239 @@
+//! `kedge policy`, on real processes.
+
+mod common;
+
+use std::fs;
+
+use common::{Cluster, Ran, Run, kedge};
+
+const SHOP: &str = r#"[apps.shop]
+max_secrets = 500
+min_destroy_wait = "14d"
+keep_deleted = "36h"
+leased_decrypts = ["cards/"]
+rates = { reads = 900 }
+shares = { stock = ["items/"] }
+
+[apps.shop.roles.api]
+write = ["carts/"]
+read = ["db/", "items/"]
+
+[apps.stock]
+"#;
+
+struct Office(Cluster);
+
+impl Office {
+    /// Its admins are `a` and `b`.
+    fn with_threshold(threshold: u8) -> Self {
+        let office = Self(Cluster::start());
+        let admin = office.0.manifest.admin.to_str().unwrap();
+        let keys = ["a", "b"].map(|name| {
+            let made = office.run(admin, &format!("admin new --json --out {name}"));
+            made.json()["key"].as_str().unwrap().to_owned()
+        });
+        let set = format!("admin set {} --threshold {threshold}", keys.join(" "));
+        office.run(admin, &set).ok();
+        office
+    }
+
+    fn run(&self, admin: &str, line: &str) -> Ran {
+        let mut command = kedge(self.0.path(admin));
+        command
+            .current_dir(self.0.path(""))
+            .args(line.split(' '))
+            .run()
+    }
+
+    fn policy(&self, command: &str, file: impl AsRef<[u8]>) -> Ran {
+        fs::write(self.0.path("policy.toml"), file).unwrap();
+        self.run("a", &format!("policy {command} policy.toml"))
+    }
+
+    fn propose(&self, file: &str) -> String {
+        proposal(self.policy("apply --yes --json", file))
+    }
+
+    fn sign(&self, proposal: &str) -> Ran {
+        self.run("b", &format!("proposal sign {proposal}"))
+    }
+
+    fn export(&self) -> String {
+        self.run("a", "policy export").ok()
+    }
+}
+
+fn proposal(proposed: Ran) -> String {
+    proposed.fails(8, "");
+    let path = proposed.json()["proposal"].take();
+    path.as_str().unwrap().rsplit('/').next().unwrap().into()
+}
+
+#[test]
+fn a_file_is_applied_and_exported_and_changes_no_app_that_it_leaves_out() {
+    let office = Office::with_threshold(1);
+    office.0.curl("demo", 0).put("kept", "value").ok();
+    office.policy("plan", SHOP).fails(4, "");
+    office.policy("apply", SHOP).fails(1, "add --yes");
+    office.policy("apply --yes", SHOP).ok();
+    office
+        .run("a", "app can shop write carts/7 --role api")
+        .ok();
+    office.run("a", "app can stock read @shop/items/7").ok();
+    let shop = &office.run("a", "app list --json").json()["apps"]["shop"];
+    assert_eq!(shop["quota"]["keep_deleted_s"], 36 * 3600);
+    assert_eq!(shop["rates"]["reads"], 900);
+
+    let (exported, marked) = (
+        office.export(),
+        format!("\u{feff}{}", SHOP.replace('\n', " \r\n")),
+    );
+    let utf16 = Vec::from_iter(marked.encode_utf16().flat_map(u16::to_le_bytes));
+    for same in [exported.as_bytes(), marked.as_bytes(), &utf16] {
+        office.policy("plan", same).ok();
+    }
+
+    office.run("a", "app revoke other").ok();
+    assert!(
+        office
+            .policy("apply --yes", &exported)
+            .ok()
+            .contains("revoked")
+    );
+    office.policy("apply --yes", "[apps.shop]").ok();
+    office
+        .run("a", "app can shop write carts/7 --role api")
+        .fails(7, "");
+    office
+        .run("a", "app can stock read @shop/items/7")
+        .fails(7, "");
+    office.policy("plan", office.export()).ok();
+    assert_eq!(
+        office.0.kedge("demo").args(["get", "kept"]).run().ok(),
+        "value"
+    );
+    assert_eq!(office.0.curl("other", 0).derive("db").status, 403);
+}
+
+#[test]
+fn a_mistake_is_named_by_its_line_and_nothing_is_applied() {
+    let office = Office::with_threshold(1);
+    office.run("a", "app revoke other").ok();
+    let before = office.export();
+    let prefixes =
+        |count, width: usize| Vec::from_iter((0..count).map(|it| format!("{it:0width$}")));
+    let large = prefixes(40, 500);
+    for (lines, why) in [
+        ("[apps.Shop]", "name"),
+        ("[apps.shop]", "duplicate"),
+        ("max_secret = 1", "unknown field"),
+        ("versions = 1", "2 to 1,000"),
+        ("keep_deleted = '7'", "such as"),
+        ("keep_deleted = “7d”", "curly quote"),
+        ("rates.reads = 0", "nonzero"),
+        ("roles.api.raed = ['']", "raed"),
+        ("roles.api.read = [\n'a/',\n'b/*']", "no pattern"),
+        ("roles.api = {}", "1 to 64"),
+        (
+            &format!("roles.api.read = {:?}", prefixes(65, 2)),
+            "1 to 64",
+        ),
+        (
+            &["a", "b", "c", "d"]
+                .map(|it| format!("roles.{it}.read = {large:?}"))
+                .join("\n"),
+            "64 KiB",
+        ),
+        ("shares.nobody = ['']", "no app nobody"),
+        ("shares.stock = ['']", "other apps"),
+        ("[apps]\nother = { max_bytes = 1 }", "revoked"),
+        ("[cas]\nunknown.mappings = []", "no CA"),
+    ] {
+        let file = format!("{SHOP}{lines}");
+        let refused = office.policy(
+            "apply --yes",
+            format!("{file}\n[apps.zoo]\nrates.reads = 1"),
+        );
+        refused.fails(1, &format!("policy.toml, line {}: ", file.lines().count()));
+        refused.fails(1, why);
+    }
+    assert_eq!(office.export(), before);
+}
+
+#[test]
+fn a_proposal_lapses_whole_once_any_of_its_settings_has_changed_and_not_before() {
+    let office = Office::with_threshold(2);
+    let rates =
+        |reads: u32| proposal(office.run("a", &format!("app rates demo --reads {reads} --json")));
+    let file = |reads: u32| office.propose(&format!("apps.demo.rates.reads = {reads}"));
+    let both = format!("{SHOP}[apps.demo]\nrates.reads = 7");
+    let ways: [&dyn Fn(u32) -> String; 2] = [&rates, &file];
+    office.sign(&rates(100)).ok();
+    for change in ways {
+        let stale = [office.propose(&both), rates(7)];
+        office.sign(&change(200)).ok();
+        office.sign(&change(100)).ok();
+        stale
+            .iter()
+            .for_each(|it| office.sign(it).fails(1, "has changed since"));
+    }
+    let stale = office.propose(&both);
+    office.sign(&office.propose("[apps.stock]")).ok();
+    office.sign(&stale).fails(1, "has changed since");
+    assert!(!office.export().contains("shop"));
+
+    let fresh = office.propose(&both);
+    office.sign(&office.propose("apps.other.versions = 5")).ok();
+    office.sign(&fresh).ok();
+    office.policy("plan", &both).ok();
+}
+
+#[test]
+fn mappings_change_and_no_file_restores_their_ca() {
+    let office = Office::with_threshold(2);
+    let make_ca = "req -x509 -newkey ed25519 -nodes -subj /CN=own -keyout own.key -out own.pem";
+    let mut openssl = std::process::Command::new("openssl");
+    openssl
+        .current_dir(office.0.path(""))
+        .args(make_ca.split(' '))
+        .run()
+        .ok();
+    let added = office.run(
+        "a",
+        "ca add own.pem --name own --map spiffe://one/{app} --json",
+    );
+    office.sign(&proposal(added)).ok();
+    let first = office.export();
+    office
+        .sign(&office.propose(&first.replace("//one", "//two")))
+        .ok();
+    assert!(
+        office
+            .run("a", "ca list")
+            .ok()
+            .contains("spiffe://two/{app}")
+    );
+    let back = office.propose(&first);
+    office.run("b", "ca revoke own").ok();
+    office.sign(&back).fails(1, "has changed since");
+    office.policy("plan", &first).fails(1, "is revoked");
+}
+
+#[test]
+fn two_admins_see_and_apply_five_thousand_apps_with_three_roles_each() {
+    let office = Office::with_threshold(2);
+    let role = |app, role| {
+        format!(
+            "[apps.service-{app}.roles.{role}]\nread = ['config/{role}/', 'database/replica/of-{app}/']\nderive = ['{role}/']\n"
+        )
+    };
+    let file = String::from_iter(
+        (0..5000).flat_map(|app| ["api", "batch", "deploy"].map(|it| role(app, it))),
+    );
+    let proposal = office.propose(&file);
+    let shown = office.run("b", &format!("proposal show {proposal}")).ok();
+    assert_eq!(shown.matches("app service-").count(), 20_000);
+    office.sign(&proposal).ok();
+    office.policy("plan", &file).ok();
+    office.run("a", "status --wait 2m").ok();
+}

@@ -1,0 +1,22 @@
+# Policy as a file
+
+A model that set up 2,000 apps as a new user made 2,000 proposals for their roles. An order lapses after 1,024 others, so 976 had lapsed before the second admin had signed them.
+
+## What the order holds
+
+| Design | Why not |
+|---|---|
+| Many orders in one proposal's file | Not atomic, and they still push each other out |
+| The whole file | Any change anywhere would make it stale, and a change of one line would send everything |
+| A list of any orders | The type would be recursive, and a replica decodes it before it has checked the caller. A file could also carry a restoration |
+| **The difference, as a list of seven kinds of setting** | Chosen. The registry plans each with the function that plans its single order, so the rules exist once |
+
+The command finds the line of a refusal by running that planner on ever shorter parts of the list. So it repeats none of the registry's limits.
+
+An app that the file leaves out is left alone, and is no difference. To strip its roles would make a truncated file an outage, and to count it would keep `plan` from ever passing after `apply`.
+
+## Stale proposals
+A single order lapses even if its setting has come back to the old value, since each record of the admin log names one topic. This order has thousands. One topic for all policy would have made any two teams' proposals cancel each other. The state now keeps eight bytes of each such topic, with the record that last set it, for as long as an order can live.
+
+## Size
+The first version raised the registry's limit for this order. A test with 5,000 apps passed, and a run with slightly longer names failed: a link takes only 1 MiB from a caller that it has not checked, which is 70 bytes for each of 15,000 roles. That limit protects the replicas, so it stays, and the list is deflated instead. It is inflated only for an admin, and to 12 MB at most.
