@@ -4,12 +4,17 @@
 //! dials again each time can fill the machine with that alone. So each caller takes a *place*, and each handshake gives
 //! back two. The more places are owed, the more requests to connect the kernel ignores. Each of those costs one packet,
 //! and its caller's TCP repeats it.
+//!
+//! Those that are in come first. While the machine is *short* of time, handshakes give nothing back, and each thread
+//! takes in one caller a tick.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     net::IpAddr,
     time::Duration,
 };
+
+use kedge_service::Rush;
 
 pub const TICK: Duration = Duration::from_millis(20);
 /// For each thread: about a quarter of a second of handshakes. That wait is better than a request repeated after a second.
@@ -24,6 +29,15 @@ const MOST_HALVINGS: i64 = 10;
 const STEPS_A_HALVING: i64 = 4;
 /// After so many ticks in which the kernel's queue was never empty, each further one is a step down.
 const STANDING_TICKS: u32 = 5;
+/// What a caller takes while the machine is short, so that the share soon finds its level.
+const PLACES_WHEN_SHORT: i64 = 4;
+/// Shares of the threads' time spent waiting for a core. Under the first they have room, although others share their cores.
+const ROOM_BELOW: f32 = 0.6;
+const SHORT_ABOVE: f32 = 0.75;
+/// Nothing is on time then, and the servers' own packets are lost with the rest.
+const SWAMPED_ABOVE: f32 = 0.9;
+/// A shortage comes and goes while the share is at its level, so it is remembered for a second.
+const REMEMBERED_TICKS: u32 = 50;
 const RECENT_CALLERS: usize = 256;
 /// An address is a flood if it has this many of the recent callers, and sends a quarter as much as any other.
 const FLOOD: usize = 4;
@@ -47,6 +61,17 @@ pub struct Progress {
     pub lost: u64,
     /// Whether some thread has no line, of callers or of requests.
     pub is_idle: bool,
+    /// Whether datagrams queue in the kernel, where they hold up every app.
+    pub has_backlog: bool,
+    /// The share of their time that they wait for a core.
+    pub core_wait: f32,
+}
+
+impl Progress {
+    /// Whether a caller comes in at the cost of the clients that are in already.
+    fn is_short(&self) -> bool {
+        self.has_backlog || self.core_wait > SHORT_ABOVE
+    }
 }
 
 pub struct Admission {
@@ -60,6 +85,7 @@ pub struct Admission {
     /// In a row.
     calm_ticks: u32,
     standing_ticks: u32,
+    ticks_since_short: u32,
 }
 
 impl Admission {
@@ -76,6 +102,7 @@ impl Admission {
             progress: Progress::default(),
             calm_ticks: 0,
             standing_ticks: 0,
+            ticks_since_short: u32::MAX,
         }
     }
 
@@ -86,7 +113,10 @@ impl Admission {
         }
         self.recent
             .push_back((from, self.limit.share_of(from).recip()));
-        self.add(-1)
+        self.add(match self.progress.is_short() {
+            true => -PLACES_WHEN_SHORT,
+            false => -1,
+        })
     }
 
     /// Each [`TICK`], until it [is full](Self::is_full). Returns as [`Self::arrived`] does.
@@ -95,6 +125,8 @@ impl Admission {
     /// There is no telling how much room an idle node has, so places come back ever faster while it stays idle.
     pub fn tick(&mut self, now: Progress, was_emptied: bool) -> Option<&Limit> {
         let before = std::mem::replace(&mut self.progress, now);
+        self.ticks_since_short =
+            self.ticks_since_short.saturating_add(1) * u32::from(!now.is_short());
         self.standing_ticks = if was_emptied {
             0
         } else {
@@ -102,14 +134,33 @@ impl Admission {
         };
         // Callers in that queue have cost their packets, and have yet to be counted.
         if self.standing_ticks >= STANDING_TICKS {
-            return self.add(-self.places.max(0) - HALVING / STEPS_A_HALVING * self.threads);
+            let fall = if now.is_short() {
+                HALVING
+            } else {
+                HALVING / STEPS_A_HALVING
+            };
+            return self.add(-self.places.max(0) - fall * self.threads);
         }
-        self.calm_ticks = match now.is_idle && now.lost == before.lost {
+        let is_calm = now.is_idle && now.core_wait < ROOM_BELOW && now.lost == before.lost;
+        self.calm_ticks = match is_calm && !now.is_short() {
             true => BURST.ilog2().min(self.calm_ticks + 1),
             false => 0,
         };
         let earned = PLACES_A_HANDSHAKE * (now.handshakes - before.handshakes) as i64;
-        self.add(earned + (self.threads << self.calm_ticks))
+        self.add(match now.is_short() {
+            true if now.core_wait > SWAMPED_ABOVE => self.threads,
+            true => PLACES_WHEN_SHORT * self.threads,
+            false => earned + (self.threads << self.calm_ticks),
+        })
+    }
+
+    pub fn rush(&self) -> Rush {
+        let is_for_time = self.ticks_since_short < REMEMBERED_TICKS;
+        let ignored_percent = (100.0 * (1.0 - self.limit.share)) as u8 * u8::from(is_for_time);
+        Rush {
+            ignored_percent,
+            swamps: ignored_percent > 50 && self.progress.core_wait > SWAMPED_ABOVE,
+        }
     }
 
     pub fn is_full(&self) -> bool {
@@ -159,7 +210,14 @@ mod tests {
     /// For 1,000 ticks these callers come in each, from a round trip of 5 ticks away, to a node that can finish
     /// ten handshakes in one. Returns who came in, in each tick of the second half.
     fn crowd(callers: impl Fn(u32) -> Vec<u32>) -> Vec<Vec<u32>> {
-        let (mut admission, mut progress) = (Admission::new(1), Progress::default());
+        crowd_at(&mut Admission::new(1), Progress::default(), callers)
+    }
+
+    fn crowd_at(
+        admission: &mut Admission,
+        mut progress: Progress,
+        callers: impl Fn(u32) -> Vec<u32>,
+    ) -> Vec<Vec<u32>> {
         let (mut let_in, mut luck) = (vec![Vec::new(); 5], 0.0_f32);
         for tick in 0..1000 {
             let mut passing = callers(tick);
@@ -185,6 +243,41 @@ mod tests {
             let counts = Vec::from_iter(let_in.iter().map(Vec::len));
             assert!(counts.iter().all(|it| expected.contains(it)), "{counts:?}");
         }
+    }
+
+    #[test]
+    fn a_short_machine_takes_one_caller_a_tick_and_says_so() {
+        for (core_wait, has_backlog, a_tick, is_told, swamps) in [
+            (0.7, false, 21.0, false, false),
+            (0.0, true, 1.0, true, false),
+            (0.8, false, 1.0, true, false),
+            (0.97, false, 0.25, true, true),
+        ] {
+            let mut admission = Admission::new(1);
+            let progress = Progress {
+                core_wait,
+                has_backlog,
+                ..Progress::default()
+            };
+            let callers = |tick| (tick * 50..(tick + 1) * 50).collect();
+            let let_in = crowd_at(&mut admission, progress, callers);
+            let mean = let_in.concat().len() as f32 / let_in.len() as f32;
+            assert!((0.8..1.2).contains(&(mean / a_tick)), "{mean}");
+            let rush = admission.rush();
+            assert_eq!((rush.ignored_percent > 90, rush.swamps), (is_told, swamps));
+        }
+    }
+
+    #[test]
+    fn a_starved_machine_without_a_crowd_refuses_nobody() {
+        let mut admission = Admission::new(1);
+        let starved = Progress {
+            core_wait: 1.0,
+            ..Progress::default()
+        };
+        let few = |tick: u32| Vec::from_iter(tick.is_multiple_of(5).then_some(tick));
+        assert_eq!(crowd_at(&mut admission, starved, few).concat().len(), 100);
+        assert_eq!(admission.rush(), Rush::default());
     }
 
     #[test]

@@ -14,14 +14,14 @@ use std::{
 use kedge_api::listen::IDLE_TIMEOUT;
 use kedge_core::{
     format::Format,
-    frames,
+    frames::{self, datagram::sieve},
     hello::{Hello, Need},
     limits::DEADLINE,
     login,
     status::Refusal,
 };
 use kedge_service::{
-    Client, Lane, Order,
+    Client, Lane, Order, Rush,
     turns::{self, Task},
 };
 use parking_lot::Mutex;
@@ -36,7 +36,8 @@ use crate::{
     door::Door,
     framed::{self, Usage},
     http1, http2,
-    priority::yield_to_links,
+    listener::Takers,
+    priority::{CoreWait, yield_to_links},
     tls::{Accepted, Tls},
 };
 
@@ -59,6 +60,7 @@ pub struct Connections {
     tls: Arc<Tls>,
     sessions: Arc<Sessions>,
     door: Door,
+    core_wait: Mutex<Option<CoreWait>>,
     arrivals: Arc<Semaphore>,
     next_id: AtomicU64,
     load: AtomicUsize,
@@ -101,6 +103,7 @@ impl Connections {
             tls,
             sessions,
             door: Door::default(),
+            core_wait: Mutex::default(),
             arrivals: Arc::new(Semaphore::new(ARRIVALS)),
             next_id: AtomicU64::new(0),
             load: AtomicUsize::new(0),
@@ -109,7 +112,11 @@ impl Connections {
             clients: Mutex::default(),
             hand: AtomicU64::new(0),
         });
-        tokio::spawn(async { yield_to_links() });
+        let own = connections.clone();
+        tokio::spawn(async move {
+            yield_to_links();
+            *own.core_wait.lock() = CoreWait::of_this_thread();
+        });
         let (keeper, sweeper) = (connections.clone(), connections.clone());
         let line = &connections.lane.strangers;
         line.spawn(async move { keeper.door.keep().await }).detach();
@@ -120,18 +127,6 @@ impl Connections {
     /// How many it has, in any state.
     pub fn load(&self) -> usize {
         self.load.load(Relaxed)
-    }
-
-    pub fn progress(threads: &[Arc<Self>]) -> Progress {
-        let mut progress = Progress::default();
-        for Self { lane, door, .. } in threads.iter().map(Arc::as_ref) {
-            progress.handshakes += lane.meters.handshakes.load(Relaxed);
-            progress.lost += lane.meters.handshakes_shed.load(Relaxed);
-            progress.lost += lane.meters.dials_turned_away.load(Relaxed);
-            let has_time = lane.strangers.turns().queue() < Need::Spare.longest_queue();
-            progress.is_idle |= has_time && door.is_empty();
-        }
-        progress
     }
 
     /// From any thread.
@@ -226,7 +221,11 @@ impl Connections {
 
     /// Fails with `ResourceBusy` if the caller is turned away.
     async fn turn(&self, id: u64, from: IpAddr, hello: Option<Hello>) -> io::Result<()> {
-        let need = hello.map_or(Need::Only, |hello| hello.need());
+        let need = match hello.map_or(Need::Only, |hello| hello.need()) {
+            // The kernel has chosen already, and has probably ignored this caller's other dials.
+            Need::Extra if self.lane.rush().ignored_percent > 0 => Need::Only,
+            need => need,
+        };
         let has_room = need != Need::Spare || !self.lane.is_crowded();
         let has_time = || self.lane.strangers.turns().queue() < need.longest_queue();
         if !(has_room && has_time() && self.door.wait(from, need).await && has_time()) {
@@ -289,6 +288,33 @@ impl Connections {
         let next = entries.next().map(|(id, _)| *id);
         overdue.iter().for_each(|id| drop(clients.remove(id)));
         next
+    }
+}
+
+impl Takers for Arc<[Arc<Connections>]> {
+    fn progress(&self) -> Progress {
+        let mut progress = Progress::default();
+        for Connections {
+            lane,
+            door,
+            core_wait,
+            ..
+        } in self.iter().map(Arc::as_ref)
+        {
+            progress.handshakes += lane.meters.handshakes.load(Relaxed);
+            progress.lost += lane.meters.handshakes_shed.load(Relaxed);
+            progress.lost += lane.meters.dials_turned_away.load(Relaxed);
+            let has_time = lane.strangers.turns().queue() < Need::Spare.longest_queue();
+            progress.has_backlog |= lane.strangers.turns().backlog() >= sieve::QUEUE;
+            progress.is_idle |= has_time && door.is_empty();
+            let wait = core_wait.lock().as_mut().and_then(CoreWait::share);
+            progress.core_wait += wait.unwrap_or(0.0) / self.len() as f32;
+        }
+        progress
+    }
+
+    fn note(&self, rush: Rush) {
+        self.iter().for_each(|it| it.lane.set_rush(rush));
     }
 }
 

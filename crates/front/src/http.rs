@@ -367,21 +367,19 @@ impl Waiting<'_> {
     fn count(mut self, answer: Result<Response, Error>) -> Response {
         let (client, op) = (self.client, self.op.take().expect("it is counted once"));
         client.count(op, self.call, answer.as_ref().err().map(|it| it.code));
-        answer.unwrap_or_else(|error| {
-            let mut response = failure(client, &error);
-            if error.code == Code::Overloaded && error.reason.is_none() {
-                let wait_s = client.retry_after(op).as_secs();
-                response.headers_mut().insert(RETRY_AFTER, wait_s.into());
-            }
-            response
-        })
+        answer.unwrap_or_else(|error| failure(client, op, &error))
     }
 }
 
-pub fn failure(client: &Client, error: &Error) -> Response {
+pub fn failure(client: &Client, op: Op, error: &Error) -> Response {
+    let mut response = render::error(error);
+    if error.code == Code::Overloaded && error.reason.is_none() {
+        let wait_s = client.retry_after(op).as_secs();
+        response.headers_mut().insert(RETRY_AFTER, wait_s.into());
+    }
     match error.code {
-        Code::Unavailable => render::linked(render::error(error), &client.refuges()),
-        _ => render::error(error),
+        Code::Unavailable => render::linked(response, &client.refuges()),
+        _ => response,
     }
 }
 

@@ -27,7 +27,7 @@ async fn run(connection: &mut Connection<Box<Stream>>, client: &Arc<Client>) -> 
         };
         let is_head = exchange.is_head;
         let response = exchange.respond(connection).await;
-        head.keeps_alive &= !client.lane.service.is_draining();
+        head.keeps_alive &= !client.lane.service.is_draining() && !client.has_order(Order::Close);
         if !connection.answer(&head, response, is_head).await? {
             break;
         }

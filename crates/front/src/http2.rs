@@ -157,7 +157,7 @@ async fn derive_all(
             client,
             unread,
             sender,
-            answer.unwrap_or_else(|it| crate::http::failure(client, &it)),
+            answer.unwrap_or_else(|it| crate::http::failure(client, Op::Derive, &it)),
         );
     };
     let (count, mut rest) = (senders.len(), &bodies[..]);

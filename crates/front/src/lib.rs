@@ -17,6 +17,7 @@ mod http2;
 pub mod identity;
 mod listener;
 mod login;
+mod newcomers;
 mod port;
 mod priority;
 mod socket;

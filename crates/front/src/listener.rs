@@ -4,6 +4,7 @@ use std::{io, net::IpAddr};
 
 use futures_util::FutureExt as _;
 use kedge_api::listen;
+use kedge_service::Rush;
 use socket2::{SockFilter, SockRef};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -12,6 +13,12 @@ use tokio::{
 };
 
 use crate::admission::{Admission, Limit, Progress, TICK};
+
+/// The threads that take its callers.
+pub trait Takers {
+    fn progress(&self) -> Progress;
+    fn note(&self, rush: Rush);
+}
 
 pub struct Listener {
     tcp: TcpListener,
@@ -34,14 +41,11 @@ impl Listener {
         })
     }
 
-    pub async fn accept(&mut self, progress: impl Fn() -> Progress) -> TcpStream {
+    pub async fn accept(&mut self, takers: &impl Takers) -> TcpStream {
         loop {
             tokio::select! {
                 biased;
-                _ = self.ticks.tick(), if !self.admission.is_full() => {
-                    let was_emptied = std::mem::take(&mut self.was_emptied);
-                    impose(&self.tcp, self.admission.tick(progress(), was_emptied));
-                }
+                _ = self.ticks.tick(), if !self.admission.is_full() => self.tick(takers),
                 stream = next(&self.tcp, &mut self.was_emptied) => {
                     if let Ok(from) = stream.peer_addr() {
                         impose(&self.tcp, self.admission.arrived(from.ip()));
@@ -50,6 +54,27 @@ impl Listener {
                 }
             }
         }
+    }
+
+    /// Keeps the filter up to date while no caller can be taken in.
+    pub async fn wait_for(&mut self, work: impl Future, takers: &impl Takers) {
+        let mut work = std::pin::pin!(work);
+        loop {
+            tokio::select! {
+                biased;
+                _ = &mut work => return,
+                _ = self.ticks.tick() => self.tick(takers),
+            }
+        }
+    }
+
+    fn tick(&mut self, takers: &impl Takers) {
+        let was_emptied = std::mem::take(&mut self.was_emptied);
+        impose(
+            &self.tcp,
+            self.admission.tick(takers.progress(), was_emptied),
+        );
+        takers.note(self.admission.rush());
     }
 }
 
@@ -131,6 +156,14 @@ mod tests {
 
     use super::*;
 
+    impl Takers for Progress {
+        fn progress(&self) -> Progress {
+            *self
+        }
+
+        fn note(&self, _: Rush) {}
+    }
+
     /// Under the second after which TCP asks again.
     const PATIENCE: Duration = Duration::from_millis(300);
 
@@ -171,11 +204,11 @@ mod tests {
         let mut listener = Listener::new(tcp, 1).unwrap();
         let mut let_in = 0;
         while dial(address.ip(), address).await.is_some() {
-            listener.accept(Progress::default).await;
+            listener.accept(&Progress::default()).await;
             let_in += 1;
             assert!(let_in < 5000);
         }
-        let idle = || Progress {
+        let idle = &Progress {
             is_idle: true,
             ..Progress::default()
         };

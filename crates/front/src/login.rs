@@ -4,7 +4,7 @@ use std::{io, net::IpAddr};
 
 use futures_util::FutureExt as _;
 use kedge_core::{
-    hello::Hello,
+    hello::{Hello, Need},
     login::{MAX_MESSAGE_BYTES, Petition, Proof, Stay, WELCOME, framed},
     wire,
 };
@@ -12,7 +12,7 @@ use kedge_service::{Lane, Leasing};
 use rustls::{crypto::WebPkiSupportedAlgorithms, pki_types::CertificateDer};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 
-use crate::{identity, socket::Stream};
+use crate::{identity, newcomers::Newcomers, socket::Stream};
 
 /// A caller that has asked to stay.
 pub struct Staying {
@@ -21,11 +21,19 @@ pub struct Staying {
 }
 
 /// It ends with its one sealed plea, so each costs its sender a handshake, and so a turn at the door.
-pub async fn serve(stream: &mut Stream, from: IpAddr, lane: &Lane) -> io::Result<Option<Staying>> {
+pub async fn serve(
+    stream: &mut Stream,
+    from: IpAddr,
+    lane: &Lane,
+    newcomers: &Newcomers,
+) -> io::Result<Option<Staying>> {
     for _ in 0..2 {
         let petition: Petition = wire::decode(&read(stream).await?).map_err(io::Error::other)?;
         let is_last = matches!(petition, Petition::Sealed { .. });
         let has_more = is_last && matches!(stream.fill_buf().now_or_never(), Some(Ok([_, ..])));
+        if is_last {
+            newcomers.gather(Need::Only, lane).await;
+        }
         let staying = match has_more {
             true => Some(stay(&read(stream).await?, lane)?),
             false => None,

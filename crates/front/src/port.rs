@@ -9,7 +9,7 @@ use kedge_core::{
     trust::TrustRoot,
 };
 use kedge_node::{Gate, Reply, Request};
-use kedge_service::{Lane, MAX_LANES, Order, Service, ThisMachine, turns};
+use kedge_service::{Lane, MAX_LANES, Order, Service, ThisMachine};
 use prometheus_client::registry::Registry;
 use rustix::process::{Resource, getrlimit};
 use rustls::sign::SigningKey;
@@ -23,6 +23,7 @@ use crate::{
     connections::Connections,
     datagrams::{self, Datagrams},
     listener::Listener,
+    newcomers::Newcomers,
     tls::Tls,
 };
 
@@ -77,15 +78,18 @@ impl Front {
             to_node: setup.to_node,
         };
         let service = Service::start(service, metrics)?;
-        let tls = Arc::new(Tls::new(setup.tls_key, &setup.root));
+        let new_runtime = |_| {
+            let mut builder = runtime::Builder::new_current_thread();
+            builder.enable_all().thread_name("aside").build()
+        };
+        let runtimes: Vec<_> = io::Result::from_iter((0..lanes).map(new_runtime))?;
+        let first = runtimes[0].handle().clone();
+        let _entered = first.enter();
+        let tls = Arc::new(Tls::new(setup.tls_key, &setup.root, Newcomers::start()?));
 
         let udp = datagrams::Port::bind(setup.listener.local_addr()?)?;
-        let (mut threads, mut datagrams, mut runtimes) = (Vec::new(), Vec::new(), Vec::new());
-        for index in 0..lanes {
-            let runtime = runtime::Builder::new_current_thread()
-                .enable_all()
-                .thread_name("aside")
-                .build()?;
+        let (mut threads, mut datagrams) = (Vec::new(), Vec::new());
+        for (index, runtime) in runtimes.into_iter().enumerate() {
             let _entered = runtime.enter();
             let (lane, handshakes) = (
                 Lane::start(index, service.clone(), kedge_service::lend),
@@ -98,7 +102,6 @@ impl Front {
                 udp.sessions.clone(),
                 handshakes,
             ));
-            runtimes.push(runtime.handle().clone());
             let thread = thread::Builder::new().name(format!("front-{index}"));
             thread.spawn(move || runtime.block_on(std::future::pending::<()>()))?;
         }
@@ -109,9 +112,14 @@ impl Front {
             datagrams: datagrams.into(),
             stop_accepting: Arc::default(),
         };
-        let _entered = runtimes[0].enter();
-        let accept = front.clone().accept(Listener::new(setup.listener, lanes)?);
-        front.threads[0].lane.strangers.spawn(accept).detach();
+        let runtime = new_runtime(lanes)?;
+        let listener = {
+            let _entered = runtime.enter();
+            Listener::new(setup.listener, lanes)?
+        };
+        let accept = front.clone().accept(listener);
+        let thread = thread::Builder::new().name("acceptor".into());
+        thread.spawn(move || runtime.block_on(accept))?;
         Ok(front)
     }
 
@@ -180,18 +188,19 @@ impl Front {
     }
 
     /// One acceptor, because it can balance the threads. The kernel's hash over several leaves some idle.
+    ///
+    /// Its thread does not yield as theirs do: it must shut callers out just when their packets leave those no time.
     async fn accept(self, mut listener: Listener) {
         loop {
             let stream = tokio::select! {
                 biased;
-                stream = listener.accept(|| Connections::progress(&self.threads)) => stream,
+                stream = listener.accept(&self.threads) => stream,
                 () = self.stop_accepting.notified() => return,
             };
             let lightest = self.threads.iter().min_by_key(|it| it.load());
             if let (Some(thread), Ok(stream)) = (lightest, stream.into_std()) {
-                thread.take(stream).await;
+                listener.wait_for(thread.take(stream), &self.threads).await;
             }
-            turns::pause().await;
         }
     }
 }

@@ -3,6 +3,10 @@
 //! Clients can use any amount of time. At equal priority they would take it from the node's protocol, and from the
 //! kernel's threads that move all packets, and the node would look cut off from the other servers.
 
+use std::{fs::File, os::unix::fs::FileExt, time::Duration};
+
+use tokio::time::Instant;
+
 /// Linux then gives the thread a third of the time of one that it competes with.
 const NICENESS: i32 = 5;
 
@@ -12,6 +16,45 @@ pub fn yield_to_links() {
     if let Ok(main) = getpriority_process(Some(getpid())) {
         // Where a sandbox forbids it, only an overloaded node is worse off.
         let _ = setpriority_process(None, main + NICENESS);
+    }
+}
+
+/// How much of its time a thread has lately spent waiting for a core. Packets show here, and in no queue of the node's.
+pub struct CoreWait {
+    schedstat: File,
+    /// When it last looked, and the whole wait until then.
+    last: Option<(Instant, Duration)>,
+    share: f32,
+}
+
+impl CoreWait {
+    const MEAN_OVER: Duration = Duration::from_millis(200);
+
+    pub fn of_this_thread() -> Option<Self> {
+        Some(Self {
+            schedstat: File::open("/proc/thread-self/schedstat").ok()?,
+            last: None,
+            share: 0.0,
+        })
+    }
+
+    /// From any thread.
+    pub fn share(&mut self) -> Option<f32> {
+        let mut bytes = [0; 64];
+        self.schedstat.read_at(&mut bytes, 0).ok()?;
+        // The second number, by the kernel's `scheduler/sched-stats.rst`.
+        let waited_ns = str::from_utf8(&bytes).ok()?.split(' ').nth(1)?.parse();
+        Some(self.note(Instant::now(), Duration::from_nanos(waited_ns.ok()?)))
+    }
+
+    /// The kernel counts a wait once it is over, so one look may find more than the time since the last.
+    fn note(&mut self, now: Instant, waited: Duration) -> f32 {
+        if let Some((then, before)) = self.last.replace((now, waited)).filter(|it| it.0 < now) {
+            let share = waited.saturating_sub(before).div_duration_f32(now - then);
+            let kept = (-(now - then).div_duration_f32(Self::MEAN_OVER)).exp();
+            self.share = kept * self.share + (1.0 - kept) * share;
+        }
+        self.share
     }
 }
 
@@ -26,4 +69,24 @@ fn only_the_calling_thread_yields_and_only_once() {
     });
     assert_eq!(yielded.join().unwrap(), (before + NICENESS).min(19));
     assert_eq!(own(), before);
+}
+
+#[test]
+fn a_thread_that_shares_its_core_with_five_others_mostly_waits() {
+    use std::thread;
+    thread::spawn(|| {
+        let mut core = rustix::thread::CpuSet::new();
+        core.set(rustix::thread::sched_getcpu());
+        rustix::thread::sched_setaffinity(None, &core).unwrap();
+        let (mut wait, began) = (CoreWait::of_this_thread().unwrap(), Instant::now());
+        assert_eq!(wait.share(), Some(0.0));
+        let spin = || while began.elapsed() < 4 * CoreWait::MEAN_OVER {};
+        thread::scope(|others| {
+            (0..5).for_each(|_| drop(others.spawn(spin)));
+            spin();
+            assert!(wait.share() > Some(0.6));
+        });
+    })
+    .join()
+    .unwrap();
 }

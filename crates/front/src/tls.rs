@@ -2,7 +2,6 @@
 
 use std::{
     fmt, io,
-    net::IpAddr,
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::UNIX_EPOCH,
 };
@@ -33,8 +32,8 @@ use tokio_rustls::LazyConfigAcceptor;
 
 use crate::{
     certificates::Certificates,
-    http1, http2, identity,
-    login::{self, Staying},
+    http1, http2, identity, login,
+    newcomers::Newcomers,
     socket::{Socket, Stream},
     unjudged,
 };
@@ -43,6 +42,7 @@ pub struct Tls {
     /// One for each classical key exchange, the cheapest first.
     providers: [Arc<CryptoProvider>; 3],
     pub certificates: Certificates,
+    newcomers: Newcomers,
     /// Lets clients ask for the status of a node that has no view yet.
     first_policy: Arc<Policy>,
     registry_ca: Arc<[u8]>,
@@ -58,7 +58,7 @@ pub struct Accepted {
 }
 
 impl Tls {
-    pub fn new(key: Arc<dyn SigningKey>, root: &TrustRoot) -> Self {
+    pub fn new(key: Arc<dyn SigningKey>, root: &TrustRoot, newcomers: Newcomers) -> Self {
         let provider = |classical| {
             Arc::new(CryptoProvider {
                 kx_groups: vec![classical, kx_group::X25519MLKEM768],
@@ -68,6 +68,7 @@ impl Tls {
         Self {
             providers: [kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1].map(provider),
             certificates: Certificates::new(key),
+            newcomers,
             registry_ca: root.ca_for_clients().into(),
             first_policy: Arc::new(Policy::first(root)),
         }
@@ -90,18 +91,24 @@ impl Tls {
         let mut hello = start.client_hello().alpn().and_then(Hello::read);
         let pinned = start.client_hello().alpn().and_then(pin_among);
         start.io.awaits_turn = true;
-        tokio::select! {
+        let turn = async {
+            if let Some(hello) = hello {
+                self.newcomers.gather(hello.need, lane).await;
+            }
+            let nonce = hello.and_then(|hello| hello.nonce);
+            let leasing = nonce.map(|nonce| lane.begin_lease(nonce));
+            turn(hello).await.map(|()| leasing)
+        };
+        let mut leasing = tokio::select! {
             biased;
             () = start.io.closed() => {
                 start.io.awaits_turn = false;
                 lane.meters.handshakes_shed.fetch_add(1, Relaxed);
                 return Err(io::ErrorKind::ConnectionAborted.into());
             }
-            turn = turn(hello) => turn?,
-        }
+            leasing = turn => leasing?,
+        };
         start.io.awaits_turn = false;
-        let nonce = hello.and_then(|hello| hello.nonce);
-        let mut leasing = nonce.map(|nonce| lane.begin_lease(nonce));
         let provider = self.provider_for(&start.client_hello());
         let gate = &lane.service.gate;
         let may_refuse =
@@ -145,10 +152,12 @@ impl Tls {
         config.send_tls13_tickets = 0;
         let mut stream = Box::new(start.into_stream(Arc::new(config)).await?);
         if is_login {
-            let Some(staying) = Box::pin(verifier.log_in(&mut stream, from, lane)).await? else {
-                return Ok(None);
-            };
-            (hello, leasing) = (Some(staying.hello), staying.leasing);
+            match Box::pin(login::serve(&mut stream, from, lane, &self.newcomers)).await? {
+                Some(staying) if Box::pin(verifier.knows_holder(&mut stream)).await => {
+                    (hello, leasing) = (Some(staying.hello), staying.leasing);
+                }
+                _ => return Ok(None),
+            }
         }
         let Some(mut caller) = verifier.caller.get().cloned() else {
             Box::pin(unjudged::turn_away(stream, refuges(gate))).await?;
@@ -186,20 +195,12 @@ struct Verifier {
 }
 
 impl Verifier {
-    /// `None` unless the caller stays, and has been identified. One that is closed dials again, and then hears why.
-    async fn log_in(
-        &self,
-        stream: &mut Stream,
-        from: IpAddr,
-        lane: &Lane,
-    ) -> io::Result<Option<Staying>> {
-        let staying = login::serve(stream, from, lane).await?;
-        if staying.is_some()
-            && let Ok(leaf) = login::proven_certificate(stream, &self.algorithms).await
-        {
+    /// For a caller that stays after its login. If it is closed instead, it dials again, and then hears why.
+    async fn knows_holder(&self, stream: &mut Stream) -> bool {
+        if let Ok(leaf) = login::proven_certificate(stream, &self.algorithms).await {
             _ = self.verify_client_cert(&leaf, &[], UnixTime::now());
         }
-        Ok(staying.filter(|_| self.caller.get().is_some()))
+        self.caller.get().is_some()
     }
 }
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 /// Clients that don't wait are counted again and again, and must not keep those that do away for long.
-const LONGEST_WAIT_S: u32 = 10;
+pub(crate) const LONGEST_WAIT_S: u32 = 10;
 
 /// One app's requests of one kind, on one thread.
 #[derive(Default)]

@@ -6,7 +6,7 @@ use std::{
     net::IpAddr,
     sync::{
         Arc, Weak,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::{
-    Leasing, Service,
+    Leasing, Rush, Service,
     account::Account,
     audit::Log,
     batches::Batches,
@@ -43,6 +43,8 @@ pub struct Lane {
     pub(crate) audit: Arc<Log>,
     index: usize,
     seconds: AtomicU64,
+    callers_ignored_percent: AtomicU8,
+    is_swamped: AtomicBool,
     apps: Mutex<HashMap<Option<AppName>, Weak<App>>>,
     /// Held by the one task that looks whether the node serves again.
     lookout: tokio::sync::Mutex<()>,
@@ -93,6 +95,8 @@ impl Lane {
             audit,
             index,
             seconds: AtomicU64::new(0),
+            callers_ignored_percent: AtomicU8::new(0),
+            is_swamped: AtomicBool::new(false),
             apps: Mutex::default(),
             lookout: tokio::sync::Mutex::default(),
         });
@@ -141,6 +145,22 @@ impl Lane {
         self.service.connections.is_crowded()
     }
 
+    pub fn rush(&self) -> Rush {
+        Rush {
+            ignored_percent: self.callers_ignored_percent.load(Relaxed),
+            swamps: self.is_swamped.load(Relaxed),
+        }
+    }
+
+    /// From any thread. The registry hears of a new one at once, so that it takes no lost packet for a fault.
+    pub fn set_rush(&self, rush: Rush) {
+        self.is_swamped.store(rush.swamps, Relaxed);
+        let before = (self.callers_ignored_percent).swap(rush.ignored_percent, Relaxed);
+        if self.index == 0 && before == 0 && rush.ignored_percent > 0 {
+            self.service.review(rush);
+        }
+    }
+
     /// A clock that costs nothing to read.
     pub fn seconds(&self) -> u64 {
         self.seconds.load(Relaxed)
@@ -153,7 +173,7 @@ impl Lane {
             app.inspect(|app| app.settle()).is_some()
         });
         if self.index == 0 {
-            self.service.review();
+            self.service.review(self.rush());
         }
     }
 

@@ -35,6 +35,7 @@ use crate::{
     metrics::{self, Meters, Timings},
     petitions::Petitions,
     recent::{Recent, Review},
+    rush::Rush,
     shares::Pool,
     slow::SlowThreads,
     stalls::Stalls,
@@ -183,7 +184,7 @@ impl Service {
     }
 
     /// Once a second.
-    pub(crate) fn review(&self) {
+    pub(crate) fn review(&self, rush: Rush) {
         let (budget, now) = (self.gate.budget(), Instant::now());
         let mut apps = Vec::new();
         self.accounts.lock().retain(|app, account| {
@@ -205,6 +206,7 @@ impl Service {
             let ignored = (self.meters.iter()).map(|it| it.ignored_percent.load(Relaxed));
             served.ignored_percent = ignored.max().unwrap_or(0) as u8;
         }
+        served.ignored_percent = served.ignored_percent.max(rush.ignored_percent);
         self.gate.set_served(served);
     }
 

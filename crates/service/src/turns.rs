@@ -135,7 +135,7 @@ impl Turns {
         self.backlog_us.store(wait.as_micros() as u64, Relaxed);
     }
 
-    fn backlog(&self) -> Duration {
+    pub fn backlog(&self) -> Duration {
         Duration::from_micros(self.backlog_us.load(Relaxed))
     }
 

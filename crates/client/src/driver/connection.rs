@@ -17,12 +17,13 @@ use kedge_core::{
     error::Code,
     frames,
     frames::datagram::{EXPORTER_LABEL, MAX_MESSAGE_BYTES},
-    hello::Hello,
+    hello::{Hello, Need},
     ids::IncarnationId,
     limits::DEADLINE,
     login,
 };
-use kedge_sockets::{connect, look_up};
+use kedge_sockets::{Found, connect, look_up};
+use rustix::net::sockopt::set_socket_linger;
 use rustls::{AlertDescription as Alert, ClientConfig, server::ParsedCertificate};
 use tokio::{
     io::{AsyncBufRead, AsyncWrite, BufReader, DuplexStream},
@@ -39,6 +40,7 @@ use crate::{Error, surroundings};
 
 /// Longer than a node keeps a caller waiting for its turn, so that giving up wastes none of its work.
 const DIAL_TIMEOUT: Duration = DEADLINE;
+const BEFORE_TCP_REPEATS: Duration = Duration::from_millis(950);
 /// The most that is read before other connections and callers get a turn.
 const READ_BYTES: usize = 256 << 10;
 /// What an idle connection keeps of each buffer.
@@ -123,7 +125,12 @@ impl Connection {
             }
             let found = look_up(&address).await?;
             let shake_hands = async {
-                let tcp = connect(found, source).await?;
+                let tcp = match hello.nonce.is_some() && hello.need != Need::Only {
+                    true => connect_unrepeated(found, source).await?,
+                    false => connect(found, source).await?,
+                };
+                // It closes only what it wants nothing more from, and a reset is one packet where a goodbye is four.
+                tcp.set_zero_linger()?;
                 let name = tcp.peer_addr()?.ip().into();
                 let protocols = [hello.protocols(), tls.alpn_protocols.clone()].concat();
                 let connector = TlsConnector::from(tls);
@@ -140,12 +147,14 @@ impl Connection {
 
     pub fn over(stream: TlsStream<TcpStream>, handshake: Duration) -> io::Result<Box<Self>> {
         let (tcp, tls) = stream.get_ref();
+        // Whatever else listens there is left in the usual way.
+        let incarnation = identify(tls).inspect_err(|_| _ = set_socket_linger(tcp, None))?;
         let (local, node) = (tcp.local_addr()?, tcp.peer_addr()?);
         let keys = tls.export_keying_material([0; _], EXPORTER_LABEL, None);
         let keys = Zeroizing::new(keys.map_err(io::Error::other)?);
         let offered = Some(Path::new(&keys, Carrier::Unopened { local, node }));
         Ok(Self::open(
-            identify(tls)?,
+            incarnation,
             handshake,
             Box::new(stream),
             offered,
@@ -234,6 +243,16 @@ impl Connection {
     }
 }
 
+/// A new client dials several nodes at once, and TCP would repeat each dial every second. A crowd's repeats alone can
+/// fill the nodes that ignore them, so only its first dial goes on.
+async fn connect_unrepeated(found: Found, source: Option<IpAddr>) -> io::Result<TcpStream> {
+    let Ok(connected) = tokio::time::timeout(BEFORE_TCP_REPEATS, connect(found, source)).await
+    else {
+        return std::future::pending().await;
+    };
+    connected
+}
+
 /// Also returns how long it took.
 pub(super) async fn in_time<T>(
     dial: impl Future<Output = io::Result<T>>,
@@ -288,4 +307,23 @@ fn identify(tls: &rustls::ClientConnection) -> io::Result<IncarnationId> {
     let certificate = ParsedCertificate::try_from(certificate).map_err(io::Error::other)?;
     let key = certificate.subject_public_key_info();
     Ok(IncarnationId::of_tls_key(&key))
+}
+
+#[tokio::test]
+async fn a_further_dial_is_not_repeated_and_keeps_its_place() {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let listener = socket.listen(0).unwrap();
+    let address = listener.local_addr().unwrap();
+    // With its queue full, Linux drops each further SYN.
+    let _queued = TcpStream::connect(address).await.unwrap();
+    let make_room = async {
+        tokio::time::sleep(BEFORE_TCP_REPEATS + Duration::from_millis(10)).await;
+        listener.accept().await.unwrap();
+        tokio::time::timeout(3 * BEFORE_TCP_REPEATS, listener.accept()).await
+    };
+    tokio::select! {
+        dialled = connect_unrepeated(look_up(&address.to_string()).await.unwrap(), None) => panic!("{dialled:?}"),
+        repeated = make_room => assert!(repeated.is_err()),
+    }
 }

@@ -169,7 +169,11 @@ impl Load {
 }
 
 impl Beat {
-    fn start(in_a_bar: u32) -> io::Result<Arc<Self>> {
+    pub fn of_busy_reads() -> io::Result<Arc<Self>> {
+        Self::start(Tempo::BUSY.reads)
+    }
+
+    pub fn start(in_a_bar: u32) -> io::Result<Arc<Self>> {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
         #[expect(
             deprecated,

@@ -47,6 +47,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+pub use self::beat::{Beat, is_crowd};
 pub use self::sessions::Sessions;
 use self::{
     beat::Beats,

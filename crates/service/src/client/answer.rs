@@ -2,8 +2,8 @@
 
 use kedge_core::error::Error;
 
-use super::{Answer, Answered, Client, Request, Watch};
-use crate::call::Call;
+use super::{Answer, Answered, Client, Order, Request, Watch};
+use crate::{call::Call, rush::Rush};
 
 impl Client {
     /// Checks a request, charges its app, waits for a confirm if it needs one, has the gate authorize and answer it,
@@ -22,6 +22,12 @@ impl Client {
             Request::Ping => self.ping().map(|()| Answer::Pong)?,
             Request::Status => Answer::Status(self.status()?),
             Request::Lease(asked) => Answer::Lease(Box::pin(self.lease(asked, call)).await?.into()),
+            Request::Derive(_) | Request::DeriveEach(_)
+                if call.lease == 0 && self.lane.rush().swamps =>
+            {
+                self.order(Order::Close);
+                return Err(Rush::refusal());
+            }
             Request::Derive(asked) => Answer::Keys(self.derive(asked, call).await?),
             Request::DeriveEach(asked) => Box::pin(self.derive_each(asked, call)).await?,
             Request::Get { name, which } => {

@@ -236,7 +236,7 @@ impl Client {
 
     /// How long a request of this kind should wait after it was refused as one too many.
     pub fn retry_after(&self, op: Op) -> std::time::Duration {
-        self.app.excess[op as usize].wait()
+        (self.app.excess[op as usize].wait()).max(self.lane.rush().wait())
     }
 
     pub fn record_derives(&self) {

@@ -144,7 +144,7 @@ impl Recipe {
                         self.order.lock().answered(node, overtaken);
                         return Some(reply);
                     };
-                    let until = error
+                    let until = reply
                         .retry_after()
                         .map(|wait| ((node, request.method().clone()), Instant::now() + wait));
                     self.order.lock().avoided_until.extend(until);

@@ -1,8 +1,13 @@
 //! What a caller gets back.
 
+use std::time::Duration;
+
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use hyper::{Response, header::LINK};
+use hyper::{
+    Response,
+    header::{LINK, RETRY_AFTER},
+};
 use kedge_client::{Code, Error};
 use kedge_core::ids::NodeId;
 use serde::{Deserialize, de::DeserializeOwned};
@@ -68,6 +73,11 @@ impl Reply {
             .split("<https://")
             .filter_map(position)
             .collect()
+    }
+
+    pub fn retry_after(&self) -> Option<Duration> {
+        let seconds = self.response.headers().get(RETRY_AFTER)?.to_str().ok()?;
+        seconds.parse().ok().map(Duration::from_secs)
     }
 
     pub fn error(&self) -> Error {

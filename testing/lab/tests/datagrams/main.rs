@@ -1,5 +1,6 @@
 //! Library clients that have closed their connections, and what a node does with any datagram.
 
+mod arrivals;
 mod library;
 mod node;
 

@@ -20,6 +20,8 @@ use crate::{
 const LINGER: Duration = Duration::from_secs(5);
 const UPKEEP_IDLE: Duration = Duration::from_secs(2);
 const WARM_UP_SPREAD: Duration = Duration::from_secs(2);
+/// For a client that is well served, and moves only to give a new or returned node its share.
+const MOVE_SPREAD: Duration = Duration::from_secs(30);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(60);
 /// By then a node has dropped a session that it has not heard.
 const FORGOTTEN: Duration = Duration::from_secs(75);
@@ -161,11 +163,19 @@ impl Pool {
         };
         // A whole region's clients may be looking for a stand-in, and are served abroad meanwhile.
         let is_stand_in = wanted.len() > WARM_LINKS && missing == wanted.last();
-        let spread = if is_stand_in {
-            REFUGE_INTERVAL
-        } else {
-            WARM_UP_SPREAD
+        let is_well =
+            |link: &&Link| link.is_home() && link.health == Health::Sound && !link.outdated;
+        let is_content =
+            self.links.iter().filter(is_well).count() >= WARM_LINKS && !self.is_busy(now);
+        let spread = match (
+            is_content && self.atlas.has_just_joined(node, now),
+            is_stand_in,
+        ) {
+            (true, _) => MOVE_SPREAD,
+            (false, true) => REFUGE_INTERVAL,
+            (false, false) => WARM_UP_SPREAD,
         };
+        self.warm_up_at.take_if(|at| *at > now + spread);
         let later = || now + spread.mul_f32(random(|rng| rng.random()));
         if *self.warm_up_at.get_or_insert_with(later) <= now {
             self.warm_up_at = None;
