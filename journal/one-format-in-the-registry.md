@@ -16,6 +16,8 @@ So the snapshot can be from before the raise, or be the empty state at the forma
 | `Format::has_custody` and `pins_secret`, asked of the trust root | A trust root never changes. A cluster that began at format 2 still has attestations without claims, and a first root that its admins knew |
 | Receiving consensus's `Form` | A replica of 0.4.0 with an empty disk goes by the format at which its cluster began, and may coordinate a cold start |
 | Ends for earlier dismissals, the first volume of the admin log, and the check for an unfinished raise | A view at format 4 can hold what an older format left |
+| In `core`: the seals of views of formats 1 and 2, and the raise of format 1's revocations | Key nodes' disks are not migrated. A node that was off meanwhile still has a view of its old format. It must check that a new view keeps that one's revocations, and a recovery must verify it, since it may be the only one left. Merging two views that are *both* of format 1 is needed only to replay old logs, and is in `legacy` |
+| `Format::BASE`, and the fields marked `since_2` to `since_4` | At every format a value is written in the oldest encoding that holds it. These are format 4's own bytes |
 | `release allow` reads the status of an older cluster | It is the first step of the migration. It then signs the release's file, and sends no order |
 
 **Found on the way.** A replica counted an authority as unable to attest if it could not read the *newest* format and the cluster was at format 4 or later. Once format 5 had begun,

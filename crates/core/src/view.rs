@@ -249,6 +249,7 @@ impl View {
         }
     }
 
+    /// A node that was off during the migration may show a recovery a view of any format.
     pub fn seal(&self) -> ViewSeal {
         ViewSeal {
             epoch: self.epoch,
@@ -264,9 +265,6 @@ impl View {
         self.raise(other.format);
         self.key_generation = self.key_generation.max(other.key_generation);
         let policy = Arc::make_mut(&mut self.policy);
-        if self.format == Format::BASE {
-            return policy.keep_revocations_of_format_1(&other.policy);
-        }
         let mut other = other.clone();
         other.raise(self.format);
         policy.keep_revocations(&other.policy);

@@ -121,23 +121,6 @@ impl Policy {
         }
     }
 
-    /// Format 1's revocations are for good, so merging them is a union.
-    pub(crate) fn keep_revocations_of_format_1(&mut self, other: &Self) {
-        self.banned_platforms.extend(&other.banned_platforms);
-        self.revoked_issuers.extend(&other.revoked_issuers);
-        let releases = other.releases.iter();
-        (self.releases).extend(releases.filter(|(_, state)| **state == ReleaseState::Revoked));
-        for (name, app) in other.apps.iter() {
-            if app.revoked {
-                self.apply(PolicyChange::RevokeApp(name.clone()));
-            }
-            if !app.revoked_instances.is_empty() {
-                let ours = &mut self.app_mut(name.clone()).revoked_instances;
-                *ours = &*ours | &app.revoked_instances;
-            }
-        }
-    }
-
     pub(super) fn pronounce(&mut self, subject: Subject, mut standing: Standing) {
         let last = self.standings.get(&subject).map(|last| last.at);
         standing.at = standing.at.after(last.unwrap_or_default());

@@ -7,7 +7,7 @@ use kedge_core::{
     format::{Format, since_2},
     ids::{Hash, NodeId, Nonce},
     log::Header,
-    policy::PolicyChange,
+    policy::{PolicyChange, ReleaseState},
     seats::Seat,
     session::Stamp,
     view::{Change, Slot, View, ViewSeal},
@@ -94,7 +94,7 @@ impl State {
         let mut newest = if view.format >= Format::V4 {
             self.adopt_format_4(&mut view, &own_view)
         } else {
-            view.keep_revocations(&self.view);
+            keep_revocations(&mut view, &self.view);
             self.said_meanwhile.clone()
         };
         // A registry that has lost its state may have lost its format too.
@@ -151,6 +151,27 @@ impl State {
             self.descent.objections.insert(node, seen);
             self.begin_term(None);
             self.next_epoch();
+        }
+    }
+}
+
+fn keep_revocations(view: &mut View, other: &View) {
+    if view.format.max(other.format) > Format::V1 {
+        return view.keep_revocations(other);
+    }
+    // Format 1's revocations are for good, so merging them is a union.
+    view.key_generation = view.key_generation.max(other.key_generation);
+    let (policy, other) = (Arc::make_mut(&mut view.policy), &other.policy);
+    policy.banned_platforms.extend(&other.banned_platforms);
+    policy.revoked_issuers.extend(&other.revoked_issuers);
+    let releases = other.releases.iter();
+    (policy.releases).extend(releases.filter(|(_, state)| **state == ReleaseState::Revoked));
+    for (name, app) in other.apps.iter() {
+        if app.revoked {
+            policy.apply(PolicyChange::RevokeApp(name.clone()));
+        }
+        for instance in &app.revoked_instances {
+            policy.apply(PolicyChange::RevokeInstance(name.clone(), instance.clone()));
         }
     }
 }
