@@ -65,8 +65,6 @@ pub(crate) struct Knowledge {
     pub confirmed_at: Option<Duration>,
     /// The newest term heard of, and the height in its chain that a majority has stored.
     pub stored: (u64, u64),
-    /// The registry has shown that a majority stored a block after this time.
-    stored_at: Option<Duration>,
     pub time: Reckoning,
 }
 
@@ -130,7 +128,6 @@ impl Knowledge {
             head_term: 0,
             confirmed_at: None,
             stored: (0, 0),
-            stored_at: None,
             time: Reckoning::default(),
         }
     }
@@ -432,7 +429,7 @@ impl Knowledge {
     pub fn merge(&mut self, news: &Stamp) {
         if self.first_height.is_none() || news.era > self.stamp.era {
             (self.stamp, self.first_height) = (*news, Some(news.head.height));
-            (self.stored, self.stored_at) = ((news.term, news.stored), None);
+            self.stored = (news.term, news.stored);
             return;
         }
         if news.term > self.stamp.term {
@@ -441,10 +438,7 @@ impl Knowledge {
         }
         self.stamp.time_ms = self.stamp.time_ms.max(news.time_ms);
         (self.stamp.epoch, self.stamp.leader) = (self.stamp.epoch.max(news.epoch), news.leader);
-        if news.stored > self.stamp.stored {
-            // It may have happened at any time since the last round, which did not yet show it.
-            (self.stamp.stored, self.stored_at) = (news.stored, self.confirmed_at);
-        }
+        self.stamp.stored = self.stamp.stored.max(news.stored);
         self.on_anchored(news.term, news.head);
         self.on_stored(news.term, news.stored);
     }
@@ -513,7 +507,8 @@ impl Knowledge {
             Some(branch) => {
                 self.stamp.era == view.era && self.stamp.stored > branch.after.head.height
             }
-            None => self.stored_at.is_some() || !has_history,
+            // A registry that has never started cold has not gone back.
+            None => self.stamp.stored > 0 || !has_history,
         };
         has_anchor && !self.is_rolled_back()
     }

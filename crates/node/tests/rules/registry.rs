@@ -99,15 +99,24 @@ fn the_view_kept_for_a_recovery_is_replaced_only_after_a_new_anchor() {
     for is_anchored in [false, true] {
         let mut script = Script::serving();
         let before = script.view.epoch;
+        script.start_cold(1 << 24);
         script.reboot();
         script.confirm();
         if is_anchored {
-            script.commit();
+            script.commit_in_term();
         }
         script.confirm();
         let kept = script.fence().view.unwrap().view.epoch;
-        assert_eq!(kept, before + u64::from(is_anchored));
+        assert_eq!(kept, [before, script.view.epoch][usize::from(is_anchored)]);
     }
+}
+
+#[test]
+fn a_view_needs_no_new_anchor_if_the_registry_has_never_started_cold() {
+    let mut script = Script::serving();
+    script.reboot();
+    script.confirm();
+    assert_eq!(script.fence().view.unwrap().view.epoch, script.view.epoch);
 }
 
 #[test]
