@@ -20,6 +20,8 @@ const STALLED_MS: u64 = 3_000;
 /// Reports are up to half a second old, so a busy cluster's heights differ by less than this.
 const LAGGING_BLOCKS: u64 = 2_000;
 
+const KEEP_THE_STRANGER: &str = "keep its disk until the cluster serves again; to go back to that history, see docs/recovery.md";
+
 /// The worst first. Those of [`Health::Safe`] are only notes.
 pub fn all(status: &Status, nodes: &[Node]) -> Vec<Finding> {
     if let Some(held) = super::raise::of_held(status) {
@@ -298,6 +300,10 @@ fn of_majority(status: &Status, nodes: &[Node]) -> Option<Finding> {
         "bring back the silent members, or run `kedge node remove` on those that are gone for good";
     let all_up = margin.members_storing == margin.members;
     let stalled = status.anchor_age_ms.is_none_or(|age| age > STALLED_MS);
+    // An empty registry does not know of the secret, and the recovery says what it waits for.
+    if !status.view.secret.is_anchored() && status.recovery.is_some() {
+        return None;
+    }
     Some(if !status.view.secret.is_anchored() {
         let problem = "the master secret is not yet made";
         finding(Health::Down, problem, format!("start at least {min_nodes}"))
@@ -338,11 +344,17 @@ fn of_majority(status: &Status, nodes: &[Node]) -> Option<Finding> {
 
 fn of_nodes(status: &Status, nodes: &[Node]) -> Vec<Finding> {
     let mut by_cause = BTreeMap::<_, Vec<&Node>>::new();
+    let may_need_strangers = status.recovery.is_some() || of_lost_state(status, nodes).is_some();
     for node in nodes {
         let behind = node
             .height
             .map(|it| status.stamp.head.height.saturating_sub(it));
         let cause = match (&node.reason, node.remedy) {
+            (Some(reason), Some(remedy))
+                if may_need_strangers && remedy == Refusal::Stranger.remedy() =>
+            {
+                (reason.as_str(), KEEP_THE_STRANGER)
+            }
             (Some(reason), Some(remedy)) => (reason.as_str(), remedy),
             _ if behind > Some(LAGGING_BLOCKS) => {
                 ("it lags behind the head", "check its disk and network")

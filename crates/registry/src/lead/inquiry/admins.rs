@@ -55,12 +55,15 @@ impl Review<'_> {
                 "node {node} has other admins than {ours}: {RIVAL_ADMINS}"
             ));
         }
-        if !obeys(&self.recovery.own_view) {
+        let signed = self.recovery.order.check_signers(&policy);
+        // After an earlier adoption, the registry may take no order from those who would have to sign.
+        let can_be_signed = signed.is_ok() || obeys(&self.cx.state().view);
+        if !obeys(&self.recovery.own_view) || !can_be_signed {
             return Err(format!(
                 "the registry has other admins than {ours}: {RIVAL_ADMINS}"
             ));
         }
-        self.recovery.order.check_signers(&policy).map_err(|why| {
+        signed.map_err(|why| {
             let keys = Vec::from_iter(policy.admins.keys.iter().map(|it| format!("{it:.8}")));
             format!(
                 "{NEWER_ADMINS}: {why}, by running `kedge recover` again. Their keys begin with {}",

@@ -1,6 +1,7 @@
 //! Disks from several histories meet, and a recovery must lose no more than the admins have chosen to.
 
 use kedge_registry::admin::Recover;
+use kedge_server::overview::Overview;
 use kedge_store::Disk;
 
 use super::{SHOWN, cluster, ends_in};
@@ -18,6 +19,63 @@ impl Stage {
         self.recover(self.office.present, Recover::default(), &status);
         self.goes_on()
     }
+
+    fn begin_to_recover_an_empty_registry(&mut self) -> Checked {
+        self.pass(SECOND)?;
+        let terms = Recover {
+            accept_empty: true,
+            accept_loss: true,
+            ..Recover::default()
+        };
+        let status = self.status(self.office.present)?.unwrap();
+        self.recover(self.office.present, terms, &status);
+        self.pursue_recovery()?;
+        self.pass(3 * SECOND)
+    }
+
+    fn problems(&mut self) -> Checked<String> {
+        let status = self.best_status(self.office.present)?.unwrap();
+        let findings = Overview::of(&status).findings.into_iter();
+        Ok((findings.map(|it| format!("{}: {}\n", it.problem, it.remedy))).collect())
+    }
+}
+
+#[test]
+fn an_empty_registry_does_not_say_that_the_master_secret_is_yet_to_be_made() -> Checked {
+    let mut stage = cluster(3, 0)?;
+    stage.strike_as(0, "eee ooo");
+    stage.begin_to_recover_an_empty_registry()?;
+    let problems = stage.problems()?;
+    assert!(
+        problems.contains("no key node has shown a view"),
+        "{problems}"
+    );
+    assert!(!problems.contains("not yet made"), "{problems}");
+    Ok(())
+}
+
+/// The third node comes only after the registry has adopted the first one's admins, and has the later founding.
+#[test]
+fn a_recovery_does_not_ask_for_admins_whom_the_registry_would_refuse() -> Checked {
+    let mut stage = cluster(3, 0)?;
+    stage.replace_admins()?;
+    stage.pass(2 * SECOND)?;
+    stage.found_as(0, "rrr oor")?;
+    stage.strike_as(0, "bbb bbo");
+    stage.hand_the_cluster_to(0);
+    stage.goes_on()?;
+    stage.replace_admins()?;
+    stage.pass(2 * SECOND)?;
+    stage.strike_as(0, "eee roo");
+    stage.begin_to_recover_an_empty_registry()?;
+    while !stage.status(2)?.unwrap().view.secret.is_anchored() {
+        stage.pass(SECOND / 10)?;
+    }
+    stage.start(stage.world.nodes().end - 1);
+    stage.pass(3 * SECOND)?;
+    let problems = stage.problems()?;
+    assert!(problems.contains("\"Rival admins\""), "{problems}");
+    stage.demand_recovery()
 }
 
 #[test]
