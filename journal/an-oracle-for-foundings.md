@@ -173,4 +173,11 @@ A run that is stopped does not say how many seeds it has played. No build since 
 ## With silent members dropped
 On the product of b800b7ea with the closer spacing of blocks, 3 of the seeds 30,000 to 32,999 failed. In 31210 a recovery waits for other admins' signatures, and does not end.
 In 31765 and 32401 the oracle says that admins out of office add a node. In both logs that node is a member that had been dropped as silent, and returns after a founding on a certificate of former admins.
-The oracle allows such a return only if the kept history has been through the drop. Whether it or the product is wrong there is not traced. 500 ordinary seeds passed on the same build.
+The oracle allows such a return only if the kept history has been through the drop. 500 ordinary seeds passed on the same build.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 31210 | The product's: [it asked for admins whom it refused](bugs/a-recovery-asked-for-admins-whom-it-refused.md) | The status names the steps for rivals |
+| 31765, 32401 | The oracle's. The kept history had dropped the node, under the admins in office, 1 to 2 s before its snapshot. The oracle learnt of drops only from a view with the mark of silence, and here no view that it saw had the mark | It also notes a member of the leader's last view whom that leader now lists as dropped. The kept history must still have been through that epoch |
+
+With only these changes, the three seeds run as before up to that point, and pass. Reading that code showed [a real hole beside them](bugs/another-historys-drop-let-a-node-in.md), which no seed makes, since no simulated admin repeats an `admin set`.

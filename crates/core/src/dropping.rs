@@ -1,9 +1,9 @@
-//! Which members may go without an admin, and what that means for a recovery.
+//! Which members may go without an admin.
 //!
 //! To *drop* a member is to take its slot because it is silent. Silence proves nothing, so a drop ends like any
 //! removal: in an anchor for which a majority of the rest hold all the data. The dropped process may join again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use crate::{
     seats::{Seat, Seats},
@@ -49,18 +49,6 @@ impl View {
             }
         }
         seats
-    }
-
-    /// Whether the nodes that are `unheard` could have dropped all the others after this view, and gone on to
-    /// acknowledge writes. Joiners count, since they may have become members first.
-    pub fn could_go_on_alone(&self, unheard: impl Fn(&Slot) -> bool) -> bool {
-        let Some(floor) = self.drop_floor() else {
-            return false;
-        };
-        let unheard = self.slots.values().filter(|it| unheard(it));
-        let regions = BTreeSet::from_iter(unheard.clone().map(|it| &it.region));
-        2 * unheard.count() > floor
-            && (self.region_sizes().len() < SPANNED_FROM || regions.len() >= 2)
     }
 
     fn lasting_members(&self) -> impl Iterator<Item = (Seat, &Slot)> {

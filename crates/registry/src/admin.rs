@@ -8,6 +8,7 @@ mod logbook;
 mod loss;
 mod outlook;
 mod revocations;
+mod rosters;
 mod settings;
 mod status;
 #[deny(clippy::wildcard_enum_match_arm)]
@@ -33,6 +34,7 @@ pub use loss::Loss;
 pub use outlook::Outlook;
 pub(crate) use revocations::Target;
 pub use revocations::{Destruction, Instances, Revocation};
+pub use rosters::Rosters;
 use serde::{Deserialize, Serialize};
 pub use settings::{Setting, Settings};
 pub use status::{
@@ -131,6 +133,8 @@ pub enum Call {
     Receipt(Hash),
     /// Every change of admins. For anyone, since each proves itself, and it takes them to check a replica.
     Successions,
+    /// As `Order`, for a recovery at format 5.
+    Recover(Box<Endorsed<Order>>, Rosters),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

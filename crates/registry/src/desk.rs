@@ -23,7 +23,7 @@ use crate::{
     Clock, Output, Registry,
     admin::{
         Action, Answer, Call, Delegates, FOR_NOW, Loss, NO_ADMIN, NOT_TAKEN_UP, OVERTAKEN, Order,
-        Recover, Reply, Request, Session, Trail,
+        Recover, Reply, Request, Rosters, Session, Trail,
     },
     candidate::{Lineage, MAX_SLOTS},
     message::Errand,
@@ -167,7 +167,7 @@ impl Registry {
             return Err(NO_ADMIN.into());
         }
         let insists = matches!(call, Call::Insist(_));
-        let endorsed = match call {
+        let (endorsed, rosters) = match call {
             Call::Members => return Ok(Wish::Members),
             Call::RootFor(platform) => return Ok(Wish::Root(platform)),
             Call::Saved(epoch) => return Ok(Wish::Saved(epoch)),
@@ -179,13 +179,18 @@ impl Registry {
             Call::Foresee(action) => return Ok(Wish::Foresee(action)),
             Call::Audit(nodes) if nodes.len() <= MAX_SLOTS => return Ok(Wish::Audit(nodes)),
             Call::Audit(_) => return Err("name at most 5,000 nodes at a time".into()),
-            Call::Order(endorsed) | Call::Insist(endorsed) => endorsed,
+            Call::Order(endorsed) | Call::Insist(endorsed) => (endorsed, Rosters::default()),
+            Call::Recover(endorsed, rosters) => match endorsed.statement.action {
+                Action::Recover(_) => (endorsed, rosters),
+                _ => return Err("only a recovery takes rosters".into()),
+            },
         };
-        if wire::encode(&endorsed).len() > MAX_ORDER_BYTES {
+        if wire::encode(&(&endorsed, &rosters)).len() > MAX_ORDER_BYTES {
             return Err("an order is at most 1 MiB: split it".into());
         }
         let view = &self.state().view;
         let mut signed = SignedOrder::verify(&endorsed, &self.trust, view.format);
+        signed.rosters = rosters;
         // At format 4, admins whom a founding gave up pass for heirs too.
         if !view.policy.admins.keys.contains(&session.admin)
             && let Some(line) = self.line_of_heir(session)
@@ -204,7 +209,7 @@ impl Registry {
 
     /// The order may be what has removed its caller, who must not hear that it was refused.
     fn repeats_own_order(&self, from: IncarnationId, session: &Session, call: &Call) -> bool {
-        let (Call::Order(order) | Call::Insist(order)) = call else {
+        let (Call::Order(order) | Call::Insist(order) | Call::Recover(order, _)) = call else {
             return false;
         };
         let record = self.state().record_of(&order.statement.hash());

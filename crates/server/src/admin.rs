@@ -119,7 +119,7 @@ impl Admin {
     async fn ask(&self, slot: Option<u8>, call: Call) -> Result<Answer, Unreachable> {
         let best = *self.links.best.lock();
         let stagger = match (&call, best) {
-            (Call::Order(_) | Call::Insist(_), Some(_)) => ORDER_STAGGER,
+            (Call::Order(_) | Call::Insist(_) | Call::Recover(..), Some(_)) => ORDER_STAGGER,
             _ => STAGGER,
         };
         let successions = self.links.lines.iter().max_by_key(|it| it.len());

@@ -8,7 +8,7 @@ use kedge_core::{
     wire,
 };
 use kedge_registry::admin::{
-    Action, Answer, Call, Destruction, Order, Reply, Request, Revocation, Session,
+    Action, Answer, Call, Destruction, Logbook, Order, Reply, Request, Revocation, Session,
 };
 use rand::RngExt;
 
@@ -28,6 +28,7 @@ const DOUBT_FOR: Duration = Duration::from_secs(10);
 pub(crate) struct Admin {
     pub link: IncarnationId,
     session: Session,
+    pub logbook: Logbook,
     /// By request id; `None` once decided.
     errands: Vec<Option<Errand>>,
     pub doubts_overruled: u64,
@@ -50,6 +51,7 @@ impl Admin {
         Self {
             link,
             session: Session::new(&keys.admins.keys[0], &keys.cluster, link, Vec::new()),
+            logbook: Logbook::default(),
             errands: Vec::new(),
             doubts_overruled: 0,
             answers: BTreeMap::new(),
@@ -142,6 +144,7 @@ impl World {
         let Some(errand) = place else { return Ok(()) };
         match (answer, &mut errand.action) {
             (Answer::Status(status), action) if errand.order.is_none() => {
+                self.admin.logbook.note(&status);
                 if let Action::Recover(recover) = action {
                     recover.challenge = status.challenge;
                     recover.replaces = status.under_way;
@@ -157,6 +160,7 @@ impl World {
                 let mut order = Order::new(action.clone(), &status, Nonce::random(&mut self.rng));
                 let view = whole_view.as_ref().unwrap_or(&status.view);
                 order.basis = (action.needs_basis()).then(|| action.outlook(view).basis);
+                self.admin.logbook.note_order(&order);
                 let order = match errand.is_alone {
                     true => self.keys.endorse_alone(order),
                     false => self.keys.endorse(order),
@@ -251,11 +255,15 @@ impl World {
             (Action::Recover(_), Some((slot, _))) => (*slot).into(),
             _ => self.rng.random_range(0..self.layout.replicas),
         };
-        let order = errand.order.as_ref();
+        let call = match (&errand.action, errand.order.clone()) {
+            (_, None) => Call::Status,
+            (Action::Recover(_), Some((_, order))) => self.admin.logbook.call_to_recover(order),
+            (_, Some((_, order))) => Call::Order(Box::new(order)),
+        };
         let request = Request {
             id: id as u64,
             session: self.admin.session.clone(),
-            call: order.map_or(Call::Status, |(_, it)| Call::Order(Box::new(it.clone()))),
+            call,
         };
         if let Some(pid) = self.replica_at(slot, id) {
             let input = Input::FromAdmin(wire::encode(&request));

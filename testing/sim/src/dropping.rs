@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use kedge_core::{view::SlotState, write::Outcome};
-use kedge_registry::admin::Action;
-use rand::seq::SliceRandom;
+use kedge_core::{ids::NodeId, view::SlotState, write::Outcome};
+use kedge_registry::admin::{Action, Logbook, Revocation};
+use kedge_testkit::MemDisk;
+use rand::{SeedableRng, seq::SliceRandom};
 
 use crate::{
     clients::{Kind, Load, PROBE_CLIENT, Served},
@@ -13,7 +14,7 @@ use crate::{
     oracle::require,
     progress::PATIENCE,
     violation::Checked,
-    world::{Ending, Event, Input, MachineId, World, network::Cut},
+    world::{Ending, Event, Input, Layout, MachineId, World, network::Cut},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -55,6 +56,14 @@ impl World {
                     }));
                 }
             }
+        }
+    }
+
+    fn leave(&mut self, leavers: &[MachineId]) {
+        for &leaver in leavers {
+            let pid = self.machines[leaver].running[0];
+            let stop = Event::Input(pid, Input::Stop { leave: true });
+            self.after(Duration::ZERO, stop);
         }
     }
 
@@ -249,29 +258,108 @@ fn known_issue_dropped_nodes_serve_old_values_under_a_registry_from_before_the_d
     world.run_for(10 * SECOND).unwrap();
 }
 
-/// The six never hear of the order, so the recovery sees a majority of members that nothing could have replaced.
+/// An issuer's nodes would make a recovery wait in any case.
+fn without_an_issuer(nodes: usize) -> Checked<World> {
+    let layout = Layout {
+        replicas: 3,
+        regions: 3,
+        min_nodes: 3,
+        tuning: Default::default(),
+    };
+    let mut world = World::new(layout, SeedableRng::seed_from_u64(0));
+    world.keys.uses_issuer = false;
+    world.start(nodes);
+    world.await_service(PATIENCE)?;
+    world.run_for(12 * SECOND)?;
+    Ok(world)
+}
+
+type Ousting = fn(&mut World, &[MachineId]) -> Checked;
+
+/// Six of nine die, and never hear of what `oust` does to them. The other three go on, and die too. The registry
+/// is emptied, and a recovery hears only the six, which are a majority of the members that they remember.
+fn recovery_waits_after(oust: Ousting, signers: fn(&mut World)) -> Checked {
+    let mut world = without_an_issuer(9)?;
+    let mut survivors = Vec::from_iter(world.nodes());
+    let victims = survivors.split_off(3);
+    oust(&mut world, &victims)?;
+    world.await_a_write(&survivors)?;
+    world.run_for(2 * SECOND)?;
+    signers(&mut world);
+    world.befall(Fate::Killed, &survivors);
+    (world.replicas()).for_each(|it| restart_from(&mut world, it, &MemDisk::default()));
+    order_recovery(&mut world, true);
+    world.run_for(5 * SECOND)?;
+    world.revive(&victims);
+    world.set_load(Some(Load::Mixed(STEP)));
+    world.run_for(30 * SECOND)?;
+    assert!(world.admin.pending().is_some(), "the recovery has ended");
+    world.revive(&survivors);
+    world.await_orders()?;
+    world.run_for(3 * SECOND)?;
+    world.await_a_write(&survivors).map(drop)
+}
+
+fn kill(world: &mut World, victims: &[MachineId]) -> Checked<Vec<NodeId>> {
+    world.befall(Fate::Killed, victims);
+    world.run_for(SECOND)?;
+    Ok(victims.iter().map(|it| world.machines[*it].node).collect())
+}
+
+const DROP: Ousting = |world, victims| {
+    kill(world, victims)?;
+    world.order(Action::DropSilentAbove(3));
+    Ok(())
+};
+
+/// Four are enough, since the three are a majority of the rest.
+const REMOVE: Ousting = |world, victims| {
+    let nodes = kill(world, victims)?;
+    world.order(Action::Remove(nodes[..4].to_vec()));
+    Ok(())
+};
+
+const REVOKE: Ousting = |world, victims| {
+    for node in kill(world, victims)? {
+        world.order(Action::Revoke(Revocation::Node(node)));
+    }
+    Ok(())
+};
+
+const LEAVE: Ousting = |world, victims| {
+    kill(world, &victims[4..])?;
+    world.leave(&victims[..4]);
+    world.run_for(3 * SECOND)
+};
+
+fn unaware(world: &mut World) {
+    world.admin.logbook = Logbook::default();
+}
+
+#[test]
+fn a_recovery_does_not_go_on_from_a_majority_that_its_signers_have_ousted() -> Checked {
+    ([DROP, REMOVE, REVOKE].into_iter()).try_for_each(|it| recovery_waits_after(it, |_| {}))
+}
+
+#[test]
+fn nor_from_one_that_they_have_seen_to_be_gone() -> Checked {
+    recovery_waits_after(REMOVE, |world| {
+        unaware(world);
+        let status = world.ready_leader().expect("it serves").status();
+        world.admin.logbook.note(&status);
+    })
+}
+
+#[test]
+fn nor_from_one_with_nodes_that_were_leaving() -> Checked {
+    recovery_waits_after(LEAVE, unaware)
+}
+
+/// A limit: see docs/trust-model.md. All who take part see what they would if only the three had died.
 #[test]
 #[should_panic(expected = "P2")]
-fn known_issue_a_recovery_goes_on_from_a_majority_that_missed_the_order_to_drop_it() {
-    let run = || -> Checked {
-        let mut world = settled(9, 0)?;
-        let mut survivors = Vec::from_iter(world.nodes());
-        let victims = survivors.split_off(3);
-        world.befall(Fate::Killed, &victims);
-        world.run_for(SECOND)?;
-        let old = copy_disks(&world, world.replicas());
-        world.order(Action::DropSilentAbove(3));
-        world.await_a_write(&survivors)?;
-        world.run_for(2 * SECOND)?;
-        world.befall(Fate::Killed, &survivors);
-        (old.iter()).for_each(|(machine, disk)| restart_from(&mut world, *machine, disk));
-        order_recovery(&mut world, false);
-        world.run_for(5 * SECOND)?;
-        world.revive(&victims);
-        world.set_load(Some(Load::Mixed(STEP)));
-        world.run_for(30 * SECOND)
-    };
-    run().unwrap();
+fn known_issue_a_recovery_goes_on_from_a_majority_whose_removal_no_signer_knows_of() {
+    recovery_waits_after(DROP, unaware).unwrap();
 }
 
 /// Of 20 nodes 6 die, and then 8 are stopped with `leave_on_stop`. Returns how many of those still run.
@@ -280,13 +368,7 @@ fn scale_in_beside_the_dead(mut world: World) -> Checked<usize> {
     let (dead, leavers, rest) = (&all[..6], &all[6..14], &all[14..]);
     world.befall(Fate::Killed, dead);
     world.run_for(2 * SECOND)?;
-    for &leaver in leavers {
-        let stop = Event::Input(
-            world.machines[leaver].running[0],
-            Input::Stop { leave: true },
-        );
-        world.after(Duration::ZERO, stop);
-    }
+    world.leave(leavers);
     let end = world.now + 25 * SECOND;
     while world.now < end {
         let pause = world.await_a_write(rest)?;

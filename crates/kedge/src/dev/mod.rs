@@ -173,7 +173,7 @@ fn await_service(
                 } = Overview::of(&status);
                 let serves = |id| nodes.iter().any(|node| node.id == id && node.serving);
                 if status.confirmed && processes.nodes().all(|(id, _)| serves(id)) {
-                    operator.learn_view(&status.view)?;
+                    operator.learn(&status)?;
                     layout.issue_certificates(&operator)?;
                     return Ok(status);
                 }

@@ -11,7 +11,7 @@ use kedge_core::{
     trust::{AdminSet, Endorsed, RegistryRoot, Succession, TrustRoot},
     view::View,
 };
-use kedge_registry::admin::Logbook;
+use kedge_registry::admin::{Logbook, Status};
 use kedge_server::{
     files::{self, IssuerCredential, SealedRoot, Stored},
     genesis::Memory,
@@ -182,7 +182,7 @@ impl Operator {
         line.unwrap_or_default().to_vec()
     }
 
-    /// What the profiles in this folder have seen of recoveries and admins.
+    /// What the profiles in this folder have seen of recoveries, admins and members.
     pub fn logbook(&self) -> Result<Logbook> {
         let path = self.logbook_path();
         let stored = path.exists().then(|| Logbook::read(&path)).transpose();
@@ -205,7 +205,7 @@ impl Operator {
         if logbook != before
             && let Err(error) = logbook.write(&self.logbook_path())
         {
-            tracing::warn!("cannot note the cluster's recoveries and admins: {error:#}");
+            tracing::warn!("cannot note the cluster's recoveries, admins and members: {error:#}");
         }
         // The profile itself has one line, so that a copy of it works without its folder.
         let line = self.likeliest_line(&logbook);
@@ -238,8 +238,9 @@ impl Operator {
         Memory::of(files::folder_of(self.path()), self.trust())
     }
 
-    /// Notes what the registry's view says of the admins and the master secret.
-    pub fn learn_view(&mut self, view: &View) -> Result<()> {
+    /// Notes what the registry says of the admins, the members and the master secret.
+    pub fn learn(&mut self, status: &Status) -> Result<()> {
+        let view = &status.view;
         self.memory()?.note(view);
         // Until the migration, the earlier release must still read the profile.
         if view.format.has_custody() && self.key_with_root()?.is_some() {
@@ -247,7 +248,7 @@ impl Operator {
             self.rewrite("key", &text, "take the registry's root out of");
             self.settings.key = Some(text);
         }
-        self.note(|it| it.note_view(view)).map(drop)
+        self.note(|it| it.note(status)).map(drop)
     }
 
     /// Orders must not make a restored registry, or a second master secret, fit for clients.

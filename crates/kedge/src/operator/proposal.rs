@@ -24,7 +24,7 @@ use kedge_core::{
     trust::{AdminSet, Endorsed, Succession, TrustRoot},
     view::View,
 };
-use kedge_registry::admin::{Action, Order, Status};
+use kedge_registry::admin::{Action, Order, Rosters, Status};
 use kedge_server::files::{self, Stored};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -83,6 +83,9 @@ struct Proposal {
     /// A PEM block of its own in the file.
     #[serde(skip)]
     origin: Option<Origin>,
+    /// For a recovery: what its signers so far know of the members.
+    #[serde(with = "kedge_core::format::since_5")]
+    rosters: Rosters,
 }
 
 impl Stored for Proposal {
@@ -109,6 +112,7 @@ pub fn propose(operator: &mut Operator, mut change: Change, out: Option<&Path>) 
         cluster,
         change,
         origin,
+        rosters: Rosters::default(),
     }
     .sign(operator, Path::new(&name), out)
 }
@@ -120,6 +124,7 @@ pub fn write_unsigned(cluster: ClusterId, change: Change, file: &Path) -> Result
         cluster,
         change,
         origin,
+        rosters: Rosters::default(),
     }
     .write(file)
 }
@@ -248,6 +253,7 @@ impl Proposal {
             );
             part.sign(&key, operator.trust());
         }
+        self.note_in_logbook(operator)?;
         if self.missing(operator) == 0 {
             return self.change.carry_out(operator, out);
         }
@@ -267,6 +273,21 @@ impl Proposal {
         report.json["proposal"] = json!(std::path::absolute(file)?.to_string_lossy());
         report.exit = exit::AWAITS_SIGNATURES;
         Ok(report)
+    }
+
+    /// † Whichever signers a later recovery has, it learns from them who may have lost a slot.
+    fn note_in_logbook(&mut self, operator: &mut Operator) -> Result<()> {
+        let Change::Order(order) = &self.change else {
+            return Ok(());
+        };
+        let logbook = operator.note(|it| {
+            it.note_order(&order.statement);
+            it.note_rosters(std::mem::take(&mut self.rosters));
+        })?;
+        if let Action::Recover(_) = order.statement.action {
+            self.rosters = logbook.rosters().unwrap_or_default();
+        }
+        Ok(())
     }
 
     fn missing(&mut self, operator: &Operator) -> usize {

@@ -39,7 +39,7 @@ pub struct Recover {
 impl Recover {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
         let status = unsafe_status(operator, self.keep.is_some())?;
-        operator.learn_view(&status.view)?;
+        operator.learn(&status)?;
         if status.view.secret.is_anchored() {
             operator
                 .check_genesis(&status.view)

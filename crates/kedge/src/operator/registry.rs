@@ -82,7 +82,7 @@ impl Operator {
     pub fn confirmed_status(&mut self) -> Result<Option<Status>> {
         let status = Registry::connect(self)?.any_status();
         let status = status.ok().filter(|it| it.confirmed);
-        status.iter().try_for_each(|it| self.learn_view(&it.view))?;
+        status.iter().try_for_each(|it| self.learn(it))?;
         Ok(status)
     }
 
@@ -168,7 +168,7 @@ impl Registry {
         loop {
             let failure = match self.any_status() {
                 Ok(status) if status.confirmed => {
-                    operator.learn_view(&status.view)?;
+                    operator.learn(&status)?;
                     return Ok(status);
                 }
                 Ok(status) if is_held(&status) => return Err(unavailable(HELD)),
@@ -327,17 +327,23 @@ impl Registry {
 
     /// Repeats the order until it is decided, and returns the epoch that shows it.
     pub fn carry_out(&self, order: &Endorsed<Order>) -> Result<u64> {
-        let (slot, patience) = match &order.statement.action {
-            Action::Recover(recover) => (Some(self.slot_of(recover.challenge)?), RECOVERY_PATIENCE),
-            _ => (None, PATIENCE),
-        };
+        self.pursue(None, Call::Order(Box::new(order.clone())), PATIENCE)
+    }
+
+    /// As [`Self::carry_out`], at the replica that gave the challenge.
+    pub fn recover(&self, challenge: Nonce, call: Call) -> Result<u64> {
+        self.pursue(Some(self.slot_of(challenge)?), call, RECOVERY_PATIENCE)
+    }
+
+    fn pursue(&self, slot: Option<u8>, call: Call, patience: Duration) -> Result<u64> {
         let (start, mut told, sent) = (Instant::now(), String::new(), self.admin.sent());
         loop {
-            let call = match told == NOT_TAKEN_UP && start.elapsed() > INSIST_AFTER {
-                true => Call::Insist,
-                false => Call::Order,
+            let insists = told == NOT_TAKEN_UP && start.elapsed() > INSIST_AFTER;
+            let call = match call.clone() {
+                Call::Order(order) if insists => Call::Insist(order),
+                call => call,
             };
-            let obstacle = match self.call(slot, call(Box::new(order.clone()))) {
+            let obstacle = match self.call(slot, call) {
                 Ok(Answer::Done { epoch }) => {
                     crate::exit::note_change();
                     return Ok(epoch);

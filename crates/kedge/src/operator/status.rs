@@ -50,7 +50,7 @@ impl Status {
             }
             thread::sleep(Duration::from_millis(200));
         };
-        operator.learn_view(&status.view)?;
+        operator.learn(&status)?;
         let least = if self.wait.is_some() {
             Health::Safe
         } else {

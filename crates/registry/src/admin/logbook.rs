@@ -9,17 +9,19 @@ use kedge_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Action, Highest, NEWER_ADMINS, Order, Recover, Status};
+use super::{Action, Call, Highest, NEWER_ADMINS, Order, Recover, Rosters, Status};
 
 /// The first, and one more at each restart while it waits.
 const GROUPS_OF_A_RECOVERY: u64 = 16;
 
-/// It only grows, since no registry can prove that it is the true one.
+/// It forgets only what a later state of the same history has replaced, since no registry can prove that it is the true one.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Logbook {
     highest: Highest,
     /// By rising founding, and within one by when each was last seen.
     lines: Vec<Line>,
+    #[serde(with = "kedge_core::format::since_5")]
+    rosters: Rosters,
 }
 
 /// The changes of admins that one history has had.
@@ -32,15 +34,35 @@ struct Line {
 
 impl Logbook {
     pub fn note(&mut self, status: &Status) {
-        self.note_view(&status.view);
+        self.note_highest(Highest::of(&status.view));
+        self.note_line(&status.view.policy.successions, status.view.founding());
+        self.rosters.note(status);
         if !status.forgotten_successions.is_empty() {
             self.note_line(&status.forgotten_successions, 0);
         }
     }
 
-    pub fn note_view(&mut self, view: &View) {
-        self.note_highest(Highest::of(view));
-        self.note_line(&view.policy.successions, view.founding());
+    /// Before it is signed, since the signer may never hear that it was carried out.
+    pub fn note_order(&mut self, order: &Order) {
+        self.rosters.note_order(order, self.highest.era);
+    }
+
+    /// From the earlier signers of a recovery.
+    pub fn note_rosters(&mut self, other: Rosters) {
+        self.rosters.include(other);
+    }
+
+    /// For [`Call::Recover`], if the cluster's format has room for that.
+    pub fn rosters(&self) -> Option<Rosters> {
+        self.has_foundings().then(|| self.rosters.clone())
+    }
+
+    /// How to send a signed recovery.
+    pub fn call_to_recover(&self, order: Endorsed<Order>) -> Call {
+        match self.rosters() {
+            Some(rosters) => Call::Recover(Box::new(order), rosters),
+            None => Call::Order(Box::new(order)),
+        }
     }
 
     pub fn note_highest(&mut self, other: Highest) {

@@ -11,7 +11,7 @@ mod witnesses;
 
 use std::{cell::Cell, collections::BTreeMap, sync::Arc, time::Duration};
 
-use histories::{Choice, Histories};
+use histories::{Choice, Histories, MAX_NAMED};
 use kedge_core::{
     genesis::Genesis,
     ids::{Hash, IncarnationId, NodeId, Nonce},
@@ -163,7 +163,7 @@ impl Review<'_> {
     fn adoption(&self, choice: &Choice) -> Result<Adoption, Wait> {
         let (source, view) = (choice.seal, choice.view);
         let has_view = |witness: &Witness| witness.view.is_some();
-        self.require_members(view, "shown their view", |_| true, has_view)?;
+        self.require_members((view, view), "shown their view", |_| true, has_view)?;
         if self.cx.since(self.inquiry.began_at) < MUSTER {
             return Err(String::from("the key nodes are being fenced").into());
         }
@@ -294,10 +294,10 @@ impl Review<'_> {
     }
 
     /// Passes once a majority can `vouch`, and every member has `answered` or no more are coming.
-    /// Returns false if it passes only because the admins accept a loss.
+    /// Returns false if it passes only because the admins accept a loss. `view` is what was adopted from `source`.
     fn require_members(
         &self,
-        view: &View,
+        (source, view): (&View, &View),
         what: &str,
         answered: impl Fn(&Witness) -> bool,
         vouches: impl Fn(&Witness) -> bool,
@@ -314,11 +314,16 @@ impl Review<'_> {
             (self.panel.witnesses.get(&slot.node))
                 .is_some_and(|it| slot.state != SlotState::Member || vouches(it))
         };
-        // † The majority that answers may be the very nodes that were dropped, and know nothing of it.
-        if vouching >= needed && view.could_go_on_alone(|slot| !is_heard(slot)) {
+        // † The majority that answers may be the very nodes that lost their slots, and know nothing of it.
+        let rosters = &self.recovery.order.rosters;
+        let others = rosters.could_go_on_alone(source, view, |slot| !is_heard(slot));
+        if let Some(others) = others.filter(|_| vouching >= needed) {
+            let named = Vec::from_iter(others.iter().take(MAX_NAMED).map(|it| format!("{it:.8}")));
             self.accept_loss(format!(
-                "{vouching} of {count} members have {what}, but the others could have dropped \
-                 them as silent, and gone on: start the others"
+                "{vouching} of {count} members have {what}, but {} other nodes could have gone on \
+                 without them, such as {}: start the others",
+                others.len(),
+                named.join(", ")
             ))?;
         }
         // † A wiped disk answers, but could hide the one copy of an anchored block among a majority.

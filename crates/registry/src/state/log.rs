@@ -2,6 +2,7 @@
 
 use kedge_core::{
     carry::MAX_CARRIED_BYTES,
+    format::Format,
     ids::IncarnationId,
     session::Anchor,
     status::Refusal,
@@ -81,10 +82,10 @@ impl State {
     }
 
     fn promote(&mut self, storers: &Storers, block_epoch: u64) {
-        // † Members that are dropped next must know of the new member, or a recovery from them would not wait for it.
-        let epoch = match self.view.drop_floor() {
-            Some(_) => storers.epoch.min(block_epoch),
-            None => storers.epoch,
+        // † Members that fall silent next must know of the new member, or a recovery from them would not wait for it.
+        let epoch = match self.view.format >= Format::V5 {
+            true => storers.epoch.min(block_epoch),
+            false => storers.epoch,
         };
         for seat in self.seats_where(|slot| slot.state == SlotState::Joining) {
             if storers.whole.contains(seat) && self.view.seated_since(seat, epoch) {

@@ -220,6 +220,7 @@ impl State {
         let Some(recovery) = recovery.filter(|it| it.attempt() == adoption.attempt) else {
             return;
         };
+        let is_own_view = adoption.source.epoch == recovery.own_view.epoch;
         recovery.adopted = Some(adoption.source);
         let mut view = adoption.view;
         let own_view = recovery.own_view.clone();
@@ -234,8 +235,9 @@ impl State {
         view.epoch = view.epoch.max(self.view.epoch);
         // † That ends each proposal to restore, which the registry may have forgotten to be withdrawn.
         view.epoch += LEAPS.start;
-        // † Former admins on old disks can revoke and restore any node that they have certified.
-        if view.format >= Format::V5 && view.policy.admins != self.view.policy.admins {
+        // † Former admins on old disks can revoke and restore any node that they have certified, or have it dropped.
+        let is_foreign = !is_own_view || view.policy.admins != self.view.policy.admins;
+        if view.format >= Format::V5 && is_foreign {
             self.cut_off_members.clear();
             self.dropped.clear();
         }

@@ -88,7 +88,7 @@ fn storers_must_be_a_majority_of_slots_and_of_members() {
     assert!(!world.is_member(joiner));
 
     anchor.head = block(anchor.term, anchor.head.height + 1).head();
-    anchor.storers = storers(&world, 0..7);
+    (anchor.storers, anchor.floor) = (storers(&world, 0..7), world.view().epoch);
     assert!(is_anchored(&mut world, sequencer, &anchor));
     assert!(world.is_member(joiner));
 }

@@ -12,7 +12,13 @@ use kedge_core::{
 use kedge_registry::admin::{Action, Answer, Call, Order, Revocation};
 use kedge_testkit::keys::{RELEASE, key};
 
-use crate::{trust::leave_out_the_third, world::World};
+use crate::{
+    branches::{bring_back, go_back, snapshot},
+    foundings::keep,
+    recovery::{await_done, restart_from, stays_pending},
+    trust::leave_out_the_third,
+    world::World,
+};
 
 fn dropping(mut world: World, floor: u16) -> World {
     world.must(Action::DropSilentAbove(floor));
@@ -166,7 +172,7 @@ fn a_dropped_process_stays_out_once_it_is_replaced_or_removed() {
 
 #[test]
 fn a_block_from_before_a_joiners_slot_does_not_make_it_a_member() {
-    let mut world = dropping(World::serving(6), 3);
+    let mut world = World::serving(6);
     let epoch = world.view().epoch;
     world.script(0..6, |it| it.judges_by = epoch);
     let joiner = world.add_node();
@@ -186,7 +192,7 @@ fn a_recovery_waits_for_silent_joiners_and_not_for_their_data() {
     world.stop_nodes(12..14);
     let order = world.recovery(|_| {});
     let answer = world.submit(&order, 8);
-    let waits = matches!(&answer, Answer::Pending(why) if why.contains("could have dropped"));
+    let waits = matches!(&answer, Answer::Pending(why) if why.contains("could have gone on"));
     assert!(waits, "{answer:?}");
     wake(&mut world, 12..14);
     let answer = world.submit(&order, 8);
@@ -232,4 +238,43 @@ fn an_issuer_that_has_ended_removes_nothing() {
     leave_out_the_third(&mut world);
     assert!(remove_as(&mut world, &issuer, 3..4).contains("have not made it"));
     assert_eq!(world.members(), 9);
+}
+
+#[test]
+fn a_recovery_does_not_go_on_from_a_majority_that_its_issuer_has_removed() {
+    let (mut world, issuer) = scaled();
+    world.run(1000);
+    kill(&mut world, 3..9);
+    assert_eq!(remove_as(&mut world, &issuer, 3..9), "");
+    world.run(1000);
+    kill(&mut world, 0..3);
+    restart_from(&mut world, vec![Vec::new(); 5]);
+    (3..9).for_each(|node| drop(world.reboot(node)));
+    let order = world.recovery(|it| it.accept_empty = true);
+    stays_pending(&mut world, &order, "3 other nodes could have gone on");
+    (0..2).for_each(|node| drop(world.reboot(node)));
+    await_done(&mut world, &order);
+}
+
+/// Former admins can repeat the `admin set` that ended their office on old disks, where their node is still a member.
+#[test]
+fn a_node_that_only_another_history_has_dropped_does_not_return_on_old_papers() {
+    let mut world = dropping(World::serving(6), 3);
+    let old = snapshot(&world);
+    kill(&mut world, [5]);
+    world.must(Action::Remove(vec![world.nodes[5].id()]));
+    leave_out_the_third(&mut world);
+    world.run(2000);
+    let handover = world.keys.successions.pop().unwrap();
+    go_back(&mut world, &old, 0..4);
+    world.must(Action::ReplaceAdmins(handover.clone()));
+    world.keys.successions.push(handover);
+    world.until(70_000, |it| it.members() == 4);
+
+    bring_back(&mut world, 4);
+    keep(&mut world, 4);
+    world.reboot(5);
+    world.await_anchors(5000);
+    world.run(5000);
+    assert!(matches!(world.denial(5), Some(Refusal::Rejected(_))));
 }

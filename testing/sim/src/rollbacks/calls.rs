@@ -117,6 +117,7 @@ impl Stage {
                 order.basis = Some(it.basis);
             }
         }
+        self.office.teams[team].logbook.note_order(&order);
         let order = Box::new(self.sign(team, order, &status));
         for _ in 0..4 {
             let answer = self.call(team, slot, Call::Order(order.clone()))?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kedge_core::ids::Nonce;
-use kedge_registry::admin::{Answer, Call, Recover, Status};
+use kedge_registry::admin::{Answer, Recover, Status};
 use rand::RngExt;
 
 use super::{
@@ -33,7 +33,8 @@ impl Stage {
             team, slot, order, ..
         } = self.sign_recovery(self.office.present, terms, status, delay);
         tracing::info!("a host holds that order for {delay:?}");
-        self.send(team, slot, Call::Order(order), delay);
+        let call = self.office.teams[team].logbook.call_to_recover(*order);
+        self.send(team, slot, call, delay);
         self.held_until = self.held_until.max(self.world.now + delay);
         self.world.forks().count("orders held");
     }
@@ -68,7 +69,8 @@ impl Stage {
             return Ok(());
         };
         let was_obeyed = self.must_obey(slot, team);
-        match self.call(team, slot, Call::Order(order))? {
+        let call = self.office.teams[team].logbook.call_to_recover(*order);
+        match self.call(team, slot, call)? {
             Some(Answer::Done { .. }) => {
                 tracing::info!("the recovery is done");
                 self.office.incident.order = None;

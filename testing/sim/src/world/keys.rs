@@ -21,6 +21,8 @@ pub(crate) struct Keys {
     pub root: RegistryRoot,
     pub admins: Admins,
     pub issuer: SigningKey,
+    /// Otherwise the admins certify every node themselves.
+    pub uses_issuer: bool,
     authority: SigningKey,
     platforms: SecretKey,
 }
@@ -76,6 +78,7 @@ impl Keys {
                 successions: Vec::new(),
             },
             issuer,
+            uses_issuer: true,
             authority,
             platforms,
         }
@@ -88,7 +91,7 @@ impl Keys {
             region: region.to_owned(),
             role,
         };
-        let certificate = if role == Role::Node && is_issued(machine) {
+        let certificate = if role == Role::Node && self.uses_issuer && is_issued(machine) {
             let (key, cap) = (self.issuer.public(), u16::MAX);
             PlatformCertificate::ByIssuer {
                 issuer: self.endorse(Issuer { key, cap }),

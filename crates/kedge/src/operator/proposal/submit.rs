@@ -88,8 +88,9 @@ fn submit_recovery(
     recover: &admin::Recover,
 ) -> Result<Report> {
     let registry = Registry::connect(operator)?;
+    let call = operator.logbook()?.call_to_recover(order.clone());
     let epoch = match registry
-        .carry_out(order)
+        .recover(recover.challenge, call)
         .map_err(anyhow::Error::downcast::<Loss>)
     {
         Ok(epoch) => epoch,

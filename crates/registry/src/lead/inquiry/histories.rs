@@ -16,7 +16,7 @@ use super::witnesses::{Panel, Witness};
 use crate::state::{Recovery, State};
 
 /// A note names no more than so many.
-const MAX_NAMED: usize = 8;
+pub(super) const MAX_NAMED: usize = 8;
 
 type Sealed<'a> = (&'a ViewSeal, &'a View);
 

@@ -62,8 +62,12 @@ impl Review<'_> {
         self.require_one_history(choice)?;
         let chains = self.chains(choice, &evidence, has_data);
         self.require_survivor(&chains, choice)?;
-        let is_vouched =
-            self.require_members(view, "shown their data", |it| self.has_disk(it), has_data)?;
+        let is_vouched = self.require_members(
+            (choice.view, view),
+            "shown their data",
+            |it| self.has_disk(it),
+            has_data,
+        )?;
         // † Any node that answers may have the only copy of a write. One that takes too long objects afterwards.
         if !is_vouched || self.since_news() < SETTLE_FOR_LOSS {
             self.require_disks()?;

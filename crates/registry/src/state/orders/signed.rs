@@ -14,7 +14,7 @@ use kedge_core::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    admin::{Action, Certify, Order},
+    admin::{Action, Certify, Order, Rosters},
     candidate::Lineage,
 };
 
@@ -44,6 +44,9 @@ pub(crate) struct SignedOrder {
     /// For an issuer's order: the admins who made that issuer.
     #[serde(with = "since_5")]
     issuers_admins: Option<Lineage>,
+    /// For a recovery: what its signers know of the members.
+    #[serde(with = "since_5")]
+    pub rosters: Rosters,
 }
 
 impl SignedOrder {
@@ -75,6 +78,7 @@ impl SignedOrder {
             appointers,
             readers: BTreeSet::new(),
             spared_among: None,
+            rosters: Rosters::default(),
             first_ca: matches!(order.action, Action::Custody(CustodyChange::Roots(_)))
                 .then(|| Hash::of_bytes(&trust.client_ca)),
         }
@@ -99,6 +103,7 @@ impl SignedOrder {
             readers: view.policy.releases.keys().copied().collect(),
             first_ca: None,
             spared_among: None,
+            rosters: Rosters::default(),
         }
     }
 

@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use kedge_core::{ids::NodeId, view::View};
+use kedge_core::{
+    ids::NodeId,
+    view::{SlotState, View},
+};
 
 use super::{Fact, Forks, Line, memory::Memory};
 use crate::{
@@ -119,6 +122,10 @@ impl World {
         }
         let objectors = status.objectors;
         if let Some(before) = before.filter(|it| it.leader == leader && it.view.era == view.era) {
+            // One commit can mark a member and drop it, so that no view shows the mark.
+            let slots = (before.view.slots.values()).filter(|it| it.state == SlotState::Member);
+            let dropped = slots.filter(|it| status.dropped.contains(&it.node));
+            (self.forks().dropped).extend(dropped.map(|it| (it.node, before.view.epoch + 1)));
             self.only_admins_add_nodes(&before.view, &view)?;
             for machine in self.nodes() {
                 let node = &self.machines[machine].node;
