@@ -210,7 +210,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A node said that it served while its certificate had expired](bugs/a-node-served-with-an-expired-certificate.md)
 - [A node without news refused good certificates](bugs/a-node-without-news-refused-certificates.md)
 - [A promise that was called off barred a replica's restart for good](bugs/a-promise-that-was-called-off.md)
-- [A recovery goes on from a majority that never heard of its removal](bugs/a-recovery-from-a-majority-that-was-removed.md)
+- [A recovery went on from a majority that never heard of its removal](bugs/a-recovery-from-a-majority-that-was-removed.md)
+- [A recovery asked for admins whom its registry refused](bugs/a-recovery-asked-for-admins-whom-it-refused.md)
+- [Another history's drop let a node in](bugs/another-historys-drop-let-a-node-in.md)
+- [A restarted node did not save an order](bugs/a-restarted-node-did-not-save-an-order.md)
+- [`status` said to move the last disk away](bugs/status-said-to-move-the-last-disk-away.md)
 - [A recovery passed over a whole node's writes](bugs/a-recovery-passed-over-a-nodes-writes.md)
 - [A refused replacement certificate locked out a quiet client](bugs/a-refused-replacement-locks-a-client-out.md)
 - [`registry replace` counted a replica whose disk hung](bugs/a-replacement-beside-a-hung-disk.md)
