@@ -9,7 +9,10 @@ use kedge_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Action, Call, Highest, NEWER_ADMINS, Order, Recover, Rosters, Status};
+use super::{
+    Action, Call, Highest, NEWER_ADMINS, Order, Recover, Revocation, Rosters, Status,
+    rosters::Shrinkage,
+};
 
 /// The first, and one more at each restart while it waits.
 const GROUPS_OF_A_RECOVERY: u64 = 16;
@@ -44,7 +47,9 @@ impl Logbook {
 
     /// Before it is signed, since the signer may never hear that it was carried out.
     pub fn note_order(&mut self, order: &Order) {
-        self.rosters.note_order(order, self.highest.era);
+        // An empty registry takes revocations too, and knows no era.
+        let era = order.era.max(self.highest.era);
+        (self.rosters).note_order(era, order.after, shrinkages(&order.action));
     }
 
     /// From the earlier signers of a recovery.
@@ -179,6 +184,19 @@ impl Logbook {
                 .to_vec();
         }
         Endorsed::unsigned(order, line)
+    }
+}
+
+fn shrinkages(action: &Action) -> Vec<Shrinkage> {
+    match action {
+        Action::Remove(nodes) | Action::RemoveWithLoss(nodes) => {
+            nodes.iter().copied().map(Shrinkage::Node).collect()
+        }
+        Action::Revoke(Revocation::Node(node)) => vec![Shrinkage::Node(*node)],
+        Action::Revoke(Revocation::Issuer(key)) => vec![Shrinkage::Issuer(*key)],
+        Action::SetMinNodes(count) => vec![Shrinkage::Minimum((*count).into())],
+        Action::DropSilentAbove(count) => vec![Shrinkage::DropFloor((*count).into())],
+        _ => Vec::new(),
     }
 }
 

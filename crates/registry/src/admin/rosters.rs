@@ -13,7 +13,7 @@ use kedge_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Action, Order, Revocation, Status};
+use super::Status;
 
 /// What admins know of the members. It can only make a recovery wait, so it needs no signature.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,13 +38,13 @@ struct Roster {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct Ordered {
     era: u32,
-    /// As [`Order::after`].
+    /// How many admin actions there had been when it was drafted.
     after: u64,
     shrinkage: Shrinkage,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-enum Shrinkage {
+pub(super) enum Shrinkage {
     Node(NodeId),
     Issuer(PublicKey),
     Minimum(usize),
@@ -69,14 +69,13 @@ impl Rosters {
         });
     }
 
-    /// An empty registry takes revocations too, so `era` is the highest that the signer knows.
-    pub(super) fn note_order(&mut self, order: &Order, era: u32) {
-        let ordered = Shrinkage::of(&order.action).into_iter().map(|it| Ordered {
-            era: era.max(order.era),
-            after: order.after,
-            shrinkage: it,
-        });
-        add_new(&mut self.ordered, ordered);
+    pub(super) fn note_order(&mut self, era: u32, after: u64, shrinkages: Vec<Shrinkage>) {
+        let ordered = |shrinkage| Ordered {
+            era,
+            after,
+            shrinkage,
+        };
+        add_new(&mut self.ordered, shrinkages.into_iter().map(ordered));
     }
 
     pub(super) fn include(&mut self, other: Self) {
@@ -153,19 +152,6 @@ impl Roster {
 }
 
 impl Shrinkage {
-    fn of(action: &Action) -> Vec<Self> {
-        match action {
-            Action::Remove(nodes) | Action::RemoveWithLoss(nodes) => {
-                nodes.iter().copied().map(Self::Node).collect()
-            }
-            Action::Revoke(Revocation::Node(node)) => vec![Self::Node(*node)],
-            Action::Revoke(Revocation::Issuer(key)) => vec![Self::Issuer(*key)],
-            Action::SetMinNodes(count) => vec![Self::Minimum((*count).into())],
-            Action::DropSilentAbove(count) => vec![Self::DropFloor((*count).into())],
-            _ => Vec::new(),
-        }
-    }
-
     fn removes(self, slot: &Slot) -> bool {
         self == Self::Node(slot.node) || Some(self) == slot.issuer.map(Self::Issuer)
     }
