@@ -215,6 +215,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Another history's drop let a node in](bugs/another-historys-drop-let-a-node-in.md)
 - [A restarted node did not save an order](bugs/a-restarted-node-did-not-save-an-order.md)
 - [`status` said to move the last disk away](bugs/status-said-to-move-the-last-disk-away.md)
+- [`--keep` was offered only a node that settled nothing](bugs/keep-offered-only-a-node-that-settled-nothing.md)
+- [An idle joiner kept the last disk waiting](bugs/an-idle-joiner-kept-the-last-disk-waiting.md)
+- [`recover` gave up a moment too soon](bugs/recover-gave-up-a-moment-too-soon.md)
 - [A recovery passed over a whole node's writes](bugs/a-recovery-passed-over-a-nodes-writes.md)
 - [A refused replacement certificate locked out a quiet client](bugs/a-refused-replacement-locks-a-client-out.md)
 - [`registry replace` counted a replica whose disk hung](bugs/a-replacement-beside-a-hung-disk.md)

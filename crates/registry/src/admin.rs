@@ -44,6 +44,8 @@ pub(crate) use terms::{Delegates, When};
 
 /// What an order is pending for when [`Call::Insist`] can help.
 pub const NOT_TAKEN_UP: &str = "the sequencer has not yet taken it up";
+/// Ends what a recovery waits for when only time has to pass.
+pub const GOES_ON_SOON: &str = "the recovery will go on without in a moment";
 /// Begins a refusal that goes by what one replica sees now. A copy of the order that was passed on earlier may still be carried out.
 pub const FOR_NOW: &str = "for now, ";
 /// A replica says so by its own state, which may be behind.

@@ -21,8 +21,8 @@ use kedge_core::{
 };
 use kedge_legacy::{HELD, is_held};
 use kedge_registry::admin::{
-    Action, ActionRecord, Answer, Call, FOR_NOW, Member, Members, NO_ADMIN, NOT_TAKEN_UP, Order,
-    Outlook, Status, Trail,
+    Action, ActionRecord, Answer, Call, FOR_NOW, GOES_ON_SOON, Member, Members, NO_ADMIN,
+    NOT_TAKEN_UP, Order, Outlook, Status, Trail,
 };
 use kedge_server::{
     admin::Admin,
@@ -337,6 +337,7 @@ impl Registry {
 
     fn pursue(&self, slot: Option<u8>, call: Call, patience: Duration) -> Result<u64> {
         let (start, mut told, sent) = (Instant::now(), String::new(), self.admin.sent());
+        let mut limit = patience;
         loop {
             let insists = told == NOT_TAKEN_UP && start.elapsed() > INSIST_AFTER;
             let call = match call.clone() {
@@ -363,7 +364,11 @@ impl Registry {
                 eprintln!("Waiting: {}", one_line(&obstacle));
             }
             told.clone_from(&obstacle);
-            if start.elapsed() > patience {
+            // A new leader of the registry begins that wait again.
+            if obstacle.ends_with(GOES_ON_SOON) {
+                limit = (start.elapsed() + patience / 3).clamp(patience, 3 * patience);
+            }
+            if start.elapsed() > limit {
                 let why = format!("this may still take effect, but has not yet: {obstacle}");
                 bail!(Error::new(Code::OutcomeUnknown, why));
             }

@@ -25,7 +25,7 @@ use witnesses::{Panel, Witness, Witnesses, is_revoked};
 
 use super::context::Context;
 use crate::{
-    admin::{Action, Loss, Recover},
+    admin::{Action, GOES_ON_SOON, Loss, Recover},
     state::{Adoption, Command, Recovery, SignedOrder, State},
 };
 
@@ -357,9 +357,7 @@ impl Review<'_> {
         } else if self.cx.since(self.inquiry.witnesses.met_at) < patience
             || self.since_news() < SETTLE
         {
-            Err(format!(
-                "{risk} now; the recovery will go on without in a moment"
-            ))
+            Err(format!("{risk} now; {GOES_ON_SOON}"))
         } else {
             Ok(())
         }

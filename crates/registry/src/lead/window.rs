@@ -130,8 +130,13 @@ impl Window {
             if refusal.is_some_and(Refusal::is_stranger) {
                 return true;
             }
+            // While no member stores blocks, one of those who wait may have the only disk.
+            let is_in_the_way = others_wait && is_idle && had_time;
+            if is_in_the_way && is_joining_open && storing == 0 {
+                return true;
+            }
             if node.slot.state == SlotState::Trial {
-                return silence >= SILENT_FOR || has_failed || (others_wait && is_idle && had_time);
+                return silence >= SILENT_FOR || has_failed || is_in_the_way;
             }
             // It can start again on trial, for as long as it needs.
             let had_time = had_time || costs_majority || age >= START_WITHIN;

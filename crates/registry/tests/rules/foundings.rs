@@ -71,6 +71,24 @@ fn only_nodes_with_a_whole_state_are_offered() {
 }
 
 #[test]
+fn a_node_from_before_the_parting_can_be_kept_if_no_other_is_whole() {
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    world.must(create(&["later"]));
+    write_up_to(&mut world, 20);
+    go_back(&mut world, &old, 0..2);
+    write_up_to(&mut world, 30);
+    go_back(&mut world, &old, 0..1);
+    for damaged in 1..3 {
+        world.nodes[damaged].damaged_tip = world.nodes[damaged].tip.take();
+        world.reboot(damaged);
+    }
+    assert_eq!(offered(&mut world), [0]);
+    assert_eq!(keep(&mut world, 0).unwrap().version, 10);
+}
+
+#[test]
 fn so_too_of_the_nodes_with_a_history_that_was_given_up() {
     for damaged in [1, 2] {
         let mut world = with_app(3);

@@ -301,3 +301,15 @@ fn the_margin_counts_the_second_region_too() {
     world.until(5000, |it| it.members() == 7);
     assert_eq!(world.status().margin.spare, 1);
 }
+
+#[test]
+fn while_no_member_stores_blocks_an_idle_joiner_gives_the_next_its_turn() {
+    let mut world = World::serving(3);
+    let first = world.add_node();
+    world.script([first], |it| it.exchange_ms = 600_000);
+    world.until(3000, |it| it.slot(first).is_some());
+    world.stop_nodes(0..3);
+    world.run(3000);
+    let next = world.add_node();
+    world.until(5000, |it| it.slot(next).is_some());
+}

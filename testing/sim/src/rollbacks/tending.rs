@@ -35,6 +35,9 @@ impl Stage {
         let asks_for_papers = text.contains("no member that answers")
             || text.contains("start them with an allowed release");
         let lacks_values = text.contains("kedge node remove --accept-loss");
+        if text.contains("no member that answers") {
+            self.start_the_side_that_stays();
+        }
         for machine in self.world.nodes() {
             let world = &mut self.world;
             let pid = world.machines[machine].running.first();
@@ -82,6 +85,16 @@ impl Stage {
             }
         }
         Ok(())
+    }
+
+    /// The one node that was left running may be no member.
+    fn start_the_side_that_stays(&mut self) {
+        let line = Some(self.office.teams[self.office.present].line());
+        for machine in self.office.incident.sidelined.clone() {
+            if self.world.admins_on_sound_disk(machine) == line {
+                self.start(machine);
+            }
+        }
     }
 
     /// The revocation is still required if the order is refused, or never sent.

@@ -22,6 +22,10 @@ impl Inbox for Callers {
 
 /// Of an order to a replica that gives these answers in turn.
 fn outcome(answers: Vec<Answer>) -> Result<u64> {
+    outcome_within(PATIENCE, answers)
+}
+
+fn outcome_within(patience: Duration, answers: Vec<Answer>) -> Result<u64> {
     let (key, boot) = (
         SigningKey::from_seed(&SecretKey::from_bytes([1; 32])),
         BootKey::generate(),
@@ -68,7 +72,8 @@ fn outcome(answers: Vec<Answer>) -> Result<u64> {
         trust,
         folder: PathBuf::new(),
     };
-    registry.carry_out(&Endorsed::unsigned(order, Vec::new()))
+    let call = Call::Order(Box::new(Endorsed::unsigned(order, Vec::new())));
+    registry.pursue(None, call, patience)
 }
 
 #[test]
@@ -78,4 +83,14 @@ fn a_passing_refusal_of_an_order_that_was_sent_before_is_no_outcome() {
     assert!(outcome(vec![passing.clone(), done.clone()]).is_err());
     assert!(outcome(vec![waits.clone(), lasting, done.clone()]).is_err());
     assert_eq!(outcome(vec![waits, passing, done]).unwrap(), 7);
+}
+
+#[test]
+fn a_recovery_that_is_about_to_go_on_gets_more_time() {
+    let outcome = |obstacle: &str| {
+        let mut answers = vec![Answer::Pending(obstacle.into()); 70];
+        answers.push(Answer::Done { epoch: 7 });
+        outcome_within(60 * PAUSE, answers).ok()
+    };
+    assert_eq!([GOES_ON_SOON, "a node"].map(outcome), [Some(7), None]);
 }
