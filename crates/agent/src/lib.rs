@@ -45,7 +45,13 @@ use rustix::process::{Resource, getrlimit};
 use tokio::{io::BufReader, sync::watch};
 
 use crate::{backend::Backend, listener::Stream, token::Token};
-pub use crate::{backend::Caching, duties::Duties, folders::Rendering, listener::Listener};
+pub use crate::{
+    backend::Caching,
+    duties::Duties,
+    folders::Rendering,
+    listener::Listener,
+    vault::mounts::{Mount, Mounts},
+};
 use listener::Caller;
 
 /// Each can hold a request's body in memory. Beyond it the oldest that has not shown the token goes,
@@ -59,10 +65,17 @@ const DRAIN: Duration = Duration::from_secs(5);
 const READ_BYTES: usize = 4 << 10;
 
 /// Serves until `stop` ends, and then answers the requests in flight.
-pub async fn serve(listener: Listener, client: Client, caching: Caching, stop: impl Future) {
+pub async fn serve(
+    listener: Listener,
+    client: Client,
+    caching: Caching,
+    mounts: Mounts,
+    stop: impl Future,
+) {
     let (stopping, stopped) = watch::channel(false);
     let agent = Arc::new(Agent {
         backend: Backend::new(client, caching),
+        mounts,
         token: listener.token(),
         stopped,
     });
@@ -86,6 +99,7 @@ pub async fn serve(listener: Listener, client: Client, caching: Caching, stop: i
 
 struct Agent {
     backend: Backend,
+    mounts: Mounts,
     token: Option<Token>,
     stopped: watch::Receiver<bool>,
 }
@@ -148,7 +162,7 @@ impl Agent {
             place.keep();
         }
         let backend = self.backend.dated(stamp::date_ms(&head.headers));
-        let response = match (admitted, vault::is_meant(head)) {
+        let response = match (admitted, vault::is_meant(head, &self.mounts)) {
             _ if vault::is_login(head) => {
                 Box::pin(vault::log_in(self.token.as_ref(), head, body)).await
             }
@@ -157,7 +171,16 @@ impl Agent {
             }
             (Err(error), false) => render::error(&error),
             (Err(error), true) if !vault::is_public(head) => vault::Failure::from(error).into(),
-            (_, true) => Box::pin(vault::answer(&backend, self.token.as_ref(), head, body)).await,
+            (_, true) => {
+                Box::pin(vault::answer(
+                    &backend,
+                    &self.mounts,
+                    self.token.as_ref(),
+                    head,
+                    body,
+                ))
+                .await
+            }
         };
         match head.method {
             Method::HEAD => render::without_body(response),

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     error::{Code, Error},
     limits,
-    log::ValueKind,
+    log::{Settings, ValueKind},
 };
 
 /// How many revisions a secret keeps by default: one that was only ever put, and one that has been revised.
@@ -79,11 +79,67 @@ pub struct Amendment {
     pub spared: Vec<u64>,
     /// A [`History::version`](crate::query::History::version), or 0 for a secret with no history.
     pub unchanged_since: u64,
+    pub copied: Option<Copied>,
+}
+
+/// What the new revisions were in the store that they are imported from.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Copied {
+    /// Their numbers rise, from above the secret's newest. Each that is not destroyed takes the next value.
+    pub revisions: Vec<CopiedRevision>,
+    pub settings: Settings,
+    pub created_s: u32,
+    /// [`Self::UNFINISHED`] if another write is to bring more. Only a new or an unfinished secret takes any of these dates.
+    pub updated_s: u32,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopiedRevision {
+    pub number: u32,
+    pub created_s: u32,
+    pub deleted_s: Option<u32>,
+    pub is_destroyed: bool,
+}
+
+impl Copied {
+    pub const UNFINISHED: u32 = 0;
+    /// Vault's usual history is then one write.
+    pub const MAX_VALUES: usize = KEPT_BY_REVISE as usize;
 }
 
 impl Amendment {
     pub const MAX_VALUES: usize = 3;
     pub const MAX_SPARED: usize = 20;
+    pub const MAX_BYTES: usize = Self::MAX_VALUES * limits::MAX_VALUE_BYTES;
+
+    fn check(&self) -> Result<(), Error> {
+        (self.values.iter()).try_for_each(|it| limits::check_value_len(it.len()))?;
+        let (count, bytes) = (
+            self.values.len(),
+            self.values.iter().map(Bytes::len).sum::<usize>(),
+        );
+        let why = match self.copied.as_ref().map(|it| &it.revisions) {
+            None if count > Self::MAX_VALUES || self.spared.len() > Self::MAX_SPARED => {
+                "one write adds at most 3 values, and spares at most 20"
+            }
+            Some(all)
+                if count > Copied::MAX_VALUES
+                    || bytes > Self::MAX_BYTES
+                    || all.len() > MAX_KEPT as usize
+                    || !self.spared.is_empty() =>
+            {
+                "one write copies at most 1,000 versions, with 10 values of 192 KiB in all, and spares none"
+            }
+            Some(all)
+                if all.iter().filter(|it| !it.is_destroyed).count() != count
+                    || !all.is_sorted_by(|a, b| a.number < b.number) =>
+            {
+                "copied versions rise, and each has a value unless it is destroyed"
+            }
+            _ => return Ok(()),
+        };
+        Err(Error::new(Code::Invalid, why))
+    }
 }
 
 /// What [`Revise::Add`] made.
@@ -155,16 +211,7 @@ impl Revise {
             {
                 invalid("a secret keeps at most 1,000 versions")
             }
-            Self::Amend(it)
-                if it.values.len() > Amendment::MAX_VALUES
-                    || it.spared.len() > Amendment::MAX_SPARED =>
-            {
-                invalid("one write adds at most 3 values, and spares at most 20")
-            }
-            Self::Amend(it) => it
-                .values
-                .iter()
-                .try_for_each(|it| limits::check_value_len(it.len())),
+            Self::Amend(it) => it.check(),
             _ if self.numbers().len() > MAX_KEPT as usize => {
                 invalid("one request names at most 1,000 versions")
             }

@@ -5,6 +5,7 @@ pub mod json;
 pub mod key_file;
 pub mod placeholders;
 pub mod vault_backup;
+pub mod vault_history;
 pub mod wrappers;
 
 use bytes::Bytes;

@@ -68,6 +68,8 @@ targets! {
     files::config from config_seeds,
     text::import from import_seeds,
     text::vault_document from document_seeds,
+    text::vault_mounts from mount_seeds,
+    text::vault_history from history_seeds,
     text::workload from workload_seeds,
 }
 

@@ -76,3 +76,60 @@ pub fn workload_seeds() -> Vec<Vec<u8>> {
         "authority a host:1\nregistry a host:2 # note\nnode b [::1]:3\n",
     ])
 }
+
+/// A mount on each line. Each that is accepted is the one that its own paths lead to.
+pub fn vault_mounts(input: &[u8]) {
+    let text = String::from_utf8_lossy(input);
+    let Ok(mounts) = kedge_agent::Mounts::new(text.lines().flat_map(str::parse).collect()) else {
+        return;
+    };
+    for mount in mounts.all() {
+        assert_eq!(
+            mounts.find(&format!("{}{text}", mount.path)),
+            Some((mount, &text[..]))
+        );
+    }
+}
+
+pub fn mount_seeds() -> Vec<Vec<u8>> {
+    texts(&["kv=kv1", "team/a=kv2:a\nteam/b=kv1:b/é\nkeys=transit"])
+}
+
+/// A secret's metadata in Vault. What is accepted gives valid writes, which bring every version.
+pub fn vault_history(input: &[u8]) {
+    use kedge_core::{
+        revise::Revise,
+        write::{Action, Condition, Write},
+    };
+    let Ok(mut secret) = serde_json::from_slice::<kedge_import::vault_history::Secret>(input)
+    else {
+        return;
+    };
+    for (number, version) in secret.versions.iter_mut().filter(|it| !it.1.destroyed) {
+        version.value = Some([7; 1 << 16][..1 << (number % 17)].into());
+    }
+    if secret.check().is_err() {
+        return;
+    }
+    let mut brought = 0;
+    for write in secret.writes(0) {
+        brought += write.copied.as_ref().unwrap().revisions.len();
+        let action = Action::Revise(Revise::Amend(write.into()));
+        Write::new("a", action, Condition::Always).check().unwrap();
+    }
+    assert_eq!(brought, secret.versions.len());
+}
+
+pub fn history_seeds() -> Vec<Vec<u8>> {
+    let time = "2018-03-22T02:24:06.945319214Z";
+    let version =
+        serde_json::json!({"created_time": time, "deletion_time": "", "destroyed": false});
+    let versions = (1..=16)
+        .chain([33, 50, 67])
+        .map(|it: u32| (it.to_string(), version.clone()));
+    let secret = serde_json::json!({
+        "max_versions": 0, "cas_required": false, "created_time": time, "updated_time": time,
+        "custom_metadata": {"team": "pay"}, "versions": serde_json::Map::from_iter(versions),
+    });
+    texts(&[&secret.to_string()])
+}

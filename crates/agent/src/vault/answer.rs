@@ -18,12 +18,21 @@ pub(super) fn data<T: Serialize>(data: &T) -> Response {
 
 /// As Vault does, it names the fields of the request that had no effect.
 pub(super) fn warned<T: Serialize>(data: &T, ignored: &[String]) -> Response {
+    envelope(data, ignored, 0)
+}
+
+/// It advises the client to read again after so many seconds.
+pub(super) fn lasting<T: Serialize>(data: &T, seconds: u64) -> Response {
+    envelope(data, &[], seconds)
+}
+
+fn envelope<T: Serialize>(data: &T, ignored: &[String], lease_duration: u64) -> Response {
     #[derive(Serialize)]
     struct Envelope<'a, T> {
         request_id: &'a str,
         lease_id: &'a str,
         renewable: bool,
-        lease_duration: u32,
+        lease_duration: u64,
         data: &'a T,
         wrap_info: (),
         warnings: Option<[String; 1]>,
@@ -34,7 +43,7 @@ pub(super) fn warned<T: Serialize>(data: &T, ignored: &[String]) -> Response {
         request_id: "",
         lease_id: "",
         renewable: false,
-        lease_duration: 0,
+        lease_duration,
         data,
         wrap_info: (),
         warnings: (!ignored.is_empty()).then(warning),

@@ -67,16 +67,7 @@ pub(super) async fn write(backend: &Backend, name: &str, fields: Fields) -> Answ
         cas,
         ignored,
     } = Put::parse(fields)?;
-    let is_edit = cas > Some(0);
-    let mut history = None;
-    if is_edit || plain::is_like(&document) {
-        history = match plain::history(backend, name).await {
-            // A client that may only write has read nothing to write back.
-            Err(error) if error.code == Code::Forbidden => None,
-            found => found?,
-        };
-    }
-    let value = plain::bytes_for(&document, &history.unwrap_or_default(), is_edit)?;
+    let value = plain::to_store(backend, name, &document, cas > Some(0)).await?;
     let stored = store(backend, name, value, cas, Condition::Always).await?;
     Ok(stored.answer(backend, name, &ignored).await)
 }

@@ -12,6 +12,18 @@ use crate::document::Document;
 #[derive(Clone)]
 pub(super) struct Fields(Document);
 
+impl From<Document> for Fields {
+    fn from(document: Document) -> Self {
+        Self(document)
+    }
+}
+
+impl From<Fields> for Document {
+    fn from(fields: Fields) -> Self {
+        fields.0
+    }
+}
+
 impl Fields {
     pub fn parse(body: &[u8]) -> Result<Self, Failure> {
         match without_bom(body).trim_ascii() {

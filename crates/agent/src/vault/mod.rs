@@ -1,10 +1,12 @@
-//! Vault's KV v2, under the mount `secret/`: which request means what. Its versions are Kedge's revisions.
+//! Vault's interface: which request means what. KV v2's versions are Kedge's revisions.
 
 mod answer;
 mod auth;
 mod data;
 mod fields;
+mod kv1;
 mod metadata;
+pub mod mounts;
 mod plain;
 mod system;
 mod transit;
@@ -16,6 +18,7 @@ use fields::Fields;
 use hyper::http::request::Parts;
 use kedge_api::{Response, check_coding, decode_path, decode_query};
 use kedge_core::{limits, revise::Revise};
+use mounts::{Engine, Mounts};
 pub(crate) use system::is_public;
 
 use crate::{backend::Backend, listener::Caller, native::read_body, token::Token};
@@ -24,31 +27,38 @@ use crate::{backend::Backend, listener::Caller, native::read_body, token::Token}
 const MAX_BODY_BYTES: usize = 4 * limits::MAX_VALUE_BYTES;
 
 /// Whether to answer as Vault would.
-pub(crate) fn is_meant(head: &Parts) -> bool {
+pub(crate) fn is_meant(head: &Parts, mounts: &Mounts) -> bool {
     let path = head.uri.path().strip_prefix("/v1/").unwrap_or_default();
-    match path.split('/').next().unwrap_or_default() {
-        "secret" | "transit" | "sys" | "auth" => true,
-        "derive" | "secrets" | "read" | "history" | "keys" | "jwks" | "use" | "watch"
-        | "status" => false,
-        _ => ["x-vault-request", "x-vault-token"]
+    let is_mounted = mounts.find(path).is_some();
+    let is_vaults_client = || {
+        ["x-vault-request", "x-vault-token"]
             .iter()
-            .any(|name| head.headers.contains_key(*name)),
+            .any(|name| head.headers.contains_key(*name))
+    };
+    match path.split('/').next().unwrap_or_default() {
+        "sys" | "auth" => true,
+        // A mount may have the name of one of Kedge's own paths.
+        "derive" | "secrets" | "read" | "history" | "keys" | "jwks" | "use" | "watch"
+        | "status" => is_mounted && is_vaults_client(),
+        _ => is_mounted || is_vaults_client(),
     }
 }
 
 pub(crate) async fn answer(
     backend: &Backend,
+    mounts: &Mounts,
     token: Option<&Token>,
     head: &Parts,
     body: &mut Caller,
 ) -> Response {
-    route(backend, token, head, body)
+    route(backend, mounts, token, head, body)
         .await
         .unwrap_or_else(Response::from)
 }
 
 async fn route(
     backend: &Backend,
+    mounts: &Mounts,
     token: Option<&Token>,
     head: &Parts,
     body: &mut Caller,
@@ -67,16 +77,43 @@ async fn route(
         ("GET", "auth/token/lookup-self") => return auth::look_up(token, head),
         _ => {}
     }
-    if let Some(rest) = path.strip_prefix("transit/") {
-        return transit::answer(backend, head, method, rest, body).await;
-    }
-    let Some(rest) = path.strip_prefix("secret/") else {
+    if is_public(head) {
         return system::answer(backend, head, method, path).await;
+    }
+    let found = mounts.find(path);
+    let limit = match found.map(|it| it.0.engine) {
+        Some(Engine::Transit) => transit::MAX_BODY_BYTES,
+        _ => MAX_BODY_BYTES,
     };
-    let (section, name) = rest.split_once('/').unwrap_or((rest, ""));
     check_coding(&head.headers)?;
-    let fields = Fields::parse(&read_body(body, MAX_BODY_BYTES).await?)?;
+    let fields = Fields::parse(&read_body(body, limit).await?)?;
+    let Some((mount, rest)) = found else {
+        return system::of_mounts(mounts, method, path, fields);
+    };
+    let folder = &mount.folder;
+    match mount.engine {
+        Engine::Transit => transit::answer(backend, head, method, (folder, rest), fields).await,
+        Engine::Kv1 => kv1::answer(backend, head, method, &format!("{folder}{rest}"), fields).await,
+        Engine::Kv2 => kv2(backend, head, method, (folder, rest), fields).await,
+    }
+}
+
+async fn kv2(
+    backend: &Backend,
+    head: &Parts,
+    method: &str,
+    (folder, path): (&str, &str),
+    fields: Fields,
+) -> Answer {
+    let (section, name) = path.split_once('/').unwrap_or((path, ""));
+    let name = &match section {
+        "config" => name.into(),
+        _ => format!("{folder}{name}"),
+    };
     match method {
+        "POST" if section == "config" && !folder.is_empty() => Err(unsupported(
+            "a config for one folder; set it in each secret's metadata, or for the whole app at a mount that has no folder",
+        )),
         "GET" | "LIST" => read(backend, head, section, name).await,
         // Vault would delete the newest version, whichever the query names.
         _ if head.uri.query().is_some_and(|query| !query.is_empty()) => Err(invalid(

@@ -24,12 +24,12 @@ use crate::{
 };
 
 /// Whether the document looks like a plain value.
-pub(super) fn is_like(document: &Document) -> bool {
+fn is_like(document: &Document) -> bool {
     document.len() == 1 && has_field(document)
 }
 
 /// With all that it can tell of the secret's kind.
-pub(super) async fn history(backend: &Backend, name: &str) -> Result<Option<History>, Error> {
+async fn history(backend: &Backend, name: &str) -> Result<Option<History>, Error> {
     let mut history = backend.client.history(name, Values::All).await?;
     let newest = history.as_mut().and_then(|it| it.revisions.last_mut());
     if let Some(hidden) = newest.filter(|it| it.deleted_s.is_some() && !it.is_destroyed) {
@@ -41,11 +41,24 @@ pub(super) async fn history(backend: &Backend, name: &str) -> Result<Option<Hist
 }
 
 /// `is_edit` says that the writer has read the secret first.
-pub(super) fn bytes_for(
+pub(super) async fn to_store(
+    backend: &Backend,
+    name: &str,
     document: &Document,
-    history: &History,
     is_edit: bool,
 ) -> Result<Bytes, Failure> {
+    let mut found = None;
+    if is_edit || is_like(document) {
+        found = match history(backend, name).await {
+            // A client that may only write has read nothing to write back.
+            Err(error) if error.code == Code::Forbidden => None,
+            found => found?,
+        };
+    }
+    bytes_for(document, &found.unwrap_or_default(), is_edit)
+}
+
+fn bytes_for(document: &Document, history: &History, is_edit: bool) -> Result<Bytes, Failure> {
     let mut kept = (history.revisions.iter().rev()).filter_map(|it| it.value.as_ref());
     let newest = history.revisions.last().and_then(|it| it.value.as_deref());
     let is_plain = kind(history) == ValueKind::Plain;

@@ -1,13 +1,17 @@
-//! What Vault's clients ask before they use the mount.
+//! What Vault's clients ask before they use a mount.
 
 use std::time::{Duration, UNIX_EPOCH};
 
 use hyper::{StatusCode, http::request::Parts};
 use kedge_api::render;
-use serde_json::json;
+use serde_json::{Map, Value, json};
 use tokio::time::timeout;
 
-use super::answer::{self, Answer, Failure, invalid, unsupported};
+use super::{
+    answer::{self, Answer, Failure, invalid, unsupported},
+    fields::Fields,
+    mounts::{Engine, Mount, Mounts},
+};
 use crate::backend::Backend;
 
 /// Clients choose their requests by it. From this release on, Vault's KV v2 has patches and subkeys.
@@ -25,16 +29,7 @@ pub(crate) fn is_public(head: &Parts) -> bool {
 }
 
 pub(super) async fn answer(backend: &Backend, head: &Parts, method: &str, path: &str) -> Answer {
-    let mount = json!({"path": "secret/", "type": "kv", "options": {"version": "2"}});
-    let transit = json!({"path": "transit/", "type": "transit", "options": null});
-    let probed = path.strip_prefix("sys/internal/ui/mounts/");
-    let probed = probed.and_then(|path| path.split('/').next());
     Ok(match (method, path.trim_end_matches('/')) {
-        ("GET", _) if probed == Some("secret") => answer::data(&mount),
-        ("GET", "sys/mounts/secret") => answer::data(&mount),
-        ("GET", _) if probed == Some("transit") => answer::data(&transit),
-        ("POST", "sys/mounts/transit") => answer::done(),
-        ("GET", "sys/mounts") => answer::data(&json!({"secret/": mount, "transit/": transit})),
         ("GET", "sys/init") => render::json(&json!({"initialized": true})),
         ("GET", "sys/leader") => render::json(&json!({"ha_enabled": false})),
         ("GET", "sys/health" | "sys/seal-status") => {
@@ -57,12 +52,58 @@ pub(super) async fn answer(backend: &Backend, head: &Parts, method: &str, path: 
                 false => response,
             }
         }
-        _ => {
-            return Err(unsupported(
-                "this path; it serves only KV v2 at secret/, and transit at transit/",
-            ));
-        }
+        _ => return Err(unsupported("this request")),
     })
+}
+
+/// For any path that is in no mount.
+pub(super) fn of_mounts(mounts: &Mounts, method: &str, path: &str, fields: Fields) -> Answer {
+    let under = |start| mounts.find(path.strip_prefix(start)?);
+    match (
+        method,
+        under("sys/internal/ui/mounts/"),
+        under("sys/mounts/"),
+    ) {
+        ("GET", Some((mount, _)), _) | ("GET", _, Some((mount, ""))) => {
+            Ok(answer::data(&describe(mount)))
+        }
+        ("GET", ..) if path.trim_end_matches('/') == "sys/mounts" => {
+            let all = mounts
+                .all()
+                .iter()
+                .map(|it| (it.path.clone(), describe(it)));
+            Ok(answer::data(&Map::from_iter(all)))
+        }
+        // A program may make sure of its mount when it starts.
+        ("POST", _, Some((mount, ""))) if wanted_engine(fields)? == Some(mount.engine) => {
+            Ok(answer::done())
+        }
+        _ => {
+            let paths = Vec::from_iter(mounts.all().iter().map(|it| &it.path[..])).join(" and ");
+            Err(unsupported(&format!(
+                "this request; it has the mounts {paths}, and only its option --mount changes that"
+            )))
+        }
+    }
+}
+
+fn wanted_engine(mut fields: Fields) -> Result<Option<Engine>, Failure> {
+    let version = fields.inner("options")?.number("version")?;
+    Ok(match (fields.text("type")?.as_deref(), version) {
+        (Some("kv-v2"), _) | (Some("kv"), Some(2)) => Some(Engine::Kv2),
+        (Some("kv" | "kv-v1" | "generic"), _) => Some(Engine::Kv1),
+        (Some("transit"), _) => Some(Engine::Transit),
+        _ => None,
+    })
+}
+
+fn describe(mount: &Mount) -> Value {
+    let (name, options) = match mount.engine {
+        Engine::Kv1 => ("kv", json!({"version": "1"})),
+        Engine::Kv2 => ("kv", json!({"version": "2"})),
+        Engine::Transit => ("transit", Value::Null),
+    };
+    json!({"path": mount.path, "type": name, "options": options})
 }
 
 /// A probe may choose the status of each state. The other states that Vault has never occur.

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, env, net::SocketAddr, path::PathBuf, time::Dura
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
-use kedge_agent::{Caching, Duties, Listener, Rendering};
+use kedge_agent::{Caching, Duties, Listener, Mount, Mounts, Rendering};
 use kedge_client::{Client, Profile};
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
@@ -39,6 +39,10 @@ pub struct Agent {
     #[arg(long, value_name = "SECONDS")]
     #[arg(value_parser = clap::value_parser!(u32).range(..=LONGEST_CACHE_S))]
     cache_secrets: Option<u32>,
+    /// Serve Vault's engine kv1, kv2 or transit at PATH, with the secrets or keys in FOLDER. Repeat for several
+    /// [default: secret=kv2 and transit=transit]
+    #[arg(long, value_name = "PATH=ENGINE[:FOLDER]", conflicts_with = "once")]
+    mount: Vec<Mount>,
     /// Keep each secret under PREFIX as a file in FOLDER. Repeat for several
     #[arg(long, value_name = "PREFIX=FOLDER")]
     render: Vec<Rendering>,
@@ -76,6 +80,7 @@ enum SignalName {
 
 impl Agent {
     pub async fn run(self, client: Client, profile: &Profile, json: bool) -> Result<()> {
+        let mounts = Mounts::new(self.mount)?;
         let mut folders = BTreeSet::new();
         for Rendering { folder, .. } in &self.render {
             let is_new = folders.insert(std::path::absolute(folder)?);
@@ -142,7 +147,7 @@ impl Agent {
                 _ = interrupt.recv() => {}
             }
         };
-        kedge_agent::serve(listener, client, caching, stop).await;
+        kedge_agent::serve(listener, client, caching, mounts, stop).await;
         Ok(())
     }
 }

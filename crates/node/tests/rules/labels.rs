@@ -6,7 +6,7 @@ use kedge_core::{
     named::{KeyChange, KeyRefusal, Kind},
     policy::{PolicyChange, Quota},
     query::{Found, History, Query, Values},
-    revise::{Amendment, Revise},
+    revise::{Amendment, Copied, CopiedRevision, Revise},
     write::{Action, Condition, Outcome, Write},
 };
 use kedge_node::{Event, Reply, Request};
@@ -49,6 +49,7 @@ fn amend(values: &[&'static str], spared: &[u64], unchanged_since: u64) -> Write
         values: values.iter().copied().map(Bytes::from).collect(),
         labels: "value".into(),
         spared: spared.into(),
+        copied: None,
         unchanged_since,
     };
     Write::new(
@@ -160,4 +161,35 @@ fn an_alias_holds_its_name_until_its_labels_go_and_is_listed_apart() {
     );
     scene.write(label("a", "", version));
     assert!(scene.write(change("a", create)).into_result().is_ok());
+}
+
+#[test]
+fn a_copy_keeps_its_numbers_and_only_a_new_secret_keeps_its_dates() {
+    let mut scene = Scene::new();
+    let query = || Query::History {
+        name: "a".into(),
+        values: Values::None,
+    };
+    let mut copy = |number, updated_s| {
+        let mut write = amend(&["x"], &[], history(&mut scene, query()).version);
+        if let Action::Revise(Revise::Amend(it)) = &mut write.action {
+            let revisions = vec![CopiedRevision {
+                number,
+                created_s: number,
+                ..Default::default()
+            }];
+            it.copied = Some(Copied {
+                revisions,
+                updated_s,
+                ..Default::default()
+            });
+        }
+        scene.write(write).into_result().ok()?;
+        (history(&mut scene, query()).revisions.pop()).map(|it| (it.number, it.created_s == number))
+    };
+    assert_eq!(copy(5, Copied::UNFINISHED), Some((5, true)));
+    assert_eq!(copy(7, 7), Some((7, true)));
+    assert_eq!(copy(7, 7), None);
+    assert_eq!(copy(8, Copied::UNFINISHED), Some((8, false)));
+    assert_eq!(copy(9, 9), Some((9, false)));
 }

@@ -168,6 +168,7 @@ impl Secret {
             labels: self.labels.replacing(&self.history),
             spared,
             unchanged_since: self.history.version,
+            copied: None,
         }))))
     }
 

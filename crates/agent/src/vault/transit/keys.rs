@@ -14,12 +14,19 @@ use crate::vault::{
     fields::Fields,
 };
 
-pub(super) async fn create(client: &Client, name: &str, mut fields: Fields) -> Answer {
+/// One mount's. Each function here but `restore` takes a key's whole name, with that folder.
+#[derive(Clone, Copy)]
+pub(super) struct Keys<'a> {
+    pub client: &'a Client,
+    pub folder: &'a str,
+}
+
+pub(super) async fn create(keys: Keys<'_>, name: &str, mut fields: Fields) -> Answer {
     refuse_options(&mut fields, &["derived", "convergent_encryption"])?;
     let named = fields.text("type")?;
     let kind = match named.as_deref() {
         None => Kind::Aes256,
-        Some("hmac") => return for_hmacs(client, name).await,
+        Some("hmac") => return for_hmacs(keys, name).await,
         Some(named) => *(Kind::ALL.iter().find(|it| type_of(**it) == named)).ok_or_else(|| {
             unsupported(
                 "this type of key; there are aes256-gcm96, ed25519, ecdsa-p256, ecdsa-p384, rsa-2048, rsa-3072 and rsa-4096",
@@ -27,32 +34,32 @@ pub(super) async fn create(client: &Client, name: &str, mut fields: Fields) -> A
         })?,
     };
     fields.refuse_rest(&["name"])?;
-    match client.change_key(name, KeyChange::Create(kind)).await {
+    match keys.client.change_key(name, KeyChange::Create(kind)).await {
         // As in Vault, making it again changes nothing.
         Err(error) if error.code == Code::VersionMismatch => {
-            let info = client.key(name).await?;
+            let info = keys.client.key(name).await?;
             match info.state.kind != kind || info.state.doomed_from_s.is_some() {
                 true => Err(refused(error)),
-                false => show(name, info),
+                false => show(&name[keys.folder.len()..], info),
             }
         }
         Err(error) => Err(error.into()),
-        Ok(_) => changed(client, name).await,
+        Ok(_) => changed(keys, name).await,
     }
 }
 
 /// Vault's HMAC keys have a size of their author's choice, and none that is made here has. As in Vault, one that exists stays as it is.
-async fn for_hmacs(client: &Client, name: &str) -> Answer {
-    match client.key(name).await {
+async fn for_hmacs(keys: Keys<'_>, name: &str) -> Answer {
+    match keys.client.key(name).await {
         Err(error) if error.code == Code::NotFound => Err(unsupported(
             "the type hmac; make an aes256-gcm96 key, which also makes HMACs",
         )),
-        info => show(name, info?),
+        info => show(&name[keys.folder.len()..], info?),
     }
 }
 
 /// Unlike Vault's, its `force` replaces nothing: it adds the versions that the same key lacks.
-pub(super) async fn restore(client: &Client, name: &str, mut fields: Fields) -> Answer {
+pub(super) async fn restore(keys: Keys<'_>, name: &str, mut fields: Fields) -> Answer {
     let backup = fields.text("backup")?;
     let (is_forced, named) = (fields.flag("force")?, fields.text("name")?);
     fields.refuse_rest(&[])?;
@@ -62,8 +69,9 @@ pub(super) async fn restore(client: &Client, name: &str, mut fields: Fields) -> 
         "" => &named.unwrap_or(own_name),
         name => name,
     };
+    let name = &format!("{}{name}", keys.folder);
     if is_forced != Some(true) {
-        match client.key(name).await {
+        match keys.client.key(name).await {
             Err(error) if error.code == Code::NotFound => {}
             Err(error) => return Err(error.into()),
             Ok(_) => {
@@ -73,22 +81,22 @@ pub(super) async fn restore(client: &Client, name: &str, mut fields: Fields) -> 
             }
         }
     }
-    (client.import_key(name, &import).await).map_err(refused)?;
+    (keys.client.import_key(name, &import).await).map_err(refused)?;
     Ok(answer::done())
 }
 
-pub(super) async fn rotate(client: &Client, name: &str, fields: &Fields) -> Answer {
+pub(super) async fn rotate(keys: Keys<'_>, name: &str, fields: &Fields) -> Answer {
     fields.refuse_rest(&["name"])?;
-    (client.change_key(name, KeyChange::Rotate).await).map_err(refused)?;
-    changed(client, name).await
+    (keys.client.change_key(name, KeyChange::Rotate).await).map_err(refused)?;
+    changed(keys, name).await
 }
 
 /// The change stands, whatever becomes of this read. Older Vaults too answer with no body.
-async fn changed(client: &Client, name: &str) -> Answer {
-    Ok(read(client, name).await.unwrap_or_else(|_| answer::done()))
+async fn changed(keys: Keys<'_>, name: &str) -> Answer {
+    Ok(read(keys, name).await.unwrap_or_else(|_| answer::done()))
 }
 
-pub(super) async fn configure(client: &Client, name: &str, mut fields: Fields) -> Answer {
+pub(super) async fn configure(keys: Keys<'_>, name: &str, mut fields: Fields) -> Answer {
     refuse_options(&mut fields, &[])?;
     if fields.number("min_encryption_version")? > Some(0) {
         return Err(unsupported(
@@ -105,7 +113,7 @@ pub(super) async fn configure(client: &Client, name: &str, mut fields: Fields) -
     }
     let mut has_changed = false;
     for change in retire.into_iter().chain(allow) {
-        let done = client.change_key(name, change).await;
+        let done = keys.client.change_key(name, change).await;
         done.map_err(|error| match has_changed {
             true => error
                 .in_doubt("min_decryption_version is set, but deletion_allowed got")
@@ -115,41 +123,47 @@ pub(super) async fn configure(client: &Client, name: &str, mut fields: Fields) -
         has_changed = true;
     }
     match has_changed {
-        true => changed(client, name).await,
-        false => read(client, name).await,
+        true => changed(keys, name).await,
+        false => read(keys, name).await,
     }
 }
 
 /// It only announces the destruction. From then on Vault's clients don't find the key.
-pub(super) async fn delete(client: &Client, name: &str) -> Answer {
-    let state = client.key(name).await.map_err(refused)?.state;
+pub(super) async fn delete(keys: Keys<'_>, name: &str) -> Answer {
+    let state = keys.client.key(name).await.map_err(refused)?.state;
     if !state.allows_deletion {
         return Err(invalid(
             "deletion is not allowed for this key; set deletion_allowed in its config",
         ));
     } else if state.doomed_from_s.is_none() {
-        let destroy = client.change_key(name, KeyChange::Destroy(DEFAULT_WAIT_SECONDS));
+        let destroy = keys
+            .client
+            .change_key(name, KeyChange::Destroy(DEFAULT_WAIT_SECONDS));
         destroy.await.map_err(refused)?;
     }
     Ok(answer::done())
 }
 
-pub(super) async fn list(client: &Client) -> Answer {
-    let (mut keys, mut after) = (Vec::new(), None::<String>);
+pub(super) async fn list(keys: Keys<'_>) -> Answer {
+    let (mut names, mut after) = (Vec::new(), None::<String>);
     loop {
-        let page = client.keys("", after.as_deref()).await?;
-        keys.extend(page.secrets.into_iter().map(|it| it.name));
+        let page = keys.client.keys(keys.folder, after.as_deref()).await?;
+        names.extend(
+            page.secrets
+                .into_iter()
+                .map(|it| it.name.replacen(keys.folder, "", 1)),
+        );
         after = page.next;
-        match (&after, keys.is_empty()) {
+        match (&after, names.is_empty()) {
             (Some(_), _) => {}
             (None, true) => return Err(missing()),
-            (None, false) => return Ok(answer::data(&json!({"keys": keys}))),
+            (None, false) => return Ok(answer::data(&json!({"keys": names}))),
         }
     }
 }
 
-pub(super) async fn read(client: &Client, name: &str) -> Answer {
-    show(name, client.key(name).await?)
+pub(super) async fn read(keys: Keys<'_>, name: &str) -> Answer {
+    show(&name[keys.folder.len()..], keys.client.key(name).await?)
 }
 
 fn show(name: &str, KeyInfo { state, versions }: KeyInfo) -> Answer {

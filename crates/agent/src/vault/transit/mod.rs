@@ -1,4 +1,4 @@
-//! Vault's transit engine, under the mount `transit/`. Its keys are Kedge's named keys.
+//! Vault's transit engine. Its keys are Kedge's named keys.
 
 mod keys;
 mod methods;
@@ -6,42 +6,53 @@ mod tools;
 mod uses;
 
 use hyper::http::request::Parts;
-use kedge_api::{check_coding, decode_query};
+use kedge_api::decode_query;
 use kedge_client::KeyOp;
 
+use self::keys::Keys;
 use super::{
     answer::{Answer, asks_to_list, unsupported},
     fields::Fields,
 };
-use crate::{backend::Backend, listener::Caller, native::read_body};
+use crate::backend::Backend;
 
 /// Holds the largest batch, in base64.
-const MAX_BODY_BYTES: usize = 2 << 20;
+pub(super) const MAX_BODY_BYTES: usize = 2 << 20;
 
 pub(super) async fn answer(
     backend: &Backend,
     head: &Parts,
     method: &str,
-    path: &str,
-    body: &mut Caller,
+    (folder, path): (&str, &str),
+    fields: Fields,
 ) -> Answer {
-    check_coding(&head.headers)?;
-    let fields = Fields::parse(&read_body(body, MAX_BODY_BYTES).await?)?;
     let [list] = decode_query(head.uri.query(), ["list"])?;
     let (client, (section, name)) = (&backend.client, path.split_once('/').unwrap_or((path, "")));
-    let run = |op, name| uses::run(client, op, (name, None), fields.clone(), true);
-    let prove = |op| uses::run(client, op, split_hash(name), fields.clone(), true);
+    let keys = Keys { client, folder };
+    let stored = |name: &str| format!("{folder}{name}");
+    let hashed = async |op, (name, hash): (&str, Option<&str>), shows_data_key| {
+        uses::run(
+            client,
+            op,
+            (&stored(name), hash),
+            fields.clone(),
+            shows_data_key,
+        )
+        .await
+    };
+    let run = |op, name| hashed(op, (name, None), true);
+    let prove = |op| hashed(op, split_hash(name), true);
     match (method, section) {
         ("LIST" | "GET", "keys") if method == "LIST" || asks_to_list(list.as_deref()) => match name
         {
-            "" => keys::list(client).await,
+            "" => keys::list(keys).await,
             _ => Err(unsupported("listing some keys; list transit/keys")),
         },
-        ("GET", "keys") => keys::read(client, name).await,
-        ("DELETE", "keys") => keys::delete(client, name).await,
+        ("GET", "keys") => keys::read(keys, &stored(name)).await,
+        ("DELETE", "keys") => keys::delete(keys, &stored(name)).await,
         ("POST", "keys") => match name.rsplit_once('/') {
-            Some((name, "rotate")) => keys::rotate(client, name, &fields).await,
-            Some((name, "config")) => keys::configure(client, name, fields).await,
+            Some((name, "rotate")) => keys::rotate(keys, &stored(name), &fields).await,
+            Some((name, "config")) => keys::configure(keys, &stored(name), fields).await,
             Some((
                 _,
                 "trim"
@@ -52,17 +63,15 @@ pub(super) async fn answer(
                 | "soft-delete"
                 | "soft-delete-restore",
             )) => Err(unknown()),
-            _ => keys::create(client, name, fields).await,
+            _ => keys::create(keys, &stored(name), fields).await,
         },
-        ("POST", "restore") => keys::restore(client, name, fields).await,
+        ("POST", "restore") => keys::restore(keys, name, fields).await,
         ("POST", "encrypt") => run(KeyOp::Encrypt, name).await,
         ("POST", "decrypt") => run(KeyOp::Decrypt, name).await,
         ("POST", "rewrap") => run(KeyOp::Rewrap, name).await,
         ("POST", "datakey") => match name.split_once('/') {
             Some(("plaintext", name)) => run(KeyOp::DataKey, name).await,
-            Some(("wrapped", name)) => {
-                uses::run(client, KeyOp::DataKey, (name, None), fields, false).await
-            }
+            Some(("wrapped", name)) => hashed(KeyOp::DataKey, (name, None), false).await,
             _ => Err(unknown()),
         },
         ("POST", "hmac") => prove(KeyOp::Hmac).await,

@@ -4,7 +4,7 @@
 use std::{collections::HashMap, fmt};
 
 use anyhow::{Context, Result};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use kedge_client::{Client, Code, Condition, Error, Selection, Values};
 use kedge_core::limits::MAX_PAGE;
 use serde::Serialize;
@@ -39,7 +39,7 @@ pub(super) struct Report {
     pub conflicts: Vec<String>,
 }
 
-enum Fate {
+pub(super) enum Fate {
     Created,
     Replaced,
     Unchanged,
@@ -70,46 +70,63 @@ struct Loader<'a> {
     patience: Patience,
 }
 
-pub(super) async fn load(client: &Client, entries: &[Entry], policy: Policy) -> Result<Report> {
+pub(super) async fn load<'a>(
+    client: &Client,
+    entries: &'a [Entry],
+    policy: Policy,
+) -> Result<Report> {
     client.ready().await?;
-    let doing = if policy.dry_run {
-        "Comparing"
-    } else {
-        "Importing"
-    };
-    let bar = progress_bar(doing, entries.len());
     let loader = &Loader {
         client,
         policy,
         window: Semaphore::new(WINDOW_KIB),
         patience: Patience::new(),
     };
-    let mut report = Report {
-        dry_run: policy.dry_run,
-        ..Report::default()
-    };
     let pages = stream::iter(entries.chunks(MAX_PAGE)).map(async |page| {
         let stored = loader.compare(page).await?;
         Ok::<_, Error>(stream::iter(page.iter().zip(stored).map(Ok)))
     });
     let compared = pages.buffered(PAGES_AT_ONCE).try_flatten();
-    let settle =
-        async |(entry, stored)| Ok::<_, Error>((entry, loader.settle(entry, stored).await?));
+    let settle = async |(entry, stored): (&'a Entry, _)| {
+        Ok::<_, Error>((&entry.name[..], loader.settle(entry, stored).await?))
+    };
     let fates = compared.map_ok(settle).try_buffer_unordered(WINDOW_KIB);
+    tally(fates, entries.len(), policy, &loader.patience).await
+}
+
+/// Shows the progress of all the names' fates, and counts them.
+pub(super) async fn tally<'a>(
+    fates: impl Stream<Item = Result<(&'a str, Fate), Error>>,
+    all: usize,
+    policy: Policy,
+    patience: &Patience,
+) -> Result<Report> {
+    let bar = progress_bar(
+        if policy.dry_run {
+            "Comparing"
+        } else {
+            "Importing"
+        },
+        all,
+    );
+    let mut report = Report {
+        dry_run: policy.dry_run,
+        ..Report::default()
+    };
     let stopped = || {
-        let (done, all) = (bar.position(), entries.len());
+        let done = bar.position();
         format!("stopped after {done} of {all}; the same command goes on from there")
     };
-    let count = |(entry, fate): (&Entry, Fate)| {
+    let count = |(name, fate): (&str, Fate)| {
         match fate {
             Fate::Created => report.created += 1,
             Fate::Replaced => report.replaced += 1,
             Fate::Unchanged => report.unchanged += 1,
-            Fate::Conflict => report.conflicts.push(entry.name.clone()),
+            Fate::Conflict => report.conflicts.push(name.into()),
         }
         bar.inc(1);
     };
-    let finished = loader.patience.finish(fates, count).await;
+    let finished = patience.finish(fates, count).await;
     finished.with_context(stopped)?;
     report.conflicts.sort();
     Ok(report)

@@ -1,6 +1,7 @@
 //! `import`. The whole source is read and checked before anything is written. It keeps no record of
 //! its progress: the cluster is that record, so running it again does only what is left.
 
+mod histories;
 mod load;
 mod vault;
 
@@ -33,6 +34,11 @@ pub struct Import {
     /// Read this KV mount or folder of the Vault that VAULT_ADDR and VAULT_TOKEN give
     #[arg(long, value_name = "MOUNT[/FOLDER]", conflicts_with_all = ["file", "format"])]
     vault: Option<String>,
+    // Keeps Vault's version numbers and metadata. Off, since it needs a token that may read those, and a request and
+    // quota for each version. Use it if a service names versions, or reads metadata. See journal/vault-mounts.md.
+    /// Also copy each secret's older versions, their numbers and dates, and its metadata
+    #[arg(long, requires = "vault", conflicts_with = "file")]
+    history: bool,
     /// The file's format [default: JSON if it is named .json or starts with { or [, else .env]
     #[arg(long)]
     format: Option<Format>,
@@ -62,7 +68,35 @@ enum Format {
 
 impl Import {
     pub async fn run(self, client: &Client, json: bool) -> Result<()> {
+        let report = self.load(client).await?;
+        match json {
+            true => print_line(serde_json::json!(report))?,
+            false => print_line(&report)?,
+        }
+        conflicts(&report, self.history)
+    }
+
+    async fn load(&self, client: &Client) -> Result<Report> {
+        let policy = Policy {
+            overwrite: self.overwrite,
+            dry_run: self.dry_run,
+        };
         let entries = match (&self.vault, &self.file) {
+            (Some(path), _) if self.history => {
+                client.ready().await?;
+                if client
+                    .format()
+                    .is_some_and(|it| it < kedge_core::format::Format::V5)
+                {
+                    return Err(invalid(
+                        "--history needs format 5; ask an admin to run `kedge format raise`",
+                    ));
+                }
+                let mut secrets = vault::read_histories(path).await?;
+                let all = secrets.iter_mut().map(|(name, it)| (name, it.check()));
+                refuse(&name_and_check(all, &self.prefix)?)?;
+                return histories::load(client, &secrets, policy).await;
+            }
             (Some(path), _) => vault::read(path).await?,
             (None, file) => {
                 let file = file.as_deref().unwrap_or(Path::new("-"));
@@ -70,17 +104,7 @@ impl Import {
                     .with_context(|| format!("cannot import {file:?}"))?
             }
         };
-        let entries = check(entries, &self.prefix)?;
-        let policy = Policy {
-            overwrite: self.overwrite,
-            dry_run: self.dry_run,
-        };
-        let report = load::load(client, &entries, policy).await?;
-        match json {
-            true => print_line(serde_json::json!(report))?,
-            false => print_line(&report)?,
-        }
-        conflicts(&report)
+        load::load(client, &check(entries, &self.prefix)?, policy).await
     }
 }
 
@@ -128,25 +152,35 @@ fn note_oddities(entries: &[Entry]) {
     }
 }
 
-/// Gives the entries their full names, in order and once each.
-fn check(mut entries: Vec<Entry>, prefix: &str) -> Result<Vec<Entry>> {
-    if entries.is_empty() {
+/// Puts the prefix before each name, and gives all problems. Each comes with the check of its values.
+fn name_and_check<'a>(
+    all: impl ExactSizeIterator<Item = (&'a mut String, Result<(), kedge_core::error::Error>)>,
+    prefix: &str,
+) -> Result<Vec<String>> {
+    if all.len() == 0 {
         return Err(invalid(
             "the source holds no secrets; check that it is the right one",
         ));
     }
     let mut problems = Vec::new();
-    for entry in &mut entries {
+    for (name, checked) in all {
         if !prefix.is_empty() {
-            entry.name = format!("{}/{}", prefix.trim_end_matches('/'), entry.name);
+            *name = format!("{}/{name}", prefix.trim_end_matches('/'));
         }
-        let checked =
-            limits::check_name(&entry.name).and(limits::check_value_len(entry.value.len()));
-        if let Err(error) = checked {
-            let name: String = entry.name.chars().take(80).collect();
+        if let Err(error) = limits::check_name(name).and(checked) {
+            let name: String = name.chars().take(80).collect();
             problems.push(format!("{name:?}: {error}"));
         }
     }
+    Ok(problems)
+}
+
+/// Gives the entries their full names, in order and once each.
+fn check(mut entries: Vec<Entry>, prefix: &str) -> Result<Vec<Entry>> {
+    let all = entries
+        .iter_mut()
+        .map(|it| (&mut it.name, limits::check_value_len(it.value.len())));
+    let mut problems = name_and_check(all, prefix)?;
     entries.sort_unstable_by(|a, b| a.name.cmp(&b.name));
     entries.dedup_by(|a, b| {
         if a.name == b.name && a.value != b.value {
@@ -157,16 +191,20 @@ fn check(mut entries: Vec<Entry>, prefix: &str) -> Result<Vec<Entry>> {
         }
         a.name == b.name
     });
+    refuse(&problems).map(|()| entries)
+}
+
+fn refuse(problems: &[String]) -> Result<()> {
     match problems.is_empty() {
-        true => Ok(entries),
+        true => Ok(()),
         false => Err(invalid(format!(
             "nothing was imported; mend these first:{}",
-            examples(&problems)
+            examples(problems)
         ))),
     }
 }
 
-fn conflicts(report: &Report) -> Result<()> {
+fn conflicts(report: &Report, of_histories: bool) -> Result<()> {
     if report.conflicts.is_empty() {
         return Ok(());
     }
@@ -175,9 +213,14 @@ fn conflicts(report: &Report) -> Result<()> {
         .iter()
         .map(|name| format!("{name:?}"))
         .collect();
-    let why = format!(
-        "these exist with other values or with lifetimes, and stay; pass --overwrite to replace them:{}",
-        examples(&names)
-    );
+    let why = match of_histories {
+        false => {
+            "these exist with other values or with lifetimes, and stay; pass --overwrite to replace them"
+        }
+        true => {
+            "these exist with other histories, and stay; --overwrite brings in what Vault has changed since an earlier import, but a secret with other values under Vault's numbers must first be deleted here"
+        }
+    };
+    let why = format!("{why}:{}", examples(&names));
     Err(Error::new(Code::VersionMismatch, why).into())
 }

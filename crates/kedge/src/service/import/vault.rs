@@ -1,4 +1,4 @@
-//! Reading the current secrets of a Vault KV mount, version 1 or 2. Each keeps its path in the mount.
+//! Reading the secrets of a Vault KV mount, version 1 or 2. Each keeps its path in the mount.
 
 use std::{
     cell::{Cell, RefCell},
@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_client::{Code, Error, files};
+use kedge_import::vault_history::{Config, Secret};
 use reqwest::{
     Certificate, Response, StatusCode, Url,
     header::{HeaderMap, HeaderValue, RETRY_AFTER},
@@ -68,12 +69,124 @@ struct Keys {
     keys: Vec<String>,
 }
 
+/// A folder of a KV mount.
+struct Source<'a> {
+    vault: Vault,
+    path: &'a str,
+    mount: String,
+    /// The folder's name in the mount.
+    start: String,
+    is_versioned: bool,
+}
+
+/// Each secret's current value.
 pub(super) async fn read(path: &str) -> Result<Vec<Entry>> {
-    let (vault, path) = (&Vault::from_environment()?, path.trim_matches('/'));
+    let (source, ending) = (open(path).await?, RefCell::new(Vec::new()));
+    let read = async |name: &str| {
+        let path = source.under("data/") + name;
+        let value: Option<Box<RawValue>> = match source.is_versioned {
+            true => source
+                .vault
+                .get(&path, None)
+                .await?
+                .and_then(|it: Version| {
+                    let end = it.metadata.and_then(|it| it.deletion_time);
+                    let ends = it.data.is_some() && end.is_some_and(|it| !it.is_empty());
+                    ending.borrow_mut().extend(ends.then(|| name.to_owned()));
+                    it.data
+                }),
+            false => source.vault.get(&path, None).await?,
+        };
+        Ok(value.map(|value| value.get().to_owned().into()))
+    };
+    let found = read_each(&source, read).await?;
+    note_endings(ending.borrow().iter());
+    Ok(found
+        .into_iter()
+        .map(|(name, value)| Entry { name, value })
+        .collect())
+}
+
+/// Each secret with its metadata and all the values that Vault gives.
+pub(super) async fn read_histories(path: &str) -> Result<Vec<(String, Secret)>> {
+    let source = open(path).await?;
+    if !source.is_versioned {
+        return Err(invalid(
+            "KV version 1 keeps no history; leave out --history",
+        ));
+    }
+    let config: Option<Config> = match source.vault.get(&source.under("config"), None).await {
+        Err(error) if is_denial(&error) => {
+            eprintln!(
+                "The token may not read the mount's config, so only each secret's own settings are kept."
+            );
+            None
+        }
+        config => config?,
+    };
+    let read = async |name: &str| {
+        let found = source
+            .vault
+            .get(&(source.under("metadata/") + name), None)
+            .await?;
+        let Some(mut secret): Option<Secret> = found else {
+            return Ok(None);
+        };
+        secret.inherit(config.unwrap_or_default());
+        for (number, version) in secret.versions.iter_mut().filter(|it| !it.1.destroyed) {
+            let (path, query) = (source.under("data/") + name, format!("version={number}"));
+            let found: Option<Version> = source.vault.get(&path, Some(&query)).await?;
+            version.value = found
+                .and_then(|it| it.data)
+                .map(|it| it.get().to_owned().into());
+        }
+        Ok(Some(secret))
+    };
+    let found = read_each(&source, read).await?;
+    let with = |has: fn(&kedge_import::vault_history::Version) -> bool| {
+        found
+            .iter()
+            .filter(move |it| it.1.versions.values().any(has))
+            .map(|it| &it.0)
+    };
+    note_endings(with(|it| it.is_to_be_deleted()));
+    note(with(|it| it.value.is_none() && !it.destroyed), |count| {
+        format!(
+            "Vault gives no deleted value, so such versions of {count} come as destroyed. To keep them, undelete them first"
+        )
+    });
+    Ok(found)
+}
+
+fn note_endings<'a>(names: impl Iterator<Item = &'a String>) {
+    note(names, |count| {
+        format!("Vault is to delete {count} later. Here they stay until you delete them")
+    });
+}
+
+fn note<'a>(names: impl Iterator<Item = &'a String>, say: impl Fn(usize) -> String) {
+    let names = Vec::from_iter(names.map(|name| format!("{name:?}")));
+    if !names.is_empty() {
+        eprintln!("{}:{}", say(names.len()), examples(&names));
+    }
+}
+
+impl Source<'_> {
+    fn under(&self, section: &str) -> String {
+        format!(
+            "{}{}",
+            self.mount,
+            if self.is_versioned { section } else { "" }
+        )
+    }
+}
+
+async fn open(path: &str) -> Result<Source<'_>> {
+    let (vault, path) = (Vault::from_environment()?, path.trim_matches('/'));
     // Vault would answer for the tidied path, which is not the one that the names are cut from.
     kedge_core::limits::check_name(path).with_context(|| format!("cannot import {path:?}"))?;
     let mount: Option<Mount> = vault
-        .get(&format!("sys/internal/ui/mounts/{path}"), false)
+        .get(&format!("sys/internal/ui/mounts/{path}"), None)
         .await?;
     let mount = mount.filter(|mount| matches!(&mount.kind[..], "kv" | "generic"));
     let mount = mount.ok_or_else(|| {
@@ -81,8 +194,7 @@ pub(super) async fn read(path: &str) -> Result<Vec<Entry>> {
             "{path:?} is not in a KV mount; see `vault secrets list`"
         ))
     })?;
-    let versioned = mount.options.and_then(|options| options.version).as_deref() == Some("2");
-    let under = |section: &str| format!("{}{}", mount.path, if versioned { section } else { "" });
+    let is_versioned = mount.options.and_then(|options| options.version).as_deref() == Some("2");
     let folder = as_folder(path);
     let start = folder.strip_prefix(&mount.path).ok_or_else(|| {
         let mount = &mount.path;
@@ -90,36 +202,34 @@ pub(super) async fn read(path: &str) -> Result<Vec<Entry>> {
             "Vault finds {path:?} in the mount {mount:?}; start the path with that, and give a namespace in VAULT_NAMESPACE"
         ))
     })?;
-    let start = start.trim_end_matches('/');
+    Ok(Source {
+        start: start.trim_end_matches('/').into(),
+        mount: mount.path,
+        vault,
+        path,
+        is_versioned,
+    })
+}
 
-    let (root, ending) = (&under("data/"), RefCell::new(Vec::new()));
-    let read = async |name: String| {
-        let path = format!("{root}{name}");
-        let value: Option<Box<RawValue>> = match versioned {
-            true => vault.get(&path, false).await?.and_then(|it: Version| {
-                let end = it.metadata.and_then(|it| it.deletion_time);
-                let ends = it.data.is_some() && end.is_some_and(|it| !it.is_empty());
-                ending
-                    .borrow_mut()
-                    .extend(ends.then(|| format!("{name:?}")));
-                it.data
-            }),
-            false => vault.get(&path, false).await?,
-        };
-        let value = value.map(|value| value.get().to_owned().into());
-        anyhow::Ok(value.map(|value| Entry { name, value }))
-    };
+/// What `read` finds under each name.
+async fn read_each<T>(
+    source: &Source<'_>,
+    read: impl AsyncFn(&str) -> Result<Option<T>>,
+) -> Result<Vec<(String, T)>> {
+    let (vault, path, start) = (&source.vault, source.path, &source.start[..]);
+    let (root, read) = (&source.under("metadata/"), &read);
+    let read = async |name: String| anyhow::Ok(read(&name).await?.map(|it| (name, it)));
     // A path can be a secret as well as a folder, and a policy may name only one of the two.
     let itself = match start {
         "" => Ok(None),
         name => read(name.into()).await,
     };
-    let names = match vault.list(&under("metadata/"), &as_folder(start)).await {
+    let names = match vault.list(root, &as_folder(start)).await {
         Err(error) if is_denial(&error) && matches!(itself, Ok(Some(_))) => {
             eprintln!("The token may not list {path:?}, so only that secret is read.");
             Vec::new()
         }
-        listed => vault.walk(&under("metadata/"), listed?).await?,
+        listed => vault.walk(root, listed?).await?,
     };
     let itself = match itself {
         Err(error) if is_denial(&error) && !names.is_empty() => {
@@ -134,16 +244,9 @@ pub(super) async fn read(path: &str) -> Result<Vec<Entry>> {
     let entries: Vec<_> = reads.try_collect().await?;
     bar.finish_and_clear();
     let deleted = names.iter().zip(&entries).filter(|it| it.1.is_none());
-    let deleted = Vec::from_iter(deleted.map(|(name, _)| format!("{name:?}")));
-    if !deleted.is_empty() {
-        let (count, names) = (deleted.len(), examples(&deleted));
-        eprintln!("Left out {count} whose newest version is deleted in Vault:{names}");
-    }
-    let ending = ending.take();
-    if !ending.is_empty() {
-        let (count, names) = (ending.len(), examples(&ending));
-        eprintln!("Vault is to delete {count} later. Here they stay until you delete them:{names}");
-    }
+    note(deleted.map(|it| it.0), |count| {
+        format!("Left out {count} whose newest version is deleted in Vault")
+    });
     Ok(entries.into_iter().flatten().chain(itself).collect())
 }
 
@@ -235,7 +338,9 @@ impl Vault {
 
     /// Full names. Those of folders end with a slash.
     async fn list(&self, root: &str, folder: &str) -> Result<Vec<String>> {
-        let keys: Option<Keys> = self.get(&format!("{root}{folder}"), true).await?;
+        let keys: Option<Keys> = self
+            .get(&format!("{root}{folder}"), Some("list=true"))
+            .await?;
         let full = |key| {
             let name = format!("{folder}{key}");
             // The URL would drop such a segment, and so read another path or go round for ever.
@@ -280,7 +385,7 @@ impl Vault {
         }
     }
 
-    async fn get<T: DeserializeOwned>(&self, path: &str, list: bool) -> Result<Option<T>> {
+    async fn get<T: DeserializeOwned>(&self, path: &str, query: Option<&str>) -> Result<Option<T>> {
         let mut url = self.address.clone();
         let segments = url.path_segments_mut();
         (segments
@@ -288,7 +393,7 @@ impl Vault {
             .pop_if_empty()
             .push("v1"))
         .extend(path.split('/'));
-        url.set_query(list.then_some("list=true"));
+        url.set_query(query);
         let response = self.send(url).await?;
         let status = response.status();
         match status {

@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use kedge_core::{
     ids::AppId,
-    log::{Effect, Key, Record, ValueRef},
+    log::{Effect, Key, Record, Revision, ValueRef},
     policy::Quota,
-    revise::Amendment,
+    revise::{Amendment, Copied, MAX_KEPT},
     write::Outcome,
 };
 
@@ -27,9 +27,10 @@ impl Draft {
     ) -> Outcome {
         // Its labels name revisions by number, so its writer must know of a binned secret's too.
         let seen = old.as_ref().filter(|it| !it.expired);
+        let current = seen.and_then(Record::current).map(|it| it.version);
+        let mismatch = Outcome::VersionMismatch { current };
         if seen.map_or(0, |it| it.version) != amendment.unchanged_since {
-            let current = seen.and_then(Record::current).map(|it| it.version);
-            return Outcome::VersionMismatch { current };
+            return mismatch;
         }
         let settings = self.settings(key.app, facts);
         let heir = bin::heir(&job.hashed.write.action, seen);
@@ -41,14 +42,21 @@ impl Draft {
             usual: quota.versions,
         };
         edit.record.version = self.header.version + 1;
+        if let Some(copied) = &amendment.copied {
+            let is_taken = |number: u32| u64::from(number) <= edit.newest_number();
+            if copied
+                .revisions
+                .first()
+                .is_some_and(|it| is_taken(it.number))
+            {
+                return mismatch;
+            }
+            let steps = self.copy(edit, copied, &amendment.values, job);
+            return self.store_all(quota, old, steps, facts);
+        }
         let mut steps = Vec::new();
         for bytes in &amendment.values {
-            let value = ValueRef {
-                version: edit.record.version,
-                len: bytes.len() as u32,
-                hash: self.digest_key.value_hash(bytes),
-            };
-            let (value, bytes) = value.written_by(bytes, &job.caller.instance);
+            let (value, bytes) = self.brought(edit.record.version, bytes, job);
             edit.add_sparing(value, settings, &amendment.spared);
             edit.record.expires_ms = None;
             steps.push((edit.record.clone(), bytes));
@@ -57,6 +65,60 @@ impl Draft {
         edit.configure(Default::default());
         steps.push(labelled(edit.record, job));
         self.store_all(quota, old, steps, facts)
+    }
+
+    /// The same steps for revisions that bring their own numbers and dates.
+    fn copy(
+        &self,
+        mut edit: Edit,
+        copied: &Copied,
+        values: &[Bytes],
+        job: &ClientWrite,
+    ) -> Vec<(Record, Bytes)> {
+        // † Or a writer could date a bad value before the time to which its app is rolled back.
+        let is_new = match &edit.record.details {
+            Some(details) => details.updated_s == Copied::UNFINISHED && details.created_s > 0,
+            None => edit.record.revisions.is_empty(),
+        };
+        let now_s = edit.now_s;
+        let date = |given: u32| if is_new { given.min(now_s) } else { now_s };
+        let details = edit.configure(Default::default());
+        (details.settings, details.updated_s) = (copied.settings, date(copied.updated_s));
+        details.created_s = details.created_s.min(date(copied.created_s.max(1)));
+        edit.record.expires_ms = None;
+        let (mut record, mut values, mut steps) = (edit.record, values.iter(), Vec::new());
+        for given in &copied.revisions {
+            let bytes = if given.is_destroyed {
+                None
+            } else {
+                values.next()
+            };
+            let (value, bytes) = bytes
+                .map(|it| self.brought(record.version, it, job))
+                .unzip();
+            let before_s = record.revisions.last().map_or(1, |it| it.created_s);
+            if record.revisions.len() >= MAX_KEPT as usize {
+                record.revisions.remove(0);
+            }
+            record.revisions.push(Revision {
+                number: given.number.into(),
+                version: record.version,
+                value,
+                created_s: date(given.created_s.max(before_s)),
+                deleted_s: given.deleted_s.map(date),
+            });
+            if let Some(bytes) = bytes {
+                steps.push((record.clone(), bytes));
+                record.version += 1;
+            }
+        }
+        steps.push(labelled(record, job));
+        steps
+    }
+
+    fn brought(&self, version: u64, bytes: &Bytes, job: &ClientWrite) -> (ValueRef, Bytes) {
+        let (len, hash) = (bytes.len() as u32, self.digest_key.value_hash(bytes));
+        ValueRef { version, len, hash }.written_by(bytes, &job.caller.instance)
     }
 
     pub(super) fn label_key(

@@ -1,0 +1,50 @@
+//! Vault's KV version 1. Its secrets are the same as version 2's, and it shows only their newest values.
+
+use hyper::http::request::Parts;
+use kedge_api::decode_query;
+use kedge_client::{Action, Code, Condition, Which, Write};
+
+use super::{
+    answer::{self, Answer, asks_to_list, invalid, missing, unsupported},
+    fields::Fields,
+    metadata, plain,
+};
+use crate::{backend::Backend, document};
+
+/// What Vault advises if a secret has no `ttl`: 32 days.
+const USUAL_REFRESH_S: u64 = 768 * 60 * 60;
+
+pub(super) async fn answer(
+    backend: &Backend,
+    head: &Parts,
+    method: &str,
+    name: &str,
+    fields: Fields,
+) -> Answer {
+    let [list] = decode_query(head.uri.query(), ["list"])?;
+    let action = match method {
+        "LIST" | "GET" if method == "LIST" || asks_to_list(list.as_deref()) => {
+            return metadata::list(backend, name).await;
+        }
+        "GET" if name.is_empty() || name.ends_with('/') => return Err(missing()),
+        "GET" => return read(backend, name).await,
+        "POST" if fields.rest().is_empty() => return Err(invalid("missing data fields")),
+        "POST" => Action::put(plain::to_store(backend, name, &fields.into(), false).await?),
+        "DELETE" => Action::Delete,
+        _ => return Err(unsupported("this request in KV version 1")),
+    };
+    match backend
+        .write(Write::new(name, action, Condition::Always))
+        .await
+    {
+        Err(error) if error.code != Code::NotFound => Err(error.into()),
+        _ => Ok(answer::done()),
+    }
+}
+
+/// A field `ttl` ends nothing. It only tells readers when to look again.
+async fn read(backend: &Backend, name: &str) -> Answer {
+    let document = document::from_value(&backend.get(name, Which::Current).await?.value);
+    let ttl = Fields::from(document.clone()).seconds("ttl").ok().flatten();
+    Ok(answer::lasting(&document, ttl.unwrap_or(USUAL_REFRESH_S)))
+}
