@@ -1,5 +1,5 @@
 # A service with Kedge's agent beside it. docs/kubernetes.md makes the `kedge` ConfigMap and the admins' side.
-# Replace both images. The first needs only the `kedge` executable on its PATH, and glibc.
+# Replace both images. deploy/Containerfile builds the first.
 apiVersion: v1
 kind: ServiceAccount
 metadata:

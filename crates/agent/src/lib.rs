@@ -1,8 +1,8 @@
 //! The agent gives programs in any language the client library's leases, hedging and fail-over. It
-//! serves Kedge's HTTP interface, Vault's and AWS's on a local socket, as one app.
+//! serves Kedge's HTTP interface, Vault's, AWS's and Kubernetes' KMS on local sockets, as one app.
 //!
 //! Start at [`serve`]. A request comes from the `listener`, shows its `token`, is parsed by `native`,
-//! `vault` or `aws`, and reaches the library through `backend`.
+//! `vault`, `aws` or `kubernetes`, and reaches the library through `backend`.
 
 pub mod asn1;
 pub mod aws;
@@ -12,6 +12,7 @@ pub mod document;
 mod duties;
 mod editing;
 mod folders;
+pub mod kubernetes;
 mod labels;
 mod listener;
 mod local;
@@ -32,6 +33,7 @@ use std::{
     time::Duration,
 };
 
+use futures_util::{StreamExt as _, stream};
 use hyper::{Method, http::request::Parts};
 use kedge_api::{
     Connection, Response,
@@ -44,7 +46,11 @@ use kedge_client::Client;
 use rustix::process::{Resource, getrlimit};
 use tokio::{io::BufReader, sync::watch};
 
-use crate::{backend::Backend, listener::Stream, token::Token};
+use crate::{
+    backend::Backend,
+    listener::{Protocol, Stream},
+    token::Token,
+};
 pub use crate::{
     backend::Caching,
     duties::Duties,
@@ -66,7 +72,7 @@ const READ_BYTES: usize = 4 << 10;
 
 /// Serves until `stop` ends, and then answers the requests in flight.
 pub async fn serve(
-    listener: Listener,
+    listeners: Vec<Listener>,
     client: Client,
     caching: Caching,
     mounts: Mounts,
@@ -76,15 +82,22 @@ pub async fn serve(
     let agent = Arc::new(Agent {
         backend: Backend::new(client, caching),
         mounts,
-        token: listener.token(),
         stopped,
     });
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let mut places = Places::new(files.saturating_sub(OWN_FILES).clamp(1, MAX_CONNECTIONS) as u32);
     let accept = async {
-        loop {
-            let (stream, agent) = (listener.accept().await, agent.clone());
-            let converse = |place| async move { agent.converse(stream, place).await };
+        let callers = |listener| {
+            let protocol = Arc::new(Listener::protocol(listener));
+            Box::pin(
+                stream::repeat(protocol)
+                    .then(move |it| async move { (it, listener.accept().await) }),
+            )
+        };
+        let mut callers = stream::select_all(listeners.iter().map(callers));
+        while let Some((protocol, stream)) = callers.next().await {
+            let agent = agent.clone();
+            let converse = |place| async move { agent.converse(&protocol, stream, place).await };
             places.spawn(converse).await;
         }
     };
@@ -92,7 +105,7 @@ pub async fn serve(
         _ = accept => {}
         _ = stop => {}
     }
-    drop(listener);
+    drop(listeners);
     stopping.send_replace(true);
     let _ = tokio::time::timeout(DRAIN, places.all_free()).await;
 }
@@ -100,27 +113,44 @@ pub async fn serve(
 struct Agent {
     backend: Backend,
     mounts: Mounts,
-    token: Option<Token>,
     stopped: watch::Receiver<bool>,
 }
 
 impl Agent {
-    async fn converse(&self, stream: Stream, place: Place) {
+    async fn until_stopped(&self) {
+        drop(self.stopped.clone().wait_for(|it| *it).await);
+    }
+
+    async fn converse(&self, protocol: &Protocol, stream: Stream, place: Place) {
+        let token = match protocol {
+            Protocol::Http(token) => token.as_ref(),
+            Protocol::Kubernetes(key) => {
+                place.keep();
+                let calls =
+                    kubernetes::converse(&self.backend.client, key, stream, self.until_stopped());
+                return drop(Box::pin(calls).await);
+            }
+        };
         let mut connection = Connection::new(BufReader::with_capacity(READ_BYTES, stream));
         let steps = AtomicU64::new(0);
         tokio::select! {
             biased;
-            ended = self.run(&mut connection, &place, &steps) => if ended.is_err() { return },
+            ended = self.run(&mut connection, token, &place, &steps) => if ended.is_err() { return },
             () = idle(&steps) => {}
         }
         connection.close().await;
     }
 
     /// `steps` counts the starts and the ends of requests.
-    async fn run(&self, caller: &mut Caller, place: &Place, steps: &AtomicU64) -> io::Result<()> {
-        let mut stopped = self.stopped.clone();
-        let mut stop = pin!(async { drop(stopped.wait_for(|it| *it).await) });
-        let headers = match self.token {
+    async fn run(
+        &self,
+        caller: &mut Caller,
+        token: Option<&Token>,
+        place: &Place,
+        steps: &AtomicU64,
+    ) -> io::Result<()> {
+        let mut stop = pin!(self.until_stopped());
+        let headers = match token {
             Some(_) => Headers::OfAll,
             None => Headers::NotOfDerives,
         };
@@ -129,7 +159,7 @@ impl Agent {
             let parts = head.parts.take();
             let is_head = parts.as_ref().is_some_and(|it| it.method == Method::HEAD);
             let response = match parts {
-                Some(parts) => Box::pin(self.answer(&parts, caller, place)).await,
+                Some(parts) => Box::pin(self.answer(&parts, caller, token, place)).await,
                 None => {
                     place.keep();
                     let answer = native::derive(&self.backend, caller).await;
@@ -146,41 +176,29 @@ impl Agent {
         Ok(())
     }
 
-    async fn answer(&self, head: &Parts, body: &mut Caller, place: &Place) -> Response {
+    async fn answer(
+        &self,
+        head: &Parts,
+        body: &mut Caller,
+        token: Option<&Token>,
+        place: &Place,
+    ) -> Response {
         if aws::is_meant(head) {
-            return Box::pin(aws::answer(
-                &self.backend,
-                self.token.as_ref(),
-                head,
-                body,
-                place,
-            ))
-            .await;
+            return Box::pin(aws::answer(&self.backend, token, head, body, place)).await;
         }
-        let admitted = (self.token.as_ref()).map_or(Ok(None), |token| token.admit(&head.headers));
+        let admitted = token.map_or(Ok(None), |token| token.admit(&head.headers));
         if admitted.is_ok() {
             place.keep();
         }
         let backend = self.backend.dated(stamp::date_ms(&head.headers));
         let response = match (admitted, vault::is_meant(head, &self.mounts)) {
-            _ if vault::is_login(head) => {
-                Box::pin(vault::log_in(self.token.as_ref(), head, body)).await
-            }
+            _ if vault::is_login(head) => Box::pin(vault::log_in(token, head, body)).await,
             (Ok(end_s), false) => {
                 native::answer(&backend, head, body, (&self.stopped, end_s)).await
             }
             (Err(error), false) => render::error(&error),
             (Err(error), true) if !vault::is_public(head) => vault::Failure::from(error).into(),
-            (_, true) => {
-                Box::pin(vault::answer(
-                    &backend,
-                    &self.mounts,
-                    self.token.as_ref(),
-                    head,
-                    body,
-                ))
-                .await
-            }
+            (_, true) => Box::pin(vault::answer(&backend, &self.mounts, token, head, body)).await,
         };
         match head.method {
             Method::HEAD => render::without_body(response),

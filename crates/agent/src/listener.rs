@@ -20,11 +20,20 @@ use crate::{local::Local, token::Token};
 
 pub struct Listener(Kind);
 
+/// What a listener's callers speak.
+pub(crate) enum Protocol {
+    /// With the token that they need.
+    Http(Option<Token>),
+    /// With the name of the key.
+    Kubernetes(String),
+}
+
 enum Kind {
     Unix {
         listener: UnixListener,
         path: PathBuf,
         owner: u32,
+        kubernetes_key: Option<String>,
     },
     Tcp {
         listener: TcpListener,
@@ -44,13 +53,13 @@ impl Listener {
         if let Ok(existing) = path.symlink_metadata() {
             ensure!(
                 existing.file_type().is_socket(),
-                "{path:?} exists and is not a socket; choose another --socket"
+                "{path:?} exists and is not a socket; choose another path"
             );
             match UnixStream::connect(&path).await {
                 Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
                     fs::remove_file(&path)?
                 }
-                _ => bail!("{path:?} is in use; stop that agent, or choose another --socket"),
+                _ => bail!("{path:?} is in use; stop that agent, or choose another path"),
             }
         }
         let bind = || {
@@ -68,7 +77,18 @@ impl Listener {
             listener,
             path,
             owner,
+            kubernetes_key: None,
         }))
+    }
+
+    /// Such a socket, on which the agent is Kubernetes' KMS provider with this key.
+    pub async fn kubernetes(path: &Path, key: String) -> Result<Self> {
+        kedge_core::limits::check_name(&key).context("this is no name for a key")?;
+        let mut listener = Self::unix(path).await?;
+        if let Kind::Unix { kubernetes_key, .. } = &mut listener.0 {
+            *kubernetes_key = Some(key);
+        }
+        Ok(listener)
     }
 
     /// Lets Vault's clients log in with the token in this file.
@@ -101,10 +121,12 @@ impl Listener {
         }
     }
 
-    pub(crate) fn token(&self) -> Option<Token> {
+    pub(crate) fn protocol(&self) -> Protocol {
         match &self.0 {
-            Kind::Unix { .. } => None,
-            Kind::Tcp { token, .. } => Some(token.clone()),
+            Kind::Unix { kubernetes_key, .. } => kubernetes_key
+                .clone()
+                .map_or(Protocol::Http(None), Protocol::Kubernetes),
+            Kind::Tcp { token, .. } => Protocol::Http(Some(token.clone())),
         }
     }
 

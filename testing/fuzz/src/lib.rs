@@ -9,6 +9,7 @@ mod datagrams;
 mod files;
 mod http;
 mod keys;
+mod kubernetes;
 mod login;
 mod messages;
 mod registry;
@@ -56,6 +57,7 @@ targets! {
     keys::key_file from file_seeds,
     keys::key_backup from backup_seeds,
     keys::key_import from import_seeds,
+    kubernetes::kubernetes_call from call_seeds,
     login::petition from petition_seeds,
     login::token from token_seeds,
     login::anchors from anchor_seeds,

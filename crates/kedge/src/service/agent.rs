@@ -16,17 +16,28 @@ const LONGEST_CACHE_S: i64 = 86_400;
 
 #[derive(Args)]
 pub struct Agent {
-    /// The Unix socket, which only this user can use [default: ~/.kedge/agent.sock]
-    #[arg(long, value_name = "PATH", conflicts_with = "listen")]
+    /// The Unix socket, which only this user can use [default: ~/.kedge/agent.sock, if it listens nowhere else]
+    #[arg(long, value_name = "PATH")]
     socket: Option<PathBuf>,
     // Serves clients that can't use a Unix socket, as most of Vault's. Off, since any local process can reach a port,
     // and only a token guards it. Turn it on for such a client. See journal/switches-that-stay-off.md.
-    /// Serve plain HTTP on this loopback address instead
+    /// Serve plain HTTP on this loopback address
     #[arg(long, value_name = "127.0.0.1:PORT", requires = "token_file")]
     listen: Option<SocketAddr>,
     /// Holds the token that --listen requires of callers; made if it is missing
     #[arg(long, value_name = "FILE", requires = "listen")]
     token_file: Option<PathBuf>,
+    /// Be the KMS v2 provider of a Kubernetes API server, on this Unix socket
+    #[arg(
+        long,
+        value_name = "PATH",
+        requires = "kubernetes_key",
+        conflicts_with = "once"
+    )]
+    kubernetes_socket: Option<PathBuf>,
+    /// The named key with which it encrypts there
+    #[arg(long, value_name = "NAME", requires = "kubernetes_socket")]
+    kubernetes_key: Option<String>,
     // Saves a request for each repeated derive; the gain was not measured. Off, since a revocation must bite in 10 s.
     // Turn it on for a service that derives one key often, and can bear the delay. See journal/bugs/caches-without-a-bound.md.
     /// Reuse derived keys for this long, up to a day, which delays a revocation by as much
@@ -112,22 +123,30 @@ impl Agent {
         kedge_server::raise_open_files_limit();
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
-        let mut listener = match (self.listen.zip(self.token_file), self.socket) {
-            (Some((address, token_file)), _) => Listener::tcp(address, &token_file).await?,
-            (None, Some(socket)) => Listener::unix(&socket).await?,
-            (None, None) => {
-                let home = env::home_dir().context("there is no home folder; pass --socket")?;
-                Listener::unix(&home.join(".kedge/agent.sock")).await?
+        let mut listeners = Vec::new();
+        if let Some((address, token_file)) = self.listen.zip(self.token_file) {
+            let mut listener = Listener::tcp(address, &token_file).await?;
+            if let Some(login) = profile.resolved_login() {
+                listener.take_logins_with(login.token_file);
             }
-        };
-        if let Some(login) = profile.resolved_login() {
-            listener.take_logins_with(login.token_file);
+            listeners.push(listener);
         }
+        if let Some(socket) = self.socket {
+            listeners.push(Listener::unix(&socket).await?);
+        }
+        if let Some((socket, key)) = self.kubernetes_socket.zip(self.kubernetes_key) {
+            listeners.push(Listener::kubernetes(&socket, key).await?);
+        }
+        if listeners.is_empty() {
+            let home = env::home_dir().context("there is no home folder; pass --socket")?;
+            listeners.push(Listener::unix(&home.join(".kedge/agent.sock")).await?);
+        }
+        let urls = Vec::from_iter(listeners.iter().map(Listener::url));
         let _duties = duties.start(&client);
         // It may go to the same full disk as the log.
         let _ = match json {
-            true => print_line(serde_json::json!({"url": listener.url()})),
-            false => print_line(format!("Listening on {}", listener.url())),
+            true => print_line(serde_json::json!({"url": urls[0], "urls": urls})),
+            false => print_line(format!("Listening on {}", urls.join(" and "))),
         };
         tokio::spawn(super::old_copies::migrate(client.clone(), profile.clone()));
         let probe = client.clone();
@@ -147,7 +166,7 @@ impl Agent {
                 _ = interrupt.recv() => {}
             }
         };
-        kedge_agent::serve(listener, client, caching, mounts, stop).await;
+        kedge_agent::serve(listeners, client, caching, mounts, stop).await;
         Ok(())
     }
 }
