@@ -130,6 +130,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Keys from elsewhere](imported-keys.md)
 - [Signing a digest](signing-a-digest.md)
 - [RSA and P-384](rsa.md)
+- [Vault's mounts, KV version 1, and imports with history](vault-mounts.md)
+- [Kubernetes' KMS provider](kubernetes-kms.md)
 
 ## Using and running it
 - [Trying it as a new user](trying-it-as-a-new-user.md)

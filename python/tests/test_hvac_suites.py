@@ -10,18 +10,21 @@ from conftest import KEDGE, ROOT, agent_for
 from keys import run
 
 SOURCE = ROOT / ".venv/hvac"
+# One test of version 1 also reads from `secret/`.
+MOUNTS = {1: ["kvv1=kv1:one", "secret=kv1:other"], 2: ["kvv2=kv2"]}
 
 
-def failures(cluster, token_file, suite, mount, folder):
+def failures(cluster, token_file, suite, mounts, folder):
     """How many tests ran, and the report of each that failed."""
     cases = [
         case
         for group in unittest.defaultTestLoader.loadTestsFromModule(suite)
         for case in group
     ]
-    apps = [f"{mount.split('=')[1]}-{number}" for number in range(len(cases))]
+    apps = [f"{mounts[0].split('=')[0]}-{number}" for number in range(len(cases))]
     admin, result = [KEDGE, "--profile", cluster["admin"], "app"], unittest.TestResult()
-    options = ["--listen=127.0.0.1:0", "--token-file", token_file, "--mount", mount]
+    options = ["--listen=127.0.0.1:0", "--token-file", token_file]
+    options += [f"--mount={it}" for it in mounts]
     run(*admin, "create", *apps)
     for case, app in zip(cases, apps):
         profile = folder / f"{app}.toml"
@@ -39,7 +42,7 @@ def failures(cluster, token_file, suite, mount, folder):
 @pytest.mark.parametrize(
     ("version", "count", "causes"),
     [
-        (1, 11, []),
+        (1, 12, []),
         (
             2,
             84,
@@ -57,12 +60,12 @@ def test_only_what_the_docs_name_fails(
     if not SOURCE.exists():
         pytest.skip("hvac's source package has not been fetched")
     monkeypatch.syspath_prepend(SOURCE)
+    # They choose their cases by this, and can't parse what `vault -version` prints.
+    importlib.import_module("tests.utils").get_vault_version_string.cache = "1.10.0"
     suite = importlib.import_module(
         f"tests.integration_tests.api.secrets_engines.test_kv_v{version}"
     )
-    ran, failed = failures(
-        cluster, token_file, suite, f"kvv{version}=kv{version}", tmp_path
-    )
+    ran, failed = failures(cluster, token_file, suite, MOUNTS[version], tmp_path)
     assert (ran, len(failed)) == (count, len(causes)), "\n".join(failed.values())
     assert all(cause in report for cause, report in zip(causes, failed.values())), (
         failed

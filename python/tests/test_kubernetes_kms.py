@@ -73,9 +73,8 @@ def test_secrets_outlast_a_rotation_and_restarts(kubernetes, tmp_path):
     assert [read(it) for it in ("old", "new")] == ["hunter2-old", "hunter2-new"]
     shell("kedge --profile owner.toml keys disable etcd")
     wait_until(lambda: not kubernetes.is_ready())
-    wait_until(
-        lambda: b"this key is disabled" in (tmp_path / "kubernetes.log").read_bytes()
-    )
+    said = shell("kubectl get --raw /readyz/kms-providers 2>&1 || true")
+    assert "this key is disabled" in said
 
 
 def message(**fields):

@@ -155,7 +155,9 @@ def seen_of(vault, name):
     ]
     seen = {it: data[it] for it in fields}
     for number, it in data["versions"].items():
-        read = kv.read_secret_version(name, number, raise_on_deleted_version=False)
+        path = f"/v1/secret/data/{name}?version={number}"
+        read = vault.adapter.get(path, raise_exception=False)
+        read = read if isinstance(read, dict) else read.json()
         seen[number] = [
             read["data"]["data"],
             it["created_time"],
