@@ -81,6 +81,7 @@ paths:
                 names: {type: array, items: {type: string}}
                 prefixes: {type: array, items: {type: string}}
                 after: {type: [string, "null"], description: The last page's `next`}
+                batched_after: {type: [integer, "null"], minimum: 0, description: Only the secrets that `writeSecrets` has changed after this version}
       responses:
         "200":
           description: One page, in name order, of at most 1,000 secrets and 1 MiB of values
@@ -104,9 +105,69 @@ paths:
                   version: {type: integer, description: Where a watch can start}
         "400": {$ref: "#/components/responses/Invalid"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "410": {$ref: "#/components/responses/TooOld"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "429": {$ref: "#/components/responses/TooMany"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/write:
+    post:
+      operationId: writeSecrets
+      summary: Write and delete several secrets, all or none
+      parameters:
+        - {$ref: "#/components/parameters/Date"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [writes]
+              additionalProperties: false
+              properties:
+                writes:
+                  type: array
+                  description: Different names, with at most 1 MiB of values
+                  minItems: 1
+                  maxItems: 100
+                  items:
+                    type: object
+                    description: It has `value` or `delete`, and at most one condition
+                    required: [name]
+                    additionalProperties: false
+                    properties:
+                      name: {type: string}
+                      value: {type: string, contentEncoding: base64}
+                      delete: {type: boolean}
+                      ttl: {type: integer, minimum: 1, maximum: 4294967295}
+                      if_version: {$ref: "#/components/schemas/Version"}
+                      if_absent: {type: boolean}
+      responses:
+        "200":
+          description: A majority of nodes have stored them all
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, writes]
+                properties:
+                  version: {type: integer, description: "The last, or 0 if nothing changed"}
+                  writes:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, version]
+                      properties:
+                        name: {type: string}
+                        version: {type: [integer, "null"], description: Null for a delete of a missing secret}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/KeyReused"}
+        "412": {$ref: "#/components/responses/VersionMismatch"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/TooMany"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
   /v1/secrets:
     get:
       operationId: listSecrets

@@ -143,6 +143,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Switches that stay off, and defaults that stay](switches-that-stay-off.md)
 - [The manual's words](the-manuals-words.md)
 - [Rendering one change](rendering-one-change.md)
+- [Several secrets in one write](several-secrets-in-one-write.md)
 
 ## Testing
 - [Hostile hosts around an unmodified binary](hostile-hosts.md)

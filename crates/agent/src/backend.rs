@@ -185,7 +185,8 @@ impl Backend {
         let date_ms = self.date_ms.filter(|_| write.idempotency_key.is_some());
         let age_s = date_ms.map_or(0, |it| token::now_s().saturating_sub(it / 1000));
         let caches = self.secrets.as_ref().zip(self.histories.as_ref());
-        let cached = caches.map(|caches| (caches, write.name.clone()));
+        let names = kedge_core::audit::Verb::each(&write).map(|(_, name)| name.to_owned());
+        let cached = caches.map(|caches| (caches, Vec::from_iter(names)));
         let alias = matches!(write.action, Action::LabelKey { .. }).then(|| write.name.clone());
         let written = match self.client.write(write).await {
             Err(error)
@@ -200,10 +201,11 @@ impl Backend {
         if let Some(alias) = alias {
             self.aliases.invalidate(&self.for_app(alias));
         }
-        if let Some(((secrets, histories), name)) = cached {
-            let name = self.for_app(name);
-            secrets.invalidate(&name);
-            histories.invalidate(&name);
+        if let Some(((secrets, histories), names)) = cached {
+            for name in names.into_iter().map(|it| self.for_app(it)) {
+                secrets.invalidate(&name);
+                histories.invalidate(&name);
+            }
         }
         written
     }

@@ -62,7 +62,15 @@ async fn follow(
             let requests: Vec<_> = batch.iter().map(DeriveJson::request).collect();
             render::keys(&batch, client.derive_batch(&requests).await?.end_to_end())
         }
-        Route::Read => api::render_read(&client.read_page(api::parse_read(&body)?).await?),
+        Route::Read => api::render_read(&client.page_of(api::parse_read(&body)?).await?),
+        Route::Write { idempotency_key } => {
+            let parts = api::parse_write(&body)?;
+            let batch = kedge_client::Write {
+                idempotency_key,
+                ..kedge_client::Write::batch(parts.clone())
+            };
+            render::json(&api::describe_write(&parts, write(batch).await?.parts))
+        }
         Route::Put(put) => render::stored(write(put.with_value(body)).await?.version),
         Route::Delete(delete) => render::deleted(write(delete).await?.version),
         Route::Get {

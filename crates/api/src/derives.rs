@@ -129,7 +129,7 @@ fn bounded_list<'de, D: Deserializer<'de>>(list: D) -> Result<Vec<DeriveJson<'de
 }
 
 /// Takes only a JSON object. Serde would also fill a struct from an array.
-struct Object<T>(T);
+pub(super) struct Object<T>(pub T);
 
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for Object<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {

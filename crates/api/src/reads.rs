@@ -5,16 +5,35 @@ use std::fmt::Write as _;
 use base64::{Engine as _, engine::general_purpose::STANDARD};
 use kedge_core::{
     error::Error,
-    query::{Named, Secrets, Selection},
+    query::{Named, Query, Secrets, Selection},
 };
+use serde::Deserialize;
 use serde_json::json;
 
 use super::{Response, derives::parse, render};
 
-pub fn parse_read(body: &[u8]) -> Result<Selection, Error> {
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Read {
+    names: Vec<String>,
+    prefixes: Vec<String>,
+    after: Option<String>,
+    batched_after: Option<u64>,
+}
+
+pub fn parse_read(body: &[u8]) -> Result<Query, Error> {
     let example = r#"{"names": ["db/password"], "prefixes": ["app/"]}"#;
-    let selection: Selection = parse(body, example)?;
-    selection.check().map(|()| selection)
+    let read: Read = parse(body, example)?;
+    let selection = Selection {
+        names: read.names,
+        prefixes: read.prefixes,
+        after: read.after,
+    };
+    selection.check()?;
+    Ok(match read.batched_after {
+        Some(version) => Query::Batched(selection, version),
+        None => Query::Secrets(selection),
+    })
 }
 
 /// Written by hand, since base64 needs no search for escapes, nor a string of its own.

@@ -28,6 +28,8 @@ pub const MAX_DERIVE_BODY_BYTES: usize = 16 << 10;
 const MAX_BATCH_BODY_BYTES: usize = 8 << 20;
 /// Holds 1,000 of the longest names, likewise.
 const MAX_READ_BODY_BYTES: usize = 2 << 20;
+/// Holds 1 MiB in base64, and 100 of the longest names.
+pub const MAX_WRITE_BODY_BYTES: usize = 2 << 20;
 
 /// A request whose head is valid. `HEAD` is routed as `GET`.
 #[derive(Clone, PartialEq, Eq)]
@@ -35,6 +37,10 @@ pub enum Route {
     Derive,
     Batch,
     Read,
+    /// Of several secrets.
+    Write {
+        idempotency_key: Option<String>,
+    },
     Put(PendingWrite),
     Delete(Write),
     Get {
@@ -81,7 +87,8 @@ impl Route {
             ("/v1/derive", _) if posts => bare(Self::Derive),
             ("/v1/derive/batch", _) if posts => bare(Self::Batch),
             ("/v1/read", _) if posts => bare(Self::Read),
-            ("/v1/derive" | "/v1/derive/batch" | "/v1/read", _) => {
+            ("/v1/write", _) if posts => write(&head.headers).and_then(bare),
+            ("/v1/derive" | "/v1/derive/batch" | "/v1/read" | "/v1/write", _) => {
                 return Err(Rejection::Method("POST"));
             }
             ("/v1/secrets", _) if reads => list(query),
@@ -99,7 +106,7 @@ impl Route {
             (_, None) if let Some(route) = KeyRoute::parse(head) => return route.map(Self::Keys),
             (_, None) => Err(Error::new(
                 Code::NotFound,
-                "no such route; try /v1/derive, /v1/derive/batch, /v1/secrets, /v1/read, /v1/history/NAME, /v1/keys, /v1/use, /v1/watch or /v1/status",
+                "no such route; try /v1/derive, /v1/derive/batch, /v1/secrets, /v1/read, /v1/write, /v1/history/NAME, /v1/keys, /v1/use, /v1/watch or /v1/status",
             )),
         };
         Ok(route?)
@@ -111,6 +118,7 @@ impl Route {
             Self::Derive => Some(MAX_DERIVE_BODY_BYTES),
             Self::Batch => Some(MAX_BATCH_BODY_BYTES),
             Self::Read => Some(MAX_READ_BODY_BYTES),
+            Self::Write { .. } => Some(MAX_WRITE_BODY_BYTES),
             Self::Keys(route) => route.body_limit(),
             // A delete's is read only to see that the request is whole.
             Self::Put(_) | Self::Delete(_) => Some(limits::MAX_VALUE_BYTES),
@@ -170,6 +178,16 @@ fn delete(name: &str, head: &Parts) -> Result<Route, Error> {
         condition: Preconditions::parse(&head.headers)?.for_write()?,
         idempotency_key: idempotency_key(&head.headers)?,
     }))
+}
+
+fn write(headers: &HeaderMap) -> Result<Route, Error> {
+    if Preconditions::parse(headers)?.for_write()? != Condition::Always {
+        let why = "give each write its own `if_version` or `if_absent`, not a header";
+        return Err(invalid(why));
+    }
+    check_coding(headers)?;
+    let idempotency_key = idempotency_key(headers)?;
+    Ok(Route::Write { idempotency_key })
 }
 
 fn list(query: Option<&str>) -> Result<Route, Error> {

@@ -135,6 +135,8 @@ pub struct Written {
     pub version: u64,
     /// From a [`Revise::Add`](kedge_core::revise::Revise::Add).
     pub added: Option<Added>,
+    /// From a [batch](crate::Client::write_all).
+    pub parts: kedge_core::write::Versions,
     pub node: NodeId,
 }
 

@@ -226,10 +226,7 @@ impl Client {
     }
 
     pub async fn read_page(&self, selection: Selection) -> Result<Secrets, Error> {
-        match self.query(Query::Secrets(selection)).await? {
-            Found::Secrets(page) => Ok(page),
-            _ => unreachable!("the driver matches answers to operations"),
-        }
+        self.page_of(Query::Secrets(selection)).await
     }
 
     pub async fn put(&self, name: &str, value: impl Into<Bytes>) -> Result<Written, Error> {
@@ -255,9 +252,17 @@ impl Client {
         self.write(write).await
     }
 
+    /// Up to 100 puts and deletes, with 1 MiB of values. All apply, or none does.
+    pub async fn write_all(&self, parts: Vec<kedge_core::write::Part>) -> Result<Written, Error> {
+        self.write(Write::batch(parts)).await
+    }
+
     /// Any write. It is applied at most once, however often the client has to retry it.
     pub async fn write(&self, write: Write) -> Result<Written, Error> {
         write.check()?;
+        if let Action::Batch(_) = write.action {
+            Box::pin(self.needs_format_5("a write of several secrets")).await?;
+        }
         let is_of_key = matches!(write.action, Action::Key(_) | Action::ImportKey(_));
         self.writes.fetch_add(1, Relaxed);
         let answer = self.call(Operation::write(write)).await;

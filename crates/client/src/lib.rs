@@ -48,7 +48,7 @@ pub use kedge_core::{
     },
     query::{History, Kept, Named, Secrets, Selection, Values},
     revise::{Added, Revise, SettingsChange},
-    write::{Action, Condition, Write},
+    write::{Action, Condition, Part, Versions, Write},
 };
 pub use kedge_files as files;
 pub use notary::{Issued, Login, Notary};

@@ -3,19 +3,38 @@
 //! Each page says where the next starts, so they would come one at a time. But a listing is twenty times
 //! as long, and lets the client guess those places. A wrong guess costs time, and never a secret.
 
-use std::pin::pin;
+use std::{collections::BTreeSet, pin::pin, time::Duration};
 
 use futures_util::{StreamExt as _, stream};
-use kedge_core::limits::{MAX_LONG_PAGE, MAX_PAGE};
+use kedge_core::{
+    limits::{MAX_LONG_PAGE, MAX_PAGE},
+    query::{Found, Query},
+};
 
-use crate::{Client, Error, Secrets, Selection, patiently};
+use crate::{Client, Code, Error, Secrets, Selection, patiently};
 
 const PAGES_AT_ONCE: usize = 8;
+/// Before each new start of a read that batches have overtaken.
+const PAUSES_MS: [u64; 5] = [0, 250, 1000, 2000, 4000];
 
 impl Client {
     /// Many secrets at once. Up to 1,000 of them and 1 MiB of values take one round trip, and are
-    /// all as of one moment. Further pages are read at later moments, as the app's rate allows.
+    /// all as of one moment. Further pages are read at later moments, as the app's rate allows,
+    /// and still no [batch](Self::write_all) shows in part.
     pub async fn read(&self, selection: Selection) -> Result<Secrets, Error> {
+        let mut pauses = PAUSES_MS.into_iter().map(Duration::from_millis);
+        loop {
+            match self.read_once(&selection).await {
+                Err(error) if error.code == Code::TooOld => {
+                    let gives_up = || Error::new(Code::Unavailable, error.message);
+                    tokio::time::sleep(pauses.next().ok_or_else(gives_up)?).await;
+                }
+                read => return read,
+            }
+        }
+    }
+
+    async fn read_once(&self, selection: &Selection) -> Result<Secrets, Error> {
         let page_after = async |after: String| {
             let after = Some(after);
             self.read_page(Selection {
@@ -25,6 +44,9 @@ impl Client {
             .await
         };
         let mut all = self.read_page(selection.clone()).await?;
+        if all.next.is_none() {
+            return Ok(all);
+        }
         let (mut page_size, mut may_guess) = (all.secrets.len(), true);
         while let Some(next) = all.next.clone() {
             let starts = match (&selection.prefixes[..], may_guess) {
@@ -52,7 +74,28 @@ impl Client {
                 }
             }
         }
+        // † A batch may have come between two pages.
+        let batched = Query::Batched(selection.clone(), all.version);
+        let newer = patiently(|| self.page_of(batched.clone())).await?;
+        lay_over(&mut all, newer, &selection.names);
         Ok(all)
+    }
+
+    /// For a query that secrets answer.
+    #[doc(hidden)]
+    pub async fn page_of(&self, query: Query) -> Result<Secrets, Error> {
+        if let Query::Batched(_, version) = query
+            && !self.has_format_5().await?
+        {
+            return Ok(Secrets {
+                version,
+                ..Secrets::default()
+            });
+        }
+        match self.query(query).await? {
+            Found::Secrets(page) => Ok(page),
+            _ => unreachable!("the driver matches answers to operations"),
+        }
     }
 
     /// The first is `next` itself.
@@ -70,6 +113,19 @@ impl Client {
             .map(|it| it.name);
         [next].into_iter().chain(names).step_by(stride).collect()
     }
+}
+
+fn lay_over(all: &mut Secrets, newer: Secrets, asked: &[String]) {
+    let names = newer.secrets.iter().map(|it| &it.name);
+    let names = BTreeSet::from_iter(names.chain(&newer.missing));
+    let was_asked_for = |name: &String| asked.contains(name);
+    all.secrets.retain(|it| !names.contains(&it.name));
+    all.missing.retain(|name| !names.contains(name));
+    all.secrets.extend(newer.secrets);
+    all.missing
+        .extend(newer.missing.into_iter().filter(was_asked_for));
+    all.secrets.sort_by(|a, b| a.name.cmp(&b.name));
+    all.missing.sort();
 }
 
 /// The page starts no later than `all` ends.

@@ -8,7 +8,7 @@ use crate::{
     named::KeyChange,
     policy::Right,
     wire,
-    write::Action,
+    write::{Action, Write},
 };
 
 /// The end of the chain of one boot.
@@ -90,6 +90,18 @@ impl Verb {
             _ if action.removes() => Self::Delete,
             _ => Self::Put,
         }
+    }
+
+    /// What a write does to each name that it has.
+    pub fn each(write: &Write) -> impl Iterator<Item = (Self, &str)> {
+        let (own, parts) = match &write.action {
+            Action::Batch(parts) => (None, &parts[..]),
+            action => (Some((Self::of(action), &*write.name)), &[][..]),
+        };
+        own.into_iter().chain(parts.iter().map(|it| match it.value {
+            Some(_) => (Self::Put, &*it.name),
+            None => (Self::Delete, &*it.name),
+        }))
     }
 
     pub fn right(self) -> Right {

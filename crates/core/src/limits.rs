@@ -13,6 +13,8 @@ pub const DEFAULT_KEY_LENGTH: usize = 32;
 pub const MAX_BATCH: usize = 1000;
 /// How many decryptions a process gives one client before a confirm has followed them.
 pub const MAX_LEASED_DECRYPTS: usize = 16;
+/// The secrets in one write.
+pub const MAX_PARTS: usize = 100;
 /// The names that are read at one moment, and a page's usual size.
 pub const MAX_PAGE: usize = 1000;
 /// Each page costs a round trip between regions, so a long listing asks for more.

@@ -410,8 +410,10 @@ impl Policy {
         time_ms: u64,
     ) -> Result<&App, Error> {
         let app = self.authorize(caller, time_ms)?;
-        let right = Verb::of(&write.action).right();
-        self.allow(app, caller, right, &write.name).map(|_| app)
+        for (verb, name) in Verb::each(write) {
+            self.allow(app, caller, verb.right(), name)?;
+        }
+        Ok(app)
     }
 
     /// What the revoked clients add to a whole view.

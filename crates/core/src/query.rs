@@ -57,6 +57,9 @@ pub enum Query {
     },
     /// Answered by [`Found::Key`], with no versions. It needs format 5.
     KeyState(String),
+    /// Answered by one page of [`Found::Secrets`]: those of the selection that a batch has written after this version.
+    /// Laid over pages that were read since, it leaves no batch shown in part.
+    Batched(Selection, u64),
 }
 
 /// The changes under a prefix that are dated after a second of cluster time.
@@ -209,7 +212,7 @@ impl Found {
             ) | (Self::Key(_), Query::Key(_) | Query::KeyState(_))
                 | (Self::Timeline(_), Query::Timeline(_))
                 | (Self::Settings(_), Query::Settings)
-                | (Self::Secrets(_), Query::Secrets(_))
+                | (Self::Secrets(_), Query::Secrets(_) | Query::Batched(..))
         )
     }
 }
@@ -232,7 +235,7 @@ impl Query {
             }
             Self::Settings => Ok(()),
             Self::Timeline(period) => limits::check_name_part(&period.prefix),
-            Self::Secrets(selection) => selection.check(),
+            Self::Secrets(selection) | Self::Batched(selection, _) => selection.check(),
         }
     }
 }

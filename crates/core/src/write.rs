@@ -1,8 +1,13 @@
 //! A client's write, and what becomes of it.
 
+mod batch;
+mod condition;
+
 use std::fmt;
 
+pub use batch::{Part, Versions, of_part};
 use bytes::Bytes;
+pub use condition::Condition;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -12,6 +17,8 @@ use crate::{
     named::{KeyChange, KeyImport, KeyRefusal},
     revise::{Added, Revise},
 };
+
+const LEAST_WEIGHT: usize = 256;
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
@@ -41,32 +48,17 @@ pub enum Action {
     },
     /// One of [`KeyImport::parts`]. It needs format 5.
     ImportKey(Box<KeyImport>),
+    /// The write has no name or condition of its own. It needs format 5.
+    Batch(Vec<Part>),
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Condition {
-    Always,
-    Absent,
-    Present,
-    Version(u64),
-    /// An `If-Match` list. Unused places hold 0, which is no version.
-    OneOf([u64; 4]),
-    /// An `If-None-Match` list, filled in the same way.
-    NoneOf([u64; 4]),
-}
-
-impl Condition {
-    /// Whether a secret at version `current`, or a missing one, meets it.
-    pub fn holds(&self, current: Option<u64>) -> bool {
-        let listed = |versions: &[u64]| current.is_some_and(|version| versions.contains(&version));
-        match self {
-            Self::Always => true,
-            Self::Absent => current.is_none(),
-            Self::Present => current.is_some(),
-            Self::Version(version) => current == Some(*version),
-            Self::OneOf(versions) => listed(versions),
-            Self::NoneOf(versions) => !listed(versions),
-        }
+impl Part {
+    /// The same as a write of its own.
+    pub fn alone(&self) -> Write {
+        let ttl_seconds = self.ttl_seconds;
+        let put = |value| Action::Put { value, ttl_seconds };
+        let action = self.value.clone().map_or(Action::Delete, put);
+        Write::new(&self.name, action, self.condition)
     }
 }
 
@@ -78,6 +70,7 @@ impl Action {
             Self::Revise(Revise::NoteKind { .. } | Revise::Amend(_))
                 | Self::LabelKey { .. }
                 | Self::ImportKey(_)
+                | Self::Batch(_)
                 | Self::Key(KeyChange::Label | KeyChange::Import)
         ) || matches!(self, Self::Key(KeyChange::Create(kind)) if kind.needs_format_5())
     }
@@ -90,11 +83,11 @@ impl Action {
         }
     }
 
-    /// The bytes that it stores, but for an imported key.
+    /// The bytes that it stores, but for an imported key and a batch.
     pub fn value(&self) -> Option<&Bytes> {
         match self {
             Self::Put { value, .. } | Self::LabelKey { labels: value, .. } => Some(value),
-            Self::Delete | Self::Key(_) | Self::ImportKey(_) => None,
+            Self::Delete | Self::Key(_) | Self::ImportKey(_) | Self::Batch(_) => None,
             Self::Revise(revise) => revise.value(),
         }
     }
@@ -119,8 +112,17 @@ impl Write {
         }
     }
 
+    pub fn batch(parts: Vec<Part>) -> Self {
+        Self::new("", Action::Batch(parts), Condition::Always)
+    }
+
     pub fn check(&self) -> Result<(), Error> {
         match &self.action {
+            Action::Batch(_) if !self.name.is_empty() || self.condition != Condition::Always => {
+                let why = "a batch's names and conditions go in its parts";
+                return Err(Error::new(Code::Invalid, why));
+            }
+            Action::Batch(parts) => batch::check(parts, |it| it.alone().check())?,
             Action::Revise(revise) => revise.check(&self.name)?,
             _ => limits::check_name(&self.name)?,
         }
@@ -156,12 +158,15 @@ impl Write {
                 size_of_val(&it.spared[..]) + it.values.iter().map(Bytes::len).sum::<usize>()
             }
             Action::Revise(revise) => size_of_val(revise.numbers()),
+            Action::Batch(parts) => (parts.iter())
+                .map(|it| LEAST_WEIGHT + it.name.len() + it.value_len())
+                .sum(),
             // Every node rewrites the key's whole record, with up to 1,000 versions.
             Action::Key(_) | Action::LabelKey { .. } => 4096,
             Action::ImportKey(import) => 8192 * import.versions.len(),
             _ => 0,
         };
-        256 + self.name.len() + self.action.value().map_or(0, Bytes::len) + more
+        LEAST_WEIGHT + self.name.len() + self.action.value().map_or(0, Bytes::len) + more
     }
 }
 
@@ -269,6 +274,12 @@ pub enum Outcome {
     TimeInDoubt,
     /// Format 5's, and an error to clients too.
     OutOfVersions,
+    /// A batch gets these two in place of [`Self::Done`] and [`Self::VersionMismatch`].
+    BatchDone(Versions),
+    BatchMismatch {
+        place: u8,
+        current: Option<u64>,
+    },
 }
 
 impl Outcome {
@@ -279,10 +290,22 @@ impl Outcome {
         }
     }
 
+    pub fn parts(self) -> Option<Versions> {
+        match self {
+            Self::BatchDone(versions) => Some(versions),
+            _ => None,
+        }
+    }
+
     /// The new version, or the error that the client gets.
     pub fn into_result(self) -> Result<u64, Error> {
         let (code, message) = match self {
             Self::Done { version } | Self::Added { version, .. } => return Ok(version),
+            Self::BatchDone(versions) => return Ok(versions.last()),
+            Self::BatchMismatch { place, current } => {
+                let alone = Self::VersionMismatch { current }.into_result();
+                return alone.map_err(|error| of_part(place.into(), error));
+            }
             Self::VersionMismatch {
                 current: Some(version),
             } => {

@@ -12,7 +12,7 @@ use kedge_core::{
     derive::DeriveRequest,
     error::{Code, Error},
     query::{Found, Query, Values},
-    write::{Outcome, Write},
+    write::{Action, Outcome, Write},
 };
 use kedge_service::{Answer, Call, Client, Held, Op, Request, Unread, Watch, Writing};
 use tokio::{sync::mpsc, time::timeout};
@@ -126,7 +126,7 @@ impl<'a> Exchange<'a> {
     async fn write(
         &self,
         write: Write,
-        body: Option<Unread<'_, Bytes>>,
+        body: Option<Unread<'_, Action>>,
         held: Held,
     ) -> Result<Outcome, Error> {
         let request = Request::write(Writing {
@@ -223,17 +223,36 @@ impl<'a> Exchange<'a> {
             }
             Route::History(name) => self.history(name).await,
             Route::Put(pending) => {
-                let (write, body) = (
-                    pending.with_value(Bytes::new()),
-                    body.finish(call.deadline()),
-                );
+                let write = pending.clone().with_value(Bytes::new());
+                let body = async {
+                    Ok(pending
+                        .with_value(body.finish(call.deadline()).await?)
+                        .action)
+                };
                 let outcome = self.write(write, Some(Box::pin(body)), held).await?;
                 outcome.into_result().map(render::stored)
             }
             Route::Delete(write) => {
-                let body = body.finish(call.deadline());
+                let body = async { body.finish(call.deadline()).await.map(|_| Action::Delete) };
                 let outcome = self.write(write, Some(Box::pin(body)), held).await?;
                 outcome.into_result().map(render::deleted)
+            }
+            Route::Write { idempotency_key } => {
+                let write = Write {
+                    idempotency_key,
+                    ..Write::batch(Vec::new())
+                };
+                let mut parts = Vec::new();
+                let body = async {
+                    let body = body.finish(call.deadline()).await?;
+                    parts =
+                        (self.convert(body.len(), move || kedge_api::parse_write(&body))).await?;
+                    Ok(Action::Batch(parts.clone()))
+                };
+                let outcome = self.write(write, Some(Box::pin(body)), held).await?;
+                outcome.into_result()?;
+                let versions = outcome.parts().unwrap_or_default();
+                Ok(render::json(&kedge_api::describe_write(&parts, versions)))
             }
             Route::Watch { ref prefix, after } => {
                 let answer = self.ask(Request::Watch { prefix, after }).await?;
@@ -254,8 +273,7 @@ impl<'a> Exchange<'a> {
     }
 
     async fn read(&self, body: Bytes) -> Result<Response, Error> {
-        let selection = self.convert(body.len(), move || kedge_api::parse_read(&body));
-        let query = Query::Secrets(selection.await?);
+        let query = (self.convert(body.len(), move || kedge_api::parse_read(&body))).await?;
         let (found, _held) = self.find(Request::Query(&query)).await?;
         let bytes = found.weight();
         let page = expect!(found, Found::Secrets(page) => page);
@@ -414,7 +432,7 @@ fn op_of(route: &Route) -> Op {
     match route {
         Route::Derive => Op::Derive,
         Route::Batch => Op::Batch,
-        Route::Put(_) => Op::Put,
+        Route::Put(_) | Route::Write { .. } => Op::Put,
         Route::Delete(_) => Op::Delete,
         Route::Get { .. } | Route::Read | Route::History(_) => Op::Get,
         Route::Keys(KeyRoute::Change(..)) => Op::Put,

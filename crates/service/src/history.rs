@@ -61,6 +61,8 @@ struct AppChanges {
     floor: u64,
     floor_s: u32,
     bytes: usize,
+    /// The versions of each batch among the changes.
+    batches: VecDeque<std::ops::RangeInclusive<u64>>,
     /// The version at which each `@OWNER/` came to mean another app's secrets.
     mounts: HashMap<Box<str>, u64>,
     changed: watch::Sender<()>,
@@ -109,8 +111,14 @@ impl History {
         recent.height = header.height;
         // Only an app's destruction deletes with no writer.
         let block_s = LazyCell::new(|| written_s.or_else(&now_s).unwrap_or(0));
+        let batches = block.receipts().iter().filter_map(|it| it.outcome.parts());
+        let mut batches =
+            std::collections::BTreeMap::from_iter(batches.map(|it| (it.last(), it.all())));
         for entry in block.entries() {
             let (app, space, name) = entry.key();
+            if let Some(batch) = batches.remove(&entry.version()) {
+                recent.apps.entry(app).or_default().batches.push_back(batch);
+            }
             if space == Space::Settings && name.starts_with(b"@") {
                 let mounts = &mut recent.apps.entry(app).or_default().mounts;
                 mounts.insert(String::from_utf8_lossy(name).into(), entry.version());
@@ -193,12 +201,32 @@ impl History {
                 bytes += weight(change);
                 found.changes.push(app.change(change));
             }
-            if scanned == MAX_SCAN || bytes >= MAX_REPLY_BYTES {
+            let is_full = scanned >= MAX_SCAN || bytes >= MAX_REPLY_BYTES;
+            // † A reply has all of a batch or none of it.
+            if is_full && !app.is_amid_batch(change.version) {
                 (found.through, found.more) = (change.version, true);
                 break;
             }
         }
         Ok(found)
+    }
+
+    /// Like [`Self::between`], for the changes that batches made. `None` if they are forgotten, or too many.
+    pub fn batched(&self, app: AppId, prefix: &str, after: u64, last: u64) -> Option<Vec<Change>> {
+        let (recent, none) = (self.0.read(), AppChanges::default());
+        let app = recent.apps.get(&app).unwrap_or(&none);
+        let batches = app.batches_after(after).take_while(|it| *it.end() <= last);
+        let mut changes = batches.flat_map(|batch| {
+            let start = app
+                .changes
+                .partition_point(|it| it.version < *batch.start());
+            (app.changes.range(start..)).take_while(|it| batch.contains(&it.version))
+        });
+        let found = (changes.by_ref().take(MAX_SCAN * REPLIES_A_PAGE))
+            .filter(|it| app.name(it).take(prefix.len()).eq(prefix.as_bytes()))
+            .map(|it| app.change(it))
+            .collect();
+        (after >= recent.floor.max(app.floor) && changes.next().is_none()).then_some(found)
     }
 
     /// Each `@OWNER/` that has come to mean another app's secrets since this version, which [`Self::since`] has taken.
@@ -282,11 +310,22 @@ impl AppChanges {
             self.floor_s = self.floor_s.max(change.turn.time_s);
             name_bytes += u32::from(change.name_len);
         }
+        while (self.batches.pop_front_if(|it| *it.end() <= self.floor)).is_some() {}
+        self.batches.shrink_to(2 * self.batches.len());
         self.names.drain(..name_bytes as usize);
         self.names_start = self.names_start.wrapping_add(name_bytes);
         self.names.shrink_to(2 * self.names.len());
         self.changes.shrink_to(2 * self.changes.len());
         before - self.bytes
+    }
+
+    fn batches_after(&self, version: u64) -> impl Iterator<Item = &std::ops::RangeInclusive<u64>> {
+        let start = self.batches.partition_point(|it| *it.end() <= version);
+        self.batches.range(start..)
+    }
+
+    fn is_amid_batch(&self, version: u64) -> bool {
+        (self.batches_after(version).next()).is_some_and(|it| it.contains(&version))
     }
 
     fn change(&self, noted: &Noted) -> Change {

@@ -62,8 +62,7 @@ pub struct Leasing {
 /// Outlives its connection, so that a client cannot keep a write out of the audit trail by leaving.
 struct Forwarded {
     caller: Arc<Caller>,
-    name: String,
-    verb: Verb,
+    taken: kedge_node::TakenWrite,
     at: Instant,
     done: oneshot::Sender<Result<Outcome, Error>>,
     _held: Held,
@@ -332,8 +331,7 @@ impl Courier {
         let token = self.next_token();
         let forwarded = Forwarded {
             caller: caller.clone(),
-            name: write.write().name.clone(),
-            verb: Verb::of(&write.write().action),
+            taken: write.clone(),
             at: Instant::now(),
             done,
             _held: held,
@@ -354,13 +352,16 @@ impl Courier {
         };
         let (service, waited) = (&self.service, write.at.elapsed());
         service.timings.write.observe(waited.as_secs_f64());
-        let name = &write.name;
         let version = result
             .clone()
             .and_then(Outcome::into_result)
             .map_err(|error| error.code);
-        let event = Event::of_write(write.verb, name, version);
-        self.audit.record(Some(&write.caller), event);
+        let parts = result.as_ref().ok().and_then(|it| it.parts());
+        for (place, (verb, name)) in Verb::each(write.taken.write()).enumerate() {
+            let version = parts.map_or(version, |it| it.of(place).ok_or(Code::NotFound));
+            let event = Event::of_write(verb, name, version);
+            self.audit.record(Some(&write.caller), event);
+        }
         let _ = write.done.send(result);
     }
 

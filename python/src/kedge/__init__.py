@@ -1,6 +1,16 @@
 """Keys and secrets from a Kedge cluster, through `kedge agent` or straight from its nodes."""
 
-from ._client import Change, Client, Derivation, Listing, Secret, Secrets, Version
+from ._client import (
+    Change,
+    Client,
+    Delete,
+    Derivation,
+    Listing,
+    Put,
+    Secret,
+    Secrets,
+    Version,
+)
 from ._errors import (
     Conflict,
     Forbidden,
@@ -18,6 +28,7 @@ __all__ = [
     "Change",
     "Client",
     "Conflict",
+    "Delete",
     "Derivation",
     "Forbidden",
     "Invalid",
@@ -26,6 +37,7 @@ __all__ = [
     "Listing",
     "NotFound",
     "OutcomeUnknown",
+    "Put",
     "QuotaExceeded",
     "Secret",
     "Secrets",

@@ -3,10 +3,11 @@
 import base64
 import json
 import os
+import time
 import uuid
 from collections.abc import Generator, Iterable, Sequence
-from contextlib import closing
-from dataclasses import dataclass, field
+from contextlib import closing, suppress
+from dataclasses import KW_ONLY, dataclass, field
 from datetime import UTC, datetime
 from email.utils import formatdate
 from functools import partial
@@ -15,7 +16,7 @@ from typing import Any, Literal, Self
 from urllib.parse import quote, urlencode, urlsplit
 
 from ._addresses import TcpConnection
-from ._errors import Invalid, TooOld
+from ._errors import Invalid, TooOld, Unavailable
 from ._exchange import UnixConnection
 from ._keys import Keys
 from ._login import Login
@@ -25,6 +26,8 @@ from ._transport import App, Transport
 
 _MAX_BATCH = 1000
 _LONG_PAGE = 20_000
+# Before each start of a read, which writes of several secrets may overtake.
+_READ_PAUSES = (0, 0, 0.25, 1, 2, 4)
 
 
 @dataclass(frozen=True)
@@ -77,6 +80,27 @@ class Change:
     name: str
     version: int
     deleted: bool
+
+
+@dataclass(frozen=True)
+class Put:
+    """For `write`. The options are those of `put`."""
+
+    name: str
+    value: bytes | str = field(repr=False)
+    _: KW_ONLY
+    if_version: int | None = None
+    create: bool = False
+    ttl: int | None = None
+
+
+@dataclass(frozen=True)
+class Delete:
+    """For `write`. The secret need not exist, unless `if_version` is given."""
+
+    name: str
+    _: KW_ONLY
+    if_version: int | None = None
 
 
 class Client:
@@ -205,12 +229,22 @@ class Client:
         """The secrets with these names or this prefix.
 
         Up to 1,000 of them and 1 MiB of values take one round trip, and are all as of one moment.
+        However many there are, no `write` shows in part.
         """
         if isinstance(names, str):
             raise Invalid("give a list of names, or use `get` for one")
         request = {"names": [*names], "prefixes": [] if prefix is None else [prefix]}
+        for pause in _READ_PAUSES:
+            time.sleep(pause)
+            with suppress(TooOld):
+                return self._read(request, prefix)
+        raise Unavailable(
+            "these secrets change faster than they can be read; read fewer"
+        )
+
+    def _read(self, request: dict[str, Any], prefix: str | None) -> Secrets:
         page = self._json("POST", "/v1/read", request)
-        read = Secrets({}, [], page["version"])
+        version = page["version"]
 
         def read_after(name: str, may_wait: bool = False) -> Any:
             return self._json("POST", "/v1/read", request | {"after": name}, may_wait)
@@ -221,14 +255,17 @@ class Client:
             return [secret["name"] for secret in listed]
 
         guessed = iter(()) if prefix is None else ahead(page, read_after, list_after)
-        while True:
-            for secret in page["secrets"]:
-                value = base64.b64decode(secret["value"])
-                read.secrets[secret["name"]] = Secret(value, secret["version"])
-            read.missing.extend(page["missing"])
-            if page["next"] is None:
-                return read
+        found, has_pages = _found(page), page["next"] is not None
+        while page["next"] is not None:
             page = next(guessed, None) or read_after(page["next"], may_wait=True)
+            found |= _found(page)
+        if has_pages:
+            # A server of release 0.4.0 refuses the field.
+            with suppress(Invalid):
+                batched = request | {"batched_after": version}
+                found |= _found(self._json("POST", "/v1/read", batched, True))
+        secrets = {name: it for name in sorted(found) if (it := found[name])}
+        return Secrets(secrets, sorted({*request["names"]} - {*secrets}), version)
 
     def put(
         self,
@@ -243,7 +280,7 @@ class Client:
         headers = _write_headers(if_version) | (
             {"If-None-Match": "*"} if create else {}
         )
-        body = value.encode() if isinstance(value, str) else bytes(memoryview(value))
+        body = _bytes(value)
         _, answer = self._transport.request(
             "PUT", _secret(name) + _query(ttl=ttl), body, headers
         )
@@ -254,6 +291,15 @@ class Client:
             "DELETE", _secret(name), None, _write_headers(if_version)
         )
         return int(json.loads(answer)["version"])
+
+    def write(self, writes: Iterable[Put | Delete]) -> dict[str, int | None]:
+        """Up to 100 secrets and 1 MiB of values. All apply, or none does.
+
+        Returns each name's new version, or None for a delete that found nothing.
+        """
+        request = {"writes": [_entry(write) for write in writes]}
+        written = self._change("/v1/write", request)["writes"]
+        return {it["name"]: it["version"] for it in written}
 
     def list(self, prefix: str = "") -> Listing:
         page = self._json(
@@ -327,6 +373,27 @@ class Client:
         return json.loads(
             self._transport.request(method, target, body, None, is_later_page)[1]
         )
+
+
+def _found(page: Any) -> dict[str, Secret | None]:
+    return dict.fromkeys(page["missing"]) | {
+        it["name"]: Secret(base64.b64decode(it["value"]), it["version"])
+        for it in page["secrets"]
+    }
+
+
+def _bytes(value: bytes | str) -> bytes:
+    return value.encode() if isinstance(value, str) else bytes(memoryview(value))
+
+
+def _entry(write: Put | Delete) -> dict[str, object]:
+    if not isinstance(write, Put | Delete):
+        raise Invalid("give a list of `kedge.Put` and `kedge.Delete`")
+    entry: dict[str, object] = {"name": write.name, "if_version": write.if_version}
+    if isinstance(write, Delete):
+        return entry | {"delete": True}
+    value = base64.b64encode(_bytes(write.value)).decode()
+    return entry | {"value": value, "if_absent": write.create, "ttl": write.ttl}
 
 
 def _event(line: bytes) -> Any:

@@ -93,6 +93,7 @@ pub fn http_body(body: &[u8]) {
     drop(KeyRoute::Change("k".into(), None).call(body));
     drop(KeyRoute::UseBatch.call(body));
     drop(api::parse_read(body));
+    drop(api::parse_write(body));
     if let Ok(KeyCall::Query(Query::Use(asked))) = KeyRoute::Use.call(body)
         && let Ok(versions) = asked.uses[0].versions()
     {
@@ -118,6 +119,7 @@ pub fn body_seeds() -> Vec<Vec<u8>> {
         r#"{"action":"retire","below":2}"#,
         r#"{"requests":[{"op":"hmac","key":"k","data":"aGk="}]}"#,
         r#"{"names":["a","b"],"prefixes":["c/"],"after":"a"}"#,
+        r#"{"writes":[{"name":"a","value":"aGk=","ttl":9},{"name":"b","delete":true,"if_version":1}]}"#,
         r#"{"requests":[{"path":"a"},{"path":"b","length":16}]}"#,
     ])
 }

@@ -4,10 +4,12 @@
 //! checks what versions alone can show, drops observations that others imply, and hands the rest to the model in
 //! overlapping windows. Nothing here may reject a history that a correct server can produce.
 
+mod batches;
 mod model;
 
 use std::collections::{BTreeMap, HashMap};
 
+pub use batches::check_batches;
 pub use model::{Condition, Micros, Verdict};
 use model::{Effect, Step};
 

@@ -37,6 +37,6 @@ mod violation;
 mod waits;
 mod world;
 
-pub use scenario::{Report, run, run_many};
+pub use scenario::{Report, run, run_many, run_with_batches};
 pub use trace::with_trace;
 pub use violation::{Promise, Violation};

@@ -42,6 +42,15 @@ pub struct Report {
 }
 
 pub fn run(seed: u64) -> Report {
+    run_as(seed, false)
+}
+
+/// Half of its writes are of several secrets.
+pub fn run_with_batches(seed: u64) -> Report {
+    run_as(seed, true)
+}
+
+fn run_as(seed: u64, has_batches: bool) -> Report {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let layout = Layout {
         replicas: [1, 3, 3, 3, 3, 5][rng.random_range(0..6)],
@@ -58,6 +67,7 @@ pub fn run(seed: u64) -> Report {
         _ => Format::NEWEST,
     };
     let mut world = World::at_format(layout, format, rng);
+    world.clients.has_batches = has_batches && format >= Format::V5;
     for replica in world.replicas() {
         world.machines[replica].note = seed.is_multiple_of(3).then(Default::default);
     }
@@ -76,6 +86,10 @@ pub fn run(seed: u64) -> Report {
             .map(|(it, count)| (format!("fault {it:?}"), *count)),
     );
     counts.insert("answers".to_owned(), answers.count() as u64);
+    counts.insert(
+        "batches".to_owned(),
+        world.oracle.history.batches.len() as u64,
+    );
     counts.insert("blocks".to_owned(), world.oracle.history.head.height);
     counts.insert("doubts overruled".to_owned(), world.admin.doubts_overruled);
     counts.insert("library results".to_owned(), world.clients.library_results);

@@ -3,9 +3,19 @@
 use std::{collections::BTreeMap, num::NonZeroUsize};
 
 use kedge_sim::{
-    run, run_many,
+    run, run_many, run_with_batches,
     scale::{self, Absence, Shock},
 };
+
+#[test]
+fn no_fault_shows_a_part_of_a_batch_or_applies_one_twice() {
+    let mut batches = 0;
+    run_many(run_with_batches, 0..60, 4, |report| {
+        assert_eq!(report.violation, None, "seed {}", report.seed);
+        batches += report.counts["batches"];
+    });
+    assert!(batches > 1000, "{batches}");
+}
 
 #[test]
 fn no_seed_breaks_a_promise_and_every_fault_strikes() {

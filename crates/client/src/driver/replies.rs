@@ -193,6 +193,7 @@ impl Driver {
                     Answer::Written(Written {
                         version,
                         added,
+                        parts: outcome.parts().unwrap_or_default(),
                         node,
                     })
                 })

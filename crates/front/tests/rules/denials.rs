@@ -137,12 +137,14 @@ fn queries() -> Vec<Query> {
         Query::Secrets(Selection::names([NAME])),
         Query::Secrets(Selection::prefix(NAME)),
         Query::Secrets(Selection::default()),
+        Query::Batched(Selection::prefix(NAME), 0),
         Query::Key(name()),
         Query::Keys {
             prefix: name(),
             after,
         },
         Query::KeyLabels(name()),
+        Query::KeyState(name()),
         Query::Binned {
             prefix: name(),
             after: None,
@@ -171,6 +173,7 @@ fn actions() -> Vec<Action> {
         Action::put(""),
         Action::Delete,
         Action::Revise(Revise::Purge),
+        Action::Batch(vec![write::Part::put(NAME, "")]),
         Action::Key(KeyChange::Rotate),
         Action::ImportKey(Box::new(Material::new(Algorithm::Hmac, &[7; 32]).into())),
         Action::LabelKey {
@@ -220,7 +223,10 @@ fn all_frames() -> Vec<Frame<'static>> {
     all.extend(queries().into_iter().map(Frame::Query));
     all.extend(actions().into_iter().map(|action| Frame::Write {
         id: WriteId { birth: 0, nonce },
-        write: write::Write::new(NAME, action, Condition::Always),
+        write: match action {
+            Action::Batch(parts) => write::Write::batch(parts),
+            action => write::Write::new(NAME, action, Condition::Always),
+        },
     }));
     all
 }
@@ -276,6 +282,13 @@ fn every_operation_of_http_is_recorded_by_name_when_it_is_denied() {
         ("derive", ("POST /v1/derive", derive)),
         ("deriveBatch", ("POST /v1/derive/batch", &derives)),
         ("readSecrets", ("POST /v1/read", r#"{"names": ["cards"]}"#)),
+        (
+            "writeSecrets",
+            (
+                "POST /v1/write",
+                r#"{"writes": [{"name": "cards", "value": ""}]}"#,
+            ),
+        ),
         ("listSecrets", ("GET /v1/secrets?prefix=cards", "")),
         ("getSecret", ("GET /v1/secrets/cards", "")),
         ("putSecret", ("PUT /v1/secrets/cards", "")),

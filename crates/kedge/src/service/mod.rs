@@ -12,6 +12,7 @@ pub mod patience;
 pub mod present;
 mod rollback;
 mod secrets;
+mod write;
 
 use std::{io::Write as _, process::ExitCode};
 
@@ -28,6 +29,8 @@ pub enum Command {
     Derive(secrets::Derive),
     /// Store standard input, byte for byte, as a secret
     Put(secrets::Put),
+    /// Store and delete several secrets, all or none
+    Write(write::WriteAll),
     /// Print a secret, byte for byte
     Get(secrets::Get),
     /// Print a secret's versions, with their times and writers
@@ -77,6 +80,7 @@ impl Command {
                 Self::Credentials(_) | Self::Agent(_) => unreachable!("`run` keeps those"),
                 Self::Derive(derive) => derive.run(&client, json).await?,
                 Self::Put(put) => put.run(&client, json).await?,
+                Self::Write(write) => write.run(&client, json).await?,
                 Self::Get(get) => get.run(&client, json).await?,
                 Self::History(history) => history.run(&client, json).await?,
                 Self::Rollback(rollback) => return rollback.run(&client, json).await,

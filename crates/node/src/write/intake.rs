@@ -16,7 +16,7 @@ use kedge_core::{
 use serde::{Deserialize, Serialize};
 
 /// A write within the limits. Only [`crate::Gate::take_write`] makes one.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct TakenWrite {
     pub(crate) write: Arc<HashedWrite>,
     /// The writer's clock, for a write that comes without an id.

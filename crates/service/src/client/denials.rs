@@ -38,14 +38,17 @@ impl Client {
             Request::List { prefix, .. } => self.denied("list", prefix, error),
             Request::Query(query) => self.denied_query(query, error),
             Request::UnreadUses { .. } => self.denied("use", "", error),
+            // A batch has no names until its body is read.
             Request::Write(Some(unsent))
-                if unsent.write.action.needs_format_5() && !self.trail_has_format_5() =>
+                if Verb::each(&unsent.write).next().is_none()
+                    || (unsent.write.action.needs_format_5() && !self.trail_has_format_5()) =>
             {
                 self.denied("write", "", error)
             }
             Request::Write(Some(unsent)) => {
-                let (verb, name) = (Verb::of(&unsent.write.action), &unsent.write.name);
-                self.record(Event::of_write(verb, name, Err(error.code)));
+                for (verb, name) in Verb::each(&unsent.write) {
+                    self.record(Event::of_write(verb, name, Err(error.code)));
+                }
             }
             // `Rounds` records every write that was sent on, since its client may leave before the outcome.
             Request::Write(None) => {}
@@ -61,7 +64,7 @@ impl Client {
                 self.denied("list", prefix, error)
             }
             Query::Settings => self.denied("settings", "", error),
-            Query::Secrets(asked) => {
+            Query::Secrets(asked) | Query::Batched(asked, _) => {
                 match asked.names.len() + asked.prefixes.len() {
                     0 => self.denied("read", "", error),
                     // A record costs a read, as it does when the request is allowed.

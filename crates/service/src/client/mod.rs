@@ -1,6 +1,7 @@
 //! One connected client, and its requests in the form that every interface shares.
 
 mod answer;
+mod batched;
 mod branch;
 mod denials;
 mod derives;

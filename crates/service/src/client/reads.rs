@@ -179,11 +179,12 @@ impl Client {
         Ok(match query {
             Query::Use(uses) => Found::Used(self.use_keys(uses, height, call).await?),
             Query::Timeline(period) => Found::Timeline(self.timeline(period, call).await?),
+            Query::Batched(asked, after) => Box::pin(self.batched(asked, *after, call)).await?,
             _ => self.query(query, call).await?,
         })
     }
 
-    async fn query(&self, query: &Query, call: Call) -> Result<Found, Error> {
+    pub(super) async fn query(&self, query: &Query, call: Call) -> Result<Found, Error> {
         let source = self
             .source(1, || Lookup::Query(query.clone()), call)
             .await?;

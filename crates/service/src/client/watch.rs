@@ -85,7 +85,7 @@ impl Client {
         let mut shown = Vec::from_iter(changes.into_iter().map(|it| it.0));
         if service
             .gate
-            .show_changes(&self.caller, prefix, &mut shown)?
+            .show_changes(&self.caller, Right::Watch, prefix, &mut shown)?
             .0
             != app
         {
@@ -166,7 +166,8 @@ impl Watch {
         let mut none = Vec::new();
         let changes = found.as_mut().map_or(&mut none, |it| &mut it.changes);
         // † After the history was read, so by a view no older than the floor of these changes.
-        let (app, hides) = (service.gate).show_changes(caller, &self.prefix, changes)?;
+        let (app, hides) =
+            (service.gate).show_changes(caller, Right::Watch, &self.prefix, changes)?;
         if app != self.app || hides || self.is_remounted(client, stored)? {
             return Err(remounted());
         }

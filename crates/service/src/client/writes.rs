@@ -2,7 +2,6 @@
 
 use std::pin::Pin;
 
-use bytes::Bytes;
 use kedge_core::{
     audit::Verb,
     error::{Code, Error},
@@ -22,8 +21,8 @@ pub type Unread<'a, T> = Pin<Box<dyn Future<Output = Result<T, Error>> + Send + 
 /// A write that has not been sent on.
 pub struct Writing<'a> {
     pub write: Write,
-    /// A plain client's. It becomes a put's value.
-    pub body: Option<Unread<'a, Bytes>>,
+    /// A plain client's. It takes the place of the write's action, which has no values until then.
+    pub body: Option<Unread<'a, Action>>,
     /// The library's, under which it repeats the write. A plain client has none.
     pub id: Option<WriteId>,
     /// The write's memory, which stays taken until its outcome even if the client leaves.
@@ -39,12 +38,13 @@ impl Client {
         let Writing {
             write, body, id, ..
         } = &mut **unsent.as_mut().expect("it is sent once");
-        write.check()?;
+        if body.is_none() {
+            write.check()?;
+        }
         self.check_branch(call)?;
-        let right = Verb::of(&write.action).right();
-        let allow = || self.gate().allow(&self.caller, right, &write.name);
+        let allow = || self.allow_write(write);
         // † Confirmed before the value is read, so that it never enters a revoked node.
-        let floor = match self.stamped_floor(call) {
+        let mut floor = match self.stamped_floor(call) {
             // A confirm may bring the role that allows it.
             Some(floor) if allow().is_ok() => floor,
             _ => self.floor(call).await?,
@@ -54,10 +54,16 @@ impl Client {
             Box::pin(self.spare_history(name, call)).await?;
         }
         (self.app.account).spend(Rate::Writes, 1, Step::current().began)?;
-        if let Some(body) = body.take()
-            && let (body, Action::Put { value, .. }) = (body.await?, &mut write.action)
-        {
-            *value = body;
+        if let Some(body) = body.take() {
+            write.action = body.await?;
+        }
+        if let Action::Batch(parts) = &write.action {
+            // Its names may have come only now.
+            if self.allow_write(write).is_err() {
+                floor = self.floor(call).await?;
+                self.allow_write(write)?;
+            }
+            (self.app.account).owe(Rate::Writes, parts.len().saturating_sub(1));
         }
         if id.is_none() {
             self.check_plain(write, call)?;
@@ -89,6 +95,11 @@ impl Client {
             held,
         };
         self.lane.rounds.write(forward, call.deadline()).await
+    }
+
+    fn allow_write(&self, write: &Write) -> Result<(), Error> {
+        let allow = |right, name| self.gate().allow(&self.caller, right, name).map(drop);
+        Verb::each(write).try_for_each(|(verb, name)| allow(verb.right(), name))
     }
 
     /// To delete softly, an agent of release 0.1.0 copies two values and then erases the secret. It

@@ -180,6 +180,7 @@ impl Plain {
             .await?;
         Ok(Written {
             added: None,
+            parts: Default::default(),
             version: reply.json::<Body>()?.version,
             node: reply.node,
         })

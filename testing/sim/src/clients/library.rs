@@ -222,6 +222,9 @@ async fn call(client: Client, kind: Kind) -> Result<Served, Error> {
                 version: listing.version,
             }))
         }
+        Kind::Write(write) if matches!(write.action, kedge_core::write::Action::Batch(_)) => Ok(
+            Served::Written(Outcome::BatchDone(client.write(write).await?.parts)),
+        ),
         Kind::Write(write) => (client.write(write).await)
             .map(|it| {
                 Served::Written(Outcome::Done {

@@ -47,6 +47,7 @@ pub(crate) struct Clients {
     pub load: Option<Load>,
     /// Whether an event for the load's next request is queued.
     is_ticking: bool,
+    pub has_batches: bool,
     library: Option<Library>,
     pub library_results: u64,
     pub datagram_requests: u64,
@@ -104,6 +105,7 @@ impl Clients {
             attempts: Vec::new(),
             load: None,
             is_ticking: false,
+            has_batches: false,
             library: None,
             library_results: 0,
             datagram_requests: 0,

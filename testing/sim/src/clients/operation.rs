@@ -87,7 +87,9 @@ impl Operation {
     /// Whether its client has been told that this write changed nothing.
     pub fn has_failed(&self) -> bool {
         match self.answer {
-            Some(Served::Written(Outcome::Done { .. } | Outcome::Forbidden)) => false,
+            Some(Served::Written(
+                Outcome::Done { .. } | Outcome::BatchDone(_) | Outcome::Forbidden,
+            )) => false,
             Some(_) => true,
             None => self.refused == self.attempts,
         }

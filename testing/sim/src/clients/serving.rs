@@ -190,7 +190,7 @@ async fn ask(client: &Client, sent: &Sent, call: Call, tell: &mpsc::Sender<Repor
             write: write.clone(),
             body: Some(Box::pin(async {
                 let _ = tell.send(Report::ReadsBody(sent.attempt));
-                Ok(write.action.value().cloned().unwrap_or_default())
+                Ok(write.action.clone())
             })),
             id: sent.id,
             held: match client.hold(write.weight()) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kedge_core::write::{Action, Condition, Write};
+use kedge_core::write::{Action, Condition, Part, Write};
 use rand::{RngExt, seq::IteratorRandom};
 
 use crate::{
@@ -69,6 +69,7 @@ impl World {
                 Kind::Watch(prefix, self.clients.all[client].watched)
             }
             (_, 7) if self.one_in(3) => return self.repeat_an_old_write(),
+            _ if self.clients.has_batches && self.one_in(2) => Kind::Write(self.any_batch(client)),
             _ => Kind::Write(self.any_write(client, name)),
         };
         self.begin(client, kind, None);
@@ -89,6 +90,20 @@ impl World {
         match self.one_in(3) {
             true => format!("cold/{}", self.rng.random_range(0..COLD_NAMES)),
             false => format!("hot/{}", self.rng.random_range(0..HOT_NAMES)),
+        }
+    }
+
+    /// Its puts have no lifetimes, since a value's mark names only its operation.
+    fn any_batch(&mut self, client: usize) -> Write {
+        let names = std::collections::BTreeSet::from([(); 4].map(|()| self.any_name()));
+        let writes = Vec::from_iter(names.into_iter().map(|it| self.any_write(client, it)));
+        let part = |write: &Write| Part {
+            value: write.action.value().cloned(),
+            ..Part::delete(&write.name).only_if(write.condition)
+        };
+        Write {
+            idempotency_key: writes[0].idempotency_key.clone(),
+            ..Write::batch(writes.iter().map(part).collect())
         }
     }
 

@@ -6,12 +6,16 @@ use std::{collections::BTreeMap, time::Duration};
 use kedge_core::{
     ids::AppId,
     limits::MAX_PAGE,
-    write::{Action, Condition, Outcome, Write},
+    write::{Action, Condition, Outcome},
 };
 use kedge_history::{Entry, Fact, Micros, Verdict};
 use kedge_store::Page;
 
-use super::{history::marks_in, require};
+use super::{
+    batches::{Step, outcome_of, steps},
+    history::marks_in,
+    require,
+};
 use crate::{
     clients::{Clients, Kind, Served},
     violation::Checked,
@@ -53,11 +57,21 @@ impl Answers {
                     )
                 }
                 (Kind::Get(name), Served::Value(None)) => (name, Fact::Absent),
-                (Kind::Write(write), Served::Written(Outcome::NotFound)) => {
-                    (&write.name, Fact::Absent)
-                }
-                (Kind::Write(write), Served::Written(Outcome::VersionMismatch { current })) => {
-                    (&write.name, version_or_absent(*current))
+                (Kind::Write(write), Served::Written(outcome)) => {
+                    for (place, step) in steps(write).into_iter().enumerate() {
+                        let fact = match outcome_of(place, *outcome) {
+                            Some(Outcome::NotFound) => Fact::Absent,
+                            Some(Outcome::VersionMismatch { current }) => {
+                                version_or_absent(current)
+                            }
+                            _ => continue,
+                        };
+                        secrets
+                            .entry((app, step.name))
+                            .or_default()
+                            .push(entry(fact));
+                    }
+                    continue;
                 }
                 (Kind::List(prefix), Served::Page(page)) => {
                     add_page(&mut secrets, (app, prefix), page, entry);
@@ -81,14 +95,40 @@ impl Answers {
                 why.unwrap_or_default()
             );
         }
+        self.p2_no_page_shows_a_part(clients)
+    }
+
+    fn p2_no_page_shows_a_part(&self, clients: &Clients) -> Checked {
+        let (mut batches, mut pages) = (Vec::new(), Vec::new());
+        for (number, _, served) in &self.seen {
+            let operation = &clients.operations[*number];
+            let app = clients.all[operation.client].caller.app.id();
+            match (&operation.kind, served) {
+                (Kind::Write(write), Served::Written(Outcome::BatchDone(versions))) => {
+                    let steps = steps(write).into_iter().enumerate();
+                    let made =
+                        steps.filter_map(|(at, it)| Some(((app, it.name), versions.of(at)?)));
+                    batches.push(made.collect());
+                }
+                (_, Served::Page(page)) => {
+                    let shown = page.secrets.iter().map(|it| ((app, &*it.0), it.1));
+                    pages.push(shown.collect());
+                }
+                _ => {}
+            }
+        }
+        let torn = kedge_history::check_batches(&batches, &pages).err();
+        require!(P2Saved, torn.is_none(), "{}", torn.unwrap_or_default());
         Ok(())
     }
 
     fn writes<'a>(&self, clients: &'a Clients) -> Secrets<'a> {
         let mut done = BTreeMap::new();
         for (number, at, served) in &self.seen {
-            if let Served::Written(Outcome::Done { version }) = served {
-                done.entry(*number).or_insert((*version, *at));
+            if let Served::Written(outcome @ (Outcome::Done { .. } | Outcome::BatchDone(_))) =
+                served
+            {
+                done.entry(*number).or_insert((*outcome, *at));
             }
         }
         let mut secrets = Secrets::new();
@@ -100,21 +140,28 @@ impl Answers {
                 // One of the real library's attempts, whose call is an operation too.
                 continue;
             }
-            let (version, ret) = done.get(&number).copied().unzip();
+            let (outcome, ret) = done.get(&number).copied().unzip();
             // What a recovery has lost may fail when it is repeated.
-            if version.is_none() && operation.has_failed() && !self.is_closed {
+            if outcome.is_none() && operation.has_failed() && !self.is_closed {
                 continue;
             }
             let app = clients.all[operation.client].caller.app.id();
-            let entries = secrets.entry((app, &write.name)).or_default();
-            entries.push(entry(
-                call,
-                ret.unwrap_or(call),
-                fact_of(write, number, version),
-            ));
-            // To match a version is to see it.
-            if let (Condition::Version(matched), Some(ret)) = (write.condition, ret) {
-                entries.push(entry(call, ret, version_or_absent(Some(matched))));
+            for (place, step) in steps(write).into_iter().enumerate() {
+                let version = match outcome.and_then(|it| outcome_of(place, it)) {
+                    Some(Outcome::Done { version }) => Some(version),
+                    Some(_) => continue,
+                    None => None,
+                };
+                let entries = secrets.entry((app, step.name)).or_default();
+                entries.push(entry(
+                    call,
+                    ret.unwrap_or(call),
+                    fact_of(&step, number, version),
+                ));
+                // To match a version is to see it.
+                if let (Condition::Version(matched), Some(ret)) = (step.condition, ret) {
+                    entries.push(entry(call, ret, version_or_absent(Some(matched))));
+                }
             }
             // A lifetime is a delete of which nobody is told.
             if let Action::Put {
@@ -123,7 +170,7 @@ impl Answers {
             } = write.action
             {
                 let (put, version, condition) = (None, None, kedge_history::Condition::None);
-                entries.push(entry(
+                secrets.entry((app, &write.name)).or_default().push(entry(
                     call,
                     call,
                     Fact::Write {
@@ -165,8 +212,8 @@ fn add_page<'a>(
     }
 }
 
-fn fact_of(write: &Write, number: usize, version: Option<u64>) -> Fact {
-    let condition = match write.condition {
+fn fact_of(step: &Step<'_>, number: usize, version: Option<u64>) -> Fact {
+    let condition = match step.condition {
         Condition::Absent => kedge_history::Condition::Absent,
         // The workload takes it from the log, so perhaps no client has ever seen that version.
         Condition::Version(matched) if version.is_some() => {
@@ -174,7 +221,7 @@ fn fact_of(write: &Write, number: usize, version: Option<u64>) -> Fact {
         }
         _ => kedge_history::Condition::None,
     };
-    let put = (!write.action.removes()).then(|| write_id(number));
+    let put = step.is_put.then(|| write_id(number));
     Fact::Write {
         put,
         condition,

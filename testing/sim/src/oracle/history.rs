@@ -13,7 +13,7 @@ use kedge_core::{
 };
 use kedge_store::Page;
 
-use super::require;
+use super::{batches::outcome_of, require};
 use crate::{
     clients::{Kind, Operation, Served},
     violation::Checked,
@@ -60,6 +60,8 @@ pub(crate) struct History {
     puts: BTreeMap<usize, u64>,
     /// The operation that was told that it made each version.
     owners: HashMap<u64, usize>,
+    /// Each batch's first version, by its last.
+    pub batches: BTreeMap<u64, u64>,
     /// By write id.
     made: HashMap<[u8; 16], u64>,
 }
@@ -80,6 +82,7 @@ impl Default for History {
             names: BTreeMap::new(),
             puts: BTreeMap::new(),
             owners: HashMap::new(),
+            batches: BTreeMap::new(),
             made: HashMap::new(),
         }
     }
@@ -124,6 +127,7 @@ impl History {
         let version = self.version;
         (self.names.values_mut()).for_each(|versions| versions.retain(|(it, _)| *it <= version));
         self.puts.retain(|_, it| *it <= version);
+        self.batches.retain(|last, _| *last <= version);
         self.made.retain(|_, it| *it <= version);
         self.hidden.clear();
         self.expired.retain(|_, (.., at)| *at <= version);
@@ -189,6 +193,7 @@ impl History {
             );
             versions.push((version, value));
         }
+        self.p2_a_batch_has_one_block(block)?;
         self.p2_at_most_once(block)?;
         Ok(true)
     }
@@ -213,7 +218,8 @@ impl History {
             if let Effect::Put { value, .. } = effect
                 && let Some(number) = marks_in(value).next()
             {
-                let is_first = self.puts.insert(number, effect.version()).is_none();
+                let end = self.end_of_write(effect.version());
+                let is_first = self.puts.insert(number, end).is_none_or(|it| it == end);
                 require!(P2Saved, is_first, "operation {number} was applied twice");
             }
         }
@@ -250,6 +256,7 @@ impl History {
         app: AppId,
         served: &Served,
     ) -> Checked {
+        self.p2_no_answer_ends_in_a_batch(served)?;
         let floor = operation.floor;
         let seen = match (&operation.kind, served) {
             (Kind::Get(name), Served::Value(found)) => {
@@ -326,6 +333,20 @@ impl History {
         floor: u64,
         outcome: Outcome,
     ) -> Option<u64> {
+        if let Action::Batch(parts) = &write.action {
+            return parts.iter().enumerate().try_fold(0, |seen, (place, part)| {
+                let fit = match outcome_of(place, outcome) {
+                    Some(Outcome::NotFound)
+                        if part.value.is_some() || !part.condition.holds(None) =>
+                    {
+                        None
+                    }
+                    Some(own) => self.fit_write(number, app, &part.alone(), floor, own),
+                    None => Some(0),
+                };
+                Some(fit?.max(seen))
+            });
+        }
         let (name, condition) = (&write.name, write.condition);
         match outcome {
             Outcome::Done { version } => {
@@ -337,7 +358,8 @@ impl History {
                     Action::Revise(_)
                     | Action::Key(_)
                     | Action::LabelKey { .. }
-                    | Action::ImportKey(_) => false,
+                    | Action::ImportKey(_)
+                    | Action::Batch(_) => false,
                 };
                 let fits = is_own && condition.holds(old.as_ref().map(|_| *before));
                 let owner = *self.owners.entry(version).or_insert(number);

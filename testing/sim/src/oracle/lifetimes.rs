@@ -202,7 +202,10 @@ impl World {
         let is_reservation = key.space == Space::Settings && key.name.starts_with('#');
         if is_reservation
             || self.oracle.destroyed.contains(&key.app)
-            || outcomes.any(|it| it == Outcome::Done { version })
+            || outcomes.any(|it| {
+                it == Outcome::Done { version }
+                    || it.parts().is_some_and(|it| it.all().contains(&version))
+            })
         {
             return Ok(());
         }
@@ -214,11 +217,13 @@ impl World {
         );
         let deletes_it = |operation: &Operation| {
             let app = self.clients.all[operation.client].caller.app.id();
+            let delete = (kedge_core::audit::Verb::Delete, &*key.name);
             matches!(&operation.kind, Kind::Write(write)
-                if write.action == Action::Delete && *write.name == *key.name && app == key.app)
+                if kedge_core::audit::Verb::each(write).any(|it| it == delete) && app == key.app)
         };
         let is_deleted = matches!(effect, Effect::Erase { .. })
-            && (block.receipts().iter()).any(|it| it.outcome == Outcome::NotFound)
+            && (block.receipts().iter())
+                .any(|it| matches!(it.outcome, Outcome::NotFound | Outcome::BatchDone(_)))
             && self.clients.operations.iter().any(deletes_it);
         require!(
             NothingLost,

@@ -2,6 +2,7 @@
 //! send, answer and keep on disk.
 
 mod answers;
+mod batches;
 mod disks;
 pub(crate) mod forks;
 pub(crate) mod history;
@@ -258,6 +259,9 @@ impl World {
         match served {
             Served::Written(Outcome::Done { version }) => {
                 return self.see_acknowledgement(*version);
+            }
+            Served::Written(Outcome::BatchDone(versions)) if versions.last() > 0 => {
+                return self.see_acknowledgement(versions.last());
             }
             Served::Written(_) => return Ok(()),
             _ => {}

@@ -131,7 +131,7 @@ impl Permit {
                     Found::Names(reader.key_names(&prefix, after.as_deref(), is_listed)?)
                 }
                 Query::Use(_) => unreachable!("uses go through `unlock`"),
-                Query::Timeline(_) => unreachable!("the store has none"),
+                Query::Timeline(_) | Query::Batched(..) => unreachable!("the store has none"),
                 Query::Settings => {
                     judge.touch(Key::settings(judge.app.id));
                     Found::Settings(Some(reader.settings(judge.app.id)?))
@@ -221,19 +221,20 @@ impl Permit {
 }
 
 impl Gate {
-    /// Judges a watch of `prefix`. Of its changes it keeps those that the caller may learn of, under
+    /// Judges a watch or a read of `prefix`. Of its changes it keeps those that the caller may learn of, under
     /// the names by which the caller knows them. Returns the app that `prefix` now lies in, and whether a
     /// share has hidden any of them.
     pub fn show_changes(
         &self,
         caller: &Caller,
+        right: Right,
         prefix: &str,
         changes: &mut Vec<Change>,
     ) -> Result<(AppId, bool), Error> {
         let standing = self.standing();
         let view = standing.reading()?.1;
         let app = self.judge(view, caller)?;
-        let (sight, _) = view.policy.sight(app, caller, Right::Watch, prefix)?;
+        let (sight, _) = view.policy.sight(app, caller, right, prefix)?;
         let hides = changes.iter().any(|it| sight.is_mounted_over(&it.name));
         changes.retain(|it| sight.shows(&it.name));
         (changes.iter_mut()).for_each(|it| it.name.insert_str(0, sight.mount));

@@ -39,8 +39,8 @@ pub(crate) struct Decisions {
     pub appended: Vec<(PutsAt, ClientWrite)>,
     pub old_steps: Vec<u8>,
     pub receipts: Vec<Receipt>,
-    /// The writes that had effects, with their versions.
-    pub authors: Vec<(ClientWrite, u64)>,
+    /// The writes that had effects, with their versions. One of several secrets comes once for each, with its place.
+    pub authors: Vec<(ClientWrite, usize, u64)>,
 }
 
 pub(crate) struct PackedBatch {
@@ -117,14 +117,15 @@ impl Batch {
         }
         let mut audit = Vec::new();
         // † A write's audit record is in its own block, so neither outlives the other.
-        for (job, version) in authors {
+        for (job, place, version) in authors {
             let (caller, write) = (&job.caller, &job.hashed.write);
+            let (verb, name) = Verb::each(write).nth(place).expect("it has that place");
             let record = WriteRecord {
                 time_ms: self.time_ms,
                 app: caller.app.as_str(),
                 instance: &caller.instance,
-                verb: Verb::of(&write.action),
-                name: &write.name,
+                verb,
+                name,
                 version,
             };
             record.append_to(&mut audit);

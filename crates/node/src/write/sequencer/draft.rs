@@ -10,6 +10,7 @@ mod lifetimes;
 mod mounts;
 mod named;
 mod overlay;
+mod parts;
 mod purge;
 mod reservations;
 mod revisions;
@@ -191,7 +192,7 @@ impl Draft {
         if let Outcome::Done { version } | Outcome::Added { version, .. } = receipt.outcome
             && self.overlay.open_len() > effects
         {
-            (self.decisions.authors).extend(forwarded.job.map(|job| (job, version)));
+            (self.decisions.authors).extend(forwarded.job.map(|job| (job, 0, version)));
         }
         self.decided.note(&receipt);
         self.decisions.receipts.push(receipt);
@@ -344,13 +345,17 @@ impl Draft {
         )
     }
 
-    fn push(&mut self, old: Option<Record>, effect: Effect, facts: &Facts<'_>) -> u64 {
-        for (record, sign) in [(old.as_ref(), -1), (effect.record(), 1)] {
+    fn count(&mut self, old: Option<&Record>, effect: &Effect, facts: &Facts<'_>) {
+        for (record, sign) in [(old, -1), (effect.record(), 1)] {
             if let Some(record) = record {
                 let Key { app, space, .. } = record.key;
                 self.usage(app, facts).count(space, record, sign);
             }
         }
+    }
+
+    fn push(&mut self, old: Option<Record>, effect: Effect, facts: &Facts<'_>) -> u64 {
+        self.count(old.as_ref(), &effect, facts);
         if effect.key().space == Space::Settings {
             self.settings.remove(&effect.key().app);
         }

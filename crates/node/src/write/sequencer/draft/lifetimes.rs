@@ -219,10 +219,11 @@ impl Draft {
     pub(super) fn settle(
         &mut self,
         key: &Key,
+        write: &Write,
         job: &ClientWrite,
         facts: &Facts<'_>,
     ) -> Option<Option<Record>> {
-        let (record, write) = (self.record(key, facts), &job.hashed.write);
+        let record = self.record(key, facts);
         let Some(end_ms) = record.as_ref().and_then(|it| it.expires_ms) else {
             return Some(record);
         };
@@ -237,7 +238,11 @@ impl Draft {
             return None;
         }
         self.review(key, facts);
-        let removes = matches!(write.action, Action::Delete | Action::Revise(Revise::Purge));
+        // Not a part of a batch, which another part may yet stop.
+        let removes = matches!(
+            job.hashed.write.action,
+            Action::Delete | Action::Revise(Revise::Purge)
+        );
         match self.record(key, facts) {
             Some(record) if !record.expired => {
                 // It has ended by its writer's clock, but the earliest of the servers' can't hide it yet.

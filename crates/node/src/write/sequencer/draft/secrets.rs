@@ -8,7 +8,7 @@ use kedge_core::{
     policy::Quota,
     revise::{Added, KEPT_BY_PUT, MAX_KEPT, Revise, copy_name},
     status::DiskSpace,
-    write::{Action, Outcome},
+    write::{Action, Outcome, Write},
 };
 
 use kedge_store::Usage;
@@ -55,10 +55,14 @@ impl Draft {
             Action::ImportKey(ref import) => {
                 return Some(self.import_key((app, quota), &write.name, import, facts));
             }
+            Action::Batch(ref parts) => {
+                let written = self.write_parts((app, quota), parts, job, facts);
+                return Some(written.map_or_else(|refusal| refusal, Outcome::BatchDone));
+            }
             Action::Revise(Revise::ConfigureApp(_)) => Key::settings(app),
             _ => Key::secret(app, &write.name),
         };
-        let Some(old) = self.settle(&key, job, facts) else {
+        let Some(old) = self.settle(&key, write, job, facts) else {
             return Some(Outcome::TimeInDoubt);
         };
         let seen = bin::seen_by(&write.action, old.as_ref());
@@ -69,12 +73,34 @@ impl Draft {
         if let Action::Revise(Revise::Amend(amendment)) = &write.action {
             return Some(self.amend((key, old), quota, amendment, job, facts));
         }
-        let version = self.header.version + 1;
+        let target = (key, old.as_ref(), self.header.version + 1);
+        let (effect, outcome) = match self.plan(quota, target, (write, *value_hash), job, facts) {
+            Ok(plan) => plan,
+            Err(outcome) => return Some(outcome),
+        };
+        self.push(old, effect, facts);
+        if let Action::Revise(Revise::Adopt { version, .. }) = write.action {
+            let copy = Key::secret(app, &copy_name(&write.name, version));
+            self.delete(copy.clone(), self.record(&copy, facts), facts);
+        }
+        Some(outcome)
+    }
+
+    /// The effect, at this version, of a write whose condition holds. An error is the outcome of one that has none.
+    pub(super) fn plan(
+        &mut self,
+        quota: Quota,
+        (key, old, version): (Key, Option<&Record>, u64),
+        (write, hash): (&Write, [u8; 16]),
+        job: &ClientWrite,
+        facts: &Facts<'_>,
+    ) -> Result<(Effect, Outcome), Outcome> {
+        let (app, seen) = (key.app, bin::seen_by(&write.action, old));
         let bytes = write.action.value().cloned().unwrap_or_default();
         let value = ValueRef {
             version,
             len: bytes.len() as u32,
-            hash: *value_hash,
+            hash,
         };
         let is_new = matches!(
             write.action,
@@ -87,9 +113,7 @@ impl Draft {
         let mut edit = Edit {
             record: match seen {
                 Some(seen) => seen.with_key(key),
-                None => {
-                    bin::heir(&write.action, old.as_ref()).unwrap_or_else(|| Record::empty(key))
-                }
+                None => bin::heir(&write.action, old).unwrap_or_else(|| Record::empty(key)),
             },
             now_s: self.lifetimes.now_s(),
             usual: quota.versions,
@@ -99,7 +123,7 @@ impl Draft {
             // It also erases a history whose newest value Vault's delete has hidden.
             Action::Delete if seen.is_none() => Verdict::Leave(Outcome::NotFound),
             Action::Delete => Verdict::Erase,
-            Action::Key(_) | Action::LabelKey { .. } | Action::ImportKey(_) => {
+            Action::Key(_) | Action::LabelKey { .. } | Action::ImportKey(_) | Action::Batch(_) => {
                 unreachable!("it was decided above")
             }
             Action::Put {
@@ -118,7 +142,7 @@ impl Draft {
                 let settings = self.settings(app, facts);
                 edit.put(stored, settings);
                 if edit.keeps_as_room_allows(settings) {
-                    self.make_room(quota, old.as_ref(), &mut edit.record, facts);
+                    self.make_room(quota, old, &mut edit.record, facts);
                 }
                 Verdict::Store(Outcome::Done { version })
             }
@@ -137,29 +161,25 @@ impl Draft {
             matches!(&write.action, Action::Revise(it) if matches!(it, Revise::Adopt { .. }) || it.is_mark(are_labels)),
         );
         let fits = |draft: &mut Self, new: &Record| match write.action {
-            Action::Put { .. } => draft.fits_beside_unasked(quota, old.as_ref(), new, facts),
-            _ => draft.fits(quota, old.as_ref(), new, facts),
+            Action::Put { .. } => draft.fits_beside_unasked(quota, old, new, facts),
+            _ => draft.fits(quota, old, new, facts),
         };
-        Some(match verdict {
-            Verdict::Leave(outcome) => outcome,
-            Verdict::Erase => Outcome::Done {
-                version: self.delete(record.key, old, facts),
-            },
-            Verdict::Store(_) if !is_free && !fits(self, &record) => Outcome::QuotaExceeded,
-            Verdict::Store(_) if !is_free && !self.has_disk_for(old.as_ref(), &record, facts) => {
-                Outcome::DisksFull
+        match verdict {
+            Verdict::Leave(outcome) => Err(outcome),
+            Verdict::Erase => {
+                let key = record.key;
+                Ok((Effect::Delete { key, version }, Outcome::Done { version }))
+            }
+            Verdict::Store(_) if !is_free && !fits(self, &record) => Err(Outcome::QuotaExceeded),
+            Verdict::Store(_) if !is_free && !self.has_disk_for(old, &record, facts) => {
+                Err(Outcome::DisksFull)
             }
             Verdict::Store(outcome) => {
                 self.bytes += REVISION_BYTES * record.revisions.len().saturating_sub(2);
                 let value = record.brought().map_or_else(Bytes::new, |_| bytes);
-                self.push(old, Effect::Put { record, value }, facts);
-                if let Action::Revise(Revise::Adopt { version, .. }) = write.action {
-                    let copy = Key::secret(app, &copy_name(&write.name, version));
-                    self.delete(copy.clone(), self.record(&copy, facts), facts);
-                }
-                outcome
+                Ok((Effect::Put { record, value }, outcome))
             }
-        })
+        }
     }
 
     fn revise(
