@@ -118,6 +118,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Backups that only m of n can open](backups.md)
 - [Rotating the master secret](rotation.md)
 - [Named keys](named-keys.md)
+- [Leased decrypts](leased-decrypts.md)
+- [Small jobs stay small](small-jobs-stay-small.md)
 - [Safe deletes](safe-deletes.md)
 - [Policy as a file](policy-as-a-file.md)
 - [A history for each secret](a-history-for-each-secret.md)

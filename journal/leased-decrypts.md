@@ -20,7 +20,7 @@ The region sees the same bytes and clocks as if no time had passed, so it answer
 | The switch is in the policy, and not in the key's record | An app's `--manage` right must not weaken the admins' revocations. A lease names its epoch, so turning it off bites within 10 s with no new rule. Backups, recoveries and the admin log carry it already |
 | It names prefixes | As roles do. A key for each tenant would otherwise take an order each |
 | The count is the one that bounds derives, with other numbers | A check returns only what was spent before it began. Otherwise a held-back answer doubles the 16 |
-| A check follows each decrypt, and several are out at once | Asking at half, one at a time, would give 8 a round trip, and as few as 9 to a burst. A decrypt joins one round either way, so the registry has no more work |
+| A check follows each decrypt, and several are out at once | Asking at half, one at a time, would give 8 a round trip, and as few as 9 to a burst (computed). A decrypt joins one round either way, so the registry has no more work |
 | It still counts as a read | Or the switch would lift the app's limit on decrypts |
 | A rewrap is not leased | No request's path waits for one |
 | Plain HTTP needs `Kedge-Time` | Without it the request waits for a check anyway |
@@ -29,3 +29,10 @@ The region sees the same bytes and clocks as if no time had passed, so it answer
 The allowances themselves already waited for two refills. Now the account waits for them. This held for the 4,096 derives too.
 
 **Wrong guess.** That the flag in a key's description could go to every client. One of 0.4.0 can't decode it, so an order would have broken its `keys show`. The node leaves it out for those.
+
+## Measured
+[The figures](../docs/evidence/performance.md#decrypts-across-regions) are 0.4 ms for 67 to 83, while an instance stays within its 16. Far beyond them the waits are the default's.
+
+**In between, the tail is worse than the default's:** at 200 a second, p99 was 135 ms, not 75. The likely cause, by the code and the numbers, is the library's hedge. It can't tell that a decrypt waits for a check, so it sends a copy within 40 ms.
+With one node a region, that goes abroad, where a fresh 16 answer in 65 ms, just before the check does. The client then prefers that node, and a decrypt past the 16 there takes 65 + 70 ms.
+With a second node in the region the copy should go there instead, which was not measured. A node could say at once that a use waits. That needs a new reply, and was not built.
