@@ -55,6 +55,9 @@ pub struct Options {
     /// Requests in flight for each library client [default: 64 derives or gets, 16 puts, 2 batches or lists].
     #[arg(long, value_name = "N")]
     pub in_flight: Option<NonZeroUsize>,
+    /// Secrets that each write in flight takes at random. With more than one, the nodes must compact.
+    #[arg(long, value_name = "N", default_value = "1", value_parser = clap::value_parser!(u32).range(1..=1000))]
+    pub own_secrets: u32,
     /// Threads for the clients.
     #[arg(long, value_name = "N", default_value = "8")]
     pub client_threads: NonZeroUsize,
@@ -126,6 +129,7 @@ pub fn run(options: &Options, mut print: impl FnMut(&str, f64)) -> Result<()> {
         let shape = Shape {
             clients: options.clients.map_or(usual.clients, NonZeroUsize::get),
             in_flight: in_flight.map_or(usual.in_flight, NonZeroUsize::get),
+            own_secrets: options.own_secrets,
             ..usual
         };
         let figures = bench.measure(&loops, operation, shape)?;
@@ -222,7 +226,8 @@ impl Bench {
                 _ => self.secrets.clone(),
             },
             rng: rand::SeedableRng::seed_from_u64(number.into()),
-            own_key: SECRETS + number,
+            own_keys: SECRETS + number * shape.own_secrets
+                ..SECRETS + (number + 1) * shape.own_secrets,
             value_bytes: shape.value_bytes,
             writes: rand::random::<u64>() >> 1,
             written: None,

@@ -1,5 +1,6 @@
 //! The operations that the benchmark times. Each call checks its answer.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,12 +54,12 @@ pub struct Lane {
     pub derives: Arc<Derives>,
     pub secrets: Arc<Secrets>,
     pub rng: SmallRng,
-    /// The secret that only this lane writes.
-    pub own_key: u32,
+    /// The secrets that only this lane writes.
+    pub own_keys: Range<u32>,
     pub value_bytes: u32,
     pub writes: u64,
-    /// The last acknowledged write, and its version.
-    pub written: Option<(u64, u64)>,
+    /// The last acknowledged write's secret, number and version.
+    pub written: Option<(u32, u64, u64)>,
 }
 
 pub const APP: &str = "bench";
@@ -171,14 +172,14 @@ impl loops::Lane for Lane {
 
     /// Fails unless the last acknowledged write, or a later one of unknown outcome, reads back.
     async fn finish(&mut self) -> Result<()> {
-        let Some((write, version)) = self.written else {
+        let Some((key, write, version)) = self.written else {
             return Ok(());
         };
         let secret = self
             .caller
-            .get(&value::secret_name(self.own_key), Which::Current)
+            .get(&value::secret_name(key), Which::Current)
             .await?;
-        let kept = match value::identify(0, self.own_key, &secret.value) {
+        let kept = match value::identify(0, key, &secret.value) {
             Content::Write(read) if read == write => secret.version == version,
             Content::Write(_) => secret.version > version,
             _ => false,
@@ -221,9 +222,10 @@ impl Lane {
             }
             Operation::PutPlain | Operation::Put => {
                 self.writes += 1;
+                let key = self.rng.random_range(self.own_keys.clone());
                 let (name, value) = (
-                    value::secret_name(self.own_key),
-                    value::make(0, self.own_key, self.writes, self.value_bytes),
+                    value::secret_name(key),
+                    value::make(0, key, self.writes, self.value_bytes),
                 );
                 let version = self
                     .caller
@@ -231,8 +233,8 @@ impl Lane {
                     .await?
                     .version;
                 self.written
-                    .replace((self.writes, version))
-                    .is_none_or(|(_, before)| before < version)
+                    .replace((key, self.writes, version))
+                    .is_none_or(|(.., before)| before < version)
             }
             Operation::List => {
                 let after = self.rng.random_range(0..secrets.len() - PAGE);
@@ -259,6 +261,8 @@ pub(crate) struct Shape {
     /// For each client.
     pub in_flight: usize,
     pub value_bytes: u32,
+    /// For each lane that writes to Kedge.
+    pub own_secrets: u32,
 }
 
 /// Fewer secrets are loaded for reading when they are large.
@@ -270,6 +274,7 @@ impl Shape {
             clients,
             in_flight,
             value_bytes: VALUE_BYTES,
+            own_secrets: 1,
         }
     }
 
