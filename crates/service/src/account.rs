@@ -135,7 +135,7 @@ impl Account {
         spending.paid_at.iter().all(|at| *at <= now)
             && spending.keys.0 != budget.refills
             && self.refused.load(Relaxed) == 0
-            // † One refill may come of a confirm that was held back, and must not renew them.
+            // † A refill may come of a confirm that was held back, and must not renew them.
             && self.allowances.is_empty()
     }
 }
@@ -191,11 +191,15 @@ mod tests {
     }
 
     #[test]
-    fn an_account_is_kept_until_two_refills_have_followed_its_clients_last_use() {
+    fn an_account_is_kept_until_a_round_has_followed_its_clients_last_use() {
         let account = account();
-        assert!((account.allowances.of("gone").lock()).spend_decrypts(16, 7, Default::default));
+        let rounds = |answered: u64| kedge_node::RoundNumbers {
+            next: 9.max(answered + 1),
+            answered,
+        };
+        assert!((account.allowances.of("gone").lock()).spend_decrypts(16, rounds(7), || ()));
         let is_settled = |refills| {
-            account.allowances.prune(refills);
+            account.allowances.prune(rounds(refills));
             account.is_settled(Budget { refills, left: 0 }, Instant::now())
         };
         assert_eq!([8, 9].map(is_settled), [false, true]);

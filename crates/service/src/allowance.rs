@@ -2,13 +2,15 @@
 //!
 //! No clock of the node's can be trusted, so only a count bounds what a revoked client gets from a node
 //! that hears no news. All of a client's connections and sessions share one count.
+//!
+//! Any round that the registry answers gives back to every client what it had spent before that round began. So
+//! busy clients share their rounds.
 
 use std::{collections::HashMap, sync::Arc};
 
 use kedge_core::limits::MAX_LEASED_DECRYPTS;
+use kedge_node::RoundNumbers;
 use parking_lot::Mutex;
-
-use crate::ticket::Ticket;
 
 /// Beyond this a client's derives wait for a confirm.
 const KEYS: usize = 4096;
@@ -20,75 +22,72 @@ pub struct Allowance {
     decrypts: Count<MAX_LEASED_DECRYPTS, 1>,
 }
 
-/// At most `MOST` are spent at a time, and a round is asked for with each `STEP` of them.
+/// At most `MOST` are spent at a time, and a round is asked for with each `STEP` that none has yet followed.
 #[derive(Default)]
 struct Count<const MOST: usize, const STEP: usize> {
-    /// Of the node's budget, each of which takes a new confirm.
-    refills: u64,
-    spent: usize,
-    spent_before_refill: usize,
-    /// Rounds, oldest first, and how many had been spent before each began.
-    asked: Vec<(Ticket, usize)>,
+    latest: Spent,
+    /// Empty unless the client asked while a round was out.
+    earlier: Vec<Spent>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Spent {
+    before_round: u64,
+    count: usize,
 }
 
 impl Allowance {
-    /// For keys. `confirm` joins a round, which is asked for early so that a busy client seldom waits.
-    pub fn spend(&mut self, count: usize, refills: u64, confirm: impl FnOnce() -> Ticket) -> bool {
-        self.keys.spend(count, refills, confirm)
+    /// For keys. `confirm` asks for a round, early enough that a busy client seldom waits.
+    pub fn spend(&mut self, count: usize, rounds: RoundNumbers, confirm: impl FnOnce()) -> bool {
+        self.keys.spend(count, rounds, confirm)
     }
 
     pub fn spend_decrypts(
         &mut self,
         count: usize,
-        refills: u64,
-        confirm: impl FnOnce() -> Ticket,
+        rounds: RoundNumbers,
+        confirm: impl FnOnce(),
     ) -> bool {
-        self.decrypts.spend(count, refills, confirm)
+        self.decrypts.spend(count, rounds, confirm)
     }
 
-    fn last_used_at_refill(&self) -> u64 {
-        self.keys.refills.max(self.decrypts.refills)
+    fn is_whole(&self, rounds: RoundNumbers) -> bool {
+        self.keys.latest.left(rounds) + self.decrypts.latest.left(rounds) == 0
     }
 }
 
 impl<const MOST: usize, const STEP: usize> Count<MOST, STEP> {
-    fn spend(&mut self, count: usize, refills: u64, confirm: impl FnOnce() -> Ticket) -> bool {
-        if refills > self.refills {
-            // † A host can hold a confirm back. That of a refill may have begun just after the refill before.
-            let vouched = if refills == self.refills + 1 {
-                self.spent_before_refill
-            } else {
-                self.spent
-            };
-            self.give_back(vouched);
-            (self.refills, self.spent_before_refill) = (refills, self.spent);
-        }
-        while let Some(at) = self.asked.iter().position(|it| it.0.0.initialized()) {
-            let (ticket, before) = self.asked.remove(at);
-            // † A round that was held back says nothing of what has been spent since it began.
-            if matches!(ticket.0.get(), Some(Ok(_))) {
-                self.give_back(before);
-            }
-        }
+    fn spend(&mut self, count: usize, rounds: RoundNumbers, confirm: impl FnOnce()) -> bool {
+        self.earlier.retain(|it| it.left(rounds) > 0);
+        let all = self.earlier.iter().chain([&self.latest]);
+        let spent: usize = all.map(|it| it.left(rounds)).sum();
         // † Or a revoked client could take all of the node's budget.
-        let is_allowed = self.spent + count <= MOST;
-        if is_allowed {
-            self.spent += count;
+        if spent + count > MOST {
+            return false;
         }
-        if self.spent >= STEP + self.asked.last().map_or(0, |it| it.1) {
-            self.asked.push((confirm(), self.spent));
+        if self.latest.before_round < rounds.next && count > 0 {
+            let ended = std::mem::take(&mut self.latest);
+            if ended.left(rounds) > 0 {
+                self.earlier.push(ended);
+            }
+            self.latest.before_round = rounds.next;
         }
-        is_allowed
+        let steps = self.latest.count / STEP;
+        self.latest.count += count;
+        if self.latest.count / STEP > steps {
+            confirm();
+        }
+        true
     }
+}
 
-    /// The oldest of what is spent.
-    fn give_back(&mut self, count: usize) {
-        self.spent -= count;
-        let before_round = self.asked.iter_mut().map(|it| &mut it.1);
-        for earlier in before_round.chain([&mut self.spent_before_refill]) {
-            *earlier = earlier.saturating_sub(count);
+impl Spent {
+    fn left(&self, rounds: RoundNumbers) -> usize {
+        // † A host can hold a round's answer back, so it says nothing of what was spent after it began.
+        match self.before_round <= rounds.answered {
+            true => 0,
+            false => self.count,
         }
-        self.asked.retain(|it| it.1 > 0);
     }
 }
 
@@ -102,10 +101,8 @@ impl Allowances {
     }
 
     /// Forgets those for which a new one would do as well, so that hanging up gains a client nothing.
-    pub fn prune(&self, refills: u64) {
-        (self.0.lock()).retain(|_, it| {
-            Arc::strong_count(it) > 1 || it.lock().last_used_at_refill() + 1 >= refills
-        });
+    pub fn prune(&self, rounds: RoundNumbers) {
+        (self.0.lock()).retain(|_, it| Arc::strong_count(it) > 1 || !it.lock().is_whole(rounds));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -117,31 +114,43 @@ impl Allowances {
 mod tests {
     use super::*;
 
-    /// Over a new connection, whose own confirms are never answered.
-    fn take_all(allowances: &Allowances, refills: u64) -> usize {
-        allowances.prune(refills);
+    /// Over a new connection.
+    fn take_all(allowances: &Allowances, (next, answered): (u64, u64)) -> usize {
+        let rounds = RoundNumbers { next, answered };
+        allowances.prune(rounds);
         let allowance = allowances.of("instance");
-        let unanswered = || Ticket(Arc::default());
-        (0..)
-            .take_while(|_| allowance.lock().spend(1, refills, unanswered))
+        (0..2 * KEYS)
+            .take_while(|_| allowance.lock().spend(1, rounds, || ()))
             .count()
     }
 
     #[test]
-    fn a_refill_returns_only_what_was_spent_before_its_confirm_began() {
+    fn a_round_returns_only_what_was_spent_before_it_began() {
         let allowances = Allowances::default();
-        let taken = [1, 1, 2, 3, 5].map(|refills| take_all(&allowances, refills));
-        assert_eq!(taken, [KEYS, 0, 0, KEYS, KEYS]);
+        let rounds = [(3, 1), (3, 1), (3, 2), (4, 2), (4, 3), (9, 8)];
+        let taken = rounds.map(|it| take_all(&allowances, it));
+        assert_eq!(taken, [KEYS, 0, 0, 0, KEYS, KEYS]);
     }
 
     #[test]
-    fn rounds_that_fail_return_no_decrypts_and_are_asked_for_again() {
-        let (mut allowance, mut rounds) = (Allowance::default(), 0);
-        let mut refused = || {
-            rounds += 1;
-            Ticket::default().refused()
-        };
-        let given = (0..40).filter(|_| allowance.spend_decrypts(1, 1, &mut refused));
-        assert_eq!((given.count(), rounds), (16, 40));
+    fn busy_clients_share_their_rounds() {
+        let (mut clients, mut answered) = (<[Allowance; 8]>::default(), 0);
+        for turn in 0..8 * 10 * KEYS {
+            let rounds = RoundNumbers {
+                next: answered + 1,
+                answered,
+            };
+            assert!(clients[turn % 8].spend(1, rounds, || answered += 1));
+        }
+        assert!((19..=21).contains(&answered), "{answered}");
+    }
+
+    #[test]
+    fn rounds_that_fail_return_no_decrypts_and_each_decrypt_asks_for_one() {
+        let (mut allowance, mut next, answered) = (Allowance::default(), 1, 0);
+        let mut decrypt =
+            || allowance.spend_decrypts(1, RoundNumbers { next, answered }, || next += 1);
+        let given = (0..40).filter(|_| decrypt()).count();
+        assert_eq!((given, next - 1), (16, 16));
     }
 }

@@ -189,7 +189,7 @@ impl Service {
         let mut apps = Vec::new();
         self.accounts.lock().retain(|app, account| {
             self.set_rates(app, account);
-            account.allowances.prune(budget.refills);
+            account.allowances.prune(self.gate.rounds());
             let is_kept = Arc::strong_count(account) > 1 || !account.is_settled(budget, now);
             let refused = account.refused.swap(0, Relaxed);
             let busy_us = account.busy_us.swap(0, Relaxed);

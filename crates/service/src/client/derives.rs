@@ -219,9 +219,9 @@ impl Client {
         if lease == 0 || !self.admit_keys(count)? {
             return Ok(None);
         }
-        let confirm = || self.lane.rounds.confirm(Need::View);
-        let refills = self.gate().budget().refills;
-        let keys = match self.allowance.lock().spend(count, refills, confirm) {
+        let confirm = || drop(self.lane.rounds.confirm(Need::View));
+        let rounds = self.gate().rounds();
+        let keys = match self.allowance.lock().spend(count, rounds, confirm) {
             true => self.gate().leased(&self.caller, lease, count, unix_ms),
             false => Ok(None),
         };

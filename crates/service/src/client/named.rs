@@ -99,7 +99,7 @@ impl Client {
                 permit.unlock(caller, uses, FOUND_AT_ONCE)
             };
             let found = self.read(&ticket, rest, unlock, |it| 128 * it.len(), call);
-            unlocked.extend(Box::pin(found).await?);
+            unlocked.extend(found.await?);
         }
         let run = |asked: &KeyUse, unlocked: Result<Unlocked, Error>| {
             unlocked?.run(asked, &mut rand::rng())
@@ -152,10 +152,10 @@ impl Client {
     }
 
     fn admit_decrypts(&self, count: usize) -> bool {
-        let confirm = || self.lane.rounds.confirm(Need::View);
-        let refills = self.gate().budget().refills;
+        let confirm = || drop(self.lane.rounds.confirm(Need::View));
+        let rounds = self.gate().rounds();
         // One that was barred at its handshake would have a second allowance, outside its app's account.
-        !self.was_barred && (self.allowance.lock()).spend_decrypts(count, refills, confirm)
+        !self.was_barred && (self.allowance.lock()).spend_decrypts(count, rounds, confirm)
     }
 
     fn recorded(
