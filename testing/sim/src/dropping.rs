@@ -351,7 +351,7 @@ fn nor_from_one_that_they_have_seen_to_be_gone() -> Checked {
 }
 
 #[test]
-fn nor_from_one_with_nodes_that_were_leaving() -> Checked {
+fn nor_from_one_with_nodes_that_have_left_in_good_order() -> Checked {
     recovery_waits_after(LEAVE, unaware)
 }
 

@@ -246,8 +246,22 @@ fn a_recovery_does_not_go_on_from_a_majority_that_its_issuer_has_removed() {
     world.run(1000);
     kill(&mut world, 3..9);
     assert_eq!(remove_as(&mut world, &issuer, 3..9), "");
+    recovery_waits_for_the_first_three(world);
+}
+
+#[test]
+fn nor_from_one_whose_view_has_a_removal_under_way() {
+    let mut world = World::serving(9);
+    world.script(0..9, |it| it.anchors = false);
+    world.must(Action::Remove(
+        (3..7).map(|it| world.nodes[it].id()).collect(),
+    ));
+    recovery_waits_for_the_first_three(world);
+}
+
+fn recovery_waits_for_the_first_three(mut world: World) {
     world.run(1000);
-    kill(&mut world, 0..3);
+    kill(&mut world, 0..9);
     restart_from(&mut world, vec![Vec::new(); 5]);
     (3..9).for_each(|node| drop(world.reboot(node)));
     let order = world.recovery(|it| it.accept_empty = true);

@@ -74,12 +74,18 @@ fn only_nodes_with_a_whole_state_are_offered() {
 fn a_node_from_before_the_parting_can_be_kept_if_no_other_is_whole() {
     let mut world = with_app(3);
     write_up_to(&mut world, 10);
-    let old = snapshot(&world);
+    let (old, node) = (snapshot(&world), &world.nodes[0]);
+    let disk = (node.view.clone(), node.tip.clone(), node.applied);
     world.must(create(&["later"]));
     write_up_to(&mut world, 20);
     go_back(&mut world, &old, 0..2);
     write_up_to(&mut world, 30);
-    go_back(&mut world, &old, 0..1);
+    world.stop_nodes(0..2);
+    let order = world.recovery(|_| {});
+    world.submit(&order, 3);
+    let node = &mut world.nodes[0];
+    (node.view, node.tip, node.applied) = disk;
+    world.reboot(0);
     for damaged in 1..3 {
         world.nodes[damaged].damaged_tip = world.nodes[damaged].tip.take();
         world.reboot(damaged);

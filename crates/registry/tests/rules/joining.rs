@@ -306,10 +306,14 @@ fn the_margin_counts_the_second_region_too() {
 fn while_no_member_stores_blocks_an_idle_joiner_gives_the_next_its_turn() {
     let mut world = World::serving(3);
     let first = world.add_node();
-    world.script([first], |it| it.exchange_ms = 600_000);
-    world.until(3000, |it| it.slot(first).is_some());
+    world.script([first], |it| it.copy_ms = 600_000);
+    world.run(3000);
     world.stop_nodes(0..3);
     world.run(3000);
+    world.script([first], |it| it.exchange_ms = 600_000);
+    world.reboot(first);
+    world.run(3000);
+    assert_eq!(world.slot(first).unwrap().state, SlotState::Joining);
     let next = world.add_node();
     world.until(5000, |it| it.slot(next).is_some());
 }
