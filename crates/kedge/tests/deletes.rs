@@ -1,4 +1,4 @@
-//! Undoing a delete, on real processes.
+//! Undoing a delete or a destruction, on real processes.
 
 mod common;
 
@@ -44,5 +44,56 @@ fn a_rollback_undoes_deletes_that_the_app_keeps_also_after_every_node_has_restar
         for name in &names {
             assert_eq!(kedge(&format!("get {name}"), "").ok(), "good");
         }
+    }
+}
+
+#[test]
+fn one_destroyed_key_comes_back_from_a_backup_and_replaces_no_other() {
+    let cluster = Cluster::start();
+    (cluster.admin(&["app", "quota", "demo", "--min-destroy-wait", "0s"])).ok();
+    let keys = |line: &str, input: &str| {
+        (cluster.kedge("demo").arg("keys").args(line.split(' '))).feed(input.as_bytes())
+    };
+    keys("create cards", "").ok();
+    let retired = keys("encrypt cards", "1111").ok();
+    for change in ["rotate cards"; 9]
+        .into_iter()
+        .chain(["retire cards --below 2"])
+    {
+        keys(change, "").ok();
+    }
+    let sealed = keys("encrypt cards", "4242").ok();
+    let signers = ["ed25519", "p256", "p384"].map(|kind| {
+        keys(&format!("create {kind} --kind {kind}"), "").ok();
+        (kind, keys(&format!("sign {kind}"), "text").ok())
+    });
+    let backup = cluster.path("backup");
+    let backup = backup.to_str().unwrap();
+    cluster.admin(&["backup", "--out", backup]).ok();
+    for name in keys("list", "").ok().lines() {
+        keys(&format!("destroy {name} --wait 0s"), "").ok();
+        wait_until("the wait's end", || {
+            keys(&format!("destroy {name} --confirm"), "")
+                .text()
+                .contains("Destroyed")
+        });
+    }
+
+    let restore = |more: &[&str]| {
+        cluster.admin(&[&["restore", backup, "--app", "demo", "--key"], more].concat())
+    };
+    restore(&["card"]).fails(3, "has no key");
+    restore(&["cards", "--dry-run"]).ok();
+    keys("create cards", "").ok();
+    restore(&["cards"]).fails(4, "replaces nothing");
+    for _ in 0..2 {
+        restore(&["cards", "--as", "old"]).ok();
+    }
+    assert_eq!(keys("list", "").ok(), "cards\nold\n");
+    assert_eq!(keys("decrypt old", &sealed).ok(), "4242");
+    keys("decrypt old", &retired).fails(1, "retired");
+    for (kind, signature) in signers {
+        restore(&[kind]).ok();
+        keys(&format!("verify {kind} {}", signature.trim()), "text").ok();
     }
 }

@@ -111,6 +111,9 @@ pub enum Algorithm {
     /// A private key of this kind.
     #[strum(to_string = "{0}")]
     Pair(Kind),
+    /// A seed of this cluster's own, which has come back from a backup.
+    #[strum(to_string = "a restored seed")]
+    Seed(Kind),
 }
 
 /// What a cipher does with the `context` of Vault's interface.
@@ -136,7 +139,7 @@ impl Algorithm {
         match self {
             Self::Aes128 | Self::Aes256 | Self::ChaCha20 => Kind::Aes256,
             Self::Hmac => Kind::Hmac,
-            Self::Pair(kind) => kind,
+            Self::Pair(kind) | Self::Seed(kind) => kind,
         }
     }
 
@@ -145,7 +148,7 @@ impl Algorithm {
             Self::Aes128 => Some(&aead::AES_128_GCM),
             Self::Aes256 => Some(&aead::AES_256_GCM),
             Self::ChaCha20 => Some(&aead::CHACHA20_POLY1305),
-            Self::Hmac | Self::Pair(_) => None,
+            Self::Hmac | Self::Pair(_) | Self::Seed(_) => None,
         }
     }
 }

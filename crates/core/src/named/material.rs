@@ -15,12 +15,13 @@ use super::{
     oaep,
     signer::Signer,
 };
-use crate::{error::Error, format::since_5};
+use crate::{error::Error, format::since_5, wire};
 
 /// Room for an RSA key of 4,096 bits in PKCS#8.
 const MAX_KEY_BYTES: usize = 4096;
 /// So stored material is always longer than a seed.
 const MIN_KEY_BYTES: usize = 16;
+pub(super) const SEED_BYTES: usize = 32;
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Material {
@@ -68,6 +69,14 @@ impl Material {
         (kind.is_generated()).then(|| Self::of_signer(kind, &Signer::generate(kind)))
     }
 
+    /// What an import needs to bring back a version that stored these bytes.
+    pub fn of_stored(kind: Kind, stored: &[u8]) -> Option<Self> {
+        match stored.len() {
+            SEED_BYTES => Some(Self::new(Algorithm::Seed(kind), stored)),
+            _ => wire::decode(stored).ok(),
+        }
+    }
+
     fn of_signer(kind: Kind, signer: &Signer) -> Self {
         Self {
             public_key: Some(signer.public_key()),
@@ -87,6 +96,9 @@ impl Material {
                 return Err(invalid(
                     "only a symmetric key that encrypts can be a derived one",
                 ));
+            }
+            Algorithm::Seed(kind) if kind.is_generated() || self.key.len() != SEED_BYTES => {
+                return Err(invalid("this is no seed for this kind of key"));
             }
             Algorithm::Pair(_) => Some(self.signer(Sha::default())?),
             _ => None,

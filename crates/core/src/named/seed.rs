@@ -13,8 +13,8 @@ use sha2::Sha256;
 use super::{
     KeyOp, KeyUse, Kind, Used,
     ciphertext::{HEADER_BYTES, LAYOUT, OVERHEAD, SALT_BYTES, invalid, unopened},
-    kind::Scheme,
-    material::Material,
+    kind::{Algorithm, Scheme},
+    material::{Material, SEED_BYTES},
     method::Sha,
     signer::{Signed, Signer, ecdsa},
 };
@@ -24,8 +24,6 @@ use crate::{
     log::ValueRef,
     wire,
 };
-
-const SEED_BYTES: usize = 32;
 
 /// What one version stores.
 #[derive(Clone)]
@@ -137,7 +135,12 @@ impl Seed {
     pub fn new(version: u32, stored: &[u8]) -> Option<Self> {
         let secret = match <[u8; SEED_BYTES]>::try_from(stored) {
             Ok(seed) => Secret::Random(RandomSeed(SecretKey::from_bytes(seed))),
-            Err(_) => Secret::Whole(wire::decode(stored).ok()?),
+            Err(_) => match wire::decode::<Material>(stored).ok()? {
+                it if matches!(it.scheme.algorithm, Algorithm::Seed(_)) => {
+                    return Self::new(version, &it.key);
+                }
+                material => Secret::Whole(material),
+            },
         };
         Some(Self { version, secret })
     }

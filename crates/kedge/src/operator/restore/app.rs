@@ -52,7 +52,7 @@ pub struct Selection {
     prune: bool,
     /// Report what would happen, and write nothing
     #[arg(long, requires = "app")]
-    dry_run: bool,
+    pub dry_run: bool,
     #[arg(skip)]
     pub asks: bool,
 }
@@ -112,12 +112,10 @@ impl Selection {
             it.expires_ms.map(seconds_until) == Some(0)
         });
         let ended = ended.count();
-        let folder = tempfile::tempdir()?;
-        let profile = writer_of(app, profile, folder.path())?;
-        let (fates, shadowed) = with_client(&profile, async |client| {
-            check_target(app, opened.contents.label.secret, &client).await?;
-            self.write(&client, &wanted, &lacking).await
-        })?;
+        let (fates, shadowed) =
+            as_writer(app, profile, opened.contents.label.secret, async |client| {
+                self.write(client, &wanted, &lacking).await
+            })?;
         let [created, replaced, unchanged, expired, deleted, newer] = {
             use Fate::*;
             [Created, Replaced, Unchanged, Expired, Deleted, Newer]
@@ -272,6 +270,21 @@ fn seconds_until(unix_ms: u64) -> u32 {
     let end = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms);
     let left = end.duration_since(SystemTime::now()).unwrap_or_default();
     left.as_secs().try_into().unwrap_or(u32::MAX)
+}
+
+/// Works as a writer of the app, in a cluster that has this master secret.
+pub(super) fn as_writer<T>(
+    app: &AppName,
+    profile: Profile,
+    secret: Hash,
+    work: impl AsyncFnOnce(&Client) -> Result<T>,
+) -> Result<T> {
+    let folder = tempfile::tempdir()?;
+    let profile = writer_of(app, profile, folder.path())?;
+    with_client(&profile, async |client| {
+        check_target(app, secret, &client).await?;
+        work(&client).await
+    })
 }
 
 /// Or one app's secrets would be written into another, or staging's into production. Only the cluster knows a login's app, or a mapped one.

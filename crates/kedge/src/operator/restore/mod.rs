@@ -1,7 +1,8 @@
-//! `kedge restore`: a new `cluster` from a backup, or one `app`'s secrets into a running cluster.
+//! `kedge restore`: a new `cluster` from a backup, or one `app`'s secrets or one `key` into a running cluster.
 
 mod app;
 pub mod cluster;
+mod key;
 mod old;
 
 use std::{
@@ -49,6 +50,8 @@ pub struct Restore {
     app: Option<AppName>,
     #[command(flatten, next_help_heading = "Into a running cluster")]
     selection: app::Selection,
+    #[command(flatten, next_help_heading = "Into a running cluster")]
+    one_key: key::OneKey,
 
     /// Make a new cluster's folders here, as `kedge init` does
     #[arg(long, value_name = "FOLDER", help_heading = "On new machines")]
@@ -91,9 +94,13 @@ impl Restore {
         let asks = !self.yes && stdin().is_terminal() && stderr().is_terminal();
         if let Some(app) = &self.app {
             self.selection.asks = asks;
-            return self
-                .selection
-                .restore(app, opened, crate::exit::required(profile)?);
+            let profile = crate::exit::required(profile)?;
+            return match &self.one_key.named_key {
+                Some(name) => {
+                    (self.one_key).restore((app, name), opened, profile, self.selection.dry_run)
+                }
+                None => self.selection.restore(app, opened, profile),
+            };
         }
         if let Some(folder) = &self.dev {
             return dev::restore(folder, opened);

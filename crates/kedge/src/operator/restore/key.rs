@@ -1,0 +1,138 @@
+//! One named key, imported again as a client would import it.
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use clap::Args;
+use kedge_client::{Action, Client, Condition, Error, KeyChange, Profile, Write, patiently};
+use kedge_core::{
+    ids::AppName,
+    log::{Key, Record, ValueRef},
+    named::{ImportedVersion, KeyImport, KeyState, Material},
+    query::{Found, Query},
+};
+use serde_json::json;
+
+use super::app::as_writer;
+use crate::{
+    operator::backup::open::{Opened, describe},
+    report::{Report, count},
+};
+
+#[derive(Args)]
+pub struct OneKey {
+    /// Bring back this named key of the app, and no secrets
+    #[arg(long = "key", value_name = "NAME", requires = "app", conflicts_with_all = ["prefix", "prune"])]
+    pub named_key: Option<String>,
+    /// Give it this name, if another key has taken its own
+    #[arg(long = "as", value_name = "NAME", requires = "named_key")]
+    new_name: Option<String>,
+}
+
+struct SavedKey {
+    import: KeyImport,
+    is_disabled: bool,
+    /// AWS's description and tags.
+    labels: Option<Bytes>,
+}
+
+impl OneKey {
+    pub fn restore(
+        &self,
+        (app, name): (&AppName, &str),
+        mut opened: Opened<'_>,
+        profile: Profile,
+        dry_run: bool,
+    ) -> Result<Report> {
+        // All is read first, so that a damaged file changes nothing.
+        let (key, mut found) = (Key::named(app.id(), name), None);
+        while let Some((record, values)) = opened.next_record()? {
+            if record.key == key && !record.revisions.is_empty() {
+                found = Some(SavedKey::of(&record, &values)?);
+            }
+        }
+        let saved = found.with_context(|| {
+            let why = format!("the backup has no key {name:?} of app {app}; check both names, or try an earlier backup");
+            Error::new(kedge_client::Code::NotFound, why)
+        })?;
+        let (name, label) = (
+            self.new_name.as_deref().unwrap_or(name),
+            &opened.contents.label,
+        );
+        as_writer(app, profile, label.secret, async |client| {
+            if !dry_run {
+                let written = patiently(|| saved.write(client, name)).await;
+                written.with_context(|| format!("cannot restore the key as {name:?}"))?;
+            }
+            Ok(())
+        })?;
+        let ((backup, backup_json), versions) = (describe(label), saved.import.versions.len());
+        let verb = match dry_run {
+            true => "Nothing was written. A real run would restore",
+            false => "Restored",
+        };
+        let state = if saved.is_disabled {
+            ", disabled as it was"
+        } else {
+            ""
+        };
+        Ok(Report::new(
+            format!(
+                "{backup}\n{verb} the key {name:?} with {}{state}.",
+                count(versions, "version")
+            ),
+            json!({"backup": backup_json, "dry_run": dry_run, "key": name, "versions": versions}),
+        ))
+    }
+}
+
+impl SavedKey {
+    fn of(record: &Record, values: &[Bytes]) -> Result<Self> {
+        let state = KeyState::of(record);
+        let stored =
+            |value: Option<ValueRef>| values.get(record.values().position(|it| Some(it) == value)?);
+        let versions = record.revisions.iter().map(|it| {
+            let material = stored(it.value).and_then(|it| Material::of_stored(state.kind, it));
+            Ok(ImportedVersion {
+                number: it.number.try_into()?,
+                created_s: Some(it.created_s),
+                is_retired: it.deleted_s.is_some(),
+                material: material.with_context(|| {
+                    format!(
+                        "version {} of this key was lost before the backup; try an earlier one",
+                        it.number
+                    )
+                })?,
+            })
+        });
+        Ok(Self {
+            import: KeyImport {
+                versions: versions.collect::<Result<_>>()?,
+                allows_deletion: state.allows_deletion,
+            },
+            is_disabled: state.is_disabled,
+            labels: stored(record.details.as_ref().and_then(|it| it.labels)).cloned(),
+        })
+    }
+
+    /// Each step can be repeated.
+    async fn write(&self, client: &Client, name: &str) -> Result<(), Error> {
+        client.import_key(name, &self.import).await?;
+        if self.is_disabled {
+            client.change_key(name, KeyChange::Disable).await?;
+        }
+        if let Some(labels) = self.labels.clone()
+            && let Found::History(Some(now)) = client.query(Query::KeyLabels(name.into())).await?
+            && now.labels.is_empty()
+        {
+            let unchanged_since = now.version;
+            let label = Action::LabelKey {
+                labels,
+                unchanged_since,
+            };
+            client
+                .write(Write::new(name, label, Condition::Always))
+                .await?;
+        }
+        Ok(())
+    }
+}
