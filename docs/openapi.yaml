@@ -357,6 +357,8 @@ paths:
                   name: {type: string}
                   kind: {enum: [aes256, ed25519, p256, hmac, p384, rsa2048, rsa3072, rsa4096, oaep2048, oaep3072, oaep4096]}
                   state: {enum: [enabled, disabled, to_be_destroyed]}
+                  rotation_period: {type: [integer, "null"], description: In seconds}
+                  next_rotation: {type: [integer, "null"], description: In Unix seconds}
                   destroy_from: {type: [integer, "null"]}
                   leases_decrypts: {type: boolean}
                   versions:
@@ -389,8 +391,9 @@ paths:
               type: object
               required: [action]
               properties:
-                action: {enum: [create, rotate, retire, disable, enable, destroy, confirm, cancel]}
+                action: {enum: [create, rotate, rotate_every, retire, disable, enable, destroy, confirm, cancel]}
                 kind: {enum: [aes256, ed25519, p256, hmac, p384, rsa2048, rsa3072, rsa4096, oaep2048, oaep3072, oaep4096], description: For create}
+                period: {type: integer, description: "For rotate_every, in seconds. 0 ends it"}
                 below: {type: integer, description: For retire}
                 wait: {type: integer, default: 604800, description: "For destroy, in seconds"}
       responses:

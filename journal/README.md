@@ -121,6 +121,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Leased decrypts](leased-decrypts.md)
 - [Small jobs stay small](small-jobs-stay-small.md)
 - [Safe deletes](safe-deletes.md)
+- [Rotating on a period](rotating-on-a-period.md)
 - [Policy as a file](policy-as-a-file.md)
 - [A history for each secret](a-history-for-each-secret.md)
 - [Writers, ten versions, and a rollback](history-for-everyone.md)

@@ -18,6 +18,9 @@ Reading the code for other ways to lose a seed found two:
 
 The registry can't read keys, so the count of pending destructions comes in each node's report. The store keeps it with its other totals, so it costs no scan, and is right after a restart or a copy. Keys' names stay on the nodes.
 
+## Restoring one key
+It is an import, so it needed no new write, and inherits the rule that nothing is replaced. Storing the seed as an ordinary one would have let any manager plant a seed that they know in a key that claims never to have been outside. A proof from the master secret could have prevented that, but the restoring machine has seen the seed anyway. So the versions are marked as imported.
+
 ## Keeping deleted secrets
 
 | Design | Why not |

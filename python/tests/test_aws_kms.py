@@ -309,3 +309,20 @@ def test_sops(kms, slashed_key, tmp_path):
     assert "hunter2" not in file.read_text()
     kms.rotate_key_on_demand(KeyId=slashed_key)
     assert json.loads(run(sops, "--decrypt", file)) == {"password": "hunter2"}
+
+
+def test_a_key_rotates_on_a_period(kms, direct):
+    key = kms.create_key()["KeyMetadata"]
+    named = {"KeyId": key["KeyId"]}
+    kms.enable_key_rotation(**named, RotationPeriodInDays=90)
+    status = kms.get_key_rotation_status(**named)
+    assert status["KeyRotationEnabled"] and status["RotationPeriodInDays"] == 90
+    assert (status["NextRotationDate"] - key["CreationDate"]).days == 90
+    assert direct.keys.describe(key["KeyId"])["rotation_period"] == 90 * 86_400
+
+    direct.keys.rotate_every(key["KeyId"], 1)
+    wait_until(lambda: kms.list_key_rotations(**named)["Rotations"])
+    first = kms.list_key_rotations(**named)["Rotations"][0]
+    assert first["RotationType"] == "AUTOMATIC"
+    kms.disable_key_rotation(**named)
+    assert not kms.get_key_rotation_status(**named)["KeyRotationEnabled"]

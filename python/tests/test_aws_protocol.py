@@ -22,7 +22,7 @@ SERVED = {
         name: {}
         for name in """Encrypt GetPublicKey CreateKey DescribeKey ListKeys EnableKey DisableKey RotateKeyOnDemand
         ListKeyRotations GetKeyRotationStatus ScheduleKeyDeletion CancelKeyDeletion UpdateKeyDescription TagResource
-        UntagResource ListResourceTags ListAliases""".split()  # noqa: SIM905
+        UntagResource ListResourceTags ListAliases EnableKeyRotation DisableKeyRotation""".split()  # noqa: SIM905
     }
     | {
         it: {"AliasName": "alias/a"}

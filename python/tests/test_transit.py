@@ -219,3 +219,17 @@ def test_a_real_vault_unseals_itself(vault_program, agent, folder, tmp_path):
     with running(vault_program, "server", "-config", tmp_path / "vault.json"):
         wait_until(lambda: has_health(200))
         assert vault.read("cubbyhole/a")["data"] == {"kept": "yes"}
+
+
+def test_a_rotation_period_is_set_at_creation_and_in_the_config(transit, folder):
+    def period():
+        return transit.read_key(folder)["data"]["auto_rotate_period"]
+
+    transit.create_key(folder, auto_rotate_period="24h")
+    transit.update_key_configuration(folder, deletion_allowed=True)
+    assert period() == 86_400
+    with pytest.raises(InvalidRequest, match="hour"):
+        transit.update_key_configuration(folder, auto_rotate_period="59m")
+    for given, seconds in [("1h30m", 5400), ("0", 0)]:
+        transit.update_key_configuration(folder, auto_rotate_period=given)
+        assert period() == seconds

@@ -51,6 +51,9 @@ enum ChangeJson {
         kind: Kind,
     },
     Rotate {},
+    RotateEvery {
+        period: u32,
+    },
     Retire {
         below: u32,
     },
@@ -185,6 +188,7 @@ impl From<ChangeJson> for KeyChange {
     fn from(json: ChangeJson) -> Self {
         match json {
             ChangeJson::Create { kind } => Self::Create(kind),
+            ChangeJson::RotateEvery { period } => Self::RotateEvery(period),
             ChangeJson::Rotate {} => Self::Rotate,
             ChangeJson::Retire { below } => Self::Retire(below),
             ChangeJson::Disable {} => Self::Disable,
@@ -249,6 +253,8 @@ pub fn describe_key(name: &str, KeyInfo { state, versions }: &KeyInfo) -> Value 
             _ => "enabled",
         },
         "destroy_from": state.doomed_from_s,
+        "rotation_period": Some(state.rotation_period_s).filter(|it| *it > 0),
+        "next_rotation": versions.last().and_then(|it| state.next_rotation_s(it.created_s)),
         "leases_decrypts": state.leases_decrypts,
         "versions": Vec::from_iter(versions.iter().rev().map(describe)),
     })

@@ -106,6 +106,7 @@ impl Verb {
 
     pub fn right(self) -> Right {
         match self {
+            Self::Key(KeyChange::Rotate) => Right::Rotate,
             Self::Key(_) => Right::Manage,
             Self::Put | Self::Delete => Right::Write,
         }

@@ -71,7 +71,7 @@ impl Action {
                 | Self::LabelKey { .. }
                 | Self::ImportKey(_)
                 | Self::Batch(_)
-                | Self::Key(KeyChange::Label | KeyChange::Import)
+                | Self::Key(KeyChange::Label | KeyChange::Import | KeyChange::RotateEvery(_))
         ) || matches!(self, Self::Key(KeyChange::Create(kind)) if kind.needs_format_5())
     }
 

@@ -135,7 +135,7 @@ impl Policy {
             _ if self.convergent_encryption => "convergent encryption is not supported",
             _ if self.derived && self.kdf != HKDF => "only keys derived by HKDF are supported",
             _ if self.auto_rotate_period > 0 => {
-                "no key rotates by itself here; set auto_rotate_period=0 in Vault, and back it up again"
+                "Vault would go on to make versions that the copy lacks; set auto_rotate_period=0 there, back it up again, and set the period here"
             }
             _ if self.min_encryption_version > self.min_decryption_version => {
                 "each version that decrypts here can also encrypt; lower min_encryption_version to min_decryption_version in Vault, and back it up again"

@@ -358,3 +358,72 @@ fn status_shows_the_keys_that_are_to_be_destroyed_until_that_is_called_off() {
     run(&profile, "destroy tokens --cancel", "").ok();
     wait_until("the report", || cluster.status()["doomed_keys"] == 0);
 }
+
+#[test]
+fn keys_go_on_rotating_by_themselves_while_each_node_fails() {
+    let (mut cluster, runtime) = (Cluster::start(), Runtime::new().unwrap());
+    let client = library(&runtime, &cluster);
+    let names = Vec::from_iter((0..50).map(|it| format!("tenant/{it}")));
+    for change in [KeyChange::Create(Kind::Aes256), KeyChange::RotateEvery(2)] {
+        let changes = names.iter().map(|name| client.change_key(name, change));
+        runtime.block_on(try_join_all(changes)).unwrap();
+    }
+    let use_key = |op, name, data: &bytes::Bytes| {
+        let ask = async || {
+            client
+                .use_key(KeyUse::new(op, name, data.clone(), ""))
+                .await
+        };
+        runtime.block_on(persist(ask)).unwrap()
+    };
+    let (card, mut sealed) = ("4242".into(), Vec::new());
+    for server in cluster.manifest.nodes.clone() {
+        cluster.kill(&server);
+        let before = Vec::from_iter(
+            names
+                .iter()
+                .map(|it| (it, use_key(KeyOp::Encrypt, it, &card))),
+        );
+        for (name, old) in &before {
+            wait_until("a rotation", || {
+                use_key(KeyOp::Encrypt, name, &card).version > old.version
+            });
+        }
+        sealed.extend(before);
+        cluster.restart(&server);
+        cluster.await_safe();
+    }
+    for (name, old) in sealed {
+        assert_eq!(use_key(KeyOp::Decrypt, name, &old.data).data, card);
+    }
+}
+
+#[test]
+fn a_role_can_rotate_a_key_and_change_nothing_else() {
+    let cluster = Cluster::start();
+    let (owner, rotator) = (
+        &cluster.manifest.apps["demo"].profile,
+        cluster.path("rotator.toml"),
+    );
+    (cluster.admin(&["app", "role", "demo", "job", "--rotate", "k"])).ok();
+    let out = rotator.to_str().unwrap();
+    (cluster.admin(&["app", "issue", "demo", "--role", "job", "--out", out])).ok();
+    run(owner, "create k", "").ok();
+    run(&rotator, "rotate k", "").ok();
+    for line in [
+        "destroy k",
+        "disable k",
+        "retire k --below 2",
+        "create k2",
+        "rotate k --every 0",
+    ] {
+        run(&rotator, line, "").fails(7, "may not manage");
+    }
+    assert!(
+        run(owner, "rotate k --every 90d", "")
+            .ok()
+            .contains("every 90d")
+    );
+    run(owner, "create slow --kind p384", "").ok();
+    run(owner, "rotate slow --every 90d", "").fails(4, "does not rotate by itself");
+}

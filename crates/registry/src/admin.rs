@@ -282,6 +282,7 @@ impl Action {
             Self::Recover(_) => Format::OLDEST,
             Self::DropSilentAbove(_) | Self::RemoveAsIssuer(..) => Format::V5,
             Self::LeaseDecrypts(..) | Self::ApplyPolicy(_) => Format::V5,
+            Self::SetRole(.., Some(role)) if role.needs_format_5() => Format::V5,
             _ => Format::needed_by(self).max(Format::OLDEST),
         }
     }

@@ -77,6 +77,10 @@ class Keys:
     def rotate(self, name: str) -> int:
         return self._change(name, action="rotate")
 
+    def rotate_every(self, name: str, seconds: int) -> int:
+        """It then rotates whenever its newest version is that old. 0 ends that."""
+        return self._change(name, action="rotate_every", period=seconds)
+
     def retire(self, name: str, *, below: int) -> int:
         return self._change(name, action="retire", below=below)
 

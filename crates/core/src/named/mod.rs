@@ -66,6 +66,8 @@ pub enum KeyChange {
     Label,
     /// The same for an [`Action::ImportKey`](crate::write::Action::ImportKey).
     Import,
+    /// It rotates by itself once its newest version is so many seconds old, or with 0 never. It needs format 5.
+    RotateEvery(u32),
 }
 
 /// Why the sequencer did not make a change.
@@ -105,6 +107,8 @@ pub enum KeyRefusal {
         crate::clock::spell_seconds(*.0)
     )]
     WaitTooShort(u32),
+    #[error("an RSA or P-384 key does not rotate by itself; rotate it from a scheduled job")]
+    NoPeriod,
 }
 
 /// All that is to be said of a key besides its versions.
@@ -115,6 +119,9 @@ pub struct KeyState {
     /// From when its destruction may be confirmed, in Unix seconds.
     pub doomed_from_s: Option<u32>,
     pub allows_deletion: bool,
+    /// See [`KeyChange::RotateEvery`].
+    #[serde(with = "since_5")]
+    pub rotation_period_s: u32,
     /// Whether it decrypts under a lease. That is the admins' policy, and no part of its record.
     #[serde(with = "since_5")]
     pub leases_decrypts: bool,
@@ -205,6 +212,7 @@ impl KeyState {
             is_disabled: details.settings.must_follow,
             doomed_from_s: Some(details.updated_s).filter(|it| *it > 0),
             allows_deletion: details.settings.keep & Self::ALLOWS_DELETION != 0,
+            rotation_period_s: details.created_s,
             leases_decrypts: false,
         }
     }
@@ -215,10 +223,18 @@ impl KeyState {
                 keep: self.kind as u32 | (Self::ALLOWS_DELETION * u32::from(self.allows_deletion)),
                 must_follow: self.is_disabled,
             },
+            created_s: self.rotation_period_s,
             updated_s: self.doomed_from_s.unwrap_or(0),
             labels: record.details.as_ref().and_then(|it| it.labels),
             ..Details::default()
         }));
+    }
+
+    /// In Unix seconds, given the date of its newest version.
+    pub fn next_rotation_s(self, newest_s: u32) -> Option<u32> {
+        let rotates =
+            self.rotation_period_s > 0 && !self.is_disabled && self.doomed_from_s.is_none();
+        rotates.then(|| newest_s.saturating_add(self.rotation_period_s))
     }
 
     pub fn check_usable(self) -> Result<(), Error> {
@@ -231,6 +247,12 @@ impl KeyState {
             _ => return Ok(()),
         };
         Err(Error::new(Code::Forbidden, why))
+    }
+}
+
+impl KeyInfo {
+    pub fn next_rotation_s(&self) -> Option<u32> {
+        self.state.next_rotation_s(self.versions.last()?.created_s)
     }
 }
 

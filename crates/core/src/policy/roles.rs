@@ -44,11 +44,18 @@ pub enum Right {
     Sign,
     Verify,
     Manage,
+    /// [`Self::Manage`] includes it. It needs format 5.
+    Rotate,
 }
 
 impl Right {
     pub fn is_over_keys(self) -> bool {
         self >= Self::Describe
+    }
+
+    /// Whether a certificate with no role has it only if it may write.
+    pub fn is_to_change(self) -> bool {
+        matches!(self, Self::Write | Self::Manage | Self::Rotate)
     }
 }
 
@@ -109,7 +116,7 @@ impl Policy {
         let right = if is_deleted { Right::Write } else { right };
         match role {
             Some(role) => role.allow(right, name)?,
-            None if matches!(right, Right::Write | Right::Manage) && !self.may_write(caller)? => {
+            None if right.is_to_change() && !self.may_write(caller)? => {
                 return Err(forbid(if is_deleted { DELETED } else { READ_ONLY }));
             }
             None => {}
@@ -185,6 +192,11 @@ impl Policy {
 }
 
 impl Role {
+    /// Release 0.4.0 can't decode it.
+    pub fn needs_format_5(&self) -> bool {
+        self.0.iter().any(|it| it.right == Right::Rotate)
+    }
+
     /// The first grant that allows it.
     pub fn grant_for(&self, right: Right, name: &str) -> Option<&Grant> {
         // † Listings, watches and refused writes all show which names exist, so each comes with reading.
@@ -192,6 +204,7 @@ impl Role {
             given == right
                 || (right == Right::Read && given != Right::Derive && !given.is_over_keys())
                 || (right == Right::Describe && given.is_over_keys())
+                || (right == Right::Rotate && given == Right::Manage)
         };
         (self.0.iter()).find(|grant| gives(grant.right) && name.starts_with(&grant.prefix))
     }

@@ -111,8 +111,7 @@ impl Can {
                     secret: None,
                     chain: Chain::default(),
                 };
-                let matters = matches!(self.right, Right::Write | Right::Manage)
-                    || !find(view, app)?.roles.is_empty();
+                let matters = self.right.is_to_change() || !find(view, app)?.roles.is_empty();
                 if let (Some(instance), None, true) = (instance, known, matters) {
                     admits(registry, view, &caller)??;
                     bail!(

@@ -61,8 +61,11 @@ pub struct SetRole {
     /// Create, rotate, retire, disable and destroy them
     #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_name_prefix)]
     manage: Vec<String>,
+    /// Only rotate them
+    #[arg(long, group = "grants", value_name = "PREFIX", value_parser = parse_name_prefix)]
+    rotate: Vec<String>,
     /// Delete the role, which cuts off its clients
-    #[arg(long, group = "grants", conflicts_with_all = ["read", "write", "list", "watch", "derive", "describe", "encrypt", "decrypt", "rewrap", "hmac", "sign", "verify", "manage"])]
+    #[arg(long, group = "grants", conflicts_with_all = ["read", "write", "list", "watch", "derive", "describe", "encrypt", "decrypt", "rewrap", "hmac", "sign", "verify", "manage", "rotate"])]
     delete: bool,
 }
 
@@ -117,6 +120,7 @@ impl SetRole {
             (Right::Sign, self.sign),
             (Right::Verify, self.verify),
             (Right::Manage, self.manage),
+            (Right::Rotate, self.rotate),
         ];
         let grants = given.into_iter().flat_map(|(right, prefixes)| {
             (prefixes.into_iter()).map(move |prefix| Grant { right, prefix })

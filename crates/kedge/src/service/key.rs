@@ -12,6 +12,7 @@ use kedge_client::{
     Client, Code, Error, KeyChange, KeyInfo, KeyOp, KeyUse, Kind, Method, Padding, Sha,
     with_version,
 };
+use kedge_core::clock::{parse_seconds, spell_seconds};
 use kedge_core::named::{DEFAULT_WAIT_SECONDS, MAX_DATA_BYTES};
 use serde_json::{Value, json};
 
@@ -38,7 +39,12 @@ pub enum Command {
         source: KeySource,
     },
     /// Add a version. Older ones go on decrypting and verifying
-    Rotate { name: String },
+    Rotate {
+        name: String,
+        /// Instead, have it rotate by itself whenever its newest version is this old, such as 90d. 0 ends that
+        #[arg(long, value_name = "TIME", value_parser = parse_seconds)]
+        every: Option<u32>,
+    },
     /// Refuse the versions below one. A lower number brings them back
     Retire {
         name: String,
@@ -151,7 +157,10 @@ impl Command {
                 let version = client.import_key(&name, &source.read()?).await?;
                 return show_changed(client, &name, version, json).await;
             }
-            Self::Rotate { name } => (name, KeyChange::Rotate),
+            Self::Rotate { name, every } => (
+                name,
+                every.map_or(KeyChange::Rotate, KeyChange::RotateEvery),
+            ),
             Self::Retire { name, below } => (name, KeyChange::Retire(below)),
             Self::Disable { name } => (name, KeyChange::Disable),
             Self::Enable { name } => (name, KeyChange::Enable),
@@ -305,8 +314,20 @@ fn show(name: &str, info: &KeyInfo, json: bool) -> Result<()> {
         }
         false => "",
     };
+    let schedule = match (info.state.rotation_period_s, info.next_rotation_s()) {
+        (0, _) => String::new(),
+        (period, None) => format!(
+            " While it is enabled, it rotates every {}.",
+            spell_seconds(period)
+        ),
+        (period, Some(next)) => format!(
+            " It rotates every {}, next at {}.",
+            spell_seconds(period),
+            time(next)
+        ),
+    };
     let text = format!(
-        "This {} key is {state}.{leased}\n{}",
+        "This {} key is {state}.{schedule}{leased}\n{}",
         info.state.kind,
         table(["VERSION", "CREATED", "STATE"], rows)
     );

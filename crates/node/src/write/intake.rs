@@ -60,7 +60,7 @@ impl TakenWrite {
 }
 
 impl HashedWrite {
-    fn new(write: Write, key: &DigestKey) -> Self {
+    pub(super) fn new(write: Write, key: &DigestKey) -> Self {
         let value = write.action.value();
         let value_hash = value.map_or([0; 16], |value| key.value_hash(value));
         // The value's hash stands for the value, which so is hashed only once.

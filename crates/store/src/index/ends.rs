@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, BinaryHeap};
 use kedge_core::{
     ids::AppId,
     log::{Key, Space},
+    named::KeyState,
 };
 
 use super::{Bound, Entry, Index, entry};
@@ -20,6 +21,8 @@ pub enum Queue {
     IdempotencyKeys,
     /// Secrets that are deleted and still kept, due from the time of the delete.
     Binned,
+    /// Named keys that rotate on a period.
+    Rotations,
 }
 
 /// A queue, an app, and a rank in that app's part of the queue.
@@ -51,9 +54,22 @@ fn ends_of(key: &[u8], entry: &Entry) -> impl Iterator<Item = End> + use<> {
             Some((Queue::Revivable, app, u64::MAX - at)),
         ],
     });
-    let binned_ms = entry.held.binned_s().map(|it| 1000 * u64::from(it));
-    let binned = binned_ms.map(|at| (Queue::Binned, entry::owner(key).0, at));
-    ends.into_iter().flatten().flatten().chain(binned)
+    (ends.into_iter().flatten().flatten()).chain(end_in_details(key, entry))
+}
+
+fn end_in_details(key: &[u8], Entry { held, .. }: &Entry) -> Option<End> {
+    let (details, (app, space)) = (held.details.as_ref()?, entry::owner(key));
+    let (queue, due_s) = match space {
+        Space::Key => {
+            let newest_s = held.revisions.last()?.created_s;
+            (
+                Queue::Rotations,
+                KeyState::of(held).next_rotation_s(newest_s)?,
+            )
+        }
+        _ => (Queue::Binned, details.binned_s?),
+    };
+    Some((queue, app, 1000 * u64::from(due_s)))
 }
 
 impl Firsts {

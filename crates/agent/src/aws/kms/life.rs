@@ -7,7 +7,8 @@ use serde_json::json;
 use super::{
     key::{Key, check_enabled, check_not_doomed},
     notes::{self, KeyNote, NEED_LABELS, TAGS},
-    specs, views,
+    specs,
+    views::{self, DAY_S},
 };
 use crate::{
     aws::{
@@ -21,7 +22,6 @@ use crate::{
 };
 
 const MAX_DESCRIPTION: usize = 8192;
-const DAY_S: u32 = 24 * 60 * 60;
 
 pub(super) async fn create(call: &Call<'_>, mut input: Input) -> Answer {
     let kind = specs::wanted_kind(&mut input)?;
@@ -59,6 +59,24 @@ pub(super) async fn disable(call: &Call<'_>, input: Input) -> Answer {
 }
 
 pub(super) async fn rotate(call: &Call<'_>, input: Input) -> Answer {
+    let key = to_rotate(call, input).await?;
+    key.change(KeyChange::Rotate).await?;
+    Ok(json!({"KeyId": key.id.id()}))
+}
+
+pub(super) async fn enable_rotation(call: &Call<'_>, mut input: Input) -> Answer {
+    let days = input.number("RotationPeriodInDays", 90..=2560).optional()?;
+    rotate_every(call, input, days.unwrap_or(365) as u32 * DAY_S).await
+}
+
+pub(super) async fn rotate_every(call: &Call<'_>, input: Input, period_s: u32) -> Answer {
+    let key = to_rotate(call, input).await?;
+    call.needs_format_5("rotating on a period").await?;
+    key.change(KeyChange::RotateEvery(period_s)).await?;
+    Ok(json!({}))
+}
+
+async fn to_rotate<'a>(call: &'a Call<'a>, input: Input) -> Result<Key<'a>, Failure> {
     let key = Key::to_manage(call, input)?;
     let state = key.info().await?.state;
     check_enabled(state)?;
@@ -68,8 +86,7 @@ pub(super) async fn rotate(call: &Call<'_>, input: Input) -> Answer {
             "rotating this kind of key here; use `kedge keys rotate`".into(),
         ));
     }
-    key.change(KeyChange::Rotate).await?;
-    Ok(json!({"KeyId": key.id.id()}))
+    Ok(key)
 }
 
 pub(super) async fn schedule_deletion(call: &Call<'_>, mut input: Input) -> Answer {

@@ -33,6 +33,8 @@ pub(super) async fn answer(call: &Call<'_>, operation: &str, input: Input) -> An
         "EnableKey" => life::enable(call, input).await,
         "DisableKey" => life::disable(call, input).await,
         "RotateKeyOnDemand" => life::rotate(call, input).await,
+        "EnableKeyRotation" => life::enable_rotation(call, input).await,
+        "DisableKeyRotation" => life::rotate_every(call, input, 0).await,
         "ScheduleKeyDeletion" => life::schedule_deletion(call, input).await,
         "CancelKeyDeletion" => life::cancel_deletion(call, input).await,
         "UpdateKeyDescription" => life::set_description(call, input).await,

@@ -21,6 +21,8 @@ use crate::{
     labels::Labels,
 };
 
+pub(super) const DAY_S: u32 = 24 * 60 * 60;
+
 pub(super) async fn describe(call: &Call<'_>, input: Input) -> Answer {
     metadata(call, &Key::to_use(call, input).await?).await
 }
@@ -62,11 +64,17 @@ pub(super) async fn public_key(call: &Call<'_>, input: Input) -> Answer {
     ))
 }
 
-/// No key rotates by itself.
 pub(super) async fn rotation_status(call: &Call<'_>, input: Input) -> Answer {
     let key = Key::to_manage(call, input)?;
-    key.info().await?;
-    Ok(json!({"KeyId": key.id.id(), "KeyRotationEnabled": false}))
+    let info = key.info().await?;
+    let period_s = Some(info.state.rotation_period_s)
+        .filter(|it| *it > 0 && info.state.doomed_from_s.is_none());
+    Ok(json!({
+        "KeyId": key.id.id(),
+        "KeyRotationEnabled": period_s.is_some(),
+        "RotationPeriodInDays": period_s.map(|it| it.div_ceil(DAY_S)),
+        "NextRotationDate": info.next_rotation_s(),
+    }))
 }
 
 pub(super) async fn keys(call: &Call<'_>, mut input: Input) -> Answer {
@@ -88,8 +96,16 @@ pub(super) async fn rotations(call: &Call<'_>, mut input: Input) -> Answer {
     let paging = paging(&mut input, 100)?;
     input.choice("IncludeKeyMaterial", &["ROTATIONS_ONLY"])?;
     let key = Key::to_manage(call, input)?;
-    let rotations = key.info().await?.versions.into_iter().skip(1).map(|it| {
-        let rotation = json!({"KeyId": key.id.id(), "RotationDate": it.created_s, "RotationType": "ON_DEMAND"});
+    let info = key.info().await?;
+    let rotations = info.versions.array_windows().map(|[before, it]| {
+        // A version does not record who made it, but the schedule leaves nobody else a whole period.
+        let age_s = it.created_s.saturating_sub(before.created_s);
+        let how = match (1..=age_s).contains(&info.state.rotation_period_s) {
+            true => "AUTOMATIC",
+            false => "ON_DEMAND",
+        };
+        let rotation =
+            json!({"KeyId": key.id.id(), "RotationDate": it.created_s, "RotationType": how});
         (format!("{:010}", it.number), rotation)
     });
     Ok(listing("Rotations", paging.cut(rotations)))

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use kedge_client::{Client, Code, KeyChange, KeyInfo, KeyVersion, Kind};
+use kedge_core::named::KeyRefusal;
 use kedge_core::named::{Algorithm, ContextUse, DEFAULT_WAIT_SECONDS};
 use kedge_import::vault_backup;
 use serde_json::{Value, json};
@@ -33,6 +34,14 @@ pub(super) async fn create(keys: Keys<'_>, name: &str, mut fields: Fields) -> An
             )
         })?,
     };
+    let period_s = rotation_period(&mut fields)?.unwrap_or(0);
+    if period_s > 0 && kind.is_generated() {
+        return Err(invalid(KeyRefusal::NoPeriod.to_string()));
+    } else if period_s > 0 && !keys.client.has_format_5().await? {
+        return Err(unsupported(
+            "auto_rotate_period before `kedge format raise`",
+        ));
+    }
     fields.refuse_rest(&["name"])?;
     match keys.client.change_key(name, KeyChange::Create(kind)).await {
         // As in Vault, making it again changes nothing.
@@ -44,7 +53,18 @@ pub(super) async fn create(keys: Keys<'_>, name: &str, mut fields: Fields) -> An
             }
         }
         Err(error) => Err(error.into()),
-        Ok(_) => changed(keys, name).await,
+        Ok(_) if period_s == 0 => changed(keys, name).await,
+        Ok(_) => {
+            let set = keys.client
+                .change_key(name, KeyChange::RotateEvery(period_s))
+                .await;
+            set.map_err(|it| {
+                it.in_doubt(
+                    "the key is made, but set auto_rotate_period again in its config, which got",
+                )
+            })?;
+            changed(keys, name).await
+        }
     }
 }
 
@@ -108,15 +128,23 @@ pub(super) async fn configure(keys: Keys<'_>, name: &str, mut fields: Fields) ->
     let allow = fields
         .flag("deletion_allowed")?
         .map(KeyChange::AllowDeletion);
+    let mut period_s = rotation_period(&mut fields)?;
+    // Clients send it unasked, and at format 4 no key has a period to end.
+    if period_s == Some(0) && !keys.client.has_format_5().await? {
+        period_s = None;
+    }
     if let Some(field) = fields.rest().first() {
         return Err(unsupported(&format!("the setting {field:?}")));
     }
     let mut has_changed = false;
-    for change in retire.into_iter().chain(allow) {
+    for change in [period_s.map(KeyChange::RotateEvery), retire, allow]
+        .into_iter()
+        .flatten()
+    {
         let done = keys.client.change_key(name, change).await;
         done.map_err(|error| match has_changed {
             true => error
-                .in_doubt("min_decryption_version is set, but deletion_allowed got")
+                .in_doubt("some of these settings are made, but the next got")
                 .into(),
             false => refused(error),
         })?;
@@ -189,7 +217,7 @@ fn show(name: &str, KeyInfo { state, versions }: KeyInfo) -> Answer {
         "keys": keys,
         "deletion_allowed": state.allows_deletion,
         "allow_plaintext_backup": false,
-        "auto_rotate_period": 0,
+        "auto_rotate_period": state.rotation_period_s,
         "derived": is_derived,
         "exportable": false,
         "imported_key": versions.iter().any(|it| it.is_imported),
@@ -233,11 +261,18 @@ fn refuse_options(fields: &mut Fields, more: &[&str]) -> Result<(), Failure> {
             return Err(unsupported(option));
         }
     }
-    let is_set = |text: &str| text.contains(|it| ('1'..='9').contains(&it));
-    match (fields.take("auto_rotate_period")).is_some_and(|it| is_set(it.get())) {
-        true => Err(unsupported(
-            "auto_rotate_period; rotate from a scheduled job",
+    Ok(())
+}
+
+/// In seconds. `None` if the field is left out.
+fn rotation_period(fields: &mut Fields) -> Result<Option<u32>, Failure> {
+    const FIELD: &str = "auto_rotate_period";
+    let is_given = fields.has(FIELD);
+    match fields.seconds(FIELD)? {
+        None => Ok(is_given.then_some(0)),
+        Some(..3600) => Err(invalid(
+            "auto_rotate_period is an hour or more, or 0 for none",
         )),
-        false => Ok(()),
+        Some(seconds) => Ok(Some(seconds.try_into().unwrap_or(u32::MAX))),
     }
 }

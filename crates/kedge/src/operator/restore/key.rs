@@ -30,7 +30,7 @@ pub struct OneKey {
 
 struct SavedKey {
     import: KeyImport,
-    is_disabled: bool,
+    state: KeyState,
     /// AWS's description and tags.
     labels: Option<Bytes>,
 }
@@ -70,7 +70,7 @@ impl OneKey {
             true => "Nothing was written. A real run would restore",
             false => "Restored",
         };
-        let state = if saved.is_disabled {
+        let state = if saved.state.is_disabled {
             ", disabled as it was"
         } else {
             ""
@@ -109,7 +109,7 @@ impl SavedKey {
                 versions: versions.collect::<Result<_>>()?,
                 allows_deletion: state.allows_deletion,
             },
-            is_disabled: state.is_disabled,
+            state,
             labels: stored(record.details.as_ref().and_then(|it| it.labels)).cloned(),
         })
     }
@@ -117,7 +117,12 @@ impl SavedKey {
     /// Each step can be repeated.
     async fn write(&self, client: &Client, name: &str) -> Result<(), Error> {
         client.import_key(name, &self.import).await?;
-        if self.is_disabled {
+        if let period_s @ 1.. = self.state.rotation_period_s {
+            client
+                .change_key(name, KeyChange::RotateEvery(period_s))
+                .await?;
+        }
+        if self.state.is_disabled {
             client.change_key(name, KeyChange::Disable).await?;
         }
         if let Some(labels) = self.labels.clone()

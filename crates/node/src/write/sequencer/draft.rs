@@ -15,6 +15,7 @@ mod purge;
 mod reservations;
 mod revisions;
 mod rotation;
+mod schedule;
 mod secrets;
 
 use std::{collections::VecDeque, ops::Range};
@@ -84,6 +85,7 @@ pub(super) struct Draft {
     usage: HashMap<AppId, Usage>,
     settings: HashMap<AppId, Settings>,
     lifetimes: Lifetimes,
+    schedule: schedule::Schedule,
     steady: forgotten::Steady,
     /// Where the search for destroyed apps goes on.
     purged_through: Option<AppName>,
@@ -134,6 +136,7 @@ impl Draft {
             usage: HashMap::new(),
             settings: HashMap::new(),
             lifetimes,
+            schedule: Default::default(),
             steady: Default::default(),
             purged_through: None,
             next_lost: Vec::new(),

@@ -305,6 +305,7 @@ impl Sequencer {
         if cx.now >= self.next_sweep.0 || facts.time_ms != self.next_sweep.1 {
             self.next_sweep = (cx.now + IDLE_BLOCK_PERIOD / 2, facts.time_ms);
             self.draft.sweep(facts);
+            self.draft.rotate_due(facts, &mut cx.rng);
             self.draft.mint(cx.view.era, facts, &mut cx.rng);
         }
         while self.draft.bytes < self.window.block_bytes() && self.draft.has_reserved_write(facts) {

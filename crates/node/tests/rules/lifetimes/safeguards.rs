@@ -1,6 +1,7 @@
-//! The least wait before a key is destroyed, and deleted secrets that are kept for a time.
+//! The least wait before a key is destroyed, rotations on a period, and deleted secrets that are kept for a time.
 
 use kedge_core::{
+    audit::{Verb, WriteRecord},
     named::{DEFAULT_WAIT_SECONDS, KeyRefusal},
     policy::LeastWait,
     query::{Found, Query, Values},
@@ -27,6 +28,27 @@ impl Scene {
         let mut scene = Self::new();
         scene.done(key(KeyChange::Create(Default::default())));
         scene
+    }
+
+    /// All but its newest version are retired.
+    fn with_full_key() -> Self {
+        let mut scene = Self::with_key();
+        for _ in 0..9 {
+            scene.forward((0..MAX_KEPT / 9).map(|_| key(KeyChange::Rotate)));
+            scene.run();
+        }
+        scene.done(key(KeyChange::Retire(MAX_KEPT)));
+        scene
+    }
+
+    /// By the audit trail.
+    fn rotations_at(&mut self, time_ms: u64) -> usize {
+        self.set_time(time_ms);
+        let blocks = [self.run(), self.run()].concat();
+        let records = blocks.iter().flat_map(|it| WriteRecord::all(it.audit()));
+        records
+            .filter(|it| it.verb == Verb::Key(KeyChange::Rotate))
+            .count()
     }
 
     fn done(&mut self, write: Write) -> u64 {
@@ -86,12 +108,7 @@ fn no_writer_dates_a_destruction_before_an_outage() {
 
 #[test]
 fn rotations_push_out_no_version_before_the_least_wait() {
-    let mut scene = Scene::with_key();
-    for _ in 0..9 {
-        scene.forward((0..MAX_KEPT / 9).map(|_| key(KeyChange::Rotate)));
-        scene.run();
-    }
-    scene.done(key(KeyChange::Retire(MAX_KEPT)));
+    let mut scene = Scene::with_full_key();
     let refused = Outcome::KeyRefused(KeyRefusal::TooManyVersions);
     assert_eq!(scene.write(key(KeyChange::Rotate)), refused);
     scene.set_time(START + 2 * DAY);
@@ -153,4 +170,29 @@ fn a_kept_secret_is_erased_only_once_both_clocks_have_passed_its_time() {
         );
         assert_eq!(scene.has_history(Values::Writers), is_kept);
     }
+}
+
+#[test]
+fn a_key_rotates_once_when_its_period_has_passed_unless_it_is_disabled() {
+    let mut scene = Scene::with_key();
+    scene.done(key(KeyChange::RotateEvery(2 * DAY_S)));
+    for (days, rotations) in [(1, 0), (9, 1), (10, 0), (12, 1)] {
+        assert_eq!(scene.rotations_at(START + days * DAY), rotations, "{days}");
+    }
+    scene.done(key(KeyChange::Disable));
+    assert_eq!(scene.rotations_at(START + 20 * DAY), 0);
+    scene.forward([key(KeyChange::Enable)]);
+    assert_eq!(scene.rotations_at(START + 21 * DAY), 1);
+    scene.done(key(KeyChange::RotateEvery(0)));
+    assert_eq!(scene.rotations_at(START + 30 * DAY), 0);
+}
+
+#[test]
+fn the_schedule_drops_a_version_only_once_a_writer_has_told_the_time() {
+    let mut scene = Scene::with_full_key();
+    scene.done(key(KeyChange::RotateEvery(DAY_S)));
+    assert_eq!(scene.rotations_at(START + 2 * DAY), 0);
+    scene.clock_ms = Some(START + 2 * DAY);
+    scene.done(put("db", None));
+    assert_eq!(scene.rotations_at(START + 2 * DAY + 120_000), 1);
 }

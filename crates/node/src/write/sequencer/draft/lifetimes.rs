@@ -144,6 +144,11 @@ impl Lifetimes {
         Some(())
     }
 
+    /// A time that one of the app's writers has told in this term.
+    pub fn told_ms(&self, app: AppId) -> Option<u64> {
+        self.marks.get(&app).map(|(clock_ms, ..)| *clock_ms)
+    }
+
     pub fn date_ms(&self) -> u64 {
         self.date_ms
     }

@@ -135,6 +135,10 @@ fn edit(
         (KeyChange::Disable, ..) => state.is_disabled = true,
         (_, _, Some(_)) => return Err(KeyRefusal::Doomed),
         (KeyChange::Create(_), ..) => return Err(KeyRefusal::Exists),
+        (KeyChange::RotateEvery(1..), ..) if state.kind.is_generated() => {
+            return Err(KeyRefusal::NoPeriod);
+        }
+        (KeyChange::RotateEvery(period_s), ..) => state.rotation_period_s = period_s,
         (KeyChange::Enable, ..) => state.is_disabled = false,
         (KeyChange::AllowDeletion(allows), ..) => state.allows_deletion = allows,
         // Clients send the default as a number, and Vault's can choose no other. So from there on it is lengthened instead.

@@ -10,16 +10,21 @@ use hashbrown::HashMap;
 use kedge_core::log::{Effect, Key, Record, Revision, ValueRef};
 
 use super::{Draft, Facts};
-use crate::message::Forwarded;
+use crate::message::{ClientWrite, Forwarded};
 
 /// Those of this term.
 #[derive(Default)]
 pub(super) struct Reservations {
     open: HashMap<Key, Open>,
     /// Each with the version that must be applied first.
-    waiting: VecDeque<(u64, Key, Forwarded)>,
+    waiting: VecDeque<(u64, Key, Waiter)>,
     /// The one that the write being decided has just made.
     made: Option<Key>,
+}
+
+enum Waiter {
+    Client(Forwarded),
+    Schedule(ClientWrite),
 }
 
 /// Its record has the highest number.
@@ -85,16 +90,27 @@ impl Draft {
 
     /// Keeps a write that was left undecided, if it is known what it waits for.
     pub(super) fn keep(&mut self, write: Forwarded) {
-        let Reservations {
-            open,
-            waiting,
-            made,
-        } = &mut self.reservations;
-        let Some(key) = made.take() else {
-            return self.recall.keep(write);
-        };
+        match self.reservations.made.take() {
+            Some(key) => self.wait_for(key, Waiter::Client(write)),
+            None => self.recall.keep(write),
+        }
+    }
+
+    /// The same for a scheduled rotation.
+    pub(super) fn keep_scheduled(&mut self, rotation: ClientWrite) {
+        if let Some(key) = self.reservations.made.take() {
+            self.wait_for(key, Waiter::Schedule(rotation));
+        }
+    }
+
+    pub(super) fn is_reserved(&self, key: &Key) -> bool {
+        self.reservations.open.contains_key(&key.reservation())
+    }
+
+    fn wait_for(&mut self, key: Key, waiter: Waiter) {
+        let Reservations { open, waiting, .. } = &mut self.reservations;
         open.entry(key.clone()).and_modify(|it| it.waiting += 1);
-        waiting.push_back((self.header.version, key, write));
+        waiting.push_back((self.header.version, key, waiter));
     }
 
     pub fn has_reserved_write(&self, facts: &Facts<'_>) -> bool {
@@ -103,10 +119,13 @@ impl Draft {
 
     /// Decides the write that has waited longest. A reservation ends with the last write that waited for it.
     pub fn take_reserved_write(&mut self, facts: &Facts<'_>) {
-        let Some((_, key, write)) = self.reservations.waiting.pop_front() else {
+        let Some((_, key, waiter)) = self.reservations.waiting.pop_front() else {
             return;
         };
-        self.take(write, facts);
+        match waiter {
+            Waiter::Client(write) => self.take(write, facts),
+            Waiter::Schedule(rotation) => self.take_scheduled(rotation, facts),
+        }
         match self.reservations.open.get_mut(&key) {
             Some(open) if open.waiting > 1 => open.waiting -= 1,
             _ => {

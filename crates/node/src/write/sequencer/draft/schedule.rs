@@ -1,0 +1,126 @@
+//! Rotating the named keys whose period has passed. The sequencer asks for each itself, and decides it as it would a client's.
+
+use std::sync::Arc;
+
+use hashbrown::{HashMap, HashSet};
+use kedge_core::{
+    generations::last_client_version,
+    ids::{AppId, AppName, Hash},
+    log::Key,
+    named::{KeyChange, KeyState},
+    policy::{Caller, Chain},
+    write::{Action, Condition, Outcome, Write, WriteId},
+};
+use kedge_store::Queue;
+use rand::CryptoRng;
+
+use super::{Draft, Facts};
+use crate::{HashedWrite, message::ClientWrite};
+
+/// For each sweep, of which there are five to ten a second. Each rewrites a record of up to 40 KB.
+const MAX_ROTATIONS: usize = 16;
+const MAX_APPS: usize = 500;
+const RETRY_AFTER_MS: u64 = 60_000;
+/// For the audit trail. No client's name has a space.
+const INSTANCE: &str = "rotation schedule";
+
+#[derive(Default)]
+pub(super) struct Schedule {
+    next_app: AppId,
+    /// When each was refused, as for a full quota. They wait, so that the others get their turns.
+    refused_ms: HashMap<Key, u64>,
+}
+
+impl Draft {
+    pub fn rotate_due(&mut self, facts: &Facts<'_>, rng: &mut impl CryptoRng) {
+        (self.schedule.refused_ms).retain(|_, at| at.abs_diff(facts.time_ms) < RETRY_AFTER_MS);
+        let apps = self.apps_in_turn(facts);
+        for &(app, name) in &apps {
+            let share = MAX_ROTATIONS / apps.len();
+            // Those that are under way stay due for a few sweeps.
+            let limit = 8 * share + self.schedule.refused_ms.len();
+            let mut due = facts.store.due(Queue::Rotations, app, facts.time_ms, limit);
+            due.retain(|key| {
+                let is_under_way = self.is_reserved(key) || self.overlay.get(key.parts()).is_some();
+                !is_under_way && !self.schedule.refused_ms.contains_key(key)
+            });
+            for key in due.iter().take(share) {
+                self.take_scheduled(self.rotation_of(name, key, rng), facts);
+            }
+        }
+    }
+
+    pub(super) fn take_scheduled(&mut self, rotation: ClientWrite, facts: &Facts<'_>) {
+        let key = Key::named(rotation.caller.app.id(), &rotation.hashed.write.name);
+        match self.decide_scheduled(&key, &rotation, facts) {
+            None => self.keep_scheduled(rotation),
+            Some(Outcome::Added { version, .. }) => {
+                self.decisions.authors.push((rotation, version))
+            }
+            Some(_) => _ = self.schedule.refused_ms.insert(key, facts.time_ms),
+        }
+    }
+
+    /// Some of those that have a key to rotate.
+    fn apps_in_turn<'a>(&mut self, facts: &Facts<'a>) -> Vec<(AppId, &'a AppName)> {
+        let (due, next) = (facts.store).apps_due(
+            Queue::Rotations,
+            facts.time_ms,
+            self.schedule.next_app,
+            MAX_APPS,
+        );
+        let due: HashSet<_> = due.into_iter().collect();
+        let found = facts
+            .policy
+            .apps
+            .iter()
+            .filter(|(_, app)| due.contains(&app.id));
+        let active = found.take(due.len()).filter(|(_, app)| !app.revoked);
+        let mut apps = Vec::from_iter(active.map(|(name, app)| (app.id, name)));
+        apps.sort_unstable();
+        self.schedule.next_app = apps.get(MAX_ROTATIONS).map_or(next, |(app, _)| *app);
+        apps.truncate(MAX_ROTATIONS);
+        apps
+    }
+
+    /// `None` if it waits for its reservation, or is no longer due.
+    fn decide_scheduled(
+        &mut self,
+        key: &Key,
+        rotation: &ClientWrite,
+        facts: &Facts<'_>,
+    ) -> Option<Outcome> {
+        let app = (facts.policy.apps.get(&rotation.caller.app)).filter(|it| !it.revoked)?;
+        let record = self.record(key, facts)?;
+        let due_s = KeyState::of(&record).next_rotation_s(record.revisions.last()?.created_s)?;
+        let now = facts
+            .now
+            .filter(|it| !it.is_wide() && it.earliest_ms >= 1000 * u64::from(due_s))?;
+        if self.header.version >= last_client_version(self.leap.start) {
+            return Some(Outcome::OutOfVersions);
+        }
+        self.lifetimes.date(rotation, now)?;
+        self.change_key((app.id, app.quota), KeyChange::Rotate, rotation, facts)
+    }
+
+    fn rotation_of(&self, app: &AppName, key: &Key, rng: &mut impl CryptoRng) -> ClientWrite {
+        let caller = Caller {
+            app: app.clone(),
+            instance: INSTANCE.into(),
+            may_write: false,
+            role: None,
+            ca: Hash::default(),
+            expires_ms: u64::MAX,
+            secret: None,
+            chain: Chain::default(),
+        };
+        let write = Write::new(&key.name, Action::Key(KeyChange::Rotate), Condition::Always);
+        // † The servers' clocks alone must drop no retired version.
+        let clock_ms = self.lifetimes.told_ms(key.app);
+        ClientWrite {
+            caller: Arc::new(caller),
+            id: WriteId::new(self.header.height, clock_ms, rng),
+            hashed: Arc::new(HashedWrite::new(write, &self.digest_key)),
+        }
+    }
+}
