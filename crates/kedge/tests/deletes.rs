@@ -21,7 +21,8 @@ fn a_rollback_undoes_deletes_that_the_app_keeps_also_after_every_node_has_restar
             .unwrap()
     };
     for (folder, restarts) in [("recent", false), ("forgotten", true)] {
-        let names = ["deleted", "overwritten", "remade"].map(|it| format!("{folder}/{it}"));
+        let names =
+            ["deleted", "overwritten", "remade", "expired"].map(|it| format!("{folder}/{it}"));
         for name in &names {
             kedge(&format!("put {name}"), "good").ok();
         }
@@ -33,6 +34,8 @@ fn a_rollback_undoes_deletes_that_the_app_keeps_also_after_every_node_has_restar
         }
         assert!(!kedge("list", "").ok().contains(folder));
         kedge(&format!("put {} --create", names[2]), "bad").ok();
+        kedge(&format!("put {} --ttl 1", names[3]), "bad").ok();
+        wait_until("its end", || !kedge("list", "").ok().contains(&names[3]));
         if restarts {
             let nodes = cluster.manifest.nodes.clone();
             nodes.iter().for_each(|it| cluster.kill(it));
@@ -40,7 +43,7 @@ fn a_rollback_undoes_deletes_that_the_app_keeps_also_after_every_node_has_restar
             cluster.await_safe();
         }
         let rolled_back = kedge(&format!("rollback {folder}/ --to {time} --yes"), "");
-        assert!(restarts || rolled_back.ok().contains("Restored: 3"));
+        assert!(restarts || rolled_back.ok().contains("Restored: 4"));
         for name in &names {
             assert_eq!(kedge(&format!("get {name}"), "").ok(), "good");
         }

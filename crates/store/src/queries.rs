@@ -68,6 +68,8 @@ impl Reader {
         of_binned: bool,
     ) -> Result<frames::Page, ReadError> {
         let version = |record: &Record<()>| {
+            let remains = record.remains();
+            let record = remains.as_ref().unwrap_or(record);
             (!record.expired && record.binned_s().is_some() == of_binned).then_some(record.version)
         };
         let page = self.list_by(sight, prefix, after, limits::MAX_PAGE, version)?;
@@ -282,14 +284,16 @@ impl Reader {
     pub fn history(&self, key: &Key, values: Values) -> Result<Option<History>, ReadError> {
         let (key, state) = (pack(key), self.verified()?);
         let entry = state.index.get(&key).map(|entry| self.as_seen(entry));
+        let remains = entry.as_ref().and_then(|it| it.held.remains());
         let is_shown = |entry: &Entry| match values {
-            Values::Writers => !entry.held.expired,
+            Values::Writers => !entry.held.expired || remains.is_some(),
             _ => !entry.held.is_gone(),
         };
         let Some(entry) = entry.filter(is_shown) else {
             return Ok(None);
         };
-        let (record, details) = (&entry.held, entry.held.details.as_deref());
+        let record = remains.as_ref().unwrap_or(&entry.held);
+        let details = record.details.as_deref();
         let locate = |value: ValueRef| Some(state.locate(entry.placed(value)?));
         let labels = details.and_then(|details| locate(details.labels?));
         let (newest, for_writers) = (record.revisions.last(), values == Values::Writers);

@@ -62,6 +62,8 @@ pub struct Details {
     pub kind: Option<(u64, ValueKind)>,
     /// From format 5: when the secret was deleted, in an app that keeps deleted secrets for a time.
     pub binned_s: Option<u32>,
+    /// If it took the name of such a secret: that one's newest number, and its `binned_s`.
+    pub inherited: Option<(u64, u32)>,
     pub created_s: u32,
     pub updated_s: u32,
 }
@@ -83,16 +85,20 @@ enum Extras {
     None,
     Labels(ValueRef),
     Kind(Option<ValueRef>, (u64, ValueKind)),
-    Binned(Option<ValueRef>, Option<(u64, ValueKind)>, u32),
+    Binned(Option<ValueRef>, Option<(u64, ValueKind)>, Bin),
 }
+
+/// [`Details::binned_s`] and [`Details::inherited`].
+type Bin = (Option<u32>, Option<(u64, u32)>);
+const NO_BIN: Bin = (None, None);
 
 impl From<Details> for StoredDetails {
     fn from(it: Details) -> Self {
-        let extras = match (it.labels, it.kind, it.binned_s) {
-            (None, None, None) => Extras::None,
-            (Some(labels), None, None) => Extras::Labels(labels),
-            (labels, Some(kind), None) => Extras::Kind(labels, kind),
-            (labels, kind, Some(binned_s)) => Extras::Binned(labels, kind, binned_s),
+        let extras = match (it.labels, it.kind, (it.binned_s, it.inherited)) {
+            (None, None, NO_BIN) => Extras::None,
+            (Some(labels), None, NO_BIN) => Extras::Labels(labels),
+            (labels, Some(kind), NO_BIN) => Extras::Kind(labels, kind),
+            (labels, kind, bin) => Extras::Binned(labels, kind, bin),
         };
         Self(it.settings, extras, it.created_s, it.updated_s)
     }
@@ -100,17 +106,18 @@ impl From<Details> for StoredDetails {
 
 impl From<StoredDetails> for Details {
     fn from(StoredDetails(settings, extras, created_s, updated_s): StoredDetails) -> Self {
-        let (labels, kind, binned_s) = match extras {
-            Extras::None => (None, None, None),
-            Extras::Labels(labels) => (Some(labels), None, None),
-            Extras::Kind(labels, kind) => (labels, Some(kind), None),
-            Extras::Binned(labels, kind, binned_s) => (labels, kind, Some(binned_s)),
+        let (labels, kind, (binned_s, inherited)) = match extras {
+            Extras::None => (None, None, NO_BIN),
+            Extras::Labels(labels) => (Some(labels), None, NO_BIN),
+            Extras::Kind(labels, kind) => (labels, Some(kind), NO_BIN),
+            Extras::Binned(labels, kind, bin) => (labels, kind, bin),
         };
         Self {
             settings,
             labels,
             kind,
             binned_s,
+            inherited,
             created_s,
             updated_s,
         }
@@ -211,6 +218,28 @@ impl<K> Record<K> {
     /// See [`Details::binned_s`]. Only a list of its writers shows such a secret, and only an undelete finds it.
     pub fn binned_s(&self) -> Option<u32> {
         self.details.as_ref()?.binned_s
+    }
+
+    /// Of an expired record: the binned secret whose name it took, which its lifetime does not end.
+    pub fn remains(&self) -> Option<Self>
+    where
+        K: Clone,
+    {
+        let (newest, binned_s) = self.details.as_ref()?.inherited.filter(|_| self.expired)?;
+        let inherited = self.revisions.iter().filter(|it| it.number <= newest);
+        let revisions = Revisions::from_iter(inherited.copied());
+        let details = Details {
+            binned_s: Some(binned_s),
+            created_s: revisions.first()?.created_s,
+            updated_s: revisions.last()?.created_s,
+            ..Details::default()
+        };
+        Some(Self {
+            version: self.version,
+            revisions,
+            details: Some(Box::new(details)),
+            ..Self::empty(self.key.clone())
+        })
     }
 
     /// Whether its name counts as free, although its values are still kept.

@@ -55,7 +55,8 @@ pub(super) async fn create(keys: Keys<'_>, name: &str, mut fields: Fields) -> An
         Err(error) => Err(error.into()),
         Ok(_) if period_s == 0 => changed(keys, name).await,
         Ok(_) => {
-            let set = keys.client
+            let set = keys
+                .client
                 .change_key(name, KeyChange::RotateEvery(period_s))
                 .await;
             set.map_err(|it| {

@@ -100,7 +100,13 @@ impl Judge {
         let is_dropped = next.is_some_and(|it| it.number > then.map_or(0, |it| it.number) + 1);
         let then = then.filter(|_| !is_dropped);
         match self.sees_all {
-            true => by_changes(history, then, is_dropped, since?),
+            // A read may have given a later version, which has expired since.
+            true => by_changes(
+                history,
+                then.filter(|it| it.deleted_s.is_none_or(|at| at > self.time_s)),
+                is_dropped,
+                since?,
+            ),
             false => self.by_history(history, then, is_dropped, since),
         }
     }

@@ -196,3 +196,48 @@ fn the_schedule_drops_a_version_only_once_a_writer_has_told_the_time() {
     scene.done(put("db", None));
     assert_eq!(scene.rotations_at(START + 2 * DAY + 120_000), 1);
 }
+
+#[test]
+fn a_kept_secret_outlasts_the_lifetime_of_one_that_took_its_name() {
+    let delete = || always(Action::Delete);
+    for (before, after) in [
+        (put("other", None), put("other", None)),
+        (put("other", None), put("db", None)),
+        (put("other", None), delete()),
+        (delete(), put("other", None)),
+    ] {
+        // An hour later, a write lets expired secrets be erased.
+        for later_ms in [60_000, DAY] {
+            let mut scene = Scene::new();
+            scene.set_safeguards(DAY_S, 7 * DAY_S);
+            let first = Which::Version(scene.done(put("db", None)));
+            for write in [delete(), put("db", Some(5)), before.clone()] {
+                scene.done(write);
+            }
+            assert!(!scene.has_at(START + later_ms, "db"));
+            scene.write(after.clone());
+            scene.run();
+            assert!(scene.has_history(Values::Writers));
+            scene.done(always(Action::Revise(Revise::Undelete(vec![1]))));
+            assert!(scene.gives(first));
+        }
+    }
+}
+
+#[test]
+fn no_writers_dates_push_out_a_version_after_an_outage() {
+    let mut scene = Scene::with_full_key();
+    scene.done(key(KeyChange::Retire(0)));
+    scene.now = Some(Span {
+        earliest_ms: START,
+        latest_ms: START + 2 * DAY,
+    });
+    scene.confirm();
+    scene.done(key(KeyChange::Retire(MAX_KEPT)));
+    scene.clock_ms = Some(START + 2 * DAY);
+    let refused = Outcome::KeyRefused(KeyRefusal::TooManyVersions);
+    assert_eq!(scene.write(key(KeyChange::Rotate)), refused);
+    scene.now = None;
+    scene.set_clocks(START + 2 * DAY);
+    assert_eq!(scene.write(key(KeyChange::Rotate)), refused);
+}

@@ -26,14 +26,15 @@ impl Draft {
         facts: &Facts<'_>,
     ) -> Outcome {
         // Its labels name revisions by number, so its writer must know of a binned secret's too.
-        let seen = old.as_ref().filter(|it| !it.expired);
+        let remains = old.as_ref().and_then(Record::remains);
+        let seen = old.as_ref().filter(|it| !it.expired).or(remains.as_ref());
         let current = seen.and_then(Record::current).map(|it| it.version);
         let mismatch = Outcome::VersionMismatch { current };
         if seen.map_or(0, |it| it.version) != amendment.unchanged_since {
             return mismatch;
         }
         let settings = self.settings(key.app, facts);
-        let heir = bin::heir(&job.hashed.write.action, seen);
+        let heir = bin::heir(&job.hashed.write.action, seen, self.lifetimes.now_s());
         let mut edit = Edit {
             record: heir
                 .or_else(|| seen.cloned())

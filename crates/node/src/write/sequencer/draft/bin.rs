@@ -1,6 +1,10 @@
 //! Deleted secrets that their app keeps for a time. An undelete brings one back, and to any other write its name is free.
 
-use kedge_core::{log::Record, revise::Revise, write::Action};
+use kedge_core::{
+    log::{Details, Record},
+    revise::Revise,
+    write::Action,
+};
 
 use super::revisions::Edit;
 
@@ -27,12 +31,18 @@ pub(super) fn seen_by<'a>(action: &Action, old: Option<&'a Record>) -> Option<&'
 
 /// The start of a secret that takes a binned one's name. It has the old values as deleted versions, so that a rollback
 /// can undo both writes.
-pub(super) fn heir(action: &Action, old: Option<&Record>) -> Option<Record> {
+pub(super) fn heir(action: &Action, old: Option<&Record>, now_s: u32) -> Option<Record> {
     let old = old.filter(|it| !it.expired && !action.removes())?;
     let (binned_s, mut heir) = (old.binned_s()?, Record::empty(old.key.clone()));
     heir.revisions = old.revisions.clone();
     for revision in &mut heir.revisions {
         revision.deleted_s.get_or_insert(binned_s);
     }
+    heir.details = Some(Box::new(Details {
+        inherited: old.revisions.last().map(|it| (it.number, binned_s)),
+        created_s: now_s,
+        updated_s: now_s,
+        ..Details::default()
+    }));
     Some(heir)
 }

@@ -30,7 +30,8 @@ impl Draft {
             Some(old) => Ok(old),
             None => Ok(new_record(key, import)),
         };
-        let steps = match record.and_then(|it| self.import_steps(it, import)) {
+        let retired_s = self.lifetimes.date_retirement(facts);
+        let steps = match record.and_then(|it| self.import_steps(it, import, retired_s)) {
             Ok(steps) => steps,
             Err(refusal) => return Outcome::KeyRefused(refusal),
         };
@@ -51,6 +52,7 @@ impl Draft {
         &self,
         mut record: Record,
         import: &KeyImport,
+        retired_s: u32,
     ) -> Result<Vec<(Record, Bytes)>, KeyRefusal> {
         let (now_s, mut steps, mut before) = (self.lifetimes.now_s(), Vec::new(), None);
         record.version = self.header.version + 1;
@@ -61,7 +63,7 @@ impl Draft {
                 len: stored.len() as u32,
                 hash: self.digest_key.value_hash(&stored),
             };
-            let deleted_s = given.is_retired.then_some(now_s);
+            let deleted_s = given.is_retired.then_some(retired_s);
             let revisions = &mut record.revisions;
             let follows_newest = before.replace(number) == revisions.last().map(|it| it.number);
             // The whole hash is kept, since a short one could be matched by trying.

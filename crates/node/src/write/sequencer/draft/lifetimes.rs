@@ -157,6 +157,13 @@ impl Lifetimes {
         (self.date_ms / 1000).try_into().unwrap_or(u32::MAX)
     }
 
+    /// For a key's versions. In doubt a write's date is its writer's word, and an early one would use up the least wait.
+    pub fn date_retirement(&mut self, facts: &Facts<'_>) -> u32 {
+        self.begin_wait();
+        let latest_s = facts.now.map_or(0, |it| it.latest_ms / 1000);
+        self.now_s().max(latest_s.try_into().unwrap_or(u32::MAX))
+    }
+
     /// Whether a lifetime or a wait would begin far in the future by one of the two clocks, since it counts from the later.
     pub fn would_begin_late(&self, job: &ClientWrite) -> bool {
         // † It would end that much too late, and no correction of the time moves an end.
@@ -423,9 +430,13 @@ impl Draft {
 
     pub(super) fn erase(&mut self, record: Record, facts: &Facts<'_>) {
         let (key, version) = (record.key.clone(), self.header.version + 1);
-        let effect = match record.is_gone() {
-            true => Effect::Erase { key, version },
-            false => Effect::Delete { key, version },
+        let effect = match record.remains() {
+            Some(remains) => Effect::Put {
+                record: Record { version, ..remains },
+                value: Bytes::new(),
+            },
+            None if record.is_gone() => Effect::Erase { key, version },
+            None => Effect::Delete { key, version },
         };
         self.push(Some(record), effect, facts);
     }

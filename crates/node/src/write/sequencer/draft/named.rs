@@ -32,8 +32,9 @@ impl Draft {
             self.lifetimes.now_s(),
         );
         // In doubt the date is the client's own word, which alone must not end a wait.
-        let now_s = match change {
-            KeyChange::Confirm => now_s.min(
+        let time_s = match change {
+            KeyChange::Retire(_) => self.lifetimes.date_retirement(facts),
+            KeyChange::Confirm | KeyChange::Rotate => now_s.min(
                 (facts.now?.earliest_ms / 1000)
                     .try_into()
                     .unwrap_or(u32::MAX),
@@ -47,11 +48,11 @@ impl Draft {
             true => quota.min_destroy_wait_s.0,
             false => 0,
         };
-        if matches!(change, KeyChange::Destroy(_) | KeyChange::Retire(_)) {
+        if matches!(change, KeyChange::Destroy(_)) {
             self.lifetimes.begin_wait();
         }
         let mut record = old.clone().unwrap_or_else(|| Record::empty(key.clone()));
-        if let Err(refusal) = edit(&mut record, change, [now_s, clock_s], least_wait_s) {
+        if let Err(refusal) = edit(&mut record, change, [time_s, clock_s], least_wait_s) {
             return Some(Outcome::KeyRefused(refusal));
         }
         if let (KeyChange::Destroy(_), Some(end_s)) = (change, KeyState::of(&record).doomed_from_s)
@@ -115,6 +116,7 @@ fn edit(
     times: [u32; 2],
     least_wait_s: u32,
 ) -> Result<(), KeyRefusal> {
+    let later_s = times[0].max(times[1]);
     let is_before = |end_s: u32| times.iter().any(|now_s| *now_s < end_s);
     let mut state = KeyState::of(record);
     let newest = record.revisions.last().map(|it| it.number);
@@ -148,14 +150,14 @@ fn edit(
         (KeyChange::Destroy(wait_s), ..) => {
             // † No writer alone ends a key sooner than the admins allow.
             let wait_s = wait_s.max(least_wait_s);
-            state.doomed_from_s = Some(times[0].max(times[1]).saturating_add(wait_s));
+            state.doomed_from_s = Some(later_s.saturating_add(wait_s));
         }
         (KeyChange::Retire(below), Some(newest), _) if u64::from(below) > newest => {
             return Err(KeyRefusal::Newest);
         }
         (KeyChange::Retire(below), ..) => {
             for it in &mut record.revisions {
-                it.deleted_s = (it.number < below.into()).then(|| it.deleted_s.unwrap_or(times[0]));
+                it.deleted_s = (it.number < below.into()).then(|| it.deleted_s.unwrap_or(later_s));
             }
         }
         (KeyChange::Rotate, ..) if record.revisions.len() < MAX_KEPT as usize => {}

@@ -55,7 +55,7 @@ impl Draft {
         match self.decide_scheduled(&key, &rotation, facts) {
             None => self.keep_scheduled(rotation),
             Some(Outcome::Added { version, .. }) => {
-                self.decisions.authors.push((rotation, version))
+                self.decisions.authors.push((rotation, 0, version))
             }
             Some(_) => _ = self.schedule.refused_ms.insert(key, facts.time_ms),
         }

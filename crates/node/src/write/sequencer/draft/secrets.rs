@@ -95,7 +95,9 @@ impl Draft {
         job: &ClientWrite,
         facts: &Facts<'_>,
     ) -> Result<(Effect, Outcome), Outcome> {
-        let (app, seen) = (key.app, bin::seen_by(&write.action, old));
+        let remains = old.and_then(Record::remains);
+        let found = remains.as_ref().or(old);
+        let (app, seen) = (key.app, bin::seen_by(&write.action, found));
         let bytes = write.action.value().cloned().unwrap_or_default();
         let value = ValueRef {
             version,
@@ -113,7 +115,8 @@ impl Draft {
         let mut edit = Edit {
             record: match seen {
                 Some(seen) => seen.with_key(key),
-                None => bin::heir(&write.action, old).unwrap_or_else(|| Record::empty(key)),
+                None => bin::heir(&write.action, found, self.lifetimes.now_s())
+                    .unwrap_or_else(|| Record::empty(key)),
             },
             now_s: self.lifetimes.now_s(),
             usual: quota.versions,
