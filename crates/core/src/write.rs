@@ -331,7 +331,7 @@ impl Outcome {
             Self::NotFound => (Code::NotFound, "no secret has this name"),
             Self::QuotaExceeded => (
                 Code::QuotaExceeded,
-                "the app's storage quota is used up; delete secrets, or ask an admin to raise it. Expired secrets can fill it too, until a write with a `Date` header lets them be erased",
+                "the app's storage quota is used up; delete secrets, or ask an admin to raise it. Expired secrets can fill it too, until a write with a `Date` header lets them be erased, and so can deleted ones, until its --keep-deleted has passed",
             ),
             Self::DisksFull => (
                 Code::QuotaExceeded,
