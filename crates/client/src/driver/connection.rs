@@ -125,10 +125,8 @@ impl Connection {
             }
             let found = look_up(&address).await?;
             let shake_hands = async {
-                let tcp = match hello.nonce.is_some() && hello.need != Need::Only {
-                    true => connect_unrepeated(found, source).await?,
-                    false => connect(found, source).await?,
-                };
+                let repeats = hello.nonce.is_none() || hello.need == Need::Only;
+                let tcp = open_tcp(found, source, repeats).await?;
                 // It closes only what it wants nothing more from, and a reset is one packet where a goodbye is four.
                 tcp.set_zero_linger()?;
                 let name = tcp.peer_addr()?.ip().into();
@@ -244,8 +242,15 @@ impl Connection {
 }
 
 /// A new client dials several nodes at once, and TCP would repeat each dial every second. A crowd's repeats alone can
-/// fill the nodes that ignore them, so only its first dial goes on.
-async fn connect_unrepeated(found: Found, source: Option<IpAddr>) -> io::Result<TcpStream> {
+/// fill the nodes that ignore them, so only its first dial `repeats`.
+pub(crate) async fn open_tcp(
+    found: Found,
+    source: Option<IpAddr>,
+    repeats: bool,
+) -> io::Result<TcpStream> {
+    if repeats {
+        return connect(found, source).await;
+    }
     let Ok(connected) = tokio::time::timeout(BEFORE_TCP_REPEATS, connect(found, source)).await
     else {
         return std::future::pending().await;
@@ -323,7 +328,7 @@ async fn a_further_dial_is_not_repeated_and_keeps_its_place() {
         tokio::time::timeout(3 * BEFORE_TCP_REPEATS, listener.accept()).await
     };
     tokio::select! {
-        dialled = connect_unrepeated(look_up(&address.to_string()).await.unwrap(), None) => panic!("{dialled:?}"),
+        dialled = open_tcp(look_up(&address.to_string()).await.unwrap(), None, false) => panic!("{dialled:?}"),
         repeated = make_room => assert!(repeated.is_err()),
     }
 }

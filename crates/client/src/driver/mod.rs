@@ -26,7 +26,7 @@ use std::{
     time::Duration,
 };
 
-pub(crate) use connection::explain;
+pub(crate) use connection::{explain, open_tcp};
 use kedge_core::{format::Format, lease::LEASE_LIFETIME};
 pub(crate) use login::{Kept, LoginCredit, Staying, Wish};
 pub(crate) use operation::{Answer, Derive, Operation};

@@ -4,17 +4,17 @@
 
 use std::{collections::VecDeque, io, net::IpAddr, time::Duration};
 
-use kedge_sockets::{connect, look_up};
+use kedge_sockets::look_up;
 use tokio::{
     net::TcpStream,
     task::JoinSet,
     time::{Instant, sleep_until},
 };
 
-use crate::driver::LoginCredit;
+use crate::driver::{LoginCredit, open_tcp};
 
-/// A round trip inside a region. It doubles for each further node.
-const HEAD_START: Duration = Duration::from_millis(3);
+/// Over a round trip inside a region. A client's whole credit is then in the race before another region can answer.
+const HEAD_START: Duration = Duration::from_millis(8);
 
 /// With its round trip.
 type Reached = io::Result<(TcpStream, Duration)>;
@@ -86,12 +86,13 @@ impl Nearest {
         if let Err(later) = credit.spend(now) {
             self.next_at = later;
         } else if let Some(address) = self.waiting.pop_front() {
-            self.next_at = now + HEAD_START * (1 << self.racing.len());
+            self.next_at = now + HEAD_START;
+            let is_first = self.racing.is_empty();
             self.racing.push(address.clone());
             self.connects.spawn(async move {
                 let reached = async {
                     let (found, began) = (look_up(&address).await?, Instant::now());
-                    Ok((connect(found, source).await?, began.elapsed()))
+                    Ok((open_tcp(found, source, is_first).await?, began.elapsed()))
                 };
                 let reached = reached.await;
                 (address, reached)
