@@ -11,6 +11,7 @@ use kedge_core::{
     lease::{LEASE_LIFETIME, LEASE_RENEWAL, Lease, LeaseTerms, Roster},
     log::ERA_SHIFT,
     query::Found,
+    timing::RENEWAL_BEAT,
 };
 use rand::RngExt;
 use tokio::time::Instant;
@@ -21,7 +22,7 @@ use super::{
 };
 use crate::{
     Error, Trust,
-    surroundings::{jittered, random, uptime},
+    surroundings::{jittered, random, unix_ms, uptime},
 };
 
 /// From the start of a renewal that fails at every node to the next. One that timed out has waited enough.
@@ -44,6 +45,8 @@ pub(super) struct Leaseholder {
     seen: u64,
     /// Whether the next lease is from a new branch of the registry, which must have that version.
     is_in_doubt: bool,
+    /// Whether a caller has been answered since the last lease.
+    was_used: bool,
     /// Why the last attempt failed.
     pub trouble: Option<Error>,
 }
@@ -67,6 +70,7 @@ impl Leaseholder {
             asked: Vec::new(),
             seen: 0,
             is_in_doubt: false,
+            was_used: false,
             trouble: None,
         }
     }
@@ -138,7 +142,9 @@ impl Leaseholder {
     }
 
     pub fn note(&mut self, reply: &Reply<'_>) {
-        self.seen = self.seen.max(version_in(reply).unwrap_or(0));
+        let version = version_in(reply);
+        self.seen = self.seen.max(version.unwrap_or(0));
+        self.was_used |= version.is_some() || matches!(reply, Reply::Keys(_) | Reply::Found(_));
     }
 
     pub fn on_new_branch(&mut self, now: Instant) {
@@ -225,7 +231,11 @@ impl Leaseholder {
 
         // A little early, by chance, so that clients that started together drift apart.
         let interval = LEASE_RENEWAL.mul_f32(random(|rng| rng.random_range(0.9..1.0)));
-        self.renew_at = Some(now + interval.saturating_sub(uptime().saturating_sub(made)));
+        let mut wait = interval.saturating_sub(uptime().saturating_sub(made));
+        if !std::mem::take(&mut self.was_used) {
+            wait = until_just_before_a_beat(unix_ms().unwrap_or(0), wait);
+        }
+        self.renew_at = Some(now + wait);
         self.held = Some(Held {
             terms,
             roster: roster.clone(),
@@ -261,6 +271,13 @@ impl Place {
     }
 }
 
+/// Idle clients' renewals wait at their node for its beat anyway. Sent together just before it, they wake the node once.
+fn until_just_before_a_beat(now_ms: u64, at_most: Duration) -> Duration {
+    const LEAD_MS: u64 = 8;
+    let late_ms = (now_ms + at_most.as_millis() as u64 + LEAD_MS) % RENEWAL_BEAT.as_millis() as u64;
+    at_most.saturating_sub(Duration::from_millis(late_ms))
+}
+
 fn version_in(reply: &Reply<'_>) -> Option<u64> {
     match reply {
         Reply::Secret { version, .. } | Reply::Reached(version) => Some(*version),
@@ -270,5 +287,14 @@ fn version_in(reply: &Reply<'_>) -> Option<u64> {
         Reply::Written(outcome) => outcome.into_result().ok(),
         Reply::Changes { changes, .. } => changes.last().map(|it| it.version),
         _ => None,
+    }
+}
+
+#[test]
+fn idle_clients_renew_together_and_never_later() {
+    for now_ms in 6400..6600 {
+        let wait = until_just_before_a_beat(now_ms, LEASE_RENEWAL);
+        assert!(wait <= LEASE_RENEWAL && wait > LEASE_RENEWAL - RENEWAL_BEAT);
+        assert_eq!((now_ms + wait.as_millis() as u64) % 64, 56);
     }
 }
