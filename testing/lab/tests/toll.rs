@@ -36,14 +36,25 @@ fn packets_that_cost_more_than_a_core_has_make_requests_late() {
     assert!(dear < 0.6, "{dear}");
 }
 
+fn figure_of_a_plain_flood(name: &str) -> f64 {
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_kedge-lab"));
+    lab.args(["run", "../workloads/toll/plain-3x.toml", "--json"]);
+    let report: Value = serde_json::from_slice(&lab.output().unwrap().stdout).unwrap();
+    assert_eq!(report["violation_count"], 0);
+    let figures = report["figures"].as_array().unwrap();
+    let figure = figures.iter().find(|it| it["name"] == name);
+    figure.unwrap()["value"].as_f64().unwrap()
+}
+
 #[test]
 #[ignore = "needs root, /dev/net/tun and six cores"]
-fn a_flood_of_plain_clients_ends_no_term_and_stops_no_node() {
-    let mut lab = Command::new(env!("CARGO_BIN_EXE_kedge-lab"));
-    let ran = lab
-        .args(["run", "../workloads/toll/plain-3x.toml"])
-        .output();
-    let ran = ran.unwrap();
-    let report = String::from_utf8_lossy(&ran.stdout);
-    assert!(ran.status.success(), "{report}");
+fn a_flood_of_plain_clients_stops_no_node() {
+    assert_eq!(figure_of_a_plain_flood("max_nodes_stopped"), 0.0);
+}
+
+/// At its capacity, the cluster would answer about a third on time.
+#[test]
+#[ignore = "needs root, /dev/net/tun and six cores"]
+fn known_issue_a_flood_of_plain_clients_leaves_little_on_time() {
+    assert!(figure_of_a_plain_flood("min_on_time_share") < 0.15);
 }

@@ -104,7 +104,9 @@ impl Clients {
         });
         let ignoring = self.ignoring.iter().map(|it| it.1).max().map(|percent| {
             let nodes = some_of(&Vec::from_iter(self.ignoring.iter().map(|it| it.0)));
-            let problem = format!("{nodes} ignores up to {percent}% of its library clients");
+            let problem = format!(
+                "{nodes} ignores up to {percent}% of its library clients or new connections"
+            );
             finding(Health::Degraded, problem, "add key nodes or cores")
         });
         [halted, ignoring, self.lateness().or(disks), shed]
