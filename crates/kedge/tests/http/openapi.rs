@@ -112,6 +112,9 @@ fn each_documented_operation_takes_each_of_its_query_parameters() {
                 "derive" => r#"{"path": "a", "context": "b", "length": 16, "generation": 0}"#,
                 "deriveBatch" => r#"{"requests": [{"path": "a"}]}"#,
                 "readSecrets" => r#"{"names": ["it", "no"], "prefixes": ["i"], "after": "a"}"#,
+                "writeSecrets" => {
+                    r#"{"writes": [{"name": "it", "value": "aGk=", "ttl": 600}, {"name": "no", "delete": true}]}"#
+                }
                 "changeKey" => r#"{"action": "rotate"}"#,
                 "useKey" => r#"{"op": "sign", "key": "it", "data": "aGk=", "version": 1}"#,
                 "useKeys" => r#"{"requests": [{"op": "data_key", "key": "it"}]}"#,
@@ -132,5 +135,5 @@ fn each_documented_operation_takes_each_of_its_query_parameters() {
             operations += 1;
         }
     }
-    assert_eq!(operations, 16);
+    assert_eq!(operations, 17);
 }

@@ -60,7 +60,8 @@ impl Client {
         if let Action::Batch(parts) = &write.action {
             // Its names may have come only now.
             if self.allow_write(write).is_err() {
-                floor = self.floor(call).await?;
+                let confirmed = self.floor(call);
+                floor = confirmed.await?;
                 self.allow_write(write)?;
             }
             (self.app.account).owe(Rate::Writes, parts.len().saturating_sub(1));

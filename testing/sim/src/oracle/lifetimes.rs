@@ -221,9 +221,18 @@ impl World {
             matches!(&operation.kind, Kind::Write(write)
                 if kedge_core::audit::Verb::each(write).any(|it| it == delete) && app == key.app)
         };
+        // A batch's erasures come right after its last version.
+        let found_none = |outcome| match outcome {
+            Outcome::BatchDone(versions) if versions.last() > 0 => {
+                let between = versions.last() + 1..=version;
+                let mut effects =
+                    (block.effects().iter()).filter(|it| between.contains(&it.version()));
+                !between.is_empty() && effects.all(|it| matches!(it, Effect::Erase { .. }))
+            }
+            other => matches!(other, Outcome::NotFound | Outcome::BatchDone(_)),
+        };
         let is_deleted = matches!(effect, Effect::Erase { .. })
-            && (block.receipts().iter())
-                .any(|it| matches!(it.outcome, Outcome::NotFound | Outcome::BatchDone(_)))
+            && block.receipts().iter().any(|it| found_none(it.outcome))
             && self.clients.operations.iter().any(deletes_it);
         require!(
             NothingLost,
