@@ -60,8 +60,7 @@ impl Client {
         if let Action::Batch(parts) = &write.action {
             // Its names may have come only now.
             if self.allow_write(write).is_err() {
-                let confirmed = self.floor(call);
-                floor = confirmed.await?;
+                floor = self.floor(call).await?;
                 self.allow_write(write)?;
             }
             (self.app.account).owe(Rate::Writes, parts.len().saturating_sub(1));
