@@ -123,8 +123,11 @@ async fn proofs(agent: &mut Agent, size: usize) -> Result<()> {
     for (spec, algorithm, op, [usage, field, make, check, proof]) in [
         ("HMAC_256", "HMAC_SHA_256", KeyOp::Hmac, macs),
         ("ECC_NIST_P256", "ECDSA_SHA_256", KeyOp::Sign, signs),
+        ("ECC_NIST_P384", "ECDSA_SHA_384", KeyOp::Sign, signs),
+        ("RSA_2048", "RSASSA_PKCS1_V1_5_SHA_256", KeyOp::Sign, signs),
     ] {
         let key = agent.create_key(json!({"KeySpec": spec, "KeyUsage": usage}))?;
+        println!("{spec}:");
         let message = BASE64_STANDARD.encode(vec![7; size]);
         let mut input = json!({"KeyId": key, "Message": message, field: algorithm});
         let same = Same::Use(KeyUse::new(op, &key, vec![7; size], ""));

@@ -427,3 +427,22 @@ fn a_role_can_rotate_a_key_and_change_nothing_else() {
     run(owner, "create slow --kind p384", "").ok();
     run(owner, "rotate slow --every 90d", "").fails(4, "does not rotate by itself");
 }
+
+#[test]
+fn a_node_imports_no_private_key_with_anothers_public_key() {
+    use kedge_client::{Action, Condition, KeyImport, Material, Write};
+    let (runtime, cluster) = (Runtime::new().unwrap(), Cluster::start());
+    let client = library(&runtime, &cluster);
+    let import = |material: Material| {
+        let action = Action::ImportKey(KeyImport::from(material).into());
+        let written = runtime.block_on(client.write(Write::new("k", action, Condition::Always)));
+        written.map(drop).map_err(|it| it.code)
+    };
+    let rsa = [(); 2].map(|()| Material::generate(Kind::Rsa2048).unwrap());
+    let p256 = [1, 2].map(|it| Material::of_scalar(Kind::P256, &[it]).unwrap());
+    for [mut mixed, other] in [rsa.clone(), p256] {
+        mixed.public_key = other.public_key;
+        assert_eq!(import(mixed), Err(Code::Invalid));
+    }
+    assert_eq!(import(rsa[0].clone()), Ok(()));
+}

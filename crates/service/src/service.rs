@@ -14,6 +14,7 @@ use kedge_audit::{Room, Subfolder, Trail};
 use kedge_core::{
     ids::AppName,
     log::{Block, Header},
+    named::ParsedKeys,
     status::Refusal,
 };
 use kedge_node::{Gate, Reply, Request};
@@ -73,6 +74,8 @@ pub struct Service {
     pub(crate) disk: Arc<Semaphore>,
     pub(crate) parser: Arc<Semaphore>,
     pub(crate) slow: SlowThreads,
+    /// Each review empties it, so a destroyed key does not stay there.
+    pub(crate) parsed_keys: Mutex<ParsedKeys>,
     pub(crate) petitions: Petitions,
     pub(crate) timings: Timings,
     pub(crate) stalls: Arc<Mutex<Stalls>>,
@@ -93,6 +96,7 @@ impl Service {
             history: History::default(),
             trail: setup.audit.map(start_trail).transpose()?,
             slow: SlowThreads::new(setup.host.clone(), lanes),
+            parsed_keys: Mutex::default(),
             host: setup.host,
             connections: Pool::new(setup.connections),
             watches: Pool::new(MAX_WATCHES),
@@ -185,6 +189,7 @@ impl Service {
 
     /// Once a second.
     pub(crate) fn review(&self, rush: Rush) {
+        let _freed_outside_the_lock = std::mem::take(&mut *self.parsed_keys.lock());
         let (budget, now) = (self.gate.budget(), Instant::now());
         let mut apps = Vec::new();
         self.accounts.lock().retain(|app, account| {

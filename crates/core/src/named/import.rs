@@ -44,10 +44,13 @@ impl From<Material> for KeyImport {
 }
 
 impl KeyImport {
+    /// RSA takes up to a millisecond for each version.
     pub fn check(&self) -> Result<(), Error> {
-        self.check_within(MAX_KEPT as usize)
+        self.check_within(MAX_KEPT as usize)?;
+        self.versions.iter().try_for_each(|it| it.material.check())
     }
 
+    /// It is quick, since it leaves the keys themselves to [`Self::check`].
     pub(crate) fn check_part(&self) -> Result<(), Error> {
         self.check_within(VERSIONS_IN_A_WRITE)
     }
@@ -78,7 +81,6 @@ impl KeyImport {
             } else if version.material.scheme.algorithm.kind() != self.kind() {
                 return Err(invalid("a key's versions are all of one kind"));
             }
-            version.material.check()?;
             before = version.number;
         }
         Ok(())

@@ -13,6 +13,7 @@ use super::{
     kind::{Algorithm, ContextUse, Kind, Scheme},
     method::Sha,
     oaep,
+    parsed::Parsed,
     signer::Signer,
 };
 use crate::{error::Error, format::since_5, wire};
@@ -141,10 +142,11 @@ impl Material {
         &self,
         sealed: &[u8],
         (associated, hash): (&[u8], Sha),
+        parsed: &Parsed,
     ) -> Result<Vec<u8>, Error> {
         let sealed = ciphertext::to_vaults(sealed);
         if self.public_key.is_some() {
-            return oaep::decrypt(&self.key, hash, sealed, self.bound(associated));
+            return oaep::decrypt((&self.key, parsed), hash, sealed, self.bound(associated));
         }
         let (cipher, associated) = self.cipher_for(associated)?;
         let (nonce, rest) = sealed

@@ -9,6 +9,7 @@ mod kind;
 mod material;
 mod method;
 mod oaep;
+mod parsed;
 pub mod rsa_public;
 mod seed;
 mod signer;
@@ -19,6 +20,7 @@ pub use import::{ImportedVersion, KeyImport};
 pub use kind::{Algorithm, ContextUse, Kind, Scheme};
 pub use material::Material;
 pub use method::{Method, Padding, Sha};
+pub use parsed::ParsedKeys;
 pub use seed::{Seed, Unlocked, was_imported};
 use serde::{Deserialize, Serialize};
 

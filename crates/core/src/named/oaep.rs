@@ -10,6 +10,7 @@ use aws_lc_rs::rsa::{
 use super::{
     ciphertext::{invalid, unopened},
     method::Sha,
+    parsed::Parsed,
     rsa_public,
 };
 use crate::error::Error;
@@ -36,15 +37,16 @@ pub(super) fn encrypt(
 }
 
 pub(super) fn decrypt(
-    pkcs8: &[u8],
+    (pkcs8, parsed): (&[u8], &Parsed),
     hash: Sha,
     sealed: &[u8],
     label: &[u8],
 ) -> Result<Vec<u8>, Error> {
     let algorithm = algorithm(hash)?;
+    let parse =
+        || OaepPrivateDecryptingKey::new(PrivateDecryptingKey::from_pkcs8(pkcs8).ok()?).ok();
     let open = || {
-        let key =
-            OaepPrivateDecryptingKey::new(PrivateDecryptingKey::from_pkcs8(pkcs8).ok()?).ok()?;
+        let key = parsed.opener.get_or_init(parse).as_ref()?;
         let mut room = zeroize::Zeroizing::new(vec![0; key.min_output_size()]);
         Some(
             key.decrypt(algorithm, sealed, &mut room, Some(label))

@@ -1,5 +1,7 @@
 //! What one version's seed does. `docs/keys.md` has the formats, which never change.
 
+use std::sync::Arc;
+
 use aws_lc_rs::{
     agreement::{ECDH_P256, PrivateKey},
     hmac,
@@ -16,6 +18,7 @@ use super::{
     kind::{Algorithm, Scheme},
     material::{Material, SEED_BYTES},
     method::Sha,
+    parsed::{Parsed, ParsedKeys},
     signer::{Signed, Signer, ecdsa},
 };
 use crate::{
@@ -30,6 +33,7 @@ use crate::{
 pub struct Seed {
     pub version: u32,
     secret: Secret,
+    parsed: Option<Arc<Parsed>>,
 }
 
 #[derive(Clone)]
@@ -60,6 +64,15 @@ impl Unlocked {
             KeyOp::Sign | KeyOp::Decrypt | KeyOp::Rewrap => self.kind.is_generated(),
             KeyOp::Verify => self.kind == Kind::P384,
             _ => false,
+        }
+    }
+
+    /// Its RSA keys are then parsed once for all the uses that share `keys`.
+    pub fn share(&mut self, keys: &mut ParsedKeys) {
+        for seed in self.seeds.iter_mut().flatten() {
+            if let (Secret::Whole(material), true) = (&seed.secret, self.kind.is_rsa()) {
+                seed.parsed = Some(keys.of(&material.key));
+            }
         }
     }
 
@@ -114,10 +127,7 @@ impl Unlocked {
             }
             KeyOp::Hmac => hmac::sign(&seed.hmac_key(hash), data).as_ref().into(),
             KeyOp::CheckHmac => checked(hmac::verify(&seed.hmac_key(hash), data, extra).is_ok())?,
-            KeyOp::Sign | KeyOp::SignDigest => {
-                let signed = signed()?;
-                seed.signer(self.kind, signed.hash())?.sign(&signed)?
-            }
+            KeyOp::Sign | KeyOp::SignDigest => seed.sign(self.kind, &signed()?)?,
             KeyOp::Verify | KeyOp::VerifyDigest => {
                 let public = seed.public_key(self.kind).unwrap_or_default();
                 checked(signed()?.matches(self.kind, &public, extra))?
@@ -142,7 +152,11 @@ impl Seed {
                 material => Secret::Whole(material),
             },
         };
-        Some(Self { version, secret })
+        Some(Self {
+            version,
+            secret,
+            parsed: None,
+        })
     }
 
     /// Of a version that has no seed.
@@ -180,7 +194,11 @@ impl Seed {
     fn decrypt(&self, ciphertext: &[u8], how: (&[u8], Sha)) -> Result<Vec<u8>, Error> {
         match &self.secret {
             Secret::Random(it) => it.decrypt(ciphertext, how.0),
-            Secret::Whole(it) => it.decrypt(ciphertext, how),
+            Secret::Whole(it) => it.decrypt(
+                ciphertext,
+                how,
+                self.parsed.as_deref().unwrap_or(&Parsed::default()),
+            ),
         }
     }
 
@@ -192,10 +210,16 @@ impl Seed {
         }
     }
 
-    fn signer(&self, kind: Kind, hash: Sha) -> Result<Signer, Error> {
-        match &self.secret {
-            Secret::Random(it) => Ok(it.signer(kind, hash)),
-            Secret::Whole(it) => it.signer(hash),
+    fn sign(&self, kind: Kind, signed: &Signed<'_>) -> Result<Vec<u8>, Error> {
+        let signer = || match &self.secret {
+            Secret::Random(it) => Ok(it.signer(kind, signed.hash())),
+            Secret::Whole(it) => it.signer(signed.hash()),
+        };
+        match &self.parsed {
+            Some(it) => {
+                (it.signer.get_or_init(signer).as_ref().map_err(Error::clone))?.sign(signed)
+            }
+            None => signer()?.sign(signed),
         }
     }
 }

@@ -108,6 +108,8 @@ impl Client {
             it.as_ref().is_ok_and(|it| it.is_slow(asked.op))
         };
         let results = if uses.iter().zip(&unlocked).any(is_slow) {
+            let keys = &self.lane.service.parsed_keys;
+            (unlocked.iter_mut().flatten()).for_each(|it| it.share(&mut keys.lock()));
             let work = std::iter::zip(uses.to_vec(), unlocked);
             let jobs = Vec::from_iter(work.map(|(asked, it)| move || run(&asked, it)));
             Box::pin(self.compute(jobs, call)).await?

@@ -3,7 +3,7 @@
 use kedge_core::{
     error::{Code, Error},
     format::Format,
-    named::{KeyChange, Material},
+    named::{KeyChange, KeyImport, Material},
     query::{Found, Query},
 };
 
@@ -21,6 +21,16 @@ impl Client {
             .batches
             .apart(threads.run(account, jobs, call))
             .await
+    }
+
+    pub(super) async fn check_import(&self, import: &KeyImport, call: Call) -> Result<(), Error> {
+        if !import.kind().is_generated() {
+            return import.check();
+        }
+        let import = import.clone();
+        (self.compute(vec![move || import.check()], call).await?)
+            .into_iter()
+            .collect()
     }
 
     /// The version that this change adds, if it is of a kind that would take the sequencer too long.
