@@ -23,3 +23,7 @@ Vault gives no deleted value. Undeleting it for a moment would change the source
 
 ## hvac's tests of transit
 They were run once, in the same way as those of KV. 39 of 47 pass. Seven need an exportable key, and one trims a key.
+
+## Times
+In one run, set up as [for RSA](rsa.md#beside-vault), KV version 1 read 100 bytes in 0.7 ms and 60 KB in 1.0, and wrote them in 2.1 and 4.5. Vault, with no disk, took 0.4, 1.5, 0.4 and 1.8.
+Importing 1,000 secrets of ten versions of 1 KB took 0.9 s, and repeating that 0.6 s.

@@ -3,7 +3,7 @@
 use std::{
     path::PathBuf,
     pin::pin,
-    sync::{Arc, LazyLock, atomic::AtomicU64},
+    sync::{Arc, atomic::AtomicU64},
     time::Duration,
 };
 
@@ -12,7 +12,7 @@ use kedge_api::monitor::Monitor;
 use kedge_client::Client;
 use parking_lot::Mutex;
 use prometheus_client::{
-    metrics::{counter::Counter, family::Family, gauge::Gauge},
+    metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
 };
 use rustix::process::Signal;
@@ -24,6 +24,7 @@ use tokio::{
 };
 
 use crate::{
+    answers,
     folders::{News, Rendering},
     telling::Service,
 };
@@ -33,16 +34,6 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// Enough to fail over to another node.
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-
-/// Served or not found, the caller's fault, forbidden, and the cluster's.
-const OUTCOMES: [&str; 4] = ["answered", "refused", "forbidden", "failed"];
-static ANSWERS: LazyLock<(ByOutcome, [Counter; 4])> = LazyLock::new(|| {
-    let all = ByOutcome::default();
-    let each = OUTCOMES.map(|outcome| all.get_or_create(&[("outcome", outcome)]).clone());
-    (all, each)
-});
-
-type ByOutcome = Family<[(&'static str, &'static str); 1], Counter>;
 
 #[derive(Default)]
 pub struct Duties {
@@ -63,16 +54,6 @@ struct Health {
     renders: Counter,
     untold: Counter,
     expires: Gauge<u64, AtomicU64>,
-}
-
-pub(crate) fn count_answer(status: u16) {
-    let outcome = match status {
-        ..400 | 404 => 0,
-        403 => 2,
-        429 | 500.. => 3,
-        _ => 1,
-    };
-    ANSWERS.1[outcome].inc();
 }
 
 impl Duties {
@@ -178,11 +159,7 @@ impl Health {
 
     fn monitor(self: &Arc<Self>) -> Monitor {
         let mut metrics = Registry::with_prefix("kedge_agent");
-        metrics.register(
-            "requests",
-            "Requests from local programs",
-            ANSWERS.0.clone(),
-        );
+        answers::register(&mut metrics);
         metrics.register(
             "served",
             "1 while the cluster serves this agent",

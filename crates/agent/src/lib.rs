@@ -4,6 +4,7 @@
 //! Start at [`serve`]. A request comes from the `listener`, shows its `token`, is parsed by `native`,
 //! `vault`, `aws` or `kubernetes`, and reaches the library through `backend`.
 
+mod answers;
 pub mod asn1;
 pub mod aws;
 mod backend;
@@ -30,7 +31,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures_util::{StreamExt as _, stream};
@@ -156,7 +157,10 @@ impl Agent {
         };
         while let Some(mut head) = caller.next_head(headers, stop.as_mut()).await? {
             steps.fetch_add(1, Relaxed);
-            let parts = head.parts.take();
+            let (began, parts) = (Instant::now(), head.parts.take());
+            let is_derive = parts
+                .as_ref()
+                .is_none_or(|it| it.uri.path().starts_with("/v1/derive"));
             let is_head = parts.as_ref().is_some_and(|it| it.method == Method::HEAD);
             let response = match parts {
                 Some(parts) => Box::pin(self.answer(&parts, caller, token, place)).await,
@@ -166,7 +170,7 @@ impl Agent {
                     answer.unwrap_or_else(|error| render::error(&error))
                 }
             };
-            duties::count_answer(response.status().as_u16());
+            answers::count(response.status().as_u16(), is_derive, began);
             head.keeps_alive &= !*self.stopped.borrow();
             if !caller.answer(&head, response, is_head).await? {
                 break;

@@ -11,7 +11,7 @@ use hyper::Request;
 use kedge_client::{Client, Code, Error, KeyOp, KeyUse};
 
 use self::messages::{DecryptRequest, EncryptResponse, Plaintext, StatusResponse};
-use crate::{duties, listener::Stream};
+use crate::{answers, listener::Stream};
 
 /// So this socket opens nothing that the app has encrypted for another purpose.
 const ASSOCIATED: &str = "kubernetes kms v2";
@@ -50,14 +50,15 @@ async fn answer(
     request: Request<RecvStream>,
     mut respond: SendResponse<Bytes>,
 ) {
+    let began = std::time::Instant::now();
     let body = tokio::select! {
         body = route(client, key, request) => body,
         _ = std::future::poll_fn(|cx| respond.poll_reset(cx)) => return,
     };
-    duties::count_answer(
-        body.as_ref()
-            .map_or_else(|it| it.code.http_status(), |_| 200),
-    );
+    let status = body
+        .as_ref()
+        .map_or_else(|it| it.code.http_status(), |_| 200);
+    answers::count(status, false, began);
     let _ = grpc::answer(respond, body);
 }
 
