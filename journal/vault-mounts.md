@@ -19,6 +19,9 @@ It takes ten, so that a usual secret is never seen at an old value. A longer his
 Chosen dates are a danger to `rollback`, which goes by them: a writer could date a bad value before the time asked for. So only a new or unfinished secret takes them.
 Vault gives no deleted value. Undeleting it for a moment would change the source, so such a version comes as destroyed, and the command names the secret.
 
+A tester found two faults in a second import. Versions that Vault had dropped stayed readable. And a secret that was made here was taken for an earlier copy, if Vault had dropped all its numbers.
+Dropped versions are now hidden, and only if a common value or the secret's date shows that it is a copy.
+
 `--history` is not the default. Tokens that were made for the earlier import may not read metadata, and the old versions can take ten times the quota.
 
 ## hvac's tests of transit

@@ -227,3 +227,33 @@ def test_a_mounts_config_comes_with_each_secret(real_vault, agent, copy, folder)
         50,
         True,
     ]
+
+
+def test_what_vault_has_dropped_is_hidden_only_in_a_copy(
+    real_vault, agent, copy, folder
+):
+    there, here = real_vault.secrets.kv.v2, agent.secrets.kv.v2
+    copied, ours = f"{folder}/copied", f"{folder}/ours"
+    made = there.create_or_update_secret(copied, {"n": 1})["data"]["created_time"]
+    wait_until(
+        lambda: (
+            here.create_or_update_secret(f"{folder}-clock", {})["data"]["created_time"]
+            > made
+        )
+    )
+    copy("--history")
+    made = here.create_or_update_secret(ours, {"n": "ours"})["data"]["created_time"]
+    wait_until(
+        lambda: (
+            there.create_or_update_secret(f"{folder}-clock", {"n": 1})["data"][
+                "created_time"
+            ]
+            > made
+        )
+    )
+    for name in [copied, ours] * 12:
+        there.create_or_update_secret(name, {"n": 2})
+
+    assert copy("--history", "--overwrite", code=4)["conflicts"] == [ours]
+    assert [seen_of(agent, copied)[it][0] for it in ("1", "13")] == [None, {"n": 2}]
+    assert seen_of(agent, ours)["current_version"] == 1

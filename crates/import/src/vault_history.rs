@@ -84,6 +84,10 @@ impl Secret {
         self.config.cas_required |= mount.cas_required;
     }
 
+    pub fn created_s(&self) -> u32 {
+        self.created_time.known()
+    }
+
     pub fn settings(&self) -> Settings {
         Settings {
             keep: self.config.max_versions.min(MAX_KEPT),
@@ -134,7 +138,7 @@ impl Secret {
             copied: Some(Copied {
                 revisions,
                 settings: self.settings(),
-                created_s: self.created_time.known(),
+                created_s: self.created_s(),
                 updated_s: match at == count {
                     true => self.updated_time.known(),
                     false => Copied::UNFINISHED,

@@ -7,12 +7,7 @@ use aws_lc_rs::rsa::{
     PublicEncryptingKey,
 };
 
-use super::{
-    ciphertext::{invalid, unopened},
-    method::Sha,
-    parsed::Parsed,
-    rsa_public,
-};
+use super::{ciphertext::invalid, method::Sha, parsed::Parsed, rsa_public};
 use crate::error::Error;
 
 pub(super) fn encrypt(
@@ -54,7 +49,8 @@ pub(super) fn decrypt(
                 .to_vec(),
         )
     };
-    open().ok_or_else(unopened)
+    let why = "this ciphertext is another key's, has other associated data or another hash, or is damaged; OpenSSL's usual hash is sha1";
+    open().ok_or_else(|| invalid(why))
 }
 
 fn algorithm(hash: Sha) -> Result<&'static OaepAlgorithm, Error> {

@@ -91,14 +91,16 @@ impl Copier<'_> {
     /// The numbers that can be read here, and no longer there. `None` if this is no earlier copy of the source.
     async fn gone_from_source(&self, here: &History) -> Result<Option<Vec<u64>>, Error> {
         let (mut gone, oldest) = (Vec::new(), self.source.versions.keys().next());
+        // Once Vault has dropped every version that is here, only the date shows that it is the same secret.
+        let mut is_same = here.created_s == self.source.created_s() || here.revisions.is_empty();
         for kept in &here.revisions {
             let number = kept.number.try_into().unwrap_or(u32::MAX);
             let is_live = kept.deleted_s.is_none() && !kept.is_destroyed;
             let agrees = match self.source.versions.get(&number).map(|it| &it.value) {
-                None => Some(&number) < oldest,
-                Some(None) => {
+                None if Some(&number) >= oldest => false,
+                None | Some(None) => {
                     gone.extend(is_live.then_some(kept.number));
-                    true
+                    continue;
                 }
                 // The first answer had no room for it.
                 Some(value) if is_live && kept.value.is_none() => {
@@ -110,8 +112,9 @@ impl Copier<'_> {
             if !agrees {
                 return Ok(None);
             }
+            is_same = true;
         }
-        Ok(Some(gone))
+        Ok((is_same || gone.is_empty()).then_some(gone))
     }
 
     async fn history(&self, values: Values) -> Result<Option<History>, Error> {

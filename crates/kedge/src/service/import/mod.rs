@@ -218,7 +218,7 @@ fn conflicts(report: &Report, of_histories: bool) -> Result<()> {
             "these exist with other values or with lifetimes, and stay; pass --overwrite to replace them"
         }
         true => {
-            "these exist with other histories, and stay; --overwrite brings in what Vault has changed since an earlier import, but a secret with other values under Vault's numbers must first be deleted here"
+            "these exist with other histories, and stay; --overwrite brings in what Vault has changed since an earlier import, but a secret that was written here, or has a destroyed version where Vault has a value, must first be deleted here"
         }
     };
     let why = format!("{why}:{}", examples(&names));

@@ -152,7 +152,7 @@ pub(super) async fn read_histories(path: &str) -> Result<Vec<(String, Secret)>> 
     note_endings(with(|it| it.is_to_be_deleted()));
     note(with(|it| it.value.is_none() && !it.destroyed), |count| {
         format!(
-            "Vault gives no deleted value, so such versions of {count} come as destroyed. To keep them, undelete them first"
+            "Vault gives no deleted value, so such versions of {count} come as destroyed. To keep them, undelete them in Vault, delete any copy of the secret here, and import again"
         )
     });
     Ok(found)
