@@ -322,6 +322,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A client with four silent links looked no further](bugs/four-silent-links-ended-the-search.md)
 - [A new secret's lifetime ended the deleted one whose name it took](bugs/a-lifetime-ended-a-kept-secret.md)
 - [A writer's dates could drop a key's version at once](bugs/a-retirement-dated-by-its-writer.md)
+- [A policy's plan never said what it would take away](bugs/a-policy-plan-that-took-nothing-away.md)
 - [At a frozen node, a revoked client decrypted and signed](bugs/frozen-node-named-keys.md)
 - [A node with a full disk asked for the same blocks without a pause](bugs/full-disk-asks-without-pause.md)
 - [One admin could end all revocation of clients](bugs/full-revocation-table.md)

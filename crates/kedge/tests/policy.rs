@@ -237,3 +237,20 @@ fn two_admins_see_and_apply_five_thousand_apps_with_three_roles_each() {
     office.policy("plan", &file).ok();
     office.run("a", "status --wait 2m").ok();
 }
+
+#[test]
+fn the_plan_and_each_signer_see_what_a_shorter_file_takes_away() {
+    let office = Office::with_threshold(2);
+    office.sign(&office.propose(SHOP)).ok();
+    let show = format!("proposal show {}", office.propose("[apps.shop]"));
+    for shown in [office.policy("plan", "[apps.shop]"), office.run("b", &show)] {
+        for lost in [
+            "destroyed, of 14d",
+            "undone, of 36h",
+            "right to write",
+            "stock's right to read",
+        ] {
+            assert!(shown.text().contains(lost), "{}", shown.text());
+        }
+    }
+}

@@ -8,7 +8,7 @@ use super::{
     plan::{Plan, Planned, Planner, Step},
     roles::check_growth,
 };
-use crate::admin::{Setting, Settings};
+use crate::admin::{Outlook, Setting, Settings};
 
 impl Planner<'_> {
     pub(super) fn apply_policy(&mut self, settings: &Settings) -> Planned {
@@ -25,7 +25,7 @@ impl Planner<'_> {
         let (created, mut after) = (self.create_apps(&new_apps), self.policy.clone());
         apply(created.iter().flatten(), &mut after);
         let (changed, bases) = self.plan_each(&others, &after);
-        self.rests_on((is_any_made, bases), self.plan.outlook.changes);
+        self.plan.outlook.basis = Outlook::on((is_any_made, bases), true).basis;
 
         let (mut steps, changed) = (created?, changed?);
         apply(&changed, &mut after);
