@@ -30,7 +30,7 @@ impl Client {
                 names: names.iter().take(MAX_PAGE).cloned().collect(),
                 ..Selection::default()
             });
-            let found = self.query(&asked, call).await;
+            let found = self.query(&asked, 1, call).await;
             self.owe_reads(selection.names.len() + selection.prefixes.len());
             let page = match found? {
                 Found::Secrets(page) if page.next.is_none() && names.len() <= MAX_PAGE => page,

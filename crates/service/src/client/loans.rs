@@ -51,7 +51,7 @@ impl Client {
     }
 
     pub(super) fn spend_reads(&self, reads: usize) -> Result<(), Error> {
-        match self.is_guest {
+        match self.is_guest || reads == 0 {
             true => Ok(()),
             false => (self.app.account).spend(Rate::Reads, reads, Step::current().began),
         }

@@ -180,13 +180,19 @@ impl Client {
             Query::Use(uses) => Found::Used(self.use_keys(uses, height, call).await?),
             Query::Timeline(period) => Found::Timeline(self.timeline(period, call).await?),
             Query::Batched(asked, after) => Box::pin(self.batched(asked, *after, call)).await?,
-            _ => self.query(query, call).await?,
+            _ => self.query(query, 1, call).await?,
         })
     }
 
-    pub(super) async fn query(&self, query: &Query, call: Call) -> Result<Found, Error> {
+    /// It counts as so many `reads` in the app's rate.
+    pub(super) async fn query(
+        &self,
+        query: &Query,
+        reads: usize,
+        call: Call,
+    ) -> Result<Found, Error> {
         let source = self
-            .source(1, || Lookup::Query(query.clone()), call)
+            .source(reads, || Lookup::Query(query.clone()), call)
             .await?;
         turns::pause().await;
         // Its size is not known yet, and no time is spent on an answer that may have no room.

@@ -44,7 +44,8 @@ impl Client {
         let kind = match change {
             _ if format < Some(Format::V5) => return Ok(None),
             KeyChange::Create(kind) => kind,
-            KeyChange::Rotate => match self.find(&Query::KeyState(name.into()), 0, call).await {
+            // It is part of a write, so it costs no read. Any right over a key allows it.
+            KeyChange::Rotate => match self.query(&Query::KeyState(name.into()), 0, call).await {
                 Ok(Found::Key(info)) => info.state.kind,
                 Err(error) if error.code != Code::NotFound => return Err(error),
                 // This may be the repeat of a write that was done.
