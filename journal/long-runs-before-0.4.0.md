@@ -79,7 +79,7 @@ A model tester that did not write the code judged 144 promises at 6a001dee, by l
 A promise counted as broken if any known issue breaks it, or if the manual now words it more weakly.
 
 ## 200 nodes, and loaded upgrades
-A genesis of 200 nodes, and 140 joining 60, broke no promise in three runs each on a quiet machine, at commit 88dbff3f. [Performance](../docs/evidence/performance.md#against-030) has the times.
+A genesis of 200 nodes, and 140 joining 60, broke no promise in three runs each on a quiet machine, at commit 88dbff3f. [The figures](figures-of-0.3.0.md#against-030) have the times.
 
 A model tester upgraded loaded clusters of the real 0.1.0, 0.2.0 and 0.3.0 by the manual's steps, under each release's own agent, command and watch, and rolled 0.3.0 forward, back and forward. None of
 36,000 requests failed, though a plain client had to move to another node. It read back 93,000 versions, and restored a chain of four backups that 0.3.0 wrote.
