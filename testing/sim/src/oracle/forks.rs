@@ -48,6 +48,8 @@ pub(crate) struct Forks {
     /// Each key node that has been ordered restored, with the admins who signed that.
     /// A refusal ends that, as does their next revocation of it.
     pub restored: BTreeSet<(NodeId, Line)>,
+    /// The highest of any view. Each adoption that repeats a release's revocation raises it.
+    pub key_generation: u32,
     /// Each member that was being dropped, with the epoch.
     dropped: BTreeSet<(NodeId, u64)>,
     /// The admins of every view so far.
@@ -82,6 +84,7 @@ impl Forks {
         (self.registered).extend(view.incarnations().map(|it| it.2.id));
         let dropped = view.slots.values().filter(|it| it.is_silent);
         self.dropped.extend(dropped.map(|it| (it.node, view.epoch)));
+        self.key_generation = self.key_generation.max(view.key_generation);
         self.see_foundings(view);
         self.took_office.insert(Line::in_office(view));
         let guards = &view.policy.custody.guards;
