@@ -178,6 +178,22 @@ The oracle allows such a return only if the kept history has been through the dr
 | Seeds | Cause | Change |
 |---|---|---|
 | 31210 | The product's: [it asked for admins whom it refused](bugs/a-recovery-asked-for-admins-whom-it-refused.md) | The status names the steps for rivals |
-| 31765, 32401 | The oracle's. The kept history had dropped the node, under the admins in office, 1 to 2 s before its snapshot. The oracle learnt of drops only from a view with the mark of silence, and here no view that it saw had the mark | It also notes a member of the leader's last view whom that leader now lists as dropped. The kept history must still have been through that epoch |
+| 31765, 32401 | The oracle's. The kept history had dropped the node, under the admins in office, 1 to 2 s before its snapshot. The oracle learnt of drops only from a view with the mark of silence, and here no view that it saw had the mark | It also notes a member that was not leaving, and has lost its slot with no order in between. The kept history must still have been through that epoch. A first version believed the registry's own list, which a second model found too loose |
 
 With only these changes, the three seeds run as before up to that point, and pass. Reading that code showed [a real hole beside them](bugs/another-historys-drop-let-a-node-in.md), which no seed makes, since no simulated admin repeats an `admin set`.
+
+## Seeds 0 to 10,499
+They ran on three builds, at about 85 a minute on a crowded machine, so 20,000 were not reached. The first run was stopped by hand, after about 2,500.
+
+| Seeds | Build | Failed | Cause | End |
+|---|---|---|---|---|
+| From 0 | 9608b876 | 523 | [A restarted node did not save an order](bugs/a-restarted-node-did-not-save-an-order.md) | Fixed |
+| | | 1520 | [`status` said to move the last disk away](bugs/status-said-to-move-the-last-disk-away.md) | Fixed |
+| | | 2098 | [`--keep` settled nothing](bugs/keep-offered-only-a-node-that-settled-nothing.md) | Fixed |
+| | | 2401 | Against rival admins, the admin left only a joiner running, and did not bring a member back when `status` said to | She starts her own side's nodes. The seed had moved by then, so that is not confirmed |
+| 2,500 to 5,499 | With the first two fixes, and the signers' rosters | 2724 | [An idle joiner](bugs/an-idle-joiner-kept-the-last-disk-waiting.md) | Fixed |
+| 5,500 to 10,499 | With all of those | 8343 | The oracle guessed 3 generations of disk keys where there were 6, and took a disk that it could not open for an empty one | It goes by the views |
+| | | 8905 | `status` names the steps for rival admins, and the admin takes none, probably because she wants a side with an undamaged disk. Letting her pick any node did not help: the recovery then heard no view | **Open** |
+| | | 10072 | `status` offered a stranger to keep, and after the adoption said that it had shown no view. The next choice was still under way after 90 s | **Open** |
+
+400 ordinary seeds passed on the last build.

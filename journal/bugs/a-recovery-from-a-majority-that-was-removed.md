@@ -24,10 +24,13 @@ They are a majority of the members that they remember, and nothing that the reco
 | Treat the logbook's last epoch as a silent node's objection | Epochs also rise in the registry alone, so a recovery that hears every node would ask to accept a loss |
 | Note each removed node for ever | An autoscaler's list has no end, and nodes join again |
 | Put what the logbook knows in the signed order, and have a signer who knows more draft it anew, as for foundings | Two admins have seldom seen the same epoch last, so many recoveries would take a second round. Comparing only the members misses a cluster that grew and shrank back |
-| Note the last members seen, and each signed order until a status shows its effect. Send that beside the order | Chosen. It is as large as one list of members. It can only make a recovery wait, so it needs no signature, and each signer adds to it |
+| Note the last members seen, and each signed order until a status shows its effect. Send that beside the order | Chosen. It is as large as one list of members. Each signer adds her own to the proposal, and signs it |
 
 **Fix.** One rule replaces the one for drops: a recovery waits while the unheard nodes could be a quorum of what may be left, in its own view or in a later one that a signer has seen.
 Joiners now count among the unheard in every cluster, so from format 5 only a block made after a joiner's admission promotes it, with or without drops.
+
+**The first version trusted the file.** I reasoned that what can only make a recovery wait needs no signature, and each signer merged it into her logbook. A second model read it, and saw that the file's carrier could strip it,
+or plant an entry that never expires or is too large to send, which locks that admin out of every later recovery. Now each signature needs its signer's signed account of that order, nobody saves another's, and `--accept-loss` does without accounts that are too large.
 
 **Cost.** A cluster with an issuer now needs `--accept-loss` once more than half of its minimum are dead, as one with `--drop-silent` did. An abandoned proposal to remove nodes counts until the next recovery.
 The last signer could leave the others' knowledge out, which gives no more than the old behaviour.

@@ -3,6 +3,7 @@
 //! Whoever adds the last signature carries it out. Until then it is a private file, so one admin
 //! with a threshold of one, and many admins, take the same path.
 
+mod accounts;
 pub(super) mod carry_out;
 pub(super) mod saved;
 pub(super) mod submit;
@@ -13,18 +14,20 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use accounts::Accounts;
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use kedge_core::{
     attest::{Issuer, Platform, Release, Role},
     crypto::{SecretKey, SigningKey, Statement},
     custody::{CustodyChange, Escrow},
+    format::Format,
     ids::{AppName, ClusterId, Hash, NodeId, Nonce, PublicKey},
     policy::App,
     trust::{AdminSet, Endorsed, Succession, TrustRoot},
     view::View,
 };
-use kedge_registry::admin::{Action, Order, Rosters, Status};
+use kedge_registry::admin::{Action, Order, Status};
 use kedge_server::files::{self, Stored};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -85,7 +88,7 @@ struct Proposal {
     origin: Option<Origin>,
     /// For a recovery: what its signers so far know of the members.
     #[serde(with = "kedge_core::format::since_5")]
-    rosters: Rosters,
+    accounts: Accounts,
 }
 
 impl Stored for Proposal {
@@ -112,7 +115,7 @@ pub fn propose(operator: &mut Operator, mut change: Change, out: Option<&Path>) 
         cluster,
         change,
         origin,
-        rosters: Rosters::default(),
+        accounts: Accounts::default(),
     }
     .sign(operator, Path::new(&name), out)
 }
@@ -124,7 +127,7 @@ pub fn write_unsigned(cluster: ClusterId, change: Change, file: &Path) -> Result
         cluster,
         change,
         origin,
-        rosters: Rosters::default(),
+        accounts: Accounts::default(),
     }
     .write(file)
 }
@@ -179,6 +182,11 @@ impl Command {
             }
         }
     }
+}
+
+/// Release 0.4.0 must be able to read a proposal at format 4.
+fn takes_accounts(order: &Order) -> bool {
+    matches!(&order.action, Action::Recover(it) if it.known.format >= Format::V5)
 }
 
 impl Proposal {
@@ -255,7 +263,7 @@ impl Proposal {
         }
         self.note_in_logbook(operator)?;
         if self.missing(operator) == 0 {
-            return self.change.carry_out(operator, out);
+            return self.carry_out(operator, out);
         }
         let origin = self.origin.as_ref().map(Origin::to_text);
         let text = Zeroizing::new(self.to_text() + &origin.unwrap_or_default());
@@ -280,12 +288,11 @@ impl Proposal {
         let Change::Order(order) = &self.change else {
             return Ok(());
         };
-        let logbook = operator.note(|it| {
-            it.note_order(&order.statement);
-            it.note_rosters(std::mem::take(&mut self.rosters));
-        })?;
-        if let Action::Recover(_) = order.statement.action {
-            self.rosters = logbook.rosters().unwrap_or_default();
+        let logbook = operator.note(|it| it.note_order(&order.statement))?;
+        if takes_accounts(&order.statement) {
+            let (key, hash) = (operator.key()?.signer(), order.statement.hash());
+            let rosters = logbook.rosters().unwrap_or_default();
+            self.accounts.add(&key, &self.cluster, hash, rosters);
         }
         Ok(())
     }

@@ -16,6 +16,8 @@ use super::{
 
 /// The first, and one more at each restart while it waits.
 const GROUPS_OF_A_RECOVERY: u64 = 16;
+/// Half of the largest order.
+const MAX_ROSTER_BYTES: usize = 512 << 10;
 
 /// It forgets only what a later state of the same history has replaced, since no registry can prove that it is the true one.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +54,7 @@ impl Logbook {
         (self.rosters).note_order(era, order.after, shrinkages(&order.action));
     }
 
-    /// From the earlier signers of a recovery.
+    /// From the other signers of a recovery. Don't save the result, since one admin could plant anything in it.
     pub fn note_rosters(&mut self, other: Rosters) {
         self.rosters.include(other);
     }
@@ -64,7 +66,10 @@ impl Logbook {
 
     /// How to send a signed recovery.
     pub fn call_to_recover(&self, order: Endorsed<Order>) -> Call {
-        match self.rosters() {
+        // No amount of rosters may lock the admins out. With this flag they would only add a wait.
+        let may_lose = matches!(&order.statement.action, Action::Recover(it) if it.accept_loss);
+        let fits = |it: &Rosters| kedge_core::wire::encode(it).len() <= MAX_ROSTER_BYTES;
+        match self.rosters().filter(|it| !may_lose || fits(it)) {
             Some(rosters) => Call::Recover(Box::new(order), rosters),
             None => Call::Order(Box::new(order)),
         }

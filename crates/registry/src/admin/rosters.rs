@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Status;
 
-/// What admins know of the members. It can only make a recovery wait, so it needs no signature.
+/// What admins know of the members. It can only make a recovery wait.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rosters {
     /// The newest of each history.

@@ -13,7 +13,11 @@ use kedge_registry::admin::{Action, Order};
 use kedge_server::files::{self, IssuerCredential, SealedRoot, Stored};
 use serde_json::json;
 
-use super::{Change, draft, escrow_action, order, submit::submit};
+use super::{
+    Change, Proposal, draft, escrow_action, order,
+    submit::{submit, submit_recovery},
+    takes_accounts,
+};
 use crate::{
     exit,
     operator::{
@@ -23,6 +27,22 @@ use crate::{
     },
     report::{Report, count, quoted},
 };
+
+impl Proposal {
+    pub(super) fn carry_out(&self, operator: &mut Operator, out: Option<&Path>) -> Result<Report> {
+        if let Change::Order(order) = &self.change
+            && let Action::Recover(terms) = &order.statement.action
+        {
+            let mut logbook = operator.logbook()?;
+            if takes_accounts(&order.statement) {
+                let all = self.accounts.of_signers(order, &self.cluster)?;
+                all.into_iter().for_each(|it| logbook.note_rosters(it));
+            }
+            return submit_recovery(operator, &logbook, order, terms);
+        }
+        self.change.carry_out(operator, out)
+    }
+}
 
 impl Change {
     pub(super) fn carry_out(&self, operator: &mut Operator, out: Option<&Path>) -> Result<Report> {

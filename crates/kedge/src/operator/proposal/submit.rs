@@ -31,9 +31,6 @@ const CARRIED_OUT: &str =
 
 pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report> {
     let action = &order.statement.action;
-    if let Action::Recover(recover) = action {
-        return submit_recovery(operator, order, recover);
-    }
     if let Action::RaiseFormat(_) = action {
         migration::carry_out(operator, order)?;
     }
@@ -82,13 +79,14 @@ pub fn outcome(action: &Action, changed: bool, epoch: u64) -> Report {
 }
 
 /// Carries out a signed recovery. One that finds a loss stops short of it, and a second names it.
-fn submit_recovery(
+pub(super) fn submit_recovery(
     operator: &mut Operator,
+    logbook: &admin::Logbook,
     order: &Endorsed<Order>,
     recover: &admin::Recover,
 ) -> Result<Report> {
     let registry = Registry::connect(operator)?;
-    let call = operator.logbook()?.call_to_recover(order.clone());
+    let call = logbook.call_to_recover(order.clone());
     let epoch = match registry
         .recover(recover.challenge, call)
         .map_err(anyhow::Error::downcast::<Loss>)

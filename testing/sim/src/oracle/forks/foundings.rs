@@ -28,6 +28,7 @@ pub(super) struct Look {
     leader: Pid,
     view: Arc<View>,
     objectors: Vec<NodeId>,
+    actions: u64,
 }
 
 /// The numbers of those in its history.
@@ -122,10 +123,14 @@ impl World {
         }
         let objectors = status.objectors;
         if let Some(before) = before.filter(|it| it.leader == leader && it.view.era == view.era) {
-            // One commit can mark a member and drop it, so that no view shows the mark.
-            let slots = (before.view.slots.values()).filter(|it| it.state == SlotState::Member);
-            let dropped = slots.filter(|it| status.dropped.contains(&it.node));
-            (self.forks().dropped).extend(dropped.map(|it| (it.node, before.view.epoch + 1)));
+            // No view need show a drop's mark. Without an order meanwhile, nothing else takes a member that stays.
+            if before.view.drop_floor().is_some() && before.actions == status.actions {
+                let dropped = before.view.slots.values().filter(|it| {
+                    (it.state == SlotState::Member && !it.leaving && !before.view.is_banned(it))
+                        && view.seat_of_node(&it.node).is_none()
+                });
+                (self.forks().dropped).extend(dropped.map(|it| (it.node, view.epoch)));
+            }
             self.only_admins_add_nodes(&before.view, &view)?;
             for machine in self.nodes() {
                 let node = &self.machines[machine].node;
@@ -143,6 +148,7 @@ impl World {
             leader,
             view,
             objectors,
+            actions: status.actions,
         });
         Ok(())
     }
