@@ -40,6 +40,8 @@ struct Traffic {
     needed_at: Instant,
     began: Instant,
     sieve: Sieve,
+    /// As it last told its thread.
+    backlog: Duration,
     kernels_limit: u32,
 }
 
@@ -79,7 +81,7 @@ impl Datagrams {
             }
             // A backlog must be seen to end, even if nothing more comes or passes.
             let is_steady = traffic.rate >= STEADY_RATE && super::beat::is_crowd(&self.lane);
-            watched = match is_steady || traffic.sieve.backlog() >= BEHIND {
+            watched = match is_steady || traffic.backlog >= BEHIND {
                 true => None,
                 false => watched.or_else(|| socket.watch().ok()),
             };
@@ -125,6 +127,7 @@ impl Datagrams {
             return;
         }
         self.lane.strangers.turns().set_backlog(backlog);
+        traffic.backlog = backlog;
         let spared = match sieve.is_open() {
             true => sieve.spared.clone(),
             false => {
@@ -154,6 +157,7 @@ impl Traffic {
             needed_at: now,
             began: now,
             sieve: Sieve::new(rand::random()),
+            backlog: Duration::ZERO,
             kernels_limit: u32::MAX,
         }
     }

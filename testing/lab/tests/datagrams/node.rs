@@ -263,3 +263,40 @@ fn a_session_outlives_its_connection_only_if_it_was_used_and_never_its_process()
     assert_eq!(receive(&own)?, datagram::reset(used.session.id));
     Ok(())
 }
+
+#[test]
+fn a_lease_comes_with_a_spacing_that_grows_with_the_nodes_clients() -> Result<()> {
+    let (cluster, _old) = start()?;
+    let mut new = Raw::offering(&cluster, Hello::new(None, Need::Only).protocols())?;
+    let own = socket(1)?;
+    new.prove(&own)?;
+    let mut spacing_ms = || {
+        let (nonce, roster, signer, seen) = Default::default();
+        new.ask(
+            &own,
+            Request::Lease {
+                nonce,
+                roster,
+                signer,
+                seen,
+            },
+        )?;
+        loop {
+            let mut datagram = receive(&own)?;
+            let Ok(Message::Frames(bytes)) = new.session.open(&mut datagram) else {
+                bail!("it sent no frames");
+            };
+            let mut rest = &bytes[..];
+            while let Some((ReplyFrame { reply, .. }, length)) = frames::decode(rest)? {
+                if let Reply::Spacing { ms } = reply {
+                    return Ok(ms);
+                }
+                rest = &rest[length..];
+            }
+        }
+    };
+    let before = spacing_ms()?;
+    let _crowd = Result::<Vec<_>>::from_iter((0..200).map(|_| Raw::connect(&cluster)))?;
+    assert!(spacing_ms()? > before);
+    Ok(())
+}

@@ -1,6 +1,10 @@
 //! Outages that outlast every lease: what a fleet sends meanwhile, and how it comes back.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::time::sleep;
 
 use super::{CLIENTS, Fleet, USUAL, Udp};
 
@@ -97,4 +101,22 @@ async fn a_small_fleet_is_on_time_at_once_after_a_cut_in_its_own_network() {
         let share = fleet.share(first_second).await;
         assert!(share > 0.85, "{share} after {seconds} s");
     }
+}
+
+/// As on hosts that lend a machine's cores to others.
+#[tokio::test(start_paused = true)]
+async fn nodes_that_each_stop_for_a_moment_every_few_seconds_make_next_to_nobody_late() {
+    let mut fleet = Fleet::settled(Udp::Open).await;
+    fleet.clients.truncate(CLIENTS / 3);
+    let (nodes, mut rng) = (fleet.nodes.clone(), ChaCha8Rng::seed_from_u64(1));
+    tokio::spawn(async move {
+        loop {
+            let stop = Duration::from_millis(rng.random_range(100..300));
+            tokio::spawn(nodes[rng.random_range(0..nodes.len())].clone().stall(stop));
+            sleep(Duration::from_millis(rng.random_range(300..700))).await;
+        }
+    });
+    let span = fleet.run(30, 2).await;
+    let share = fleet.share(span).await;
+    assert!(share > 0.9999, "{share}");
 }

@@ -65,8 +65,8 @@ pub struct Pacer {
     /// In a tick.
     calls: f32,
     unspent: f32,
-    /// Datagrams, since the last pass ended.
-    has_lost: bool,
+    /// For so long that clients have fallen quiet and are dialling, and no pass has ended since.
+    was_silent: bool,
     /// In this pass.
     has_passed_over: bool,
 }
@@ -132,7 +132,7 @@ impl Pacer {
 
     /// How long datagrams wait, or would if no client kept a pause or waited for its call.
     pub fn backlog(&self, now: Duration, sieve: &Sieve) -> Duration {
-        let is_awaited = self.is_past_capacity(now) || self.has_lost;
+        let is_awaited = self.is_past_capacity(now) || self.was_silent;
         sieve.backlog().max(QUEUE * is_awaited.into())
     }
 
@@ -143,7 +143,7 @@ impl Pacer {
         // The aim is at most a third of what the kernel's buffer holds.
         let may_have_lost = waited >= 3 * sieve.aim() || !sieve.is_open();
         if may_have_lost {
-            self.lost(now);
+            self.lost(now, waited);
         }
         may_have_lost
     }
@@ -153,13 +153,13 @@ impl Pacer {
     pub fn pulse(&mut self, now: Duration, passed: Duration) -> bool {
         let was_stopped = passed >= 2 * PULSE;
         if was_stopped {
-            self.lost(now);
+            self.lost(now, passed);
         }
         was_stopped
     }
 
-    fn lost(&mut self, now: Duration) {
-        self.has_lost = true;
+    fn lost(&mut self, now: Duration, silence: Duration) {
+        self.was_silent |= silence >= LONG_PAUSE;
         self.owe_all(now);
     }
 
@@ -196,7 +196,7 @@ impl Pacer {
 
     /// If it has called every session that waited, their pauses were too long.
     pub fn pass_ended(&mut self, now: Duration) {
-        (self.calls, self.has_lost) = (0.0, false);
+        (self.calls, self.was_silent) = (0.0, false);
         if !std::mem::take(&mut self.has_passed_over) {
             self.booked = now + self.line(now) / 2;
         }
@@ -265,6 +265,16 @@ mod tests {
         assert_eq!(pacer.line(now), line);
         pacer.pass_ended(now);
         assert_eq!(pacer.line(now), line / 2);
+    }
+
+    #[test]
+    fn a_machine_that_was_stopped_calls_its_sessions_before_it_has_time_for_dials() {
+        let (mut pacer, sieve, place) = (Pacer::default(), sieve(), Place::default());
+        assert!(!pacer.pulse(MS * 1000, PULSE) && !pacer.owes(place, MS * 1000));
+        assert!(pacer.pulse(MS * 4000, MS * 3000) && pacer.owes(place, MS * 4000));
+        assert_eq!(pacer.backlog(MS * 4000, &sieve), QUEUE);
+        pacer.pass_ended(MS * 4200);
+        assert_eq!(pacer.backlog(MS * 4200, &sieve), Duration::ZERO);
     }
 
     #[test]
