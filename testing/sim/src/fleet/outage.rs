@@ -4,9 +4,11 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{CLIENTS, Fleet, USUAL, Udp};
+
+const AT_ONCE: Duration = Duration::from_millis(500);
 
 impl Fleet {
     /// The registry goes with them. All must be on time again from `recovery` seconds after their restart.
@@ -34,6 +36,22 @@ impl Fleet {
         );
         // On average a client has lost two of its three nodes.
         assert!(handshakes < 2.4, "{handshakes} handshakes each");
+    }
+
+    /// From now.
+    async fn stays_late(&mut self) -> Duration {
+        let began = Instant::now();
+        self.run(10, USUAL).await;
+        let late = *self.last_late.lock().unwrap() - began;
+        println!("late for {late:?}");
+        late
+    }
+
+    /// No node knows of it, so none calls back.
+    async fn cut_for(&mut self, seconds: usize) {
+        self.cut(true);
+        self.run(seconds, USUAL).await;
+        self.cut(false);
     }
 
     fn cut(&self, is_cut: bool) {
@@ -76,7 +94,7 @@ async fn a_fleet_falls_quiet_in_a_stall_and_is_on_time_a_second_after_it() {
 
 /// It takes over half of the nodes' time, so they have little for its dials.
 #[tokio::test(start_paused = true)]
-async fn a_fleet_near_the_capacity_is_on_time_a_second_after_a_stall() {
+async fn a_fleet_near_the_capacity_is_on_time_a_second_or_two_after_a_stall() {
     let mut fleet = Fleet::on_machines(Udp::Open, true).await;
     for (seconds, recovery) in [(3, 1), (10, 2)] {
         fleet.run(15, USUAL).await;
@@ -87,20 +105,53 @@ async fn a_fleet_near_the_capacity_is_on_time_a_second_after_a_stall() {
     }
 }
 
-/// No node knows of it, so none calls back.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it stays late")]
+async fn known_issue_near_the_capacity_a_long_stall_leaves_a_fleet_late_for_over_half_a_second() {
+    let mut fleet = Fleet::on_machines(Udp::Open, true).await;
+    fleet.stall(|_| true, 10);
+    fleet.run(10, USUAL).await;
+    let late = fleet.stays_late().await;
+    assert!(late < AT_ONCE, "it stays late for {late:?}");
+}
+
+/// With a whole core for each node.
+async fn small_fleet(nodes: u8) -> Fleet {
+    let mut fleet = Fleet::sized(Udp::Open, 1, (nodes, 20));
+    fleet.grow(CLIENTS / 6);
+    fleet.run(20, USUAL).await;
+    fleet
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_small_fleet_is_on_time_at_once_after_a_cut_in_its_own_network() {
-    let mut fleet = Fleet::sized(Udp::Open, 1, (6, 20));
-    fleet.grow(CLIENTS / 6);
+    let mut fleet = small_fleet(6).await;
     for seconds in [3, 8, 20] {
-        fleet.run(20, USUAL).await;
-        fleet.cut(true);
-        fleet.run(seconds, USUAL).await;
-        fleet.cut(false);
-        let first_second = fleet.run(1, USUAL).await;
-        let share = fleet.share(first_second).await;
-        assert!(share > 0.85, "{share} after {seconds} s");
+        fleet.cut_for(seconds).await;
+        let late = fleet.stays_late().await;
+        assert!(late < AT_ONCE, "{late:?} after {seconds} s");
+        fleet.run(15, USUAL).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_fleet_is_on_time_within_a_second_of_its_only_nodes_restart() {
+    let mut fleet = small_fleet(1).await;
+    fleet.nodes[0].is_dead.store(true, Relaxed);
+    fleet.run(12, USUAL).await;
+    fleet.restart(&[0]);
+    let late = fleet.stays_late().await;
+    assert!(late < 2 * AT_ONCE, "{late:?}");
+}
+
+/// It can't tell the cut from an overload, in which more probes would keep its nodes down.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it stays late")]
+async fn known_issue_a_crowd_is_slow_to_return_after_a_cut_in_its_own_network() {
+    let mut fleet = Fleet::on_machines(Udp::Open, true).await;
+    fleet.cut_for(8).await;
+    let late = fleet.stays_late().await;
+    assert!(late < AT_ONCE, "it stays late for {late:?}");
 }
 
 /// As on hosts that lend a machine's cores to others.

@@ -23,6 +23,17 @@ impl Fleet {
         self.datagrams[span].iter().sum()
     }
 
+    /// The goodput in the first 10 s at so many times the capacity.
+    async fn onset(&mut self, times: u32) -> f64 {
+        self.run(15, USUAL).await;
+        self.slow(2 * times);
+        let onset = self.run(10, USUAL).await;
+        self.slow(1);
+        let goodput = self.share(onset).await * f64::from(times);
+        println!("{times} times the capacity: at first a goodput of {goodput:.2}");
+        goodput
+    }
+
     /// Returns the share on time in its last 8 s, and the datagrams then for each one of a calm time.
     /// All must be on time again from `recovery` seconds after it.
     async fn overload(&mut self, slowness: u32, seconds: usize, recovery: usize) -> (f64, f64) {
@@ -73,14 +84,16 @@ async fn at_three_and_five_times_the_capacity_goodput_stays_and_all_is_on_time_t
 async fn goodput_stays_in_the_first_ten_seconds_of_an_overload_too() {
     let mut fleet = Fleet::on_machines(Udp::Open, true).await;
     for (times, least) in [(3, 0.7), (5, 0.4)] {
-        fleet.run(15, USUAL).await;
-        fleet.slow(2 * times);
-        let onset = fleet.run(10, USUAL).await;
-        fleet.slow(1);
-        let goodput = fleet.share(onset).await * f64::from(times);
-        println!("{times} times the capacity: a goodput of {goodput:.2}");
+        let goodput = fleet.onset(times).await;
         assert!(goodput > least, "{goodput} at {times} times");
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "over a quarter of the goodput is lost")]
+async fn known_issue_a_sudden_crowd_of_five_times_the_capacity_is_slow_to_be_told() {
+    let goodput = Fleet::on_machines(Udp::Open, true).await.onset(5).await;
+    assert!(goodput > 0.75, "over a quarter of the goodput is lost");
 }
 
 /// On thirty nodes of two cores each, of whose time they take half.
