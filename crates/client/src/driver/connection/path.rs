@@ -39,6 +39,8 @@ pub(super) struct Path {
     chances: u32,
     /// In the order first sent.
     asked: Vec<Asked>,
+    /// The id of the last request for a lease. Its call outlasts any other's, and may yet repeat it.
+    pub renewal: Option<u64>,
     /// Frames for the next flush.
     outbox: Vec<u8>,
     heard: Instant,
@@ -80,6 +82,7 @@ impl Path {
             moves: (0, Instant::now()),
             chances: 0,
             asked: Vec::new(),
+            renewal: None,
             outbox: Vec::new(),
             heard: Instant::now(),
         }
@@ -109,7 +112,8 @@ impl Path {
     /// Returns whether it had room.
     pub fn ask(&mut self, id: u64, frame: &[u8], weight: usize, is_write: bool) -> bool {
         let sent = Instant::now();
-        (self.asked).retain(|asked| asked.id != id && sent < asked.sent + DEADLINE);
+        let is_open = |it: &Asked| sent < it.sent + DEADLINE || Some(it.id) == self.renewal;
+        (self.asked).retain(|asked| asked.id != id && is_open(asked));
         let has_room = self.asked.iter().map(|it| it.weight).sum::<usize>() + weight <= WINDOW;
         if has_room {
             self.outbox.extend_from_slice(frame);

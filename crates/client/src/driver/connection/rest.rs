@@ -31,6 +31,9 @@ impl Connection {
         frames::encode(frame, &mut self.outbox);
         let bytes = &self.outbox[start..];
         let is_write = matches!(frame.request, Request::Write { .. });
+        if let (Request::Lease { .. }, Some(path)) = (&frame.request, &mut self.path) {
+            path.renewal = Some(frame.id);
+        }
         match (path::weight(&frame.request, bytes.len()), &mut self.path) {
             (Some(_), _) if self.stream.is_some() => {}
             (Some(weight), Some(path)) => match path.ask(frame.id, bytes, weight, is_write) {
