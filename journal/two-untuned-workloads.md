@@ -45,8 +45,24 @@ The load itself fell behind in each collapse, while writes never paused for more
 **The library misses its target here.** All late requests were derives. The library's and the recipe's came at 37 and 38 s, when the registry's leader was paused while two nodes were cut off.
 So did 390 of the simple clients', each of whose derives waits for the registry. Another 115 came when a node was paused.
 
+## The collapse was the load's
+Each thread's time, from `schedstat`, showed that the load's one thread never rested in a collapse: it ran, or waited for a core. Servers and proxies took 4.5 of the 8 cores. The lab had allowed a process 15,000 requests a second,
+but a request that is alone in its packet cost 0.4.0's load about 175 µs, so the doubling needs more than a core. 0.4.0 collapsed there too. The lab now starts a process for each 2,000 a second, up to half the cores.
+
+Three runs each, in turn, on 8 cores with four processes, at commit 1dd67573:
+
+| Late requests | 0.4.0 | Now |
+|---|---|---|
+| Library | 2, 0, 0 | 6, **6,801**, 1 |
+| Recipe | 374, 334, 328 | 135, **4,239**, 0 |
+| Simple | 888, 738, 752 | 1,140, **7,940**, 641 |
+| The load's longest lag, ms | 60, 44, 53 | 107, **505**, 65 |
+| CPU-seconds that the host withheld from the whole machine | 22, 1, 2 | 4, 25, 0.5 |
+
+In the bad run the load lagged again, from the doubling on. So 8 cores are still marginal, and **the library still misses its target**. In a fourth run, five of its six late derives were made by clients that had just started,
+and all six in `eu-west`.
+
 ## Open
-- This build collapsed in three runs of three, and 0.4.0 in one. Three settings were then changed at once, so it is not known whether the cores or the one load thread ran out, or whether servers or clients cost more than they did.
-  The whole runs, both workloads together, took 690 to 758 CPU-seconds, against 634 to 664.
+- Whether this release's clients cost the load more than 0.4.0's. With one process on a busy machine, this release's was full before any fault, while 0.4.0's, a minute later, lasted until the doubling.
 - The very first runs were on 8 cores of a machine with a load average over 150, and say nothing of Kedge. The grey faults gave 11.3% now, and were late before any fault, against 99.88% for 0.4.0.
   The rolling restart gave 5.5% against 38.6%. In the three bad runs the load lagged by 1.4 to 5.0 s.
