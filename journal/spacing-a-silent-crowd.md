@@ -45,7 +45,7 @@ so against its own capacity the multiples and the goodputs are about a sixth low
 
 At five times the clients, over one whole run, each of the 50 largest of 200 apps had at least 10% of its derives on time, and about 31% of their reads and writes were. For the smallest 100 it was 31% and 54%.
 
-@BIG@
+In the simulator, 250,000 clients at three times the capacity kept a goodput of 1.42, and 76%, 99.5% and then all were on time in the seconds after it. That is one run, on commit 2a9ba37c.
 
 ## Costs, and what is left
 - **A load that starts at the capacity has more late requests than with 0.4.0,** nearly all in its first 3 s. The cause was not found.
