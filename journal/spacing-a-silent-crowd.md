@@ -41,7 +41,13 @@ so against its own capacity the multiples and the goodputs are about a sixth low
 | `grey/leader-region.toml`, nine runs with two processes of load: late | 0 to 18 | 0 to 12 |
 | Its pause in writes, s | 0.60 to 0.82 | 0.60 to 0.71 |
 
-@RUNS@
+With 200 apps, on ten cores of a busy machine, and with the door's later filter. 0.4.0 was not run beside these. No term ended, and no node stopped.
+
+| Clients | Goodput in the second 10 s, % | In the first | 95% on time again, s |
+|---|---|---|---|
+| 6,600 | 115, 140, 125 | 62, 80, 44 | 2, 1, 2 |
+| 11,000 | 136, 82, 99 | 47, 23, 31 | **3, 3, 3** |
+| 11,000 before these changes, with a load that lagged | 86 | 8 | 2 |
 
 At five times the clients, over one whole run, each of the 50 largest of 200 apps had at least 10% of its derives on time, and about 31% of their reads and writes were. For the smallest 100 it was 31% and 54%.
 
