@@ -20,3 +20,8 @@ A single order lapses even if its setting has come back to the old value, since 
 
 ## Size
 The first version raised the registry's limit for this order. A test with 5,000 apps passed, and a run with slightly longer names failed: a link takes only 1 MiB from a caller that it has not checked, which is 70 bytes for each of 15,000 roles. That limit protects the replicas, so it stays, and the list is deflated instead. It is inflated only for an admin, and to 12 MB at most.
+
+## What clients notice
+The target was 5,000 apps with three roles each, by two admins, in under 10 s and with no client late. The time was never in doubt. But the registry plans an order on the thread that answers quorum checks. On ten cores of its own, the first version took 0.9 to 1.0 s, and the slowest derive 161 to 194 ms, with none late in four runs. The profile was flat, with allocation on top.
+
+It was planned six times: for four previews, at the replica that took it, and in the log. The command now makes the previews itself, the log records a stale order's refusal so that no replica need plan it beforehand, and losses are spelled out only for a preview. That showed no gain: on the same cores, in six later runs, the slowest derive took 133 to 300 ms, and 5 of 17,972 were late. So the wait is probably the log's own planning and the nodes' work. On shared cores with a load of 77, it took 176 to 297 ms, and two reads failed in one of six runs. A guess, not tested: all replicas stall together, and a node takes itself for cut off. So the second half of the target is missed. Planning on another thread has not been tried.
