@@ -182,7 +182,7 @@ The oracle allows such a return only if the kept history has been through the dr
 
 With only these changes, the three seeds run as before up to that point, and pass. Reading that code showed [a real hole beside them](bugs/another-historys-drop-let-a-node-in.md), which no seed makes, since no simulated admin repeats an `admin set`.
 
-## Seeds 0 to 10,499
+## Seeds 0 to 10,749
 They ran on three builds, at about 85 a minute on a crowded machine, so 20,000 were not reached. The first run was stopped by hand, after about 2,500.
 
 | Seeds | Build | Failed | Cause | End |
@@ -192,7 +192,7 @@ They ran on three builds, at about 85 a minute on a crowded machine, so 20,000 w
 | | | 2098 | [`--keep` settled nothing](bugs/keep-offered-only-a-node-that-settled-nothing.md) | Fixed |
 | | | 2401 | Against rival admins, the admin left only a joiner running, and did not bring a member back when `status` said to | She starts her own side's nodes. The seed had moved by then, so that is not confirmed |
 | 2,500 to 5,499 | With the first two fixes, and the signers' rosters | 2724 | [An idle joiner](bugs/an-idle-joiner-kept-the-last-disk-waiting.md) | Fixed |
-| 5,500 to 10,499 | With all of those | 8343 | The oracle guessed 3 generations of disk keys where there were 6, and took a disk that it could not open for an empty one | It goes by the views |
+| 5,500 to 10,749 | With all of those | 8343 | The oracle guessed 3 generations of disk keys where there were 6, and took a disk that it could not open for an empty one | It goes by the views |
 | | | 8905 | `status` names the steps for rival admins, and the admin takes none, probably because she wants a side with an undamaged disk. Letting her pick any node did not help: the recovery then heard no view | **Open** |
 | | | 10072 | `status` offered a stranger to keep, and after the adoption said that it had shown no view. The next choice was still under way after 90 s | **Open** |
 
