@@ -28,14 +28,15 @@ impl Newcomers {
         })
     }
 
-    /// A client that comes alone, or is failing over, does not wait.
-    pub async fn gather(&self, need: Need, lane: &Lane) {
+    /// Returns whether it has waited. A client that comes alone, or is failing over, does not.
+    pub async fn gather(&self, need: Need, lane: &Lane) -> bool {
         match need {
-            _ if !is_crowd(lane) => {}
+            _ if !is_crowd(lane) => return false,
             Need::Only if self.follows_another() => self.firsts.next().await,
             Need::Spare => self.spares.next().await,
-            Need::Only | Need::Extra => {}
+            Need::Only | Need::Extra => return false,
         }
+        true
     }
 
     fn follows_another(&self) -> bool {

@@ -92,12 +92,14 @@ impl Tls {
         let pinned = start.client_hello().alpn().and_then(pin_among);
         start.io.awaits_turn = true;
         let turn = async {
-            if let Some(hello) = hello {
-                self.newcomers.gather(hello.need, lane).await;
-            }
-            let nonce = hello.and_then(|hello| hello.nonce);
-            let leasing = nonce.map(|nonce| lane.begin_lease(nonce));
-            turn(hello).await.map(|()| leasing)
+            let is_at_beat = match hello {
+                Some(hello) => self.newcomers.gather(hello.need, lane).await,
+                None => false,
+            };
+            let begin_lease = || Some(lane.begin_lease(hello?.nonce?));
+            // A beat has one round however many join it. Any other round is only for a caller that gets in.
+            let leasing = is_at_beat.then(begin_lease).flatten();
+            turn(hello).await.map(|()| leasing.or_else(begin_lease))
         };
         let mut leasing = tokio::select! {
             biased;
