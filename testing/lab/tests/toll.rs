@@ -52,9 +52,26 @@ fn a_flood_of_plain_clients_stops_no_node() {
     assert_eq!(figure_of_a_plain_flood("max_nodes_stopped"), 0.0);
 }
 
-/// At its capacity, the cluster would answer about a third on time.
 #[test]
 #[ignore = "needs root, /dev/net/tun and six cores"]
-fn known_issue_a_flood_of_plain_clients_leaves_little_on_time() {
-    assert!(figure_of_a_plain_flood("min_on_time_share") < 0.15);
+fn known_issue_a_flood_of_plain_clients_ends_terms() {
+    assert!(figure_of_a_plain_flood("max_terms_ended") > 0.0);
+}
+
+#[test]
+#[ignore = "needs root, /dev/net/tun and six cores"]
+fn known_issue_a_rush_of_new_clients_is_not_all_in_2_s_after_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut lab, out) = (
+        Command::new(env!("CARGO_BIN_EXE_kedge-lab")),
+        folder.path().join("out"),
+    );
+    lab.args(["run", "../workloads/toll/arrivals-5x.toml", "--out"]);
+    assert!(lab.arg(&out).output().unwrap().status.success());
+    let waits = fs::read_to_string(out.join("waits.csv")).unwrap();
+    let row = waits.lines().find_map(|it| it.strip_prefix("22,derive,"));
+    let counts = row.unwrap().split(',').take(3);
+    let counts = Vec::from_iter(counts.map(|it| it.parse::<f64>().unwrap()));
+    let (requests, on_time) = (counts[0], counts[2]);
+    assert!((0.5..0.95).contains(&(on_time / requests)), "{counts:?}");
 }
