@@ -38,7 +38,13 @@ impl Seeds {
     /// For when a segment goes, so that a destroyed seed stays here no longer than on the disk.
     pub fn clear(&self) {
         for slot in self.0.get().into_iter().flatten() {
-            *slot.lock() = None;
+            let mut slot = slot.lock();
+            if let Some((_, seed)) = &mut *slot {
+                seed.fill(0);
+                // Or the compiler drops stores that nothing reads.
+                std::hint::black_box(seed);
+            }
+            *slot = None;
         }
     }
 }
