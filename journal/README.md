@@ -101,6 +101,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [One caller through each interface](one-caller-through-each-interface.md)
 - [One function answers a request](one-way-for-a-request.md)
 - [What a fleet's request costs](a-fleets-request.md)
+- [Winning back what the fixes cost](waits-for-memory.md)
 - [Many watches](many-watches.md)
 - [Plain HTTP in one round trip](plain-http-in-one-round-trip.md)
 
@@ -171,6 +172,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The comparison, before and at the release](figures-before-the-release.md)
 - [The figures of 0.1.0](figures-of-0.1.0.md)
 - [The figures of 0.2.0](figures-of-0.2.0.md)
+- [The figures of 0.3.0 and 0.4.0](figures-of-0.3.0.md)
 - [The scale of 0.2.0](scale-of-0.2.0.md)
 - [What real machines showed of 0.3.0](on-real-machines.md)
 - [250,000 instances on real machines](a-quarter-million.md)
