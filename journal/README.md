@@ -87,6 +87,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [One way to look up names, connect and listen](one-way-to-connect.md)
 - [Servers set the pace](servers-set-the-pace.md)
 - [The pace, measured apart from its design](the-pace-measured-apart.md)
+- [Spacing a silent crowd](spacing-a-silent-crowd.md)
 - [The servers' links come first](the-servers-links-come-first.md)
 - [How clients come in](how-clients-come-in.md)
 
@@ -209,6 +210,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A login waited half a second for a paused node](bugs/a-login-waited-for-a-paused-node.md)
 - [An accepted loss covered writes that were made after it](bugs/a-loss-covered-later-writes.md)
 - [An `admin set` that a recovery had lost could not be repeated](bugs/a-lost-admin-set-could-not-be-repeated.md)
+- [A lost renewal was forgotten while its call still waited](bugs/a-lost-renewal-was-forgotten.md)
 - [A replacement that a recovery had lost looked done](bugs/a-lost-replacement-looked-done.md)
 - [A seed that a recovery had given up lived on in one node's memory](bugs/a-lost-seed-lived-on-in-memory.md)
 - [A majority in one region refused even derives](bugs/a-majority-in-one-region-stopped.md)
@@ -401,6 +403,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [`--old-is-dead` missed a cluster that was itself restored](bugs/old-is-dead-missed-a-restored-cluster.md)
 - [Older nodes name no app](bugs/older-nodes-name-no-app.md)
 - [Far past capacity, one app's crowd cost other apps their sessions](bugs/one-apps-crowd-costs-others-their-sessions.md)
+- [One app's queue halved every pause](bugs/one-apps-queue-halved-every-pause.md)
 - [One replica's clock made key nodes' certificates last for years](bugs/one-clock-lengthened-node-certificates.md)
 - [One wrong clock took an app's idempotency keys until its time came](bugs/one-date-ahead-locks-the-keys.md)
 - [One host could push every node's audit heads out of the registry](bugs/one-host-evicts-audit-heads.md)
