@@ -133,6 +133,10 @@ impl Group {
         Ok(())
     }
 
+    pub fn is_handing_over(&self) -> bool {
+        self.leader.iter().any(|it| it.hand_over.is_some())
+    }
+
     pub fn hurry(&mut self) {
         self.leader
             .iter_mut()

@@ -136,6 +136,10 @@ impl Terms {
         }
         self.failed_at
             .retain(|_, at| cx.since(*at) < FAILURE_COUNTS_FOR);
+        // It could not end the term, and the next leader would count the same one again.
+        if cx.group.is_handing_over() {
+            return None;
+        }
 
         let current = state.sequencer.and_then(|id| cx.census.seated.get(&id));
         let reason = match current {
