@@ -336,6 +336,34 @@ mod in_a_mount_namespace {
     }
 
     #[test]
+    fn an_admin_whose_folder_is_read_only_can_revoke_a_node_and_not_remove_one() {
+        unshared("-rm", || {
+            let cluster = Cluster::start();
+            let (folder, own) = (cluster.path("read-only"), cluster.path("dev/cluster"));
+            fs::create_dir(&folder).unwrap();
+            for file in fs::read_dir(own).unwrap().map(Result::unwrap) {
+                if file.path().is_file() {
+                    fs::copy(file.path(), folder.join(file.file_name())).unwrap();
+                }
+            }
+            let mut mount = Command::new("mount");
+            mount
+                .args(["--bind", "-o", "ro"])
+                .args([&folder, &folder])
+                .run()
+                .ok();
+            let order = |verb| {
+                let arguments = ["node", verb, &cluster.manifest.nodes[2].id];
+                common::kedge(folder.join("admin.toml"))
+                    .args(arguments)
+                    .run()
+            };
+            order("remove").fails(1, "a later recovery must know");
+            order("revoke").ok();
+        });
+    }
+
+    #[test]
     fn no_write_is_taken_under_the_mount_points_of_detached_volumes() {
         unshared("-rm", || {
             let mut cluster = Cluster::start();

@@ -289,6 +289,12 @@ impl Proposal {
             return Ok(());
         };
         let logbook = operator.note(|it| it.note_order(&order.statement))?;
+        // A revocation must never wait for a folder.
+        let revokes = matches!(order.statement.action, Action::Revoke(_));
+        ensure!(
+            revokes || operator.logbook()? == logbook,
+            "nothing was ordered: a later recovery must know of this order, and your profile's folder can't note it; use a folder that you can write, and keep it"
+        );
         if takes_accounts(&order.statement) {
             let (key, hash) = (operator.key()?.signer(), order.statement.hash());
             let rosters = logbook.rosters().unwrap_or_default();
