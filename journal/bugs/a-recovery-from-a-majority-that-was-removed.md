@@ -32,6 +32,8 @@ Joiners now count among the unheard in every cluster, so from format 5 only a bl
 **The first version trusted the file.** I reasoned that what can only make a recovery wait needs no signature, and each signer merged it into her logbook. A second model read it, and saw that the file's carrier could strip it,
 or plant an entry that never expires or is too large to send, which locks that admin out of every later recovery. Now each signature needs its signer's signed account of that order, nobody saves another's, and `--accept-loss` does without accounts that are too large.
 
+A third reader saw that only a draft at format 5 carries accounts, and that an emptied registry shows the format at which its cluster began. So a drafter who had missed the raise would have dropped the middle signers' knowledge. A signer who knows a later format now drafts anew.
+
 **A folder that can't be written** at first only drew a warning, which left the wrong answer in place. Such an order is now refused. A revocation still goes through, since it must never wait: its signer then counts as one who does not know.
 
 **Cost.** A cluster with an issuer now needs `--accept-loss` once more than half of its minimum are dead, as one with `--drop-silent` did. An abandoned proposal to remove nodes counts until the next recovery.

@@ -220,7 +220,7 @@ impl Proposal {
             let logbook = operator.note(|it| it.note_highest(terms.known))?;
             ensure!(
                 !logbook.knows_more_than(terms),
-                "your profile knows of a recovery that this proposal's does not; run the `kedge recover` command yourself, and pass your proposal on"
+                "your profile knows of a recovery that this proposal's does not, or of a later format; run the `kedge recover` command yourself, and pass your proposal on"
             );
         }
         if let Change::Release(release, Some(_)) = &self.change {

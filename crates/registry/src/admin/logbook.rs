@@ -147,10 +147,11 @@ impl Logbook {
         self.highest.format >= Format::V5
     }
 
-    /// Whether a recovery is known here that these terms leave out. Each cold start raises the group, so that does not count.
+    /// Whether a recovery or a raise is known here that these terms leave out. Each cold start raises the group, so that does not count.
     pub fn knows_more_than(&self, terms: &Recover) -> bool {
         let (own, known) = (self.highest, terms.known);
-        self.has_foundings() && (own.founding > known.founding || own.era > known.era)
+        self.has_foundings()
+            && (own.founding > known.founding || own.era > known.era || own.format > known.format)
     }
 
     /// Drafts a recovery with the flags of `terms`, for the replica that gave `status`. [Note](Self::note) that first.
@@ -210,6 +211,16 @@ mod tests {
     use kedge_core::trust::AdminSet;
 
     use super::*;
+
+    #[test]
+    fn a_draft_from_before_the_raise_has_no_room_for_what_a_signer_knows() {
+        let (mut logbook, mut terms) = (Logbook::default(), Recover::default());
+        terms.known.format = Format::V5;
+        logbook.note_highest(terms.known);
+        assert!(!logbook.knows_more_than(&terms));
+        terms.known.format = Format::V4;
+        assert!(logbook.knows_more_than(&terms));
+    }
 
     fn line(admins: &[u8]) -> Vec<Succession> {
         let set = |&admin: &u8| Succession {
