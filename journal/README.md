@@ -219,6 +219,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A new leader took its own new sequencer for gone](bugs/a-new-sequencer-passed-for-gone.md)
 - [A new term was ended by a report from before it](bugs/a-new-term-ended-by-an-old-report.md)
 - [A term's end was counted twice](bugs/a-terms-end-was-counted-twice.md)
+- [A client went on behind what it had seen](bugs/a-client-went-on-behind-itself.md)
 - [A node said that it served while its certificate had expired](bugs/a-node-served-with-an-expired-certificate.md)
 - [A node without news refused good certificates](bugs/a-node-without-news-refused-certificates.md)
 - [A promise that was called off barred a replica's restart for good](bugs/a-promise-that-was-called-off.md)
