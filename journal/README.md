@@ -177,6 +177,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The scale of 0.2.0](scale-of-0.2.0.md)
 - [What real machines showed of 0.3.0](on-real-machines.md)
 - [250,000 instances on real machines](a-quarter-million.md)
+- [What fills the tunnel](what-fills-the-tunnel.md)
 - [The figures midway to 0.3.0](figures-midway-to-0.3.0.md)
 - [Drops and borrowed reads, checked on real processes](drops-and-joins-on-real-processes.md)
 - [Two workloads that nothing was tuned for](two-untuned-workloads.md)
