@@ -31,6 +31,8 @@ The code makes no dial for that, and the simulator's clients make 4 to 4.9 witho
 and three of the ten machines lost 2 to 4 cores to their hosts. I infer that packets queued there. A client's first key from a region that is cut off also needs about 400 ms, which no capacity mends.
 Not tried: sending some of the refugees to the third region, 140 ms away, and sending fewer packets. In the second run, renewals and pings were 39 million requests beside the fleet's 98 million.
 
+**Harborline fits on six nodes, nearly.** It was 99.994% on time, with 250,000 secrets. Of its 627 late derives, 620 came in the 8 s after the fleet had connected.
+
 ## Overload
 **The toll is not a fair model.** With it, five times the clients get 82 to 136% of the capacity. On real machines:
 
@@ -43,7 +45,7 @@ Not tried: sending some of the refugees to the third region, 140 ms away, and se
 
 In the last row the tunnel's thread went from 65% busy to 96%, and stayed there when the rate had fallen to a tenth, while each machine used only 2.3 to 3.1 of its 4 cores. The toll runs on the nodes' own cores,
 so there a flood shows as a lack of CPU, by which a node admits callers and sets the pace. Here I infer that it shows only as lost packets, the servers' own too, and that the 50,000 clients which never got in, and so were never told a pace,
-keep the tunnel full with their dials. No packets were counted, and 0.4.0 was not run on these machines. The next step is a toll on a core of its own.
+keep the tunnel full with their dials. No packets were counted, and 0.4.0 was not run on these machines. [Both were done later](what-fills-the-tunnel.md).
 
 I expected 2.5 times the requests to be harmless, as it had been for 0.3.0, which kept 112% of its peak on six such nodes. It kept 22%. That run offered each node nearly twice as much as 0.3.0's, so it may or may not be a regression.
 

@@ -5,3 +5,20 @@
 
 1. Which packets fill a node's tunnel in the collapse, and which keep it full afterwards? That takes the same three nodes, with a sample of their packets by kind.
 2. Does 0.4.0 collapse there too, or is this a regression?
+
+## The answers
+One run of each build: commit 97bbead8 and 0.4.0, on three nodes and three replicas of 4 cores, with 24 load machines. 40,000 clients came in 20 s and asked for three derives a second each. Then 60,000 more came in 10 s, and later the rate fell to a tenth.
+Every 2 s, each node sorted up to 2,000 of its packets by their headers.
+
+| At one node | Packets a second, in and out | What they were |
+|---|---|---|
+| 2,000 new clients a second, on time | 56,000 to 68,000 | Two thirds were TCP. The node accepted 2,600 to 3,900 connections a second, so a client made over four in all |
+| 40,000 clients asking | 78,000 to 108,000 | Half were datagrams. Only 7% of derives were on time, and 8% with 0.4.0 |
+| 100,000 clients, and for 30 s after their rate fell | 110,000 to 123,000 | Four fifths were SYN in, SYN-ACK out and RST in, about 20,000 of each. The node accepted 200 to 1,100 connections. No derive was on time |
+
+1. **Dials keep it full.** The tunnel's queue is seconds deep, so a client gives up its dial before the SYN-ACK comes, resets it, and dials again. The kernel answers each SYN, and the node's process never sees it. So no rule of admission can end this.
+2. **0.4.0 collapses in the same way,** with the same packets.
+
+I had guessed at the dials, but thought that 40,000 clients were within the capacity, as they were on other hosts. Here their own arrival tipped it.
+With 14,000 clients and no arrivals, 2.5 times the requests kept 87% of the derives on time, had a median wait of 1.4 s, and was 99.99% on time from 2 s after. The earlier run's 22% did not repeat.
+0.4.0's run of that failed at its start, probably because I began it while the last run's check still listened.
