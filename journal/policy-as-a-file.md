@@ -15,6 +15,8 @@ The command finds the line of a refusal by running that planner on ever shorter 
 
 An app that the file leaves out is left alone, and is no difference. To strip its roles would make a truncated file an outage, and to count it would keep `plan` from ever passing after `apply`.
 
+A missing line first meant the default, so leaving out `keep_deleted` erased the app's kept secrets, with only a line in the plan to say so. A missing `versions` or `max_bytes` dropped old versions likewise. Keeping the present value would let `plan` pass for a cluster that differs from the file. So a missing line that would lower a limit is now a mistake, whose message has the line to add.
+
 ## Stale proposals
 A single order lapses even if its setting has come back to the old value, since each record of the admin log names one topic. This order has thousands. One topic for all policy would have made any two teams' proposals cancel each other. The state now keeps eight bytes of each such topic, with the record that last set it, for as long as an order can live.
 

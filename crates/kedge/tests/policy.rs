@@ -100,7 +100,26 @@ fn a_file_is_applied_and_exported_and_changes_no_app_that_it_leaves_out() {
             .ok()
             .contains("revoked")
     );
-    office.policy("apply --yes", "[apps.shop]").ok();
+    office
+        .run("a", "app quota shop --versions 50 --max-bytes 9000000000")
+        .ok();
+    let lowered = [
+        "keep_deleted = '0s'",
+        "min_destroy_wait = '1d'",
+        "versions = 10",
+        "max_bytes = 9",
+    ];
+    for line in lowered {
+        let file = format!("[apps.shop]\n{}", lowered.join("\n").replace(line, ""));
+        let lacking = format!("line 1: app shop has `{}", line.split(' ').next().unwrap());
+        office.policy("apply --yes", file).fails(1, &lacking);
+    }
+    office
+        .policy(
+            "apply --yes",
+            format!("[apps.shop]\n{}", lowered.join("\n")),
+        )
+        .ok();
     office
         .run("a", "app can shop write carts/7 --role api")
         .fails(7, "");
@@ -242,8 +261,9 @@ fn two_admins_see_and_apply_five_thousand_apps_with_three_roles_each() {
 fn the_plan_and_each_signer_see_what_a_shorter_file_takes_away() {
     let office = Office::with_threshold(2);
     office.sign(&office.propose(SHOP)).ok();
-    let show = format!("proposal show {}", office.propose("[apps.shop]"));
-    for shown in [office.policy("plan", "[apps.shop]"), office.run("b", &show)] {
+    let shorter = "[apps.shop]\nmin_destroy_wait = '1d'\nkeep_deleted = '0s'";
+    let show = format!("proposal show {}", office.propose(shorter));
+    for shown in [office.policy("plan", shorter), office.run("b", &show)] {
         for lost in [
             "destroyed, of 14d",
             "undone, of 36h",

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use kedge_core::{
-    clock::parse_seconds,
+    clock::{parse_seconds, spell_seconds},
     ids::AppName,
     policy::{App, Grant, LeastWait, Policy, Quota, Rates, Right, Role, UriScheme},
     revise::{KEPT_BY_PUT, MAX_KEPT},
@@ -45,7 +45,7 @@ impl Difference {
             if !policy.apps.contains_key(name.get_ref()) {
                 difference.add(
                     name,
-                    Setting::NewApp(name.get_ref().clone(), quota(entry, None)?),
+                    Setting::NewApp(name.get_ref().clone(), quota(name, entry, None)?),
                 );
             }
         }
@@ -141,7 +141,7 @@ impl Difference {
         entry: &AppEntry,
         now: Option<&App>,
     ) -> Result<(), Mistake> {
-        let quota = quota(entry, now)?;
+        let quota = quota(name, entry, now)?;
         if now.is_some_and(|it| it.quota != quota) {
             self.add(name, Setting::Quota(name.get_ref().clone(), quota));
         }
@@ -256,7 +256,36 @@ impl Difference {
     }
 }
 
-fn quota(entry: &AppEntry, now: Option<&App>) -> Result<Quota, Mistake> {
+/// A lower limit can erase kept secrets and versions, so a line that is merely missing lowers none.
+fn check_omissions(app: &Spanned<AppName>, entry: &AppEntry, now: Quota) -> Result<(), Mistake> {
+    let usual = Quota::of_new_app();
+    let time = |seconds| format!("{:?}", spell_seconds(seconds));
+    let (wait_s, usual_wait_s) = (now.min_destroy_wait_s.0, usual.min_destroy_wait_s.0);
+    let lacking = [
+        (entry.max_secrets.is_none() && now.secrets > usual.secrets)
+            .then(|| format!("`max_secrets = {}`", now.secrets)),
+        (entry.max_bytes.is_none() && now.bytes > usual.bytes)
+            .then(|| format!("`max_bytes = {}`", now.bytes)),
+        (entry.versions.is_none() && now.versions > usual.versions)
+            .then(|| format!("`versions = {}`", now.versions)),
+        (entry.min_destroy_wait.is_none() && wait_s > usual_wait_s)
+            .then(|| format!("`min_destroy_wait = {}`", time(wait_s))),
+        (entry.keep_deleted.is_none() && now.keep_deleted_s > usual.keep_deleted_s)
+            .then(|| format!("`keep_deleted = {}`", time(now.keep_deleted_s))),
+    ];
+    let lacking = Vec::from_iter(lacking.into_iter().flatten()).join(" and ");
+    if lacking.is_empty() {
+        return Ok(());
+    }
+    let why = format!(
+        "app {} has {lacking}, which the file leaves out; add that, or give a lower value if you mean to lower it",
+        app.get_ref()
+    );
+    Err(Mistake::new(app, why))
+}
+
+fn quota(app: &Spanned<AppName>, entry: &AppEntry, now: Option<&App>) -> Result<Quota, Mistake> {
+    now.map_or(Ok(()), |now| check_omissions(app, entry, now.quota))?;
     let usual = Quota::of_new_app();
     let seconds = |given: &Option<Spanned<String>>, usual| match given {
         Some(text) => parse_seconds(text.get_ref()).map_err(|why| Mistake::new(text, why)),
