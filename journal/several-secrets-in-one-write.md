@@ -37,6 +37,19 @@ A model tester that had not written this sent 3,900 batches through 15 kills, an
 
 - When batches overtook a read, I answered 503, which both clients take for "ask the same elsewhere". They did so until their time-outs, for 5 to 10 s, though a new read took 0.1 s. It is now 410, and they start again.
 - A 0.4.0 agent in front of a new cluster tore 147 of 175 reads of 2.9 MB, and 88 of 503 looks at its folder. I had reasoned that an old server has no batches. That became an upgrade step.
-- `restore --app` puts secrets back one at a time, so a reader sees a mixed pair meanwhile. A backup does not record which secrets were written together. This is documented, and not changed.
+- `restore --app` puts secrets back one at a time, so a reader sees a mixed pair meanwhile. A backup does not record which secrets were written together. See below.
 
 One of its runs hung without a stack, and five more did not; it may have been its own script.
+
+## Putting pairs back
+`restore --app` and `rollback` wrote each secret alone. Neither a backup nor a history says which secrets belong together.
+
+| Option | Verdict |
+|---|---|
+| Record each batch in its secrets' records | A stored format for it, and nothing for pairs that were put one by one |
+| Group by consecutive old versions | Unrelated writes are consecutive too, so a busy app is one long run with no place to cut |
+| Every 100 names in order | Cuts a pair whenever an odd number of names comes before it |
+| Cut where neighbours' names have least in common | Chosen. A cut inside a prefix means that the whole window, and the name after it, had that prefix. So what fits is never cut |
+
+A part whose condition fails is taken out and the rest are sent again. Reading the whole group again would let a few busy secrets starve the other 90.
+A refusal for quota fails the group, since writing what fits would leave half a pair for good. A batch can't hide or undelete, so those stay single.

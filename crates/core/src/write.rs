@@ -5,7 +5,7 @@ mod condition;
 
 use std::fmt;
 
-pub use batch::{Part, Versions, of_part};
+pub use batch::{Part, Versions, fitting, of_part, which_part};
 use bytes::Bytes;
 pub use condition::Condition;
 use serde::{Deserialize, Serialize};

@@ -168,3 +168,72 @@ async fn a_read_of_several_pages_shows_no_batch_in_part() {
         () = reads => {}
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_reader_sees_half_of_a_pair_that_a_rollback_or_a_restore_puts_back() {
+    const PAIRS: usize = 300;
+    let cluster = Cluster::start();
+    let client = client(&cluster);
+    let write_all = async |value: &'static str| {
+        // With it, a cut after every 100 names would part a pair.
+        client.put("tls/!odd", value).await.unwrap();
+        let pair = |it| ["crt", "key"].map(|end| Part::put(&format!("tls/{it}.{end}"), value));
+        for parts in Vec::from_iter((0..PAIRS).flat_map(pair)).chunks(100) {
+            client.write_all(parts.into()).await.unwrap();
+        }
+    };
+    let now = || {
+        cluster.curl("demo", 0).put("clock", "tick").ok();
+        let history = cluster
+            .kedge("demo")
+            .args(["history", "clock", "--json"])
+            .run();
+        history.json()["versions"][0]["written"].as_u64().unwrap()
+    };
+    write_all("good").await;
+    let (time, backup) = (now(), cluster.path("backup"));
+    let backup = backup.to_str().unwrap();
+    cluster.admin(&["backup", "--out", backup]).ok();
+    common::wait_until("a later second", || now() > time + 1);
+
+    let (mut rollback, mut restore) = (
+        cluster.kedge("demo"),
+        common::kedge(&cluster.manifest.admin),
+    );
+    rollback.args(["rollback", "tls/", "--yes", "--to", &time.to_string()]);
+    restore.args(["restore", backup, "--app", "demo", "--prefix", "tls/"]);
+    for mut command in [rollback, restore] {
+        write_all("bad").await;
+        let running = std::thread::spawn(move || command.run().ok());
+        loop {
+            let has_ended = running.is_finished();
+            let read = kedge_client::patiently(|| client.read(Selection::prefix("tls/")));
+            let secrets = read.await.unwrap().secrets;
+            assert_eq!(secrets.len(), 1 + 2 * PAIRS);
+            for [certificate, key] in secrets[1..].as_chunks().0 {
+                assert_eq!(certificate.value, key.value, "{}", key.name);
+                assert_eq!(certificate.version + 1, key.version, "{}", key.name);
+            }
+            if has_ended {
+                running.join().unwrap();
+                assert!(secrets.iter().all(|it| it.value == "good"));
+                break;
+            }
+        }
+    }
+
+    // With room for only one of a pair, neither comes back.
+    let pair = ["tls/7.crt", "tls/7.key"];
+    client
+        .write_all(pair.map(Part::delete).into())
+        .await
+        .unwrap();
+    let room = (2 * PAIRS + 1).to_string();
+    cluster
+        .admin(&["app", "quota", "demo", "--max-secrets", &room])
+        .ok();
+    cluster
+        .admin(&["restore", backup, "--app", "demo"])
+        .fails(1, "quota");
+    assert!(client.list("tls/7.").await.unwrap().secrets.is_empty());
+}

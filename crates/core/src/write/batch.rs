@@ -53,6 +53,22 @@ pub fn of_part(place: usize, error: Error) -> Error {
     Error { message, ..error }
 }
 
+/// The reverse of [`of_part`]: the place, and the rest of the message.
+pub fn which_part(message: &str) -> Option<(usize, &str)> {
+    let (place, why) = message.strip_prefix("writes[")?.split_once("]: ")?;
+    Some((place.parse().ok()?, why))
+}
+
+/// How many of these, from the first, one write takes. One read can return all that it wrote.
+pub fn fitting(parts: &[Part]) -> usize {
+    let mut bytes = 0;
+    let fits = |part: &&Part| {
+        bytes += part.value_len();
+        bytes <= MAX_ANSWER_BYTES
+    };
+    parts.iter().take(MAX_PARTS).take_while(fits).count()
+}
+
 pub(super) fn check(
     parts: &[Part],
     check_one: fn(&Part) -> Result<(), Error>,
@@ -61,9 +77,7 @@ pub(super) fn check(
     if parts.is_empty() {
         return invalid("give at least one write");
     }
-    // So one read can return all that one batch wrote.
-    let bytes = || parts.iter().map(Part::value_len).sum::<usize>();
-    if parts.len() > MAX_PARTS || bytes() > MAX_ANSWER_BYTES {
+    if fitting(parts) < parts.len() {
         let why = "one write takes at most 100 secrets, and 1 MiB of values";
         return Err(Error::new(Code::TooLarge, why));
     }

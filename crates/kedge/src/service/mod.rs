@@ -12,6 +12,7 @@ pub mod patience;
 pub mod present;
 mod rollback;
 mod secrets;
+pub mod together;
 mod write;
 
 use std::{io::Write as _, process::ExitCode};

@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use clap::{ArgGroup, Args};
 use kedge_client::{Client, Condition, Part, Write};
-use kedge_core::limits::MAX_VALUE_BYTES;
+use kedge_core::{limits::MAX_VALUE_BYTES, write::which_part};
 
 use crate::{exit::invalid, report::print_line};
 
@@ -53,10 +53,8 @@ impl WriteAll {
             ..Write::batch(parts.clone())
         };
         let written = client.write(write).await.map_err(|mut error| {
-            for (place, part) in parts.iter().enumerate() {
-                if let Some(why) = error.message.strip_prefix(&format!("writes[{place}]")) {
-                    error.message = format!("{:?}{why}", part.name);
-                }
+            if let Some((place, why)) = which_part(&error.message) {
+                error.message = format!("{:?}: {why}", parts[place].name);
             }
             error
         })?;

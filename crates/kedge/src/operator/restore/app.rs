@@ -14,7 +14,7 @@ use kedge_client::{Client, Code, Condition, Error, Profile, Values, patiently};
 use kedge_core::{
     ids::{AppName, Hash},
     log::Space,
-    write::{Action, Write},
+    write::{Part, Write, fitting},
 };
 
 use serde_json::json;
@@ -30,6 +30,7 @@ use crate::{
     service::{
         patience::{MAX_RACES, Patience},
         present::present,
+        together::{Groups, write_together},
         with_client,
     },
 };
@@ -62,7 +63,7 @@ struct Wanted {
     expires_ms: Option<u64>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Fate {
     Created,
     Replaced,
@@ -74,6 +75,8 @@ enum Fate {
     Newer,
     /// A share has taken its name since it was written.
     Shadowed,
+    /// It was changed after it was compared, so it is compared again.
+    Raced,
 }
 
 impl Selection {
@@ -108,18 +111,15 @@ impl Selection {
             }
         }
         // The backup lacks these now, so what has their names is newer.
-        let ended = wanted.extract_if(.., |_, it: &mut Wanted| {
-            it.expires_ms.map(seconds_until) == Some(0)
-        });
-        let ended = ended.count();
-        let (fates, shadowed) =
-            as_writer(app, profile, opened.contents.label.secret, async |client| {
-                self.write(client, &wanted, &lacking).await
-            })?;
+        let ended = wanted.extract_if(.., |_, it| it.has_ended()).count();
+        let fates = as_writer(app, profile, opened.contents.label.secret, async |client| {
+            self.write(client, &wanted, &lacking).await
+        })?;
+        let with = |fate| fates.iter().filter(move |it| *it.1 == fate).map(|it| it.0);
+        let shadowed = Vec::from_iter(with(Fate::Shadowed));
         let [created, replaced, unchanged, expired, deleted, newer] = {
             use Fate::*;
-            [Created, Replaced, Unchanged, Expired, Deleted, Newer]
-                .map(|fate| fates.get(&fate).copied().unwrap_or(0))
+            [Created, Replaced, Unchanged, Expired, Deleted, Newer].map(|fate| with(fate).count())
         };
         let expired = expired + ended;
         let (backup, backup_json) = describe(&opened.contents.label);
@@ -166,7 +166,7 @@ impl Selection {
         client: &Client,
         wanted: &BTreeMap<String, Wanted>,
         lacking: &BTreeSet<String>,
-    ) -> Result<(BTreeMap<Fate, usize>, BTreeSet<String>)> {
+    ) -> Result<BTreeMap<String, Fate>> {
         let present = Patience::new()
             .persist(|| client.list(&self.prefix))
             .await?
@@ -176,47 +176,86 @@ impl Selection {
         if self.prune && self.asks && !self.dry_run && !others.is_empty() {
             confirm_erasure(&others)?;
         }
-        let patience = Patience::new();
-        let settle = async |name: &String| {
-            let mut races = 0;
-            let settled = loop {
-                let settled = patience.persist(|| self.settle(client, name, wanted.get(name)));
-                match settled.await {
-                    Err(error) if error.code == Code::VersionMismatch && races < MAX_RACES => {
-                        races += 1
-                    }
-                    Err(error) if error.code == Code::Forbidden && name.starts_with('@') => {
-                        break Ok(Fate::Shadowed);
-                    }
-                    settled => break settled,
-                }
-            };
-            let settled =
-                settled.map(|fate| (fate, (fate == Fate::Shadowed).then(|| name.clone())));
-            settled.map_err(|it| Error::new(it.code, format!("at {name:?}: {it}")))
-        };
-        let (mut fates, mut shadowed) = (BTreeMap::new(), BTreeSet::new());
-        // The others go first, since they may have taken the room.
-        for names in [others, Vec::from_iter(wanted.keys())] {
-            let settled = stream::iter(names).map(&settle).buffer_unordered(AT_ONCE);
-            let finished = patience.finish(settled, |(fate, name)| {
-                *fates.entry(fate).or_default() += 1;
-                shadowed.extend(name);
-            });
-            (finished.await).context("stopped; the same command goes on from there")?;
+        let mut names = Vec::from_iter(others.into_iter().chain(wanted.keys()).cloned());
+        let mut fates = BTreeMap::new();
+        for races_left in (0..=MAX_RACES).rev() {
+            let settled = self.settle(client, names, wanted, races_left > 0, &mut fates);
+            names = (settled.await).context("stopped; the same command goes on from there")?;
+            if names.is_empty() {
+                break;
+            }
         }
-        Ok((fates, shadowed))
+        Ok(fates)
     }
 
-    /// Each write is conditional, so any can be repeated.
+    /// Gives the names that another writer got to first. Each write is conditional, so any can be repeated.
     async fn settle(
+        &self,
+        client: &Client,
+        names: Vec<String>,
+        wanted: &BTreeMap<String, Wanted>,
+        may_race: bool,
+        fates: &mut BTreeMap<String, Fate>,
+    ) -> Result<Vec<String>, Error> {
+        let (patience, mut parts, mut raced) = (Patience::new(), Vec::new(), Vec::new());
+        let judge = |name: &str, error: Error| match error.code {
+            Code::VersionMismatch if may_race => Ok(Fate::Raced),
+            Code::Forbidden if name.starts_with('@') => Ok(Fate::Shadowed),
+            code => Err(Error::new(code, format!("at {name:?}: {error}"))),
+        };
+        let compare = async |name: String| {
+            let compared = patience.persist(|| self.compare(client, &name, wanted.get(&name)));
+            let compared = (compared.await).or_else(|it| judge(&name, it).map(|it| (it, None)))?;
+            Ok((name, compared))
+        };
+        let compared = stream::iter(names).map(compare).buffer_unordered(AT_ONCE);
+        let note = |(name, (fate, part))| {
+            fates.insert(name, fate);
+            parts.extend(part);
+        };
+        patience.finish(compared, note).await?;
+        if self.dry_run {
+            return Ok(raced);
+        }
+
+        let send = async |write: Write| patience.persist(|| client.write(write.clone())).await;
+        let write = async |mut group: Vec<Part>| {
+            for part in &mut group {
+                let end_ms = wanted.get(&part.name).and_then(|it| it.expires_ms);
+                part.ttl_seconds = end_ms.map(|it| seconds_until(it).max(1));
+            }
+            stream::iter(write_together(group, &send).await)
+        };
+        // Unless one write takes all, the deletes go first, since those secrets may have taken the room.
+        let are_many = fitting(&parts) < parts.len();
+        let has_format_5 = patience.persist(|| client.has_format_5()).await?;
+        let goes_first = |it: &mut Part| it.value.is_none() && (are_many || !has_format_5);
+        for parts in [parts.extract_if(.., goes_first).collect(), parts] {
+            let Groups { groups, at_once } = Groups::new(parts, has_format_5, AT_ONCE);
+            let written = stream::iter(groups).map(&write).buffer_unordered(at_once);
+            let judged = written.flatten().map(|(name, written)| {
+                let fate = written.err().map(|it| judge(&name, it)).transpose()?;
+                Ok((name, fate))
+            });
+            let note = |(name, fate)| match fate {
+                Some(Fate::Raced) => raced.push(name),
+                Some(fate) => _ = fates.insert(name, fate),
+                None => {}
+            };
+            patience.finish(judged, note).await?;
+        }
+        Ok(raced)
+    }
+
+    /// What is to become of a secret, and the write for that, without its lifetime.
+    async fn compare(
         &self,
         client: &Client,
         name: &str,
         wanted: Option<&Wanted>,
-    ) -> Result<Fate, Error> {
+    ) -> Result<(Fate, Option<Part>), Error> {
         if wanted.is_none() && !self.prune {
-            return Ok(Fate::Newer);
+            return Ok((Fate::Newer, None));
         }
         let current = present(client, name).await?;
         if let Some((wanted, _)) = wanted
@@ -229,27 +268,24 @@ impl Selection {
                 (then, now) => then == now,
             };
             if has_same_end {
-                return Ok(Fate::Unchanged);
+                return Ok((Fate::Unchanged, None));
             }
         }
-        let (fate, action) = match (wanted, &current) {
-            (None, None) => return Ok(Fate::Deleted),
-            (None, Some(_)) => (Fate::Deleted, Action::Delete),
-            (Some(Wanted { value, expires_ms }), _) => {
-                let ttl_seconds = expires_ms.map(seconds_until);
-                if ttl_seconds == Some(0) {
-                    return Ok(Fate::Expired);
-                }
-                let fate = current.as_ref().map_or(Fate::Created, |_| Fate::Replaced);
-                let value = value.clone();
-                (fate, Action::Put { value, ttl_seconds })
-            }
+        let (fate, part) = match (wanted, &current) {
+            (None, None) => return Ok((Fate::Deleted, None)),
+            (None, Some(_)) => (Fate::Deleted, Part::delete(name)),
+            (Some(it), _) if it.has_ended() => return Ok((Fate::Expired, None)),
+            (Some(it), None) => (Fate::Created, Part::put(name, it.value.clone())),
+            (Some(it), Some(_)) => (Fate::Replaced, Part::put(name, it.value.clone())),
         };
         let condition = current.map_or(Condition::Absent, |it| Condition::Version(it.version));
-        if !self.dry_run {
-            client.write(Write::new(name, action, condition)).await?;
-        }
-        Ok(fate)
+        Ok((fate, Some(part.only_if(condition))))
+    }
+}
+
+impl Wanted {
+    fn has_ended(&self) -> bool {
+        self.expires_ms.map(seconds_until) == Some(0)
     }
 }
 

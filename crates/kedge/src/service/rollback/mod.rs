@@ -7,6 +7,7 @@ mod plan;
 
 use std::{
     collections::BTreeMap,
+    ops::ControlFlow::{self, Break, Continue},
     process::ExitCode,
     time::{Duration, SystemTime},
 };
@@ -14,7 +15,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures_util::{StreamExt as _, TryStreamExt as _, stream};
-use kedge_client::{Action, Client, Code, Condition, Error, History, Kept, Values, Write};
+use kedge_client::{
+    Action, Client, Code, Condition, Error, History, Kept, Part, Values, Write, Written,
+};
 use kedge_core::{
     query::{CLOCK_SLACK_S, Found, Period, Query},
     revise::{COPIES_FOLDER, Revise},
@@ -22,7 +25,10 @@ use kedge_core::{
 use serde_json::{Value, json};
 
 use self::plan::{Judge, Lifetime, Since, Step, current};
-use super::patience::Patience;
+use super::{
+    patience::Patience,
+    together::{Groups, write_together},
+};
 use crate::{
     exit,
     report::{Report, confirm, count, examples, table, timestamp},
@@ -65,7 +71,7 @@ struct Plan {
 }
 
 /// By name. A write's error, or its version.
-type Outcomes<'a> = BTreeMap<&'a str, Result<u64, Error>>;
+type Outcomes = BTreeMap<String, Result<u64, Error>>;
 
 impl Rollback {
     pub async fn run(self, client: &Client, json: bool) -> Result<ExitCode> {
@@ -83,11 +89,7 @@ impl Rollback {
         // The question may have outlasted the first one.
         let patience = Patience::new();
         let asker = Asker { client, patience };
-        let write = async |(name, (step, history)): (_, &(Step, History))| {
-            (name, asker.carry_out(name, *step, history).await)
-        };
-        let outcomes = stream::iter(plan.writes()).map(write);
-        let outcomes = outcomes.buffer_unordered(AT_ONCE).collect().await;
+        let outcomes = asker.carry_out(&plan).await?;
         plan.report(self.to, Some(&outcomes)).print(json)
     }
 }
@@ -271,17 +273,61 @@ impl Asker<'_> {
         Ok(step)
     }
 
-    async fn carry_out(&self, name: &str, step: Step, history: &History) -> Result<u64, Error> {
+    async fn carry_out(&self, plan: &Plan) -> Result<Outcomes, Error> {
+        let has_format_5 = self.patience.persist(|| self.client.has_format_5()).await?;
+        let begin = async |(name, (step, history)): (&str, &(Step, History))| {
+            (name.to_owned(), self.begin(name, *step, history).await)
+        };
+        let (mut outcomes, mut puts) = (Outcomes::new(), Vec::new());
+        let mut begun = stream::iter(plan.writes())
+            .map(begin)
+            .buffer_unordered(AT_ONCE);
+        while let Some((name, begun)) = begun.next().await {
+            match begun {
+                Ok(Continue(put)) => puts.push(put),
+                Ok(Break(version)) => _ = outcomes.insert(name, Ok(version)),
+                Err(error) => _ = outcomes.insert(name, Err(error)),
+            }
+        }
+        let Groups { groups, at_once } = Groups::new(puts, has_format_5, AT_ONCE);
+        let left_s = |end_ms: u64| (end_ms / 1000).saturating_sub(now().as_secs()).max(1);
+        let write = async |mut group: Vec<Part>| {
+            for put in &mut group {
+                let end_ms = plan.entries[&put.name].1.expires_ms;
+                put.ttl_seconds = end_ms.map(|it| left_s(it).try_into().unwrap_or(u32::MAX));
+            }
+            write_together(group, async |write| self.send(write).await).await
+        };
+        let written = stream::iter(groups).map(write).buffer_unordered(at_once);
+        let end = async |(name, written): (String, Result<u64, Error>)| {
+            let (step, history) = &plan.entries[&name];
+            let written = match written {
+                Err(error) => Err(self.give_up(&name, *step, history, error).await),
+                done => done,
+            };
+            (name, written)
+        };
+        let ended = stream::iter(written.concat().await).map(end);
+        outcomes.extend(ended.buffer_unordered(AT_ONCE).collect::<Vec<_>>().await);
+        Ok(outcomes)
+    }
+
+    /// Hides or undeletes, which no write of several secrets can. Gives the new version, or the put that is left to do.
+    async fn begin(
+        &self,
+        name: &str,
+        step: Step,
+        history: &History,
+    ) -> Result<ControlFlow<u64, Part>, Error> {
         let unchanged =
             current(history).map_or(Condition::Absent, |it| Condition::Version(it.version));
         let revise = |revise| self.write(name, Action::Revise(revise), unchanged);
         let Step::Restore(number) = step else {
-            return revise(Revise::Delete(None)).await;
+            return revise(Revise::Delete(None)).await.map(Break);
         };
         let changed = || Error::new(Code::VersionMismatch, "its history has changed");
         let newest = history.revisions.last().map_or(0, |it| it.number);
-        let is_hidden = |it: &Kept| it.number == number && it.deleted_s.is_some();
-        let is_hidden = history.revisions.iter().any(is_hidden);
+        let is_hidden = is_hidden(history, number);
         // No condition tells one hidden version from another.
         if (is_hidden || current(history).is_none())
             && self.history(name, Values::Writers).await?.version != history.version
@@ -291,37 +337,49 @@ impl Asker<'_> {
         if is_hidden {
             let version = revise(Revise::Undelete(vec![number])).await?;
             if number == newest {
-                return Some(version).filter(|it| *it > 0).ok_or_else(changed);
+                return (version > 0).then_some(Break(version)).ok_or_else(changed);
             }
         }
         let write_anew = async {
             let value = self.value(name, number).await?.ok_or_else(changed)?;
             if current(history).is_none() && history.expires_ms.is_none() {
                 let follows = Some(newest);
-                return revise(Revise::Add { value, follows }).await;
+                return revise(Revise::Add { value, follows }).await.map(Break);
             }
-            let left_s = |end_ms: u64| (end_ms / 1000).saturating_sub(now().as_secs()).max(1);
-            let ttl_seconds =
-                (history.expires_ms).map(|it| left_s(it).try_into().unwrap_or(u32::MAX));
-            (self.write(name, Action::Put { value, ttl_seconds }, unchanged)).await
+            Ok(Continue(Part::put(name, value).only_if(unchanged)))
         };
-        let written = write_anew.await;
-        if is_hidden && written.is_err() {
-            let hide = Action::Revise(Revise::Delete(Some(vec![number])));
-            let hidden = self.write(name, hide, Condition::Always).await;
-            hidden.map_err(|it| it.in_doubt("its old version was undeleted, and may still be"))?;
+        match write_anew.await {
+            Err(error) => Err(self.give_up(name, step, history, error).await),
+            begun => begun,
         }
-        written
+    }
+
+    /// Hides again a version that was undeleted only to be read.
+    async fn give_up(&self, name: &str, step: Step, history: &History, error: Error) -> Error {
+        if let Step::Restore(number) = step
+            && is_hidden(history, number)
+        {
+            let hide = Action::Revise(Revise::Delete(Some(vec![number])));
+            if let Err(failure) = self.write(name, hide, Condition::Always).await {
+                return failure.in_doubt("its old version was undeleted, and may still be");
+            }
+        }
+        error
     }
 
     async fn write(&self, name: &str, action: Action, condition: Condition) -> Result<u64, Error> {
+        Ok(self
+            .send(Write::new(name, action, condition))
+            .await?
+            .version)
+    }
+
+    async fn send(&self, mut write: Write) -> Result<Written, Error> {
         // A second try after an unknown outcome must not be taken for another's change.
-        let write = Write {
-            idempotency_key: Some(format!("rollback-{:032x}", rand::random::<u128>())),
-            ..Write::new(name, action, condition)
-        };
-        let written = self.patience.persist(|| self.client.write(write.clone()));
-        Ok(written.await?.version)
+        write.idempotency_key = Some(format!("rollback-{:032x}", rand::random::<u128>()));
+        self.patience
+            .persist(|| self.client.write(write.clone()))
+            .await
     }
 
     async fn history(&self, name: &str, values: Values) -> Result<History, Error> {
@@ -350,7 +408,7 @@ impl Plan {
     }
 
     /// Without outcomes, it says what would be done.
-    fn report(&self, time_s: u32, outcomes: Option<&Outcomes<'_>>) -> Report {
+    fn report(&self, time_s: u32, outcomes: Option<&Outcomes>) -> Report {
         let describe = |(name, (step, history)): (&String, &(Step, History))| {
             let numbered = |number| history.revisions.iter().find(|it| it.number == number);
             let (mut action, mut detail) = match *step {
@@ -450,6 +508,10 @@ impl Plan {
         });
         Report { text, json, exit }
     }
+}
+
+fn is_hidden(history: &History, number: u64) -> bool {
+    (history.revisions.iter()).any(|it| it.number == number && it.deleted_s.is_some())
 }
 
 fn origin(it: &Kept) -> String {
