@@ -286,6 +286,23 @@ def test_listings_and_batches(manager, direct, folder):
         manager.list_secrets(NextToken="made up")
 
 
+def test_a_batch_of_values_shows_no_write_in_part(manager, direct, folder):
+    names = [f"{folder}/{it}" for it in range(20)]
+
+    def write(rounds):
+        for number in range(rounds):
+            direct.write(kedge.Put(name, str(number)) for name in names)
+
+    write(1)
+    with ThreadPoolExecutor(1) as pool:
+        writing = pool.submit(write, 500)
+        while not writing.done():
+            got = manager.batch_get_secret_value(SecretIdList=names)["SecretValues"]
+            seen = [(it["SecretString"], it["VersionStages"]) for it in got]
+            assert seen == [(got[0]["SecretString"], ["AWSCURRENT"])] * 20
+        writing.result()
+
+
 def test_passwords(manager):
     for _ in range(20):
         password = manager.get_random_password(

@@ -1,7 +1,5 @@
 //! The operations that answer in pages.
 
-use futures_util::future::join_all;
-use kedge_client::Code;
 use serde_json::json;
 
 use super::{
@@ -86,19 +84,12 @@ pub(super) async fn values(call: &Call<'_>, mut input: Input) -> Answer {
             ));
         }
     };
-    let answers = Vec::from_iter(
-        wanted
-            .iter()
-            .map(|(id, _)| reads::value(call, id, None, None)),
-    );
+    let ids = Vec::from_iter(wanted.iter().map(|it| &it.0));
+    let answers = reads::current_values(call, &ids).await?;
     let (mut values, mut errors) = (Vec::new(), Vec::new());
-    for (answer, (_, asked)) in join_all(answers).await.into_iter().zip(&wanted) {
+    for (answer, (_, asked)) in answers.into_iter().zip(&wanted) {
         match answer {
             Ok(value) => values.push(value),
-            // No one secret is at fault, and the SDK retries only a request that fails whole.
-            Err(Failure::Kedge(it)) if matches!(it.code, Code::Unavailable | Code::Overloaded) => {
-                return Err(it.into());
-            }
             Err(failure) => {
                 let (code, message) = failure.name_and_message(Service::SecretsManager);
                 errors.push(json!({"SecretId": asked, "ErrorCode": code, "Message": message}));

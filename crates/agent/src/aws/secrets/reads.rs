@@ -1,6 +1,7 @@
 //! Reading and describing one secret.
 
-use kedge_client::Values;
+use futures_util::future::{join_all, try_join_all};
+use kedge_client::{Code, Error, History, Named, Selection, Values};
 use serde_json::{Map, Value, json};
 
 use super::{
@@ -8,10 +9,13 @@ use super::{
     secret::{CURRENT, Secret, TAGS, Version},
     store::{self, no_secret},
 };
-use crate::aws::{
-    call::Call,
-    failure::Answer,
-    input::{Input, base64},
+use crate::{
+    aws::{
+        call::Call,
+        failure::{Answer, Failure},
+        input::{Input, base64},
+    },
+    editing::{self, PATCH_ATTEMPTS},
 };
 
 pub(super) async fn get(call: &Call<'_>, mut input: Input) -> Answer {
@@ -27,7 +31,7 @@ pub(super) async fn get(call: &Call<'_>, mut input: Input) -> Answer {
 }
 
 /// Of the version that has both, or else the current one.
-pub(super) async fn value(
+async fn value(
     call: &Call<'_>,
     id: &SecretId,
     version: Option<&str>,
@@ -43,12 +47,80 @@ pub(super) async fn value(
         _ => Values::None,
     };
     let (version, value) = store::value(call, id, first, is_meant).await?;
-    let mut answer = id.describe(of_version(&version));
-    match str::from_utf8(&value).ok().filter(|_| !version.is_binary) {
+    Ok(with_value(id, &version, &value))
+}
+
+/// The values come from one read, so none shows a part of a write of several secrets. Their histories only describe them.
+pub(super) async fn current_values(
+    call: &Call<'_>,
+    ids: &[&SecretId],
+) -> Result<Vec<Answer>, Failure> {
+    let client = &call.backend.client;
+    for _ in 0..PATCH_ATTEMPTS {
+        // First, since one name that is forbidden, or whose value is lost, would fail that read.
+        let histories = join_all(
+            ids.iter()
+                .map(|id| client.history(&id.stored, Values::Newest)),
+        )
+        .await;
+        let mut names = Vec::new();
+        for (id, history) in ids.iter().zip(&histories) {
+            match history {
+                Ok(_) => names.push(&id.stored),
+                // No one secret is at fault, and the SDK retries only a request that fails whole.
+                Err(it) if matches!(it.code, Code::Unavailable | Code::Overloaded) => {
+                    return Err(it.clone().into());
+                }
+                Err(_) => {}
+            }
+        }
+        let read = match names.is_empty() {
+            true => Vec::new(),
+            false => client.read(Selection::names(names)).await?.secrets,
+        };
+        let described = ids.iter().zip(histories).map(|(id, history)| {
+            describe_current(
+                call,
+                id,
+                history,
+                read.iter().find(|it| it.name == id.stored),
+            )
+        });
+        let described = try_join_all(Vec::from_iter(described)).await?;
+        if let Some(answers) = described.into_iter().collect() {
+            return Ok(answers);
+        }
+    }
+    Err(editing::contended().into())
+}
+
+/// `None` if the history has gone on so far that it no longer names this value's version.
+async fn describe_current(
+    call: &Call<'_>,
+    id: &SecretId,
+    earlier: Result<Option<History>, Error>,
+    current: Option<&Named>,
+) -> Result<Option<Answer>, Failure> {
+    let (secret, current) = match (earlier.map(|it| it.map(Secret::of)), current) {
+        (Err(error), _) => return Ok(Some(Err(error.into()))),
+        (Ok(secret), None) => return Ok(Some(store::live(secret).and(Err(store::no_version())))),
+        (Ok(secret), Some(current)) => (secret, current),
+    };
+    let find = |secret: Option<Secret>| secret?.once_current(current.version);
+    let version = match find(secret) {
+        None => find(store::read(call, id).await?),
+        found => found,
+    };
+    Ok(version.map(|it| Ok(with_value(id, &it, &current.value))))
+}
+
+fn with_value(id: &SecretId, version: &Version, value: &[u8]) -> Value {
+    let mut answer = id.describe(of_version(version));
+    match str::from_utf8(value).ok().filter(|_| !version.is_binary) {
         Some(text) => answer["SecretString"] = text.into(),
         None => answer["SecretBinary"] = base64(value),
     }
-    Ok(answer)
+    answer
 }
 
 pub(super) async fn describe(call: &Call<'_>, input: Input) -> Answer {

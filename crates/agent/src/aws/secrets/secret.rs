@@ -106,6 +106,17 @@ impl Secret {
         self.versions().find(|it| it.id == id)
     }
 
+    /// The version that a read gave under this one of Kedge's. If it has been replaced since, its other stages are unknown.
+    pub fn once_current(&self, kedges: u64) -> Option<Version> {
+        let is_it =
+            |it: &&Version| revision(&self.history, it).is_some_and(|it| it.version == kedges);
+        let mut version = self.note.versions.iter().find(is_it)?.clone();
+        if !version.has(CURRENT) {
+            version.stages = vec![CURRENT.into()];
+        }
+        Some(version)
+    }
+
     /// Even for a version that is hidden.
     pub fn has_used(&self, id: &str) -> bool {
         self.note.versions.iter().any(|it| it.id == id)
