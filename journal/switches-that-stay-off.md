@@ -21,4 +21,7 @@ Each of these lifts a guard, and costs nothing while it is off. So there was no 
 | `ca revoke --only` | Clients going on under an overlapping CA, while the admin thinks them cut off |
 | `release allow --offline` | A release that the registry does not list |
 | `agent --listen` | A port that any local process can reach, with only a token before it |
+| `agent --metrics` | A port that shows anyone the agent's counts |
+| `time set --yes` | One machine's wrong clock ending certificates and lifetimes |
+| `serve --stop-with-stdin` | A server that stops at once under systemd |
 | `overflow-checks`, on only in the simulator | A panic that ends a server. Its cost in speed was not measured |

@@ -11,6 +11,8 @@ pub struct Serve {
     role: Role,
     /// The server.toml in the machine's folder
     config: PathBuf,
+    // Off, since systemd gives a server an empty standard input. Use it under a parent that holds a pipe open, as
+    // `kedge dev` does. See journal/switches-that-stay-off.md.
     /// Exit at once when standard input closes, so that a supervisor that dies leaves no orphan
     #[arg(long)]
     stop_with_stdin: bool,

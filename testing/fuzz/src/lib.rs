@@ -72,6 +72,7 @@ targets! {
     text::vault_document from document_seeds,
     text::vault_mounts from mount_seeds,
     text::vault_history from history_seeds,
+    text::policy_file from policy_seeds,
     text::workload from workload_seeds,
 }
 

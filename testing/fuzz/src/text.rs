@@ -2,7 +2,7 @@
 
 use kedge_agent::document;
 use kedge_client::files::decode_text;
-use kedge_import::{Entry, dotenv, json};
+use kedge_import::{Entry, dotenv, json, policy::PolicyFile};
 use kedge_lab::{
     layout::Sites,
     workload::{Overrides, Workload},
@@ -55,6 +55,27 @@ pub fn vault_document(input: &[u8]) {
 
 pub fn document_seeds() -> Vec<Vec<u8>> {
     texts(&["{\"a\":{\"b\":1,\"c\":2},\"d\":3}\n{\"a\":{\"b\":null,\"e\":[null]},\"d\":null}"])
+}
+
+pub fn policy_file(input: &[u8]) {
+    let Some(text) = decode_text(input) else {
+        return;
+    };
+    match PolicyFile::parse(&text) {
+        Err(mistake) => assert!(mistake.at <= text.len()),
+        Ok(file) => {
+            let written = toml::to_string(&file).unwrap();
+            let again = PolicyFile::parse(&written).unwrap();
+            assert_eq!(serde_json::json!(again), serde_json::json!(file));
+        }
+    }
+}
+
+pub fn policy_seeds() -> Vec<Vec<u8>> {
+    texts(&[
+        "[apps.shop]\r\nversions = 5\nkeep_deleted = '7d'\nrates = { reads = 9 }\nshares.b = [\"é/\"]\n[apps.shop.roles.api]\nread = ['a/', '']\n",
+        "apps.a.leased_decrypts = ['k']\napps.a.max_bytes = 9\n[cas.own]\nmappings = ['spiffe://one/{app}']",
+    ])
 }
 
 pub fn workload(input: &[u8]) {

@@ -29,6 +29,8 @@ pub enum Command {
     Show,
     /// Set cluster time by this machine's clock. Secrets that expired too early come back
     Set {
+        // Lets a script set the time. Off, since one wrong clock would end certificates and lifetimes. Use it after `time show`.
+        // See journal/switches-that-stay-off.md.
         /// Without asking, even if most key nodes' clocks disagree with this machine's
         #[arg(long)]
         yes: bool,

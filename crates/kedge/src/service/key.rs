@@ -41,6 +41,8 @@ pub enum Command {
     /// Add a version. Older ones go on decrypting and verifying
     Rotate {
         name: String,
+        // Bounds what one version protects, with no job to run. Off, since a key's 1,001st version drops its oldest, and a
+        // verifier that holds one public key would fail. Turn it on where a rule demands it. See journal/rotating-on-a-period.md.
         /// Instead, have it rotate by itself whenever its newest version is this old, such as 90d. 0 ends that
         #[arg(long, value_name = "TIME", value_parser = parse_seconds)]
         every: Option<u32>,

@@ -11,11 +11,11 @@ use kedge_core::{
     revise::{KEPT_BY_PUT, MAX_KEPT},
     view::View,
 };
+use kedge_import::policy::{AppEntry, CaEntry, Mistake, PolicyFile, Rate, Texts};
 use kedge_registry::admin::{Action, Setting, Settings};
 use serde_json::json;
 use toml::Spanned;
 
-use super::file::{AppEntry, CaEntry, Mistake, PolicyFile, Rate, Texts};
 use crate::{
     exit,
     operator::{

@@ -1,21 +1,24 @@
-//! `kedge policy`: many apps' settings as one `file`, and its `difference` from the cluster as one proposal.
+//! `kedge policy`: many apps' settings as one file, and its `difference` from the cluster as one proposal.
 
 mod difference;
-mod file;
 
 use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Subcommand;
+use kedge_client::files::read_text_within;
 use kedge_core::policy::Policy;
+use kedge_import::policy::{Mistake, PolicyFile};
 use kedge_registry::admin::{Action, Settings};
 
-use self::{
-    difference::Difference,
-    file::{PolicyFile, Source},
-};
+use self::difference::Difference;
 use super::{Operator, Registry, proposal};
-use crate::report::{Report, confirm, count, printable};
+use crate::{
+    exit::invalid,
+    report::{Report, confirm, count, printable},
+};
+
+const MAX_MEBIBYTES: u64 = 64;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -39,11 +42,14 @@ impl Command {
         let (Self::Plan { file } | Self::Apply { file, .. }) = &self else {
             return export(&Registry::connect(operator)?.status(operator)?.view.policy);
         };
-        let source = Source::read(file)?;
-        let wanted = source.parse()?;
+        let text = read_text_within(file, MAX_MEBIBYTES)?;
+        let explain = |Mistake { at, why }| {
+            let line = 1 + text.bytes().take(at).filter(|it| *it == b'\n').count();
+            invalid(format!("{}, line {line}: {why}", file.display()))
+        };
+        let wanted = PolicyFile::parse(&text).map_err(explain)?;
         let status = Registry::connect(operator)?.status(operator)?;
-        let difference =
-            Difference::between(&status.view, &wanted).map_err(|it| source.explain(it))?;
+        let difference = Difference::between(&status.view, &wanted).map_err(explain)?;
         let Self::Apply { yes, .. } = self else {
             return Ok(difference.report());
         };

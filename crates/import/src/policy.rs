@@ -4,22 +4,16 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt::Display,
     num::NonZeroU32,
-    path::Path,
 };
 
-use anyhow::Result;
-use kedge_client::files::{lookalike_hint, read_text_within};
 use kedge_core::{
     clock::spell_seconds,
     ids::AppName,
     policy::{App, Policy, Right, Role, RoleName, UriScheme},
 };
+use kedge_files::lookalike_hint;
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
-
-use crate::exit::invalid;
-
-const MAX_MEBIBYTES: u64 = 64;
 
 pub type Texts = Vec<Spanned<String>>;
 pub type Grants = BTreeMap<Right, Texts>;
@@ -69,11 +63,7 @@ pub struct CaEntry {
     pub mappings: Texts,
 }
 
-pub struct Source<'a> {
-    path: &'a Path,
-    text: String,
-}
-
+#[derive(Debug)]
 pub struct Mistake {
     /// An offset in the text.
     pub at: usize,
@@ -89,27 +79,15 @@ impl Mistake {
     }
 }
 
-impl<'a> Source<'a> {
-    pub fn read(path: &'a Path) -> Result<Self> {
-        let text = read_text_within(path, MAX_MEBIBYTES)?.to_string();
-        Ok(Self { path, text })
-    }
-
-    pub fn parse(&self) -> Result<PolicyFile> {
-        toml::from_str(&self.text).map_err(|error| {
+impl PolicyFile {
+    pub fn parse(text: &str) -> Result<Self, Mistake> {
+        toml::from_str(text).map_err(|error| {
             let at = error.span().unwrap_or_default().start;
-            let why = format!("{}{}", error.message(), lookalike_hint(&self.text, at));
-            self.explain(Mistake { at, why })
+            let why = format!("{}{}", error.message(), lookalike_hint(text, at));
+            Mistake { at, why }
         })
     }
 
-    pub fn explain(&self, Mistake { at, why }: Mistake) -> anyhow::Error {
-        let line = 1 + self.text.bytes().take(at).filter(|it| *it == b'\n').count();
-        invalid(format!("{}, line {line}: {why}", self.path.display()))
-    }
-}
-
-impl PolicyFile {
     /// Without what is revoked, which another cluster must not get from it.
     pub fn of(policy: &Policy) -> Self {
         let apps = policy.apps.iter().filter(|(_, app)| !app.revoked);
