@@ -1,6 +1,7 @@
 //! `kedge audit`: checking and searching the key nodes' audit trails.
 
 mod export;
+mod unused;
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -10,6 +11,7 @@ use std::{
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use kedge_audit::{Chain, Entry, Event, Folder, Record, Writes};
+use kedge_client::Profile;
 use kedge_core::{audit::Verb, ids::NodeId, policy::Policy};
 use kedge_registry::admin::Trail;
 use serde_json::{Value, json};
@@ -31,6 +33,8 @@ pub enum Command {
     },
     /// Fetch every node's trail and the admin log, check them, and print them as JSON lines
     Export(export::Export),
+    /// List an app's secrets that an exported trail shows no read of. Exits with 1 if that has gaps, or is too short
+    Unused(unused::Unused),
 }
 
 #[derive(Args)]
@@ -81,11 +85,14 @@ struct Newest {
 }
 
 impl Command {
-    pub fn run(self, operator: &mut Operator) -> Result<Report> {
+    pub fn run(self, profile: Profile) -> Result<Report> {
         match self {
-            Self::Export(export) => export.run(operator),
-            Self::Verify(trails) => Ok(verdict(&trails.read(operator, |_, _| {})?)),
-            Self::Find { filter, trails } => find(operator, &filter, &trails),
+            Self::Export(export) => export.run(&Operator::new(profile)?),
+            Self::Verify(trails) => Ok(verdict(
+                &trails.read(&mut Operator::new(profile)?, |_, _| {})?,
+            )),
+            Self::Find { filter, trails } => find(&mut Operator::new(profile)?, &filter, &trails),
+            Self::Unused(unused) => unused.run(profile),
         }
     }
 }

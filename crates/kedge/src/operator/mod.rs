@@ -125,7 +125,7 @@ impl Command {
             Self::Registry(command) => command.run(&mut operator()?),
             Self::Root(command) => command.run(&mut operator()?),
             Self::Admin(command) => command.run(&mut operator()?),
-            Self::Audit(command) => command.run(&mut operator()?),
+            Self::Audit(command) => command.run(crate::exit::required(profile()?)?),
             Self::Time(command) => command.run(&mut operator()?),
             Self::Proposal(command) => command.run(&mut operator()?),
             Self::Backup(backup) => backup.run(&profile),

@@ -396,7 +396,7 @@ impl Cursor {
     }
 }
 
-fn parse_since(text: &str) -> Result<u64> {
+pub(super) fn parse_since(text: &str) -> Result<u64> {
     let time = match humantime::parse_duration(text) {
         Ok(age) => SystemTime::now().checked_sub(age).unwrap_or(UNIX_EPOCH),
         Err(_) => humantime::parse_rfc3339_weak(text.trim()).context(

@@ -1,0 +1,58 @@
+//! `kedge audit unused`, on real processes.
+
+mod common;
+
+use common::{Cluster, Run, wait_for};
+use serde_json::{Value, json};
+
+#[test]
+fn a_secret_is_unused_unless_someone_got_its_value_and_a_doubtful_trail_says_so() {
+    let cluster = Cluster::start();
+    let run = |app, line: &str| cluster.kedge(app).args(line.split(' ')).feed(b"v");
+    let admin = |line: &str| cluster.admin(&Vec::from_iter(line.split(' ')));
+    for name in ["got", "idle", "many", "shared"] {
+        run("demo", &format!("put {name}")).ok();
+    }
+    admin("app share demo shared --with other").ok();
+    for line in ["get got", "read many", "list", "history idle"] {
+        run("demo", line).ok();
+    }
+    for line in ["put idle", "get idle", "get @demo/shared"] {
+        run("other", line).ok();
+    }
+    run("other", "get @demo/idle").fails(7, "");
+    let trail = wait_for("every read's record", || {
+        Some(admin("audit export").ok()).filter(|it| {
+            let has = |name: &&str| it.contains(&format!(r#""name":"{name}""#));
+            let reads = |name| {
+                it.lines()
+                    .any(|it| it.contains(r#""get""#) && it.contains(name))
+            };
+            ["@demo/idle", "@demo/shared"].iter().all(has) && reads("got") && reads("many")
+        })
+    });
+    let unused = |more: &str, since: &str| {
+        let mut command = common::kedge(&cluster.manifest.admin);
+        command.args([
+            "--json", "audit", "unused", "--app", "demo", "--since", since, "-",
+        ]);
+        let ran = command.feed(format!("\u{feff}{more}\r\n{trail}").as_bytes());
+        let unused = ran.json()["unused"].take();
+        let brief = |it: &Value| json!([it["name"], it["last_read"]]);
+        json!([
+            ran.code,
+            Value::from_iter(unused.as_array().unwrap().iter().map(brief))
+        ])
+    };
+    let then = "2020-01-01T00:00:00Z";
+    let old = json!({"time": then, "event": "get", "app": "demo", "name": "idle", "result": "ok", "from_block": false});
+    assert_eq!(unused("", "30d"), json!([1, [["idle", null]]]));
+    assert_eq!(
+        unused(&old.to_string(), "30d"),
+        json!([0, [["idle", then]]])
+    );
+    assert_eq!(unused(&old.to_string(), then), json!([0, []]));
+    for doubt in [r#"{"event": "gap"}"#, r#"{"event": "get", "na"#] {
+        assert_eq!(unused(&format!("{old}\n{doubt}"), "30d")[0], 1);
+    }
+}
