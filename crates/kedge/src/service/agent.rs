@@ -27,6 +27,8 @@ pub struct Agent {
     /// Holds the token that --listen requires of callers; made if it is missing
     #[arg(long, value_name = "FILE", requires = "listen")]
     token_file: Option<PathBuf>,
+    // Keeps etcd's Secrets under a key that never leaves the cluster. Off, since an API server then can't start while Kedge
+    // is down. Turn it on beside an API server whose cluster does not run Kedge. See journal/kubernetes-kms.md.
     /// Be the KMS v2 provider of a Kubernetes API server, on this Unix socket
     #[arg(
         long,
@@ -74,6 +76,8 @@ pub struct Agent {
     /// Only render the files, and exit
     #[arg(long, requires = "render", conflicts_with_all = ["pid_file", "on_change", "metrics", "socket", "listen"])]
     once: bool,
+    // Lets probes and Prometheus see the agent. Off, since the port asks for no token. Turn it on in a pod, or on a private
+    // address. See journal/switches-that-stay-off.md.
     /// Serve /metrics, /readyz and /healthz here, to anyone
     #[arg(long, value_name = "ADDRESS:PORT")]
     metrics: Option<SocketAddr>,
