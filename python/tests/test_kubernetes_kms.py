@@ -187,3 +187,11 @@ def test_a_role_that_cannot_decrypt_is_not_healthy(cluster, direct, tmp_path, fo
         assert call(url, "Encrypt", message(data=b"seed"))[0] == 0
         status, said = call(url, "Status", message())
         assert status == 7 and "may not decrypt" in said
+
+
+def test_a_mistyped_key_is_warned_of_at_the_start(cluster, tmp_path):
+    command = [KEDGE, "--profile", cluster["apps"]["demo"]["profile"], "agent"]
+    command += ["--kubernetes-socket", tmp_path / "kms", "--kubernetes-key", "ectd"]
+    log = tmp_path / "log"
+    with log.open("w") as file, running(*command, stderr=file):
+        wait_until(lambda: '"ectd": no key has this name' in log.read_text())

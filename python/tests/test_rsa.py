@@ -309,3 +309,27 @@ def test_cosign(kms, agent, keys, folder, scheme, kind, openssl, monkeypatch):
     ]
     run(*verify, "--key", scheme + folder, "blob")
     run(*verify, "--key", scheme + folder, "key", code=1)
+
+
+def test_an_unusual_rsa_key_is_refused_with_the_rule_that_it_breaks(keys, openssl):
+    for making, cause in [
+        ("genrsa -primes 3 -out key 2048", "two primes"),
+        ("genpkey -algorithm RSA-PSS -out key", "RSA-PSS"),
+    ]:
+        openssl(making)
+        for option in ("--oaep=key", "--pkcs8=key"):
+            said = keys("import", option, code=1)
+            assert cause in said
+    advised = said.split("`")[1].removeprefix("openssl ")
+    keys("import", "--pkcs8=-", feed=openssl(advised, feed=Path("key").read_bytes()))
+
+
+@pytest.mark.parametrize(("curve", "length"), [("prime256v1", 64), ("secp384r1", 96)])
+def test_a_der_signature_is_refused_for_its_form(keys, openssl, curve, length):
+    openssl(f"ecparam -genkey -name {curve} -out key")
+    keys("import", "--pkcs8=key")
+    der = b64(openssl("dgst -sha256 -sign key", feed=MESSAGE))
+    said = keys("verify", f"1:{der}", "--hash=sha256", feed=MESSAGE, code=4)
+    assert "DER" in said and f"{length} bytes" in said
+    own = keys("sign", feed=MESSAGE)
+    assert "DER" not in keys("verify", own, feed=b"pay 6", code=4)

@@ -46,20 +46,23 @@ pub fn hmac(file: &[u8], encoding: Encoding) -> Result<Material, Error> {
 
 /// PKCS#8, or the SEC 1 and PKCS#1 that OpenSSL calls traditional.
 pub fn private_key(file: &[u8]) -> Result<Material, Error> {
-    let why =
-        "this is no private key of Ed25519, P-256, P-384, or RSA with 2,048, 3,072 or 4,096 bits";
-    of_any_kind(&der(file)?, Kind::signs).ok_or_else(|| invalid(why))
+    of_any_kind(&der(file)?, "Ed25519, P-256, P-384, or RSA", Kind::signs)
 }
 
 /// The same for an RSA key that is never to sign.
 pub fn oaep_key(file: &[u8]) -> Result<Material, Error> {
-    let why = "this is no private key of RSA with 2,048, 3,072 or 4,096 bits";
-    of_any_kind(&der(file)?, |it| !it.signs()).ok_or_else(|| invalid(why))
+    of_any_kind(&der(file)?, "RSA", |it| !it.signs())
 }
 
-fn of_any_kind(der: &[u8], is_wanted: fn(Kind) -> bool) -> Option<Material> {
+fn of_any_kind(der: &[u8], wanted: &str, is_wanted: fn(Kind) -> bool) -> Result<Material, Error> {
     let mut kinds = Kind::ALL.iter().filter(|it| is_wanted(**it));
-    kinds.find_map(|it| Material::of_private_key(*it, der))
+    let found = kinds.find_map(|it| Material::of_private_key(*it, der));
+    found.ok_or_else(|| {
+        invalid(format!(
+            "this is no private key of {wanted} with 2,048, 3,072 or 4,096 bits and two primes; \
+             if its type is RSA-PSS, pipe it through `openssl rsa -traditional -outform DER`"
+        ))
+    })
 }
 
 fn der(file: &[u8]) -> Result<Vec<u8>, Error> {

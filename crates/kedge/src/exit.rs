@@ -81,7 +81,7 @@ pub fn usage(error: &clap::Error) -> ExitCode {
     ExitCode::from(USAGE)
 }
 
-fn code_of(error: &anyhow::Error) -> Option<Code> {
+pub fn code_of(error: &anyhow::Error) -> Option<Code> {
     let of_client = error.downcast_ref::<kedge_client::Error>().map(|e| e.code);
     of_client.or(error.downcast_ref::<Error>().map(|error| error.code))
 }

@@ -40,6 +40,19 @@ mod in_a_mount_namespace {
     }
 
     #[test]
+    fn commands_blame_the_name_servers_when_all_are_dead() {
+        Site::enter(|mut site| {
+            let is_dead = name_server("127.0.0.53");
+            site.sh("echo nameserver 127.0.0.53 >resolv.conf").ok();
+            site.install();
+            is_dead.store(true, SeqCst);
+            for command in ["shop get password", "admin app list"] {
+                site.sh(command).fails(5, "the name servers");
+            }
+        });
+    }
+
+    #[test]
     fn a_running_client_finds_a_cluster_that_has_moved_whole() {
         Site::enter(|mut site| {
             site.sh("ip address add 10.66.0.1/32 dev lo").ok();

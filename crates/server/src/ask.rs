@@ -14,8 +14,12 @@ pub(crate) const STAGGER: Duration = Duration::from_millis(250);
 pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
 
 /// What went wrong at each address.
-#[derive(Debug, Default)]
-pub(crate) struct Failures(Vec<(String, anyhow::Error)>);
+#[derive(Debug)]
+pub(crate) struct Failures {
+    each: Vec<(String, anyhow::Error)>,
+    /// Why no address was found, if none was.
+    unfound: Option<String>,
+}
 
 /// Returns the first answer that is `conclusive`, or failing that the first answer.
 pub(crate) async fn ask_each<T, F>(
@@ -29,9 +33,12 @@ where
 {
     let questions = Vec::from_iter(questions);
     let addresses = Vec::from_iter(questions.iter().map(|it| it.0.clone()));
-    kedge_sockets::look_up_any(addresses).await;
+    let mut failures = Failures {
+        each: Vec::new(),
+        unfound: kedge_sockets::look_up_any(addresses).await.err(),
+    };
     let mut questions = questions.into_iter();
-    let (mut asked, mut failures, mut fallback) = (JoinSet::new(), Failures::default(), None);
+    let (mut asked, mut fallback) = (JoinSet::new(), None);
     loop {
         if let Some((address, question)) = questions.next() {
             asked.spawn(async { (address, timeout(PATIENCE, question).await) });
@@ -46,7 +53,7 @@ where
         match outcome.unwrap_or_else(|_| Err(anyhow!("it did not answer in time"))) {
             Ok(answer) if conclusive(&answer) => return Ok(answer),
             Ok(answer) => fallback = fallback.or(Some(answer)),
-            Err(error) => failures.0.push((address, error)),
+            Err(error) => failures.each.push((address, error)),
         }
     }
 }
@@ -54,11 +61,12 @@ where
 impl fmt::Display for Failures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut lines: Vec<_> = self
-            .0
+            .each
             .iter()
             .map(|(address, error)| format!("{address}: {error}"))
             .collect();
         lines.sort();
+        lines.extend(self.unfound.clone());
         f.write_str(&lines.join("; "))
     }
 }

@@ -44,10 +44,18 @@ pub async fn look_up(address: &str) -> io::Result<Found> {
 /// Looks all of them up at once, and returns when one has been found or all have failed.
 ///
 /// A short-lived process calls this before it starts a time-out, since a dead name server would use all of that up.
-pub async fn look_up_any(addresses: impl IntoIterator<Item = String>) {
-    let is_found = async |address: String| look_up(&address).await.is_ok();
-    let mut running = JoinSet::from_iter(addresses.into_iter().map(is_found));
-    while let Some(Ok(false)) = running.join_next().await {}
+/// The error explains the silence that is likely to follow.
+pub async fn look_up_any(addresses: impl IntoIterator<Item = String>) -> Result<(), String> {
+    let find = async |address: String| look_up(&address).await;
+    let mut running = JoinSet::from_iter(addresses.into_iter().map(find));
+    let mut outcome = Ok(());
+    while let Some(Ok(found)) = running.join_next().await {
+        let Err(why) = found else { return Ok(()) };
+        outcome = Err(format!(
+            "no server's name could be looked up ({why}), so check the names and the name servers"
+        ));
+    }
+    outcome
 }
 
 #[derive(Clone)]

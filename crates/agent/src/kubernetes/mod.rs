@@ -80,7 +80,7 @@ async fn route(
 }
 
 /// It tries both ways, or a role that may only encrypt would go unnoticed until the API server's next start.
-async fn status(client: &Client, key: &str) -> Result<StatusResponse, Error> {
+pub async fn status(client: &Client, key: &str) -> Result<StatusResponse, Error> {
     let EncryptResponse { ciphertext, key_id } = encrypt(client, key, Plaintext::default()).await?;
     decrypt(
         client,

@@ -129,8 +129,17 @@ impl Unlocked {
             KeyOp::CheckHmac => checked(hmac::verify(&seed.hmac_key(hash), data, extra).is_ok())?,
             KeyOp::Sign | KeyOp::SignDigest => seed.sign(self.kind, &signed()?)?,
             KeyOp::Verify | KeyOp::VerifyDigest => {
+                let signed = signed()?;
+                if let Some(len) = self.kind.curve_bytes().map(|it| 2 * it)
+                    && extra.len() != len
+                {
+                    let why = format!(
+                        "this key's signatures are r and s in {len} bytes, as in JWS; convert one that is in DER"
+                    );
+                    return Err(Error::new(Code::VersionMismatch, why));
+                }
                 let public = seed.public_key(self.kind).unwrap_or_default();
-                checked(signed()?.matches(self.kind, &public, extra))?
+                checked(signed.matches(self.kind, &public, extra))?
             }
         };
         Ok(Used {

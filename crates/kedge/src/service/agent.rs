@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, env, net::SocketAddr, path::PathBuf, time::Dura
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
-use kedge_agent::{Caching, Duties, Listener, Mount, Mounts, Rendering};
+use kedge_agent::{Caching, Duties, Listener, Mount, Mounts, Rendering, kubernetes};
 use kedge_client::{Client, Profile};
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
@@ -138,7 +138,7 @@ impl Agent {
         if let Some(socket) = self.socket {
             listeners.push(Listener::unix(&socket).await?);
         }
-        if let Some((socket, key)) = self.kubernetes_socket.zip(self.kubernetes_key) {
+        if let Some((socket, key)) = self.kubernetes_socket.zip(self.kubernetes_key.clone()) {
             listeners.push(Listener::kubernetes(&socket, key).await?);
         }
         if listeners.is_empty() {
@@ -157,6 +157,10 @@ impl Agent {
         tokio::spawn(async move {
             if let Err(error) = probe.ready().await {
                 tracing::warn!("the cluster does not serve this agent yet: {error}");
+            } else if let Some(key) = self.kubernetes_key
+                && let Err(error) = kubernetes::status(&probe, &key).await
+            {
+                tracing::warn!("Kubernetes can't use the key {key:?}: {error}");
             }
         });
         let seconds = |seconds: u32| Duration::from_secs(seconds.into());

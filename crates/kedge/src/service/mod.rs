@@ -19,7 +19,7 @@ use std::{io::Write as _, process::ExitCode};
 
 use anyhow::Result;
 use clap::Subcommand;
-use kedge_client::{Client, Profile};
+use kedge_client::{Client, Code, Profile};
 use kedge_core::beacon::SEED_PREFIX;
 
 use crate::{exit, report::print_line};
@@ -62,10 +62,9 @@ pub enum Command {
 impl Command {
     pub fn run(self, profile: &Profile, json: bool) -> Result<ExitCode> {
         let done = match self {
-            Self::Credentials(command) => block_on(async {
-                look_up_seeds(profile).await;
-                command.run(profile, json).await
-            }),
+            Self::Credentials(command) => {
+                block_on(after_look_ups(profile, command.run(profile, json)))
+            }
             // It listens at once, and outlasts a slow name server by itself.
             Self::Agent(agent) => block_on(using_client(profile, async |client| {
                 agent.run(client, profile, json).await
@@ -105,15 +104,16 @@ pub fn node_status(profile: &Profile) -> Result<()> {
 }
 
 pub fn with_client<T>(profile: &Profile, work: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
-    block_on(async {
-        look_up_seeds(profile).await;
-        using_client(profile, work).await
-    })
+    block_on(after_look_ups(profile, using_client(profile, work)))
 }
 
-async fn look_up_seeds(profile: &Profile) {
+async fn after_look_ups<T>(profile: &Profile, work: impl Future<Output = Result<T>>) -> Result<T> {
     let address = |seed: &String| seed.trim_start_matches(SEED_PREFIX).to_owned();
-    kedge_sockets::look_up_any(profile.seeds.iter().map(address)).await;
+    let found = kedge_sockets::look_up_any(profile.seeds.iter().map(address)).await;
+    work.await.map_err(|error| match found {
+        Err(why) if exit::code_of(&error) == Some(Code::Unavailable) => error.context(why),
+        _ => error,
+    })
 }
 
 async fn using_client<T>(

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use clap::Args;
-use kedge_client::{Action, Client, Condition, Error, KeyChange, Profile, Write, patiently};
+use kedge_client::{Action, Client, Code, Condition, Error, KeyChange, Profile, Write, patiently};
 use kedge_core::{
     ids::AppName,
     log::{Key, Record, ValueRef},
@@ -52,21 +52,28 @@ impl OneKey {
         }
         let saved = found.with_context(|| {
             let why = format!("the backup has no key {name:?} of app {app}; check both names, or try an earlier backup");
-            Error::new(kedge_client::Code::NotFound, why)
+            Error::new(Code::NotFound, why)
         })?;
         let (name, label) = (
             self.new_name.as_deref().unwrap_or(name),
             &opened.contents.label,
         );
-        as_writer(app, profile, label.secret, async |client| {
-            if !dry_run {
-                let written = patiently(|| saved.write(client, name)).await;
-                written.with_context(|| format!("cannot restore the key as {name:?}"))?;
+        let is_taken = as_writer(app, profile, label.secret, async |client| {
+            if dry_run {
+                return match patiently(|| client.key_state(name)).await {
+                    Err(error) if error.code == Code::NotFound => Ok(false),
+                    found => Ok(found.map(|_| true)?),
+                };
             }
-            Ok(())
+            let written = patiently(|| saved.write(client, name)).await;
+            written.with_context(|| format!("cannot restore the key as {name:?}"))?;
+            Ok(false)
         })?;
         let ((backup, backup_json), versions) = (describe(label), saved.import.versions.len());
         let verb = match dry_run {
+            true if is_taken => {
+                "Nothing was written. A key has that name. If it is the same key and is not to be destroyed, or with another name for --as, a real run would restore"
+            }
             true => "Nothing was written. A real run would restore",
             false => "Restored",
         };
