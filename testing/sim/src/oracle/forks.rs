@@ -50,7 +50,7 @@ pub(crate) struct Forks {
     pub restored: BTreeSet<(NodeId, Line)>,
     /// The highest of any view. Each adoption that repeats a release's revocation raises it.
     pub key_generation: u32,
-    /// Each member that was being dropped, with the epoch.
+    /// Each silent member that was being dropped, with the epoch.
     dropped: BTreeSet<(NodeId, u64)>,
     /// The admins of every view so far.
     took_office: BTreeSet<Line>,
@@ -82,8 +82,11 @@ pub(crate) struct Forks {
 impl Forks {
     pub(super) fn note_view(&mut self, view: &View) {
         (self.registered).extend(view.incarnations().map(|it| it.2.id));
-        let dropped = view.slots.values().filter(|it| it.is_silent);
-        self.dropped.extend(dropped.map(|it| (it.node, view.epoch)));
+        for slot in view.slots.values() {
+            if slot.is_silent && self.is_silent(slot) {
+                self.dropped.insert((slot.node, view.epoch));
+            }
+        }
         self.key_generation = self.key_generation.max(view.key_generation);
         self.see_foundings(view);
         self.took_office.insert(Line::in_office(view));

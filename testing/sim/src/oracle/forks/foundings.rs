@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use kedge_core::{
     ids::NodeId,
-    view::{SlotState, View},
+    view::{Slot, SlotState, View},
 };
 
 use super::{Fact, Forks, Line, memory::Memory};
@@ -88,6 +88,33 @@ impl Forks {
         (later.filter_map(|it| self.foundings.get(&it))).any(|it| it.absent.contains(&machine))
     }
 
+    /// One leader has had both views, and no recovery lies between them.
+    fn only_silent_members_are_dropped(
+        &mut self,
+        old: &View,
+        new: &View,
+        was_ordered: bool,
+    ) -> Checked {
+        let stays = |it: &Slot| {
+            it.state == SlotState::Member && !it.leaving && !it.is_silent && !old.is_banned(it)
+        };
+        for slot in old.slots.values().filter(|it| stays(it)) {
+            let now = new.seat_of_node(&slot.node).map(|it| &new.slots[&it]);
+            // No view need show a drop's mark. Without an order meanwhile, nothing else takes a member that stays.
+            if now.map_or(!was_ordered, |it| it.is_silent) {
+                require!(
+                    Progress,
+                    new.drop_floor().is_some() && self.is_silent(now.unwrap_or(slot)),
+                    "a member is dropped without ground: node {}",
+                    slot.node
+                );
+                self.dropped.insert((slot.node, new.epoch));
+                self.count("silent members dropped");
+            }
+        }
+        Ok(())
+    }
+
     /// A known issue: without its view, a node can tell only by its era that a founding is later than its own.
     fn cannot_date_its_founding(&self, machine: MachineId, view: &View) -> bool {
         let Memory {
@@ -123,14 +150,8 @@ impl World {
         }
         let objectors = status.objectors;
         if let Some(before) = before.filter(|it| it.leader == leader && it.view.era == view.era) {
-            // No view need show a drop's mark. Without an order meanwhile, nothing else takes a member that stays.
-            if before.view.drop_floor().is_some() && before.actions == status.actions {
-                let dropped = before.view.slots.values().filter(|it| {
-                    (it.state == SlotState::Member && !it.leaving && !before.view.is_banned(it))
-                        && view.seat_of_node(&it.node).is_none()
-                });
-                (self.forks().dropped).extend(dropped.map(|it| (it.node, view.epoch)));
-            }
+            let was_ordered = before.actions != status.actions;
+            (self.forks()).only_silent_members_are_dropped(&before.view, &view, was_ordered)?;
             self.only_admins_add_nodes(&before.view, &view)?;
             for machine in self.nodes() {
                 let node = &self.machines[machine].node;

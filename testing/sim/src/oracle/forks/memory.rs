@@ -2,11 +2,15 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
-use kedge_core::view::View;
+use kedge_core::{
+    ids::IncarnationId,
+    status::Refusal,
+    view::{Slot, View},
+};
 use kedge_testkit::MemDisk;
 
 use super::{Effect, Fact, Forks, Line, tree::Writes};
@@ -15,7 +19,7 @@ use crate::{
     world::{MachineId, World},
 };
 
-/// A node that has served with a view for this long must have saved it.
+/// A node that has served with a view for this long, past any probation, must have saved it.
 const SAVED_AFTER: Duration = Duration::from_secs(1);
 
 /// A key node's: its process's while it runs, and otherwise its disk's.
@@ -33,6 +37,8 @@ pub(super) struct Memory {
     /// What it knows only since it was given another disk, with how many branches had a block by then.
     pub swapped_in: BTreeMap<Fact, usize>,
     pub running_since: Option<Duration>,
+    /// Its process, while that runs and has a reason to talk to the registry.
+    talker: Option<IncarnationId>,
     /// The admins who signed the release that it runs.
     pub release_signers: Line,
     serving_since: Option<Duration>,
@@ -117,6 +123,12 @@ impl Forks {
     /// Whether the registry may have gone back since then, so that those disks are of another history.
     pub fn has_parted_from(&self, past: &Past) -> bool {
         past.registry.setbacks != self.registry.setbacks
+    }
+
+    /// These runs cut no link, so a process is silent only once it has ended or given up.
+    pub(super) fn is_silent(&self, slot: &Slot) -> bool {
+        let mut running = self.nodes.values().filter(|it| it.running_since.is_some());
+        (slot.incarnation.as_ref()).is_none_or(|own| !running.any(|it| it.talker == Some(own.id)))
     }
 
     pub fn partings(&self) -> u64 {
@@ -301,10 +313,18 @@ impl World {
                 continue;
             };
             let node = gate.standing();
+            let has_given_up =
+                (node.refusal()).is_some_and(|it| it.is_final() || *it == Refusal::Stranger);
+            memory.talker = pid
+                .map(|it| self.processes[*it].id)
+                .filter(|_| !has_given_up);
             let (Some(view), serves) = (&node.view, node.refusal().is_none()) else {
                 continue;
             };
-            memory.serving_since = serves.then(|| memory.serving_since.unwrap_or(now));
+            // A node may serve on probation, and must then keep its older view.
+            let applied = gate.counters.applied_height.load(Relaxed);
+            let saves = serves && view.branches.on_probation(applied).is_none();
+            memory.serving_since = saves.then(|| memory.serving_since.unwrap_or(now));
             memory.is_damaged &= memory.serving_since.is_none_or(|it| now < it + SAVED_AFTER);
             memory.has_lost = memory.has_lost.map(|it| it && memory.is_damaged);
             if serves
@@ -315,7 +335,7 @@ impl World {
             {
                 memory.view = Some(view.clone());
             }
-            memory.note_view(view, serves, now);
+            memory.note_view(view, saves, now);
             let (line, founding) = (Line::in_office(view), forks.foundings.get(&view.founding()));
             let orders = forks.facts.iter().rev();
             for (fact, standing) in orders.take_while(|it| matches!(it.0, Fact::Order(_))) {
@@ -331,7 +351,7 @@ impl World {
                         admins: Line::default(),
                     });
                     seen.admins.clone_from(&line);
-                    seen.serving_since = serves.then(|| seen.serving_since.unwrap_or(now));
+                    seen.serving_since = saves.then(|| seen.serving_since.unwrap_or(now));
                     seen.is_saved |= seen.serving_since.is_some_and(|it| now >= it + SAVED_AFTER);
                 } else if founding.is_some_and(|it| it.gave_up.contains(fact))
                     || (serves && standing.is_met(effect, view))

@@ -211,7 +211,7 @@ impl World {
         !is_outcast && !Effect::RevokedNode(self.machines[machine].node).is_in(view)
     }
 
-    pub(super) fn members_of(&self, view: &View) -> Vec<MachineId> {
+    pub(crate) fn members_of(&self, view: &View) -> Vec<MachineId> {
         let is_member = |machine: &MachineId| {
             let seat = view.seat_of_node(&self.machines[*machine].node);
             seat.is_some_and(|seat| view.slots[&seat].state == SlotState::Member)
