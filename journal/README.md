@@ -221,6 +221,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A new term was ended by a report from before it](bugs/a-new-term-ended-by-an-old-report.md)
 - [A term's end was counted twice](bugs/a-terms-end-was-counted-twice.md)
 - [A client went on behind what it had seen](bugs/a-client-went-on-behind-itself.md)
+- [A recovery asked leave to drop writes that were never anchored](bugs/a-loss-was-asked-for-unanchored-writes.md)
+- [`status` hid the step for a last member that lacks a value](bugs/status-hid-the-step-for-a-last-member.md)
+- [`--keep` was offered a node that its own history had revoked](bugs/keep-was-offered-a-revoked-stranger.md)
 - [A node said that it served while its certificate had expired](bugs/a-node-served-with-an-expired-certificate.md)
 - [A node without news refused good certificates](bugs/a-node-without-news-refused-certificates.md)
 - [A promise that was called off barred a replica's restart for good](bugs/a-promise-that-was-called-off.md)

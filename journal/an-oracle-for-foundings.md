@@ -193,7 +193,28 @@ They ran on three builds, at about 85 a minute on a crowded machine, so 20,000 w
 | | | 2401 | Against rival admins, the admin left only a joiner running, and did not bring a member back when `status` said to | She starts her own side's nodes. The seed had moved by then, so that is not confirmed |
 | 2,500 to 5,499 | With the first two fixes, and the signers' rosters | 2724 | [An idle joiner](bugs/an-idle-joiner-kept-the-last-disk-waiting.md) | Fixed |
 | 5,500 to 10,749 | With all of those | 8343 | The oracle guessed 3 generations of disk keys where there were 6, and took a disk that it could not open for an empty one | It goes by the views |
-| | | 8905 | `status` names the steps for rival admins, and the admin takes none, probably because she wants a side with an undamaged disk. Letting her pick any node did not help: the recovery then heard no view | **Open** |
-| | | 10072 | `status` offered a stranger to keep, and after the adoption said that it had shown no view. The next choice was still under way after 90 s | **Open** |
+| | | 8905 | `status` names the steps for rival admins, and the admin takes none, probably because she wants a side with an undamaged disk. Letting her pick any node did not help: the recovery then heard no view | [Mended](#the-seeds-that-were-left) |
+| | | 10072 | `status` offered a stranger to keep, and after the adoption said that it had shown no view. The next choice was still under way after 90 s | [Fixed](#the-seeds-that-were-left) |
 
 400 ordinary seeds passed on the last build.
+
+## The seeds that were left
+Of the seeds from 40,000 to 45,186, three failed on 97bbead8. Each of these five now has a test that failed before its change.
+
+| Seed | Cause |
+|---|---|
+| 42658 | [A client went on behind itself](bugs/a-client-went-on-behind-itself.md) |
+| 43265 | [`status` hid a step](bugs/status-hid-the-step-for-a-last-member.md) |
+| 45186 | [A needless doubt](bugs/a-loss-was-asked-for-unanchored-writes.md) |
+| 10072 | [A revoked stranger was offered](bugs/keep-was-offered-a-revoked-stranger.md) |
+| 8905 | The admin's. Against rivals she went on only from an undamaged disk, and there was none. She now stops the node that `status` sets against the registry, and recovers again, as the manual says |
+
+Seed 718 failed on that commit too, by the oracle's fault. It took any view for saved that a node had served with for a second. But a node can serve on probation, and must not save that view.
+The second now counts from the node's first block on that branch.
+
+Two parts of the harness had become too loose:
+
+| Was | Is |
+|---|---|
+| Where drops were on, any member that vanished without an order counted as dropped, and might return on old papers | That is a violation unless its process had ended or was a stranger. So is a vanishing where drops are off |
+| At any "no member that answers", the admin started every node of her side that she had stopped | Only if that line says "bring one back", and only members. The others still return once the recovery has ended, which is the manual's last step against rivals |

@@ -1,15 +1,36 @@
 # A client went on behind what it had seen
 
-This is open.
+**Symptom.** In seed 42658 of the disasters, on 97bbead8, a running library client read a state that lacked a write which it had seen.
 
-**Symptom.** Of the disaster seeds from 40,000 to 45,186, three fail. In 43265 a recovery does not end, and 45186 asks for a loss without need; neither was traced. In 42658 a running library client reads a state that lacks a write which it had seen.
+Every server had gone back by a second, which lost that write. The cluster started cold and went on, and the client rightly got no answers. Later the registry and two of the three nodes went back to before
+that cold start, and the third node's file `view` was damaged. A recovery rightly kept the third node's chain, with no loss to accept. The client then read from it.
 
-**What the trace shows.** Every server goes back by a second, which loses that write, and no server can tell. The cluster starts cold and goes on, and the client gets no answers. Later the registry and two of the three nodes go back to before
-that cold start, and the third node's file `view` is damaged. A recovery rightly keeps the third node's chain, with no loss to accept. The client then reads from it.
+**Cause.** A node compared the client's version with the version at which the recovery began. But a view's branches are the ancestors of the *view*. A recovery's *data* can come through other branches,
+and versions leap on each. So a high version says nothing of the client's branch. A script confirmed this.
 
-**Likely cause,** from the trace and the code, and not confirmed. A node tells that a client has seen more by the view's list of branches. No view that survives has the cold start, so the list leads from the client's branch straight to the recovery,
-whose version is above the client's.
+Two special cases had been stacked on that comparison, for an unseen era and for a branch that the recovery never heard of. Asking where else it was wrong gave three more cases that no seed had shown:
 
-**Options, none tried.** The kept chain's last term belongs to no listed branch, so the recovery could record that it went through an unknown one. Every client from before would then have to restart. Or the data could record where each term began, and a client name the term that it saw.
+| Case | Shown by |
+|---|---|
+| The recovery has heard of the client's branch, but only of its start, and keeps a sibling with higher versions. No file is damaged | A script |
+| The registry carried only some of the blocks of one message, and so did not know its head's version. A cold start from there vouched for any client | A test of the partial carry. The rest is from the code |
+| A founding did not know its head's version, and the disks go back to before its first block | A test of the rule alone |
 
-**Test.** `known_issue_a_client_goes_on_behind_itself_after_a_forgotten_cold_start` runs the seed. A change of the protocol can move a seed, so it needs a script before it can show a fix.
+**Options.**
+
+| Option | Verdict |
+|---|---|
+| The data records each leap, so any node can tell whether it has a version | Exact, but it changes blocks, digests and backups, and grows with every failover |
+| Trust a recovery's version only if its last term is of the client's branch | No new field. But a client that got a lease during a probation would have to restart after an ordinary recovery |
+| Nodes report the version at each term's end | Spares a few more restarts. A node that has copied the state does not have those headers |
+| A recovery notes, for each branch, the highest version that its chain provably has of it | **Chosen** |
+
+**Fix.** `Weighed::kept`, from format 5. Its sources are the registry's head, the nodes' applied blocks, the kept tip, and the start of each branch in any view, each only if the chain has that block.
+A client goes on only if some later branch vouches for it. The old comparison is left for cold starts, where it is right, and for recoveries at format 4, which has no room for the list.
+The registry now carries all of a message's blocks or none. A head whose version is not known vouches for no later era.
+
+**Cost.** A client that missed a whole branch must restart if every record of that branch's start is lost, even if it lost nothing. In 500 seeds, clients were judged by 150 plain recoveries.
+The list refused at 4 of them where the bare comparison would not have. Those were not traced, so some may be refusals that an earlier branch had already made.
+
+**Tests.** `rollbacks/scripts/clients.rs` has both wrong answers, and two scripts in which the client must go on.
+The first script asked for `--accept-loss` at first: the node's objection had told the registry of the cold start. In the seed the registry had no quorum to hear it, so the script empties it.

@@ -85,6 +85,16 @@ pub struct Weighed {
     pub sure_version: u64,
     /// The revocations and restorations that it has repeated or dropped, each by the start of its hash.
     pub orders: Vec<u64>,
+    /// The last branch of its view, and each that it leaves out, if the kept chain is known to have any of its writes.
+    #[serde(with = "since_5")]
+    pub kept: Vec<Kept>,
+}
+
+/// A recovery's chain has every write that the branch of this epoch had, up to this version.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kept {
+    pub epoch: u64,
+    pub version: u64,
 }
 
 /// The last block of a term that a chain has.
@@ -200,6 +210,20 @@ impl Branch {
             .any(|end| are_near(end.term, term) && term <= end.term && head.height <= end.height)
     }
 
+    /// Whether it is known to have begun with all that a lease of this epoch has shown, up to this version.
+    fn vouches_for(&self, epoch: u64, version: u64, is_of_parent: bool) -> bool {
+        let Weighed { kept, extents, .. } = &self.weighed;
+        // † A recovery's own version says nothing: its chain may have leapt there on a branch that no view lists.
+        if !kept.is_empty() {
+            return (kept.iter()).any(|it| are_near(it.epoch, epoch) && version <= it.version);
+        }
+        // † Format 4 has no room for that list. There only a recovery leaps, which shows by its era.
+        let known = (version >> ERA_SHIFT).max(self.after.era.into());
+        (is_of_parent || extents.iter().any(|it| are_near(it.epoch, epoch)))
+            && self.version.least() >> ERA_SHIFT <= known
+            && (self.cause == Cause::Raise || self.version.may_reach(version))
+    }
+
     /// Whether this is a later recovery that knew of `seen`, or that was allowed to lose it. `end` is the
     /// last epoch of its branch, if that is in this history.
     fn has_weighed(&self, seen: &Mark, end: Option<u64>) -> bool {
@@ -234,6 +258,13 @@ impl Version {
 
     pub fn exact(self) -> Option<u64> {
         matches!(self, Self::Exactly(_)).then(|| self.least())
+    }
+
+    fn may_reach(self, other: u64) -> bool {
+        match self {
+            Self::Exactly(version) => other <= version,
+            Self::AtLeast(version) => other >> ERA_SHIFT <= version >> ERA_SHIFT,
+        }
     }
 }
 
@@ -305,24 +336,14 @@ impl Branches {
     /// † Whether a client that has seen this version, under a lease of this epoch, knows of what this
     /// history has lost without the admins' leave.
     pub fn has_forgotten(&self, epoch: u64, version: u64) -> bool {
-        let later = self.after(epoch);
-        let lacks = |next: &Branch| {
-            // † Its chain went through a recovery of which it had no view, and which may have lost anything.
-            let known = (version >> ERA_SHIFT).max(next.after.era.into());
-            let is_foreign = version > 0 && next.version.least() >> ERA_SHIFT > known;
-            is_foreign || next.version.exact().is_some_and(|it| it < version)
+        let (later, is_listed) = (self.after(epoch), self.end_of(epoch).is_some());
+        let vouches = |(place, it): (_, &Branch)| {
+            // † Another history's versions say nothing of this one's.
+            it.vouches_for(epoch, version, is_listed && place == 0)
         };
-        // A recovery leaves out the branches that no key node bore out.
-        let recovery = later.iter().find(|it| it.is_recovery());
-        let mut ends = later.first().into_iter().chain(recovery);
+        let is_lost = version > 0 && !later.is_empty() && !later.iter().enumerate().any(vouches);
         let is_later = |it: &Branch| it.epoch > epoch || u64::from(it.era) > version >> ERA_SHIFT;
-        let is_excused = (self.0.iter()).any(|it| it.cause == Cause::Loss && is_later(it));
-        // † Another history's versions say nothing of this one's.
-        let mut extents = later.iter().flat_map(|it| &it.weighed.extents);
-        let is_known = later.is_empty()
-            || self.end_of(epoch).is_some()
-            || extents.any(|it| are_near(it.epoch, epoch));
-        let is_lost = ends.any(lacks) || (version > 0 && !is_known);
+        let is_excused = self.foundings().any(is_later);
         self.disowns(epoch) || (is_lost && !is_excused)
     }
 

@@ -1,6 +1,8 @@
 //! What a client remembers, against the histories that a registry can have.
 
-use kedge_core::branches::{Branch, Branches, Cause, Extent, Mark, TermEnd, Version, Weighed};
+use kedge_core::branches::{
+    Branch, Branches, Cause, Extent, Kept, Mark, TermEnd, Version, Weighed,
+};
 
 const LEAP: u64 = 1 << 24;
 
@@ -115,4 +117,22 @@ fn a_later_eras_version_tells_a_client_nothing_unless_the_view_has_that_era() {
         assert_eq!(recovered.has_forgotten(5, 22), is_forgotten);
         assert!(!recovered.has_forgotten(5, 0));
     }
+}
+
+#[test]
+fn a_recovery_vouches_for_each_branch_only_as_far_as_it_has_kept_that_ones_writes() {
+    let (mut recovered, left_out) = (history(&[(Cause::Recovery, 900)]), LEAP / 2);
+    recovered.0[0].weighed.kept = [(5, 10), (left_out, 20)]
+        .map(|(epoch, version)| Kept { epoch, version })
+        .into();
+    for (epoch, kept) in [(5, 10), (left_out, 20), (LEAP / 4, 0)] {
+        assert!(!recovered.has_forgotten(epoch, kept) && recovered.has_forgotten(epoch, kept + 1));
+    }
+}
+
+#[test]
+fn a_head_whose_version_is_not_known_has_none_of_a_later_era() {
+    let mut cold = history(&[(Cause::ColdStart, 0)]);
+    cold.0[0].version = Version::AtLeast(10);
+    assert!(!cold.has_forgotten(5, 11) && cold.has_forgotten(5, 1 << 40));
 }

@@ -5,12 +5,6 @@ use std::{collections::BTreeMap, num::NonZeroUsize};
 use kedge_sim::{rollbacks, run_many};
 
 #[test]
-fn known_issue_a_client_goes_on_behind_itself_after_a_forgotten_cold_start() {
-    let violation = rollbacks::run(42_658).violation.unwrap().to_string();
-    assert!(violation.contains("reads behind itself"), "{violation}");
-}
-
-#[test]
 fn no_rounds_of_rollbacks_break_a_promise() {
     let threads = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let (mut reports, mut counts) = (Vec::new(), BTreeMap::<String, u64>::new());

@@ -156,7 +156,7 @@ impl Review<'_> {
         if self.recovery.adopted.as_ref() != Some(source) || self.has_new_revocations(&choice) {
             self.adoption(&choice).map(Command::Adopt)
         } else {
-            self.resumption(&choice).map(Command::Resume)
+            Ok(Command::Resume(Box::new(self.resumption(&choice)?)))
         }
     }
 

@@ -40,6 +40,12 @@ impl State {
         }
         let last = blocks.last().map(|block| block.head);
         let mut bytes: usize = self.carried.iter().map(|block| block.sealed.len()).sum();
+        let new = blocks.iter().filter(|it| it.head.height > self.head.height);
+        let fits = bytes + new.map(|it| it.sealed.len()).sum::<usize>() <= MAX_CARRIED_BYTES;
+        // † Only the last block's version is told, and a cold start needs the head's to tell clients what it lacks.
+        if !fits && self.view.format >= Format::V5 {
+            return;
+        }
         for block in blocks {
             // † The head moves without storers only when the block that it names is kept with it.
             let continues =

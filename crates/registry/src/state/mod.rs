@@ -136,7 +136,7 @@ pub(crate) enum Command {
     Time(u64),
     Order(Box<SignedOrder>),
     Adopt(Adoption),
-    Resume(Resumption),
+    Resume(Box<Resumption>),
     AuditHeads(Vec<(NodeId, AuditHead)>),
     Carry(Carry),
     /// A registry slot has this volume of the admin log on its disk.
@@ -276,7 +276,7 @@ impl State {
             Command::Adopt(adoption) => self.adopt(adoption),
             Command::Resume(resumption) => {
                 self.stored_version = None;
-                self.with_new_numbers(|it| it.resume(resumption))
+                self.with_new_numbers(|it| it.resume(*resumption))
             }
             Command::AuditHeads(heads) => self.anchor_audit_heads(heads),
             Command::Shelved(slot, name) => self.note_shelved(slot, name),

@@ -245,6 +245,17 @@ fn only_the_sequencers_next_block_is_carried_and_only_within_the_limit() {
 }
 
 #[test]
+fn blocks_that_come_together_are_all_carried_or_none() {
+    let mut world = World::serving(5);
+    let (sequencer, Anchor { term, .. }) = next_anchor(&mut world);
+    let head = world.stamp().head;
+    let first = carried(term, head, 100);
+    let second = carried(term, first.head, MAX_CARRIED_BYTES);
+    let stamp = carry(&mut world, sequencer, term, &[first, second]);
+    assert_eq!(stamp.head, head);
+}
+
+#[test]
 fn a_carried_block_is_kept_until_a_majority_has_stored_it() {
     let mut world = World::serving(5);
     let (sequencer, mut anchor) = next_anchor(&mut world);

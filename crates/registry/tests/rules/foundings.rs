@@ -95,6 +95,30 @@ fn a_node_from_before_the_parting_can_be_kept_if_no_other_is_whole() {
 }
 
 #[test]
+fn a_stranger_is_not_offered_if_its_own_history_has_revoked_it() {
+    for revoked in [1, 2] {
+        let mut world = with_app(3);
+        write_up_to(&mut world, 10);
+        let old = snapshot(&world);
+        go_back(&mut world, &old, 0..3);
+        write_up_to(&mut world, 20);
+        world.stop_nodes([revoked]);
+        let node = world.nodes[revoked].id();
+        world.must(Action::Revoke(Revocation::Node(node)));
+        world.run(1000);
+        go_back(&mut world, &old, 0..1);
+        accept_loss(&mut world);
+        world.stop_nodes([0]);
+        let order = world.recovery(|_| {});
+        world.submit(&order, 3);
+        world.reboot(revoked);
+        assert_eq!(offered(&mut world), [revoked]);
+        world.reboot(3 - revoked);
+        assert_eq!(offered(&mut world), [3 - revoked]);
+    }
+}
+
+#[test]
 fn so_too_of_the_nodes_with_a_history_that_was_given_up() {
     for damaged in [1, 2] {
         let mut world = with_app(3);

@@ -395,6 +395,34 @@ fn a_term_whose_majority_rests_on_silent_members_waits_for_them() {
 }
 
 #[test]
+fn writes_of_a_branch_on_probation_go_unasked_only_if_every_node_shows_that_it_marked_none() {
+    for is_one_silent in [false, true] {
+        let (mut world, base) = at_rest();
+        let same = disks(&world);
+        restart_from(&mut world, same);
+        let anchored = block(base.term, base.height + 1);
+        let unanchored = Header {
+            version: 7,
+            ..block(world.stamp().term, base.height + 3)
+        };
+        for node in 0..4 {
+            follow_false_term(&mut world, node, &base);
+            world.nodes[node].tip = Some(unanchored.clone());
+        }
+        let last = &mut world.nodes[4];
+        (last.applied, last.tip) = (Some(anchored.head()), Some(anchored.clone()));
+        world.stop_nodes(is_one_silent.then_some(0));
+        let order = world.recovery(|_| {});
+        if is_one_silent {
+            stays_pending(&mut world, &order, "may lack acknowledged writes of term");
+            world.reboot(0);
+        }
+        await_done(&mut world, &order);
+        assert_eq!(world.stamp().head, anchored.head());
+    }
+}
+
+#[test]
 fn an_applied_block_that_a_longer_chain_has_replaced_is_a_loss() {
     let (mut world, base) = at_rest();
     let (write, tip) = (

@@ -57,7 +57,7 @@ pub fn is_voting(replica: &ReplicaStatus) -> bool {
 pub fn removal(removal: &Removal, status: &Status) -> Finding {
     let leaving = count(removal.leaving.len(), "node");
     let mut slots = status.view.slots.values();
-    if slots.any(|it| it.leaving && !it.accepts_loss) && status.nodes.iter().any(has_lost_values) {
+    if slots.any(|it| it.leaving && !it.accepts_loss) && rest_lack_values(removal, status) {
         return finding(
             Health::Degraded,
             format!(
@@ -86,6 +86,19 @@ pub fn removal(removal: &Removal, status: &Status) -> Finding {
         format!("the removal of {leaving} waits: {state}"),
         format!("bring back {missing}, or run `kedge node remove --cancel`"),
     )
+}
+
+/// They go on without the values if they are a majority, and otherwise keep asking for them.
+fn rest_lack_values(removal: &Removal, status: &Status) -> bool {
+    let report = |node: &_| {
+        let live = status.nodes.iter().find(|it| it.node == *node && it.live);
+        live.and_then(|it| it.report.as_ref())
+    };
+    let asks = |node| report(node).is_some_and(|it| it.refusal == Some(Refusal::Copying));
+    let has_source =
+        (status.nodes.iter()).any(|it| report(&it.node).is_some_and(|it| it.height.is_some()));
+    status.nodes.iter().any(has_lost_values)
+        || (!has_source && !removal.missing.is_empty() && removal.missing.iter().all(asks))
 }
 
 fn of_registry(status: &Status) -> Vec<Finding> {

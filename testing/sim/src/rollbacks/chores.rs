@@ -87,7 +87,7 @@ impl Stage {
         Ok(())
     }
 
-    fn revoke_a_node(&mut self) -> Checked {
+    pub fn revoke_a_node(&mut self) -> Checked {
         let world = &mut self.world;
         let outcasts = world.forks().outcasts.clone();
         let later = (world.nodes().skip(FOUNDERS)).filter(|it| !outcasts.contains(it));

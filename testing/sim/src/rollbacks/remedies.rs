@@ -137,10 +137,13 @@ impl Stage {
     }
 
     pub fn keep(&mut self, machine: MachineId) -> Checked {
+        self.accept_a_loss(Some(self.world.machines[machine].node))
+    }
+
+    pub fn accept_a_loss(&mut self, keep: Option<NodeId>) -> Checked {
         if let Some(status) = self.status(self.office.present)? {
-            let (accept_loss, keep) = (true, Some(self.world.machines[machine].node));
             let terms = Recover {
-                accept_loss,
+                accept_loss: true,
                 keep,
                 ..Recover::default()
             };

@@ -1,5 +1,6 @@
 //! Set disasters, under the same oracle and admin. Unlike a seed, each stays what it is when the protocol changes.
 
+mod clients;
 mod foundings;
 mod rivals;
 
@@ -25,6 +26,7 @@ use crate::{
 const ANY: &str = "recoveries";
 const PLAIN: &str = "recoveries, plain";
 const SHOWN: &str = "recoveries with a shown loss";
+const LARGE: usize = 5000;
 
 fn cluster(nodes: usize, seed: u64) -> Checked<Stage> {
     let layout = Layout {
@@ -550,42 +552,63 @@ fn the_oracle_notices_a_rollback_that_it_is_not_told_of() -> Checked {
     Ok(())
 }
 
+/// The middle of each large value in the nodes' logs.
+fn large_values(world: &World) -> Vec<(usize, String, usize)> {
+    let mut found = Vec::new();
+    for machine in world.nodes() {
+        for (name, bytes) in world.machines[machine].disk.after_power_loss().contents() {
+            let field = |at: usize| u32::from_le_bytes(bytes[at..][..4].try_into().unwrap());
+            let mut at = 0;
+            while name.starts_with("log-v1-") && at + 16 < bytes.len() {
+                let [frame, values] = [8, 12].map(|it| field(at + it) as usize);
+                at += 16 + frame + values;
+                found.extend((values >= LARGE).then(|| (machine, name.clone(), at - LARGE / 2)));
+            }
+        }
+    }
+    found
+}
+
 /// A block is stored and not yet applied, and its value is then damaged on every disk that has it.
 #[test]
 fn a_recovery_goes_on_from_a_block_that_no_node_has_whole() -> Checked {
-    const LEN: usize = 5000;
-    let places = |world: &World| {
-        let mut found = Vec::new();
-        for machine in world.nodes() {
-            for (name, bytes) in world.machines[machine].disk.after_power_loss().contents() {
-                let field = |at: usize| u32::from_le_bytes(bytes[at..][..4].try_into().unwrap());
-                let mut at = 0;
-                while name.starts_with("log-v1-") && at + 16 < bytes.len() {
-                    let [frame, values] = [8, 12].map(|it| field(at + it) as usize);
-                    at += 16 + frame + values;
-                    found.extend((values >= LEN).then(|| (machine, name.clone(), at - LEN / 2)));
-                }
-            }
-        }
-        found
-    };
     for seed in 0..3 {
         let mut stage = cluster(3, seed)?;
         stage.are_writing = false;
         stage.pass(SECOND)?;
-        let put = Kind::Write(stage.world.put("large".into(), LEN));
+        let put = Kind::Write(stage.world.put("large".into(), LARGE));
         stage.world.begin(PROBE_CLIENT, put, None);
-        while places(&stage.world).is_empty() {
+        while large_values(&stage.world).is_empty() {
             stage.world.run_for(SECOND / 5000)?;
         }
         for machine in stage.world.nodes() {
             stage.world.end_all(machine, Ending::PowerLoss);
         }
-        for (machine, name, at) in places(&stage.world) {
+        for (machine, name, at) in large_values(&stage.world) {
             stage.world.machines[machine].disk.corrupt(&name, at as u64);
         }
         stage.strike_as(0, "eee rrr");
         stage.demand_recovery()?;
     }
     Ok(())
+}
+
+/// The only other member is revoked, and has the last copy of a value.
+#[test]
+fn status_says_how_to_go_on_when_the_last_member_lacks_a_value() -> Checked {
+    ends_in(ANY, 1, 4, |stage| {
+        stage.found_as(0, "rrr oo..")?;
+        stage.are_writing = false;
+        let put = Kind::Write(stage.world.put("large".into(), LARGE));
+        stage.world.begin(PROBE_CLIENT, put, None);
+        stage.pass(SECOND / 10)?;
+        stage.revoke_a_node()?;
+        let last = stage.world.nodes().start + 2;
+        stage.stop(last);
+        let mut places = large_values(&stage.world).into_iter();
+        let (_, name, at) = places.find(|it| it.0 == last).unwrap();
+        stage.world.machines[last].disk.corrupt(&name, at as u64);
+        stage.world.forks().node_is_damaged(last, false);
+        Ok(())
+    })
 }

@@ -35,8 +35,10 @@ impl Stage {
         let asks_for_papers = text.contains("no member that answers")
             || text.contains("start them with an allowed release");
         let lacks_values = text.contains("kedge node remove --accept-loss");
-        if text.contains("no member that answers") {
-            self.start_the_side_that_stays();
+        let asks_for_a_member =
+            |it: &str| it.contains("no member that answers") && it.contains("bring one back");
+        if text.lines().any(asks_for_a_member) {
+            self.start_the_side_that_stays(status);
         }
         for machine in self.world.nodes() {
             let world = &mut self.world;
@@ -88,10 +90,12 @@ impl Stage {
     }
 
     /// The one node that was left running may be no member.
-    fn start_the_side_that_stays(&mut self) {
+    fn start_the_side_that_stays(&mut self, status: &Status) {
         let line = Some(self.office.teams[self.office.present].line());
         for machine in self.office.incident.sidelined.clone() {
-            if self.world.admins_on_sound_disk(machine) == line {
+            if self.world.members_of(&status.view).contains(&machine)
+                && self.world.admins_on_sound_disk(machine) == line
+            {
                 self.start(machine);
             }
         }
@@ -217,7 +221,7 @@ impl Stage {
         let side =
             |machine: &MachineId| Some((*machine, self.world.admins_on_sound_disk(*machine)?));
         let Some((kept, line)) = nodes.iter().find_map(side) else {
-            return Ok(());
+            return self.stop_the_named_rival(&nodes);
         };
         tracing::info!("the admins of machine {kept} go on without the others");
         self.hand_the_cluster_to(self.office.team_of(&line));
@@ -234,6 +238,26 @@ impl Stage {
         incident.sidelined.extend(nodes);
         (incident.is_hasty, self.unharmed_since) = (true, None);
         self.pass(SECOND)
+    }
+
+    /// No one disk is fit to go on from. So the registry's side stays, and the node that the status sets against it goes.
+    fn stop_the_named_rival(&mut self, running: &[MachineId]) -> Checked {
+        let text = &self.office.incident.last_status;
+        let is_named = |machine: &&MachineId| {
+            let node = self.world.machines[**machine].node;
+            text.contains(&format!("node {node} has other admins"))
+                || text.contains(&format!("the registry has other admins than node {node}"))
+        };
+        if let Some(&rival) = running.iter().find(is_named) {
+            tracing::info!("the admins go on without machine {rival}");
+            self.stop(rival);
+            self.world.forks().count("rivalries settled");
+            let incident = &mut self.office.incident;
+            incident.sidelined.push(rival);
+            (incident.is_hasty, self.unharmed_since) = (true, None);
+            self.accept_a_loss(None)?;
+        }
+        Ok(())
     }
 }
 

@@ -3,10 +3,10 @@
 //! A loss is worked out from anchored blocks alone. The rest of a chain may have been replaced by a
 //! later term, which then gave the same versions to other writes.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use kedge_core::{
-    branches::{Branches, Mark, are_near},
+    branches::{Branches, Cause, Kept, Mark, are_near},
     log::{ERA_SHIFT, Head, Header},
     session::DiskReport,
     view::View,
@@ -73,11 +73,7 @@ impl<'a> Evidence<'a> {
         view: &View,
         objections: &[Mark],
     ) -> Self {
-        let own = Fact {
-            head: recovery.own_stamp.head,
-            term: Some(state.head_term),
-            version: state.head_version(),
-        };
+        let own = Fact::of_registry(state, recovery);
         let heard = (panel.stamps().map(|it| it.mark())).chain(objections.iter().copied());
         let heard = heard.map(|it| (it, Fact::heard(&it)));
         let applied = panel.disks().map(|it| (mark_on(it, view), applied_on(it)));
@@ -137,6 +133,50 @@ impl<'a> Evidence<'a> {
     pub fn has_all_of(&self, chain: Chain, disk: &DiskReport) -> bool {
         [chain.disk.anchored, chain.tip.head()].contains(&disk.anchored)
             || self.leads_past(chain, &applied_on(disk))
+    }
+
+    /// For a chain that lacks no anchored block: how far it has the writes of each branch whose end `view` does not tell.
+    /// `blocks` are more that it may have, each with an epoch of a branch that had it.
+    pub fn kept_by(
+        &self,
+        chain: Chain,
+        view: &View,
+        blocks: impl Iterator<Item = (u64, Fact)>,
+    ) -> Vec<Kept> {
+        let branches = self.histories.iter().flat_map(|it| &it.0);
+        let onsets = branches.flat_map(|it| {
+            let onset = Fact {
+                version: Some(it.version.least()),
+                ..Fact::heard(&it.after)
+            };
+            // A recovery's need not be a block of its parent.
+            let parent = (it.cause == Cause::ColdStart).then_some(it.after.epoch);
+            (parent.into_iter().chain([it.epoch])).map(move |epoch| (epoch, onset))
+        });
+        let is_held = |it: &Fact| {
+            it.head == chain.tip.head()
+                || self.facts.contains_key(&it.head)
+                || self.leads_past(chain, it)
+        };
+        let held = (onsets.chain(blocks))
+            .filter(|(epoch, fact)| view.branches.end_of(*epoch).is_none() && is_held(fact));
+        let mut all = Vec::from_iter(
+            held.filter_map(|(epoch, fact)| (fact.version).map(|version| Kept { epoch, version })),
+        );
+        // An empty list would pass for one of format 4.
+        all.push(Kept {
+            epoch: view.epoch,
+            version: 0,
+        });
+        all.sort_by_key(|it| Reverse(it.epoch));
+        all.dedup_by(|earlier, last| {
+            let is_same = are_near(earlier.epoch, last.epoch);
+            if is_same {
+                last.version = last.version.max(earlier.version);
+            }
+            is_same
+        });
+        all
     }
 
     pub fn judge(&self, chains: &Chains, chain: Chain) -> Verdict {
@@ -278,6 +318,14 @@ impl Fact {
             head: header.head(),
             term: Some(header.term),
             version: Some(header.version),
+        }
+    }
+
+    pub fn of_registry(state: &State, recovery: &Recovery) -> Self {
+        Self {
+            head: recovery.own_stamp.head,
+            term: Some(state.head_term),
+            version: state.head_version(),
         }
     }
 

@@ -12,7 +12,7 @@ use kedge_core::{
     view::{View, ViewSeal},
 };
 
-use super::witnesses::{Panel, Witness};
+use super::witnesses::{Panel, Witness, is_revoked};
 use crate::state::{Recovery, State};
 
 /// A note names no more than so many.
@@ -101,9 +101,11 @@ impl<'a> Histories<'a> {
     /// other has its data, any will do.
     fn with_state_of(&self, node: NodeId, all: &[Sealed<'a>]) -> Result<Vec<Sealed<'a>>, String> {
         let witness = self.panel.witnesses.get(&node).ok_or_else(|| {
-            format!(
-                "node {node}, which is to be kept, has shown no view: start it, or name another"
-            )
+            let why = match is_revoked(&self.state.view, &node) {
+                true => "is revoked: run `kedge node restore`",
+                false => "has shown no view: start it",
+            };
+            format!("node {node}, which is to be kept, {why}, or name another")
         })?;
         let is_own = |it: &Sealed| witness.view == Some(it.0.hash);
         let own = all.iter().copied().find(is_own);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kedge_core::{
-    branches::{Cause, Extent, Mark, TermEnd, Version, Weighed},
+    branches::{Cause, Extent, Kept, Mark, TermEnd, Version, Weighed, are_near},
     format::Format,
     foundings::Relation,
     generations::TERM_GAP,
@@ -72,12 +72,13 @@ impl Review<'_> {
         if !is_vouched || self.since_news() < SETTLE_FOR_LOSS {
             self.require_disks()?;
         }
-        let resume = |tip: &Header, earlier: &[TermEnd], onset, sure_version| {
+        let resume = |tip: &Header, chain: Option<Chain>, onset, sure_version| {
             let (term, height) = match onset {
                 Onset::Carried => (state.head_term, state.head.height),
                 Onset::Block { term, head, .. } => (term, head.height),
             };
-            let earlier = earlier.iter().filter(|it| it.height <= height).copied();
+            let earlier = chain.iter().flat_map(|it| &it.disk.term_ends);
+            let earlier = earlier.filter(|it| it.height <= height).copied();
             // One with an empty disk has shown nothing, and may get its old disk back.
             let heard = self.panel.witnesses.values().filter(|it| it.view.is_some());
             let heard = heard.map(|it| it.node);
@@ -88,13 +89,14 @@ impl Review<'_> {
                 founding: self.founding(),
                 sure_version,
                 orders: state.word_ids(),
+                kept: chain.map_or(Vec::new(), |it| self.kept(it, choice.view, &evidence)),
             };
             self.resume(choice, tip, onset, weighed)
         };
         let Some((way, doubt)) = self.best_way(&chains, &evidence, choice.view) else {
             return Ok(resume(
                 &Header::genesis(),
-                &[],
+                None,
                 Onset::at(&Header::genesis()),
                 0,
             ));
@@ -140,12 +142,7 @@ impl Review<'_> {
             let shared = choice.rivals.iter().map(|it| shared(it).unwrap_or(0));
             self.require_agreement(keeps, shared.fold(verdict.version, u64::min), verdict.loses)?;
         }
-        Ok(resume(
-            tip,
-            &way.chain.disk.term_ends,
-            onset,
-            verdict.version,
-        ))
+        Ok(resume(tip, Some(way.chain), onset, verdict.version))
     }
 
     fn extents(&self, view: &View, evidence: &Evidence) -> Vec<Extent> {
@@ -160,6 +157,21 @@ impl Review<'_> {
         let heard = (heard.into_iter().chain(view_marks)).chain(lacked.map(|it| it.given_at));
         let told = told.into_iter().chain(state.descent.unproven_ends.clone());
         extents(view, heard, told, views)
+    }
+
+    /// For the clients, who go on only if nothing that they saw is lost. After a founding all may.
+    fn kept(&self, chain: Chain, view: &View, evidence: &Evidence) -> Vec<Kept> {
+        let state = self.cx.state();
+        if self.inquiry.may_lose || state.view.format < Format::V5 {
+            return Vec::new();
+        }
+        let headers = self.panel.disks().filter_map(|it| it.applied.as_ref());
+        let blocks = (headers.chain([chain.tip])).map(|it| (it.floor, Fact::of(it)));
+        // On probation the head does not move.
+        let unproven = state.descent.unproven_ends.iter().map(|it| it.epoch);
+        let own = unproven.chain([self.recovery.own_stamp.epoch]);
+        let own = own.map(|epoch| (epoch, Fact::of_registry(state, self.recovery)));
+        evidence.kept_by(chain, view, blocks.chain(own))
     }
 
     /// What the nodes remembered that stopped the cluster. They may since have lost it, or gone.
@@ -425,8 +437,10 @@ impl Review<'_> {
         let heard = self.panel.witnesses.values().filter(is_given_up).copied();
         let nodes = heard.chain(self.panel.strangers.iter().map(|it| it.0));
         let nodes = nodes.filter(|it| it.may_be_whole() && self.inquiry.keep != Some(it.node));
+        // Once its history is adopted, that one's revocations count.
+        let keeps_its_say = |node| !self.all_views().any(|view| is_revoked(view, node));
         nodes
-            .max_by_key(|it| it.tip().map(|it| it.height))
+            .max_by_key(|it| (keeps_its_say(&it.node), it.tip().map(|it| it.height)))
             .map(|it| it.node)
     }
 
@@ -485,7 +499,8 @@ impl Review<'_> {
                 }
             });
         let has_writes = applied_on(likeliest.disk).version != Some(tip.version);
-        let passed_over = (has_writes && tip.term > way.chain.tip.term).then(|| {
+        let is_later = tip.term > way.chain.tip.term && !self.was_never_anchored(tip.term);
+        let passed_over = (has_writes && is_later).then(|| {
             format!(
                 "the chain of term {} may lack acknowledged writes of term {}: bring back any \
                  member that is silent",
@@ -493,6 +508,23 @@ impl Review<'_> {
             )
         });
         Some((way, passed_over.or(doubt)))
+    }
+
+    /// † The registry saw that term's branch end on probation. It may have gone back since, so every node must bear
+    /// that out: one that has shown a block to a client has marked it first.
+    fn was_never_anchored(&self, term: u64) -> bool {
+        let state = self.cx.state();
+        let bears_it_out = |node| {
+            let witness = self
+                .panel
+                .witnesses
+                .get(node)
+                .filter(|it| self.has_disk(it));
+            witness.is_some_and(|it| it.may_be_whole())
+        };
+        (state.descent.unproven_ends.iter()).any(|it| are_near(it.term, term))
+            && state.view.slots.values().all(|it| bears_it_out(&it.node))
+            && (self.panel.disks()).all(|it| applied_on(it).term < Some(term))
     }
 
     /// † A loss that can be named is taken only on an order that names it.

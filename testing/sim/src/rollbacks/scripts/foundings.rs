@@ -31,7 +31,7 @@ impl Stage {
         self.world.processes[host.running[0]].refusal()
     }
 
-    fn count(&mut self, what: &str) -> u64 {
+    pub(super) fn count(&mut self, what: &str) -> u64 {
         let counts = self.world.forks().counts.iter();
         counts
             .filter(|it| it.0.starts_with(what))

@@ -79,6 +79,25 @@ fn a_recovery_does_not_ask_for_admins_whom_the_registry_would_refuse() -> Checke
 }
 
 #[test]
+fn rival_admins_are_parted_although_every_disk_is_damaged() -> Checked {
+    ends_in("rivalries settled", 1, 3, |stage| {
+        stage.replace_admins()?;
+        stage.pass(2 * SECOND)?;
+        stage.strike_as(0, "bbb bbo");
+        stage.hand_the_cluster_to(0);
+        stage.goes_on()?;
+        stage.replace_admins()?;
+        stage.pass(2 * SECOND)?;
+        stage.strike_as(0, "... ooo");
+        for machine in stage.world.nodes() {
+            stage.lose_view(machine - stage.world.nodes().start);
+            stage.world.forks().node_is_damaged(machine, false);
+        }
+        Ok(())
+    })
+}
+
+#[test]
 fn the_admins_choose_between_a_state_that_was_partly_given_up_and_a_much_older_one() -> Checked {
     ends_in(NAMED, 1, 3, |stage| {
         let kept = stage.mark();
