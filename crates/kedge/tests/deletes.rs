@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{Cluster, Run, wait_until};
+use common::{Cluster, Run, archive, wait_until};
 
 #[test]
 fn a_rollback_undoes_deletes_that_the_app_keeps_also_after_every_node_has_restarted() {
@@ -101,4 +101,14 @@ fn one_destroyed_key_comes_back_from_a_backup_and_replaces_no_other() {
         restore(&[kind]).ok();
         keys(&format!("verify {kind} {}", signature.trim()), "text").ok();
     }
+}
+
+#[test]
+fn no_least_wait_is_listed_until_the_raise_enforces_it() {
+    let cluster = archive::open(&archive::archives().join("0.4.0.tar.gz"));
+    let listed = || cluster.admin(&["app", "list"]).ok();
+    assert!(!listed().contains(" 1d "), "{}", listed());
+    let raised = cluster.admin(&["format", "raise"]).ok();
+    assert!(!raised.contains("root"), "{raised}");
+    assert!(listed().contains(" 1d "), "{}", listed());
 }

@@ -235,7 +235,7 @@ fn next_step(action: &Action) -> Option<String> {
             "Nothing is gone yet. After the wait, which `kedge status` shows, run \
              `kedge app destroy {app} --confirm`.\nAny admin can call it off with --cancel."
         )),
-        Action::Custody(CustodyChange::Roots(RootChange::Order)) | Action::ReplaceAdmins(_) | Action::RaiseFormat(_) => Some(
+        Action::Custody(CustodyChange::Roots(RootChange::Order)) | Action::ReplaceAdmins(_) => Some(
             "Client certificates from before a new root count until `kedge root retire`: see docs/custody.md.".into()),
         Action::Revoke(Revocation::Node(_) | Revocation::Issuer(_)) => Some(
             "If a node's keys were stolen, run `kedge root replace` next: see docs/custody.md.".into(),
