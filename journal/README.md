@@ -317,6 +317,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A named key's version was used before a majority had its seed](bugs/encrypted-under-an-unsaved-seed.md)
 - [`admin set` did not end earlier issuers](bugs/ended-issuer-revived.md)
 - [Two recoveries gave out one era](bugs/era-given-out-twice.md)
+- [Messages that named no cause, or a safeguard that was not there](bugs/errors-that-named-no-cause.md)
 - [One app's expiries made a block that no link carried](bugs/expiries-make-too-large-a-block.md)
 - [An export called a stopped member's records lost](bugs/export-cried-gap-for-a-stopped-member.md)
 - [After 2,000 boots of a node, no export with a cursor got its trail](bugs/export-died-after-a-crash-loop.md)

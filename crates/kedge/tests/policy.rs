@@ -274,3 +274,17 @@ fn the_plan_and_each_signer_see_what_a_shorter_file_takes_away() {
         }
     }
 }
+
+/// Only the registry knows when each setting was last set, and its status does not say.
+#[test]
+#[should_panic(expected = "it looks fresh")]
+fn known_issue_proposal_show_overlooks_a_setting_that_changed_and_came_back() {
+    let office = Office::with_threshold(2);
+    let versions = |count: u32| office.propose(&format!("apps.demo.versions = {count}"));
+    let stale = versions(30);
+    office.sign(&versions(20)).ok();
+    office.sign(&versions(10)).ok();
+    let shown = office.run("b", &format!("proposal show {stale}")).ok();
+    office.sign(&stale).fails(1, "has changed since");
+    assert!(shown.contains("has changed since"), "it looks fresh");
+}
