@@ -11,6 +11,4 @@ The protocol is three calls of gRPC, each with one message each way. `h2` and `p
 | What `Status` tests | An encryption and its decryption. A role without `--decrypt` would otherwise work until the next restart |
 | Which key decrypts | The one that the id names, so that the agent's key can be changed. Fixed associated data keeps the socket from opening the app's other ciphertexts |
 
-The tests' API server used ports that the kernel had just shown to be free. Once it never became ready, perhaps because another test's connection took one first. It now has a loopback address of its own.
-
 In one run, set up as [for RSA](rsa.md#beside-vault) but with a new connection for each call, `Status` took a median of 1.3 ms and `Encrypt` 0.9.

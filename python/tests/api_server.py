@@ -20,7 +20,6 @@ class Kubernetes:
         # With an address of its own and ports that the kernel never picks, nothing else can take one.
         self.ip = "127." + ".".join(str(1 + secrets.randbelow(254)) for _ in range(3))
         self.folder, self.stack, self.server = folder, stack, None
-        self.log = stack.enter_context((folder / "kubernetes.log").open("w"))
         self.store, peer = f"http://{self.ip}:2379", f"http://{self.ip}:2380"
         server = {"server": f"https://{self.ip}:6443", "insecure-skip-tls-verify": True}
         settings = {
@@ -42,7 +41,7 @@ class Kubernetes:
         }
         self.shell("openssl genrsa -out sa.key 2048")
         self.etcd = self.start(
-            f"etcd --data-dir etcd --listen-peer-urls {peer} "
+            f"etcd --data-dir etcd --unsafe-no-fsync --listen-peer-urls {peer} "
             f"--listen-client-urls {self.store} --advertise-client-urls {self.store}"
         )
 
@@ -53,13 +52,12 @@ class Kubernetes:
         )
 
     def start(self, line):
-        options = {
-            "env": self.environment,
-            "cwd": self.folder,
-            "stdout": self.log,
-            "stderr": self.log,
-        }
-        process = self.stack.enter_context(running(*shlex.split(line), **options))
+        command = shlex.split(line)
+        options = {"env": self.environment, "cwd": self.folder}
+        with (self.folder / f"{command[0]}.log").open("a") as log:
+            process = self.stack.enter_context(
+                running(*command, stdout=log, stderr=log, **options)
+            )
         self.stack.callback(process.kill)
         return process
 
@@ -68,6 +66,8 @@ class Kubernetes:
         if self.server:
             self.server.kill()
             self.server.wait()
+        # It exits if etcd has not answered within 20 s.
+        wait_until(self.is_etcd_ready)
         self.server = self.start(
             f"kube-apiserver --etcd-servers {self.store} --cert-dir certificates "
             f"--bind-address {self.ip} --advertise-address {self.ip} "
@@ -77,9 +77,14 @@ class Kubernetes:
         )
         wait_until(self.is_ready)
 
+    def is_etcd_ready(self):
+        assert self.etcd.poll() is None, "etcd has exited"
+        ask = f"etcdctl --endpoints {self.store} endpoint health"
+        return "is healthy" in self.shell(f"{ask} 2>&1 || true")
+
     def is_ready(self):
-        assert (self.etcd.poll(), self.server.poll()) == (None, None)
-        return self.shell("kubectl get --raw /readyz 2>&1 || true") == "ok"
+        assert self.server.poll() is None, "the API server has exited"
+        return self.shell("kubectl get --raw /readyz 2>readyz.log || true") == "ok"
 
 
 @pytest.fixture
@@ -88,5 +93,6 @@ def kubernetes(cluster, tmp_path):
         pytest.skip("Kubernetes' own programs are not installed")
     with ExitStack() as stack:
         yield Kubernetes(tmp_path, stack, cluster["admin"])
-    # pytest shows it if the test has failed.
-    print((tmp_path / "kubernetes.log").read_text(errors="replace")[-20_000:])
+    # pytest shows them if the test has failed.
+    for log in sorted(tmp_path.glob("*.log")):
+        print(f"The end of {log}:\n{log.read_text(errors='replace')[-8000:]}")

@@ -1,5 +1,6 @@
 """A real development cluster, agents in front of it, and the real Vault."""
 
+import atexit
 import json
 import os
 import secrets
@@ -25,6 +26,15 @@ def wait_until(holds):
     while not holds():
         assert time.monotonic() < deadline
         time.sleep(0.05)
+
+
+def reserved_port():
+    """Until the tests end, Linux gives it only to a listener that asks for it by number."""
+    holder = socket.socket()
+    atexit.register(holder.close)
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("", 0))
+    return holder.getsockname()[1]
 
 
 @contextmanager
@@ -123,8 +133,7 @@ def vault_program():
 
 @pytest.fixture(scope="session")
 def real_vault(vault_program):
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
+    port = reserved_port()
     options = [
         "-dev-root-token-id=root",
         "-dev-no-store-token",

@@ -2,11 +2,10 @@
 
 import re
 import shlex
-import socket
 import subprocess
 import sys
 
-from conftest import KEDGE, PATIENCE, ROOT
+from conftest import KEDGE, PATIENCE, ROOT, reserved_port
 
 pytest_plugins = ["aws"]
 
@@ -16,8 +15,7 @@ def test_the_page_leads_to_a_running_service(aws_settings, cluster, tmp_path):
     setup, service = (
         re.search(f"```{it}\n(.*?)```", page, re.DOTALL)[1] for it in ["sh", "python"]
     )
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
+    port = reserved_port()
     program = shlex.join([KEDGE, "--profile", cluster["apps"]["other"]["profile"]])
     script = f"""
         kedge() {{ exec setpriv --pdeathsig TERM {program} "$@" >&2; }}

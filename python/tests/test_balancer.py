@@ -17,7 +17,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
-from conftest import KEDGE, ROOT, running, wait_until
+from conftest import KEDGE, ROOT, reserved_port, running, wait_until
 
 HAPROXY = shutil.which("haproxy")
 pytestmark = pytest.mark.skipif(not HAPROXY, reason="HAProxy is not installed")
@@ -38,8 +38,7 @@ def balanced(tmp_path):
     ):
         wait_until(manifest.exists)
         cluster = json.loads(manifest.read_text())
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            port = free.getsockname()[1]
+        port = reserved_port()
         text = (ROOT / "deploy/haproxy.cfg").read_text()
         for name, node in zip(
             ["east-1", "east-2", "west-1", "west-2"], cluster["nodes"]

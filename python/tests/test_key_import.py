@@ -8,12 +8,11 @@ import os
 import re
 import shlex
 import shutil
-import socket
 import subprocess
 from pathlib import Path
 
 import pytest
-from conftest import KEDGE, PATIENCE, ROOT, wait_until
+from conftest import KEDGE, PATIENCE, ROOT, reserved_port, wait_until
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
@@ -260,8 +259,7 @@ def test_the_page_moves_secrets_a_key_and_a_sops_file(there, cluster, tmp_path):
     shutil.which("sops") or pytest.skip("sops is not installed")
     page = (ROOT / "docs/vault.md").read_text()
     steps = "".join(re.findall("```sh\n(.*?)```", page, re.DOTALL))
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
+    port = reserved_port()
     addresses = {
         "https://vault.example.com:8200": there.vault.url,
         "127.0.0.1:8200": f"127.0.0.1:{port}",

@@ -3,14 +3,13 @@
 import json
 import math
 import shutil
-import socket
 import subprocess
 from urllib.parse import urlsplit
 
 import kedge
 import pytest
 import requests
-from conftest import PATIENCE, ROOT, running, wait_until
+from conftest import PATIENCE, ROOT, reserved_port, running, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -27,8 +26,7 @@ def query(cluster, tmp_path_factory):
         ],
     }
     (folder / "prometheus.yml").write_text(json.dumps(config))
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
+    address = f"127.0.0.1:{reserved_port()}"
 
     def ask(text):
         text = text.replace("$job", "kedge").replace("$__rate_interval", "1m")

@@ -4,13 +4,12 @@ import base64
 import json
 import os
 import shutil
-import socket
 import subprocess
 
 import hvac
 import pytest
 import requests
-from conftest import PATIENCE, running, wait_until
+from conftest import PATIENCE, reserved_port, running, wait_until
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.serialization import load_pem_public_key
@@ -181,8 +180,7 @@ def test_sops(program, agent, folder, tmp_path):
 
 
 def test_a_real_vault_unseals_itself(vault_program, agent, folder, tmp_path):
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
+    address = f"127.0.0.1:{reserved_port()}"
     agent.secrets.transit.create_key(folder)
     seal = {
         "address": agent.url,
