@@ -1,4 +1,4 @@
-"""The manual's links lead somewhere, and its index lists every page."""
+"""The manual's links lead somewhere, its index lists every page, and its known issues are those that have tests."""
 
 import re
 
@@ -40,3 +40,15 @@ def test_the_index_lists_every_page():
     index = ROOT / "docs/README.md"
     listed = {target for target, _ in links(index)}
     assert [it for it in MANUAL if it != index and it.resolve() not in listed] == []
+
+
+def test_known_issues_and_their_tests_match():
+    pages = [ROOT / "docs/known-issues.md", ROOT / "docs/trust-model.md"]
+    named = {it for page in pages for it in re.findall(r"`(\w+)…`", page.read_text())}
+    patterns = ["crates/**/*.rs", "python/tests/*.py"]
+    patterns += [f"testing/*/{it}/**/*.rs" for it in ("src", "tests")]
+    source = "".join(file.read_text() for it in patterns for file in ROOT.glob(it))
+    tests = re.findall(r"(?:fn |def test_)known_issue_(\w+)", source)
+    without_a_row = [it for it in tests if not it.startswith(tuple(named))]
+    without_a_test = [it for it in named if not any(t.startswith(it) for t in tests)]
+    assert tests and (without_a_row, without_a_test) == ([], [])
