@@ -58,12 +58,13 @@ class Binary:
     folder: str
     tests: list[str]
 
-    def failures(self, arguments: list[str], mutation: str) -> list[str]:
-        """The tests that fail with one mutation switched on, or with none."""
+    def output(self, arguments: list[str], mutation: str) -> str:
+        """Of its tests, with one mutation switched on, or with none."""
         with subprocess.Popen(
             [self.path, "--test-threads=1", *arguments],
             cwd=self.folder,
-            env={**os.environ, SWITCH: mutation},
+            # Some tests build an earlier release from the repository's history.
+            env={**os.environ, SWITCH: mutation, "GIT_DIR": str(ROOT / ".git")},
             stdout=subprocess.PIPE,
             stderr=subprocess.DEVNULL,
             text=True,
@@ -78,7 +79,11 @@ class Binary:
                     f"{mutation}: {self.path} was stopped, which is no catch",
                     file=sys.stderr,
                 )
-        return re.findall(r"^test (\S+) \.\.\. FAILED$", output, re.MULTILINE)
+        return output
+
+
+def tests_that(ended: str, output: str) -> list[str]:
+    return re.findall(rf"^test (\S+) \.\.\. {ended}$", output, re.MULTILINE)
 
 
 def load() -> list[Mutation]:
@@ -97,9 +102,12 @@ def rust_files(root: Path) -> list[Path]:
 def check(mutations: list[Mutation]) -> list[str]:
     """What is out of date. It builds nothing."""
     sources = {path: path.read_text() for path in rust_files(ROOT)}
-    functions = {
-        name for text in sources.values() for name in re.findall(r"fn (\w+)", text)
-    }
+    # The files, folders and modules that a function of each name is in.
+    homes = defaultdict[str, set[str]](set)
+    for path, text in sources.items():
+        modules = {*path.with_suffix("").parts, *re.findall(r"mod (\w+) {", text)}
+        for name in re.findall(r"fn (\w+)", text):
+            homes[name] |= modules
     marks = [
         (f"{path.relative_to(ROOT)}:{number}", line)
         for path, text in sources.items()
@@ -117,7 +125,8 @@ def check(mutations: list[Mutation]) -> list[str]:
             problems.append(f"{it.name}: no † comment says {it.mark!r}")
         if bool(it.caught_by) == bool(it.survives):
             problems.append(f"{it.name}: give either caught_by or survives")
-        if it.caught_by and re.split("[ :]", it.caught_by)[-1] not in functions:
+        *within, test = it.caught_by.split(" ")[-1].split("::")
+        if it.caught_by and not (test in homes and homes[test].issuperset(within)):
             problems.append(f"{it.name}: there is no test {it.caught_by}")
     return problems
 
@@ -194,20 +203,21 @@ def build(scratch: Path, packages: set[str]) -> dict[str, Binary]:
 
 
 def run(chosen: list[Mutation], binaries: dict[str, Binary], jobs: int) -> list[str]:
-    def fails(catcher: str, mutation: str) -> bool:
+    def output(catcher: str, mutation: str) -> str:
         binary, test = catcher.split()
-        return bool(binaries[binary].failures(["--exact", test], mutation))
+        return binaries[binary].output(["--exact", test], mutation)
 
     catchers = sorted({it.caught_by for it in chosen})
     with ThreadPoolExecutor(jobs) as pool:
-        broken = pool.map(lambda catcher: fails(catcher, ""), catchers)
-        caught = pool.map(lambda it: fails(it.caught_by, it.name), chosen)
+        plain = pool.map(lambda catcher: output(catcher, ""), catchers)
+        mutated = pool.map(lambda it: output(it.caught_by, it.name), chosen)
         problems = [
-            f"{catcher} fails with no mutation"
-            for catcher, is_broken in zip(catchers, broken, strict=True)
-            if is_broken
+            f"{catcher} does not pass with no mutation:{said}"
+            for catcher, said in zip(catchers, plain, strict=True)
+            if not tests_that("ok", said)
         ]
-        for it, is_caught in zip(chosen, caught, strict=True):
+        for it, said in zip(chosen, mutated, strict=True):
+            is_caught = bool(tests_that("FAILED", said))
             print(f"{'caught  ' if is_caught else 'SURVIVED'} {it.name}", flush=True)
             if not is_caught:
                 problems.append(f"{it.name}: {it.caught_by} passes without this rule")
@@ -219,7 +229,7 @@ def search(chosen: list[Mutation], binaries: dict[str, Binary], jobs: int) -> No
         found = [
             f"{name} {test}"
             for name, binary in binaries.items()
-            for test in binary.failures([], it.name)
+            for test in tests_that("FAILED", binary.output([], it.name))
         ]
         print(f"{it.name}: {', '.join(found) or 'SURVIVED'}", flush=True)
 
