@@ -155,6 +155,22 @@ fn a_hundred_decryptions_a_second_never_wait_in_any_region() -> Checked {
 }
 
 #[test]
+fn lost_rounds_return_no_decrypts_and_all_sixteen_are_back_after_the_cut() -> Checked {
+    for seed in 0..4 {
+        let mut scene = Scene::start(seed, &[""])?;
+        let node = scene.node;
+        scene.isolate();
+        assert_eq!(scene.decrypts(node, &[1; 40])?, 16);
+        scene.world.run_for(3 * SECOND)?;
+        assert_eq!(scene.decrypts(node, &[1])?, 0);
+        scene.world.network.cuts.clear();
+        scene.world.run_for(SECOND)?;
+        assert_eq!(scene.decrypts(node, &[1; 40])?, 16);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_revoked_client_gets_sixteen_from_a_frozen_process_and_none_from_another() -> Checked {
     for (seed, batches) in (0..).zip([
         &[1; 20][..],
