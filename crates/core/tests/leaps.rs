@@ -244,3 +244,18 @@ fn no_leap_leaves_its_era_or_passes_a_later_recovery() {
     let leap = Leaps::draw(&recovered).unwrap().version - recovered.0[0].first_version;
     assert!(leap < 1 << SECOND_SHIFT);
 }
+
+/// Their cold starts may draw the same leap, so here they have none.
+#[test]
+fn restores_of_one_backup_give_out_different_numbers() {
+    let (mut backup, mut rng) = (Cluster::default(), rng());
+    backup.rotate();
+    backup.rotate_key(&mut rng);
+    let (mut generations, mut versions) = (BTreeSet::new(), BTreeSet::new());
+    for _ in 0..100 {
+        let mut restored = backup.clone();
+        restored.generations.branch(&mut rng);
+        assert!(generations.insert(restored.rotate()));
+        assert!(versions.insert(restored.rotate_key(&mut rng).unwrap()));
+    }
+}

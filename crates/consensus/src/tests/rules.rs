@@ -48,6 +48,22 @@ fn a_clone_gives_a_deposed_leader_neither_commits_nor_confirms() {
 }
 
 #[test]
+fn a_learner_that_has_fallen_far_behind_gets_no_vote() {
+    let mut world = three();
+    let clone = world.add_host(0, world.hosts[0].disk.clone());
+    world.until(|world| world.role(clone) == Role::Learner);
+    world.run(ms(500));
+    world.hosts[clone].sync_time = ms(5000);
+    assert!(world.propose(1, 2000, 0));
+    world.commit();
+    world.kill_and_close(0);
+    world.run(ms(3000));
+    assert_eq!(world.role(clone), Role::Learner);
+    world.hosts[clone].sync_time = ms(2);
+    world.until(|world| world.role(clone) != Role::Learner);
+}
+
+#[test]
 fn a_restarted_process_learns_before_it_votes() {
     let mut world = three();
     let group = world.replica(1).group();
