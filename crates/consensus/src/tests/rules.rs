@@ -53,14 +53,16 @@ fn a_learner_that_has_fallen_far_behind_gets_no_vote() {
     let clone = world.add_host(0, world.hosts[0].disk.clone());
     world.until(|world| world.role(clone) == Role::Learner);
     world.run(ms(500));
-    world.hosts[clone].sync_time = ms(5000);
+    world.hosts[clone].sync_time = ms(20_000);
     assert!(world.propose(1, 2000, 0));
     world.commit();
-    world.kill_and_close(0);
+    world.isolate(&[0]);
     world.run(ms(3000));
-    assert_eq!(world.role(clone), Role::Learner);
-    world.hosts[clone].sync_time = ms(2);
-    world.until(|world| world.role(clone) != Role::Learner);
+    // The slot's vote has stayed with the process that can store a commit.
+    world.weather.cuts.clear();
+    world.run(ms(1000));
+    world.kill(2);
+    assert!(world.commit() < ms(1000));
 }
 
 #[test]

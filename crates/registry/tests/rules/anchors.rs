@@ -77,7 +77,7 @@ fn storers_must_be_a_majority_of_slots_and_of_members() {
     world.script([joiner], |it| it.copy_ms = 60_000);
     world.until(3000, |it| it.slot(joiner).is_some());
     let (sequencer, mut anchor) = next_anchor(&mut world);
-    anchor.storers = storers(&world, 0..3);
+    (anchor.storers, anchor.floor) = (storers(&world, 0..3), world.view().epoch);
     anchor.storers.tail = storers(&world, [joiner]).whole;
     assert!(!is_anchored(&mut world, sequencer, &anchor));
     // A member's ack must cover the state.
@@ -88,7 +88,7 @@ fn storers_must_be_a_majority_of_slots_and_of_members() {
     assert!(!world.is_member(joiner));
 
     anchor.head = block(anchor.term, anchor.head.height + 1).head();
-    (anchor.storers, anchor.floor) = (storers(&world, 0..7), world.view().epoch);
+    anchor.storers = storers(&world, 0..7);
     assert!(is_anchored(&mut world, sequencer, &anchor));
     assert!(world.is_member(joiner));
 }

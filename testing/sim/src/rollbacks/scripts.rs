@@ -254,6 +254,7 @@ fn a_joiner_without_a_view_has_its_writes_kept() -> Checked {
         stage.lose_view(3);
         stage.strike_as(0, "eee bbbr");
         stage.demand_recovery()?;
+        assert_eq!(stage.count(ANY), 1);
         stage.reads_back(last)
     })
 }
