@@ -506,6 +506,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Four tests that a paused machine failed](bugs/tests-that-a-paused-machine-failed.md)
 - [The shipped HAProxy file cut writes at a planned stop](bugs/the-balancer-cut-a-planned-stop.md)
 - [The shipped HAProxy file never failed over to another region](bugs/the-balancer-never-went-abroad.md)
+- [The tests' Kubernetes API server never came up](bugs/the-tests-api-server-never-came-up.md)
+- [Eleven mutations had stopped testing their rules](bugs/later-rules-masked-mutations.md)
 - [The tests' fake beacon died of a stray datagram](bugs/the-fake-beacon-died-of-a-stray-datagram.md)
 - [A cut-off node lost its last refusal over HTTP/2](bugs/the-last-refusal-over-http2-was-lost.md)
 - [The last acknowledged write went when the registry went back a moment](bugs/the-last-write-before-a-power-loss.md)

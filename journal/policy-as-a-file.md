@@ -26,4 +26,4 @@ The first version raised the registry's limit for this order. A test with 5,000 
 ## What clients notice
 The target was 5,000 apps with three roles each, by two admins, in under 10 s and with no client late. The time was never in doubt. But the registry plans an order on the thread that answers quorum checks. On ten cores of its own, the first version took 0.9 to 1.0 s, and the slowest derive 161 to 194 ms, with none late in four runs. The profile was flat, with allocation on top.
 
-It was planned six times: for four previews, at the replica that took it, and in the log. The command now makes the previews itself, the log records a stale order's refusal so that no replica need plan it beforehand, and losses are spelled out only for a preview. That showed no gain: on the same cores, in six later runs, the slowest derive took 133 to 300 ms, and 5 of 17,972 were late. So the wait is probably the log's own planning and the nodes' work. On shared cores with a load of 77, it took 176 to 297 ms, and two reads failed in one of six runs. A guess, not tested: all replicas stall together, and a node takes itself for cut off. So the second half of the target is missed. Planning on another thread has not been tried.
+It was planned six times: for four previews, at the replica that took it, and in the log. The command now makes the previews itself, the log records a stale order's refusal so that no replica need plan it beforehand, and losses are spelled out only for a preview. That showed no gain: on the same cores, in six later runs, the slowest derive took 133 to 300 ms, and 5 of 17,972 were late. So the wait is probably the log's own planning and the nodes' work. On shared cores with a load of 77, it took 176 to 297 ms, and two reads failed in one of six runs. All replicas stall together, so a node takes itself for cut off: with 12,000 apps on such cores, requests waited up to 1.5 s, and both refusals said that the node could not reach a majority of the registry. So the second half of the target is missed. Planning on another thread has not been tried.

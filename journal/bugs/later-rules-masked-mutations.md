@@ -1,0 +1,20 @@
+# Eleven mutations had stopped testing their rules
+
+**Found by** the first run of all mutations since 0.4.0, at 97bbead8. Of 648, nine survived, and the tests of two failed with no mutation. None was a fault of the product.
+
+| Mutation | Why it survived | Now |
+|---|---|---|
+| `consensus-learner-catches-up` | A later rule wants a learner to have stored the last change of voters, and the test's had stored nothing | A new test, whose learner stores that change and then falls 2,000 entries behind |
+| `registry-promotion-acks` | From format 5, the test's block was too old to promote anyone | Its block is new enough |
+| `front-watch-authorizes` | The check of lifetimes, which follows, judges the client too | The mutation skips both |
+| `restore-own-numbers`, `named-version-leaps` | A restored cluster starts cold, so its numbers leap by chance anyway | A new test without that leap |
+| `recovery-keys-without-a-slot` | The simulated admin got the writes back with a second recovery | The test allows one |
+| `recovery-own-branchs-end` | Probably the branch's name, which a mark now has, gives the same answer there | Another test, which does catch it, is named |
+| `recovery-takes-noted-keys` | Probably that node now saves its view without a new anchor | The same |
+| `unfinished-raise-admits-no-node` | Its test had moved to another module, so nothing ran | `check` looks at the module too, and `run` requires each test to be seen to pass |
+
+The two that failed build an earlier release with `git archive`, which the mutated copy could not do. They now get the repository's `GIT_DIR`.
+
+**A wrong first test.** The learner's test first asked the learner for its role. It says "learner" until it has stored its promotion, so the mutation survived that too. The test now asks whether the group can still commit.
+
+**The lesson.** A rule that overlaps an older one can take the older one's test away, and neither `check` nor the new rule's own mutation shows it. Only a run of all does.
