@@ -175,6 +175,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The figures of 0.2.0](figures-of-0.2.0.md)
 - [The figures of 0.3.0 and 0.4.0](figures-of-0.3.0.md)
 - [The scale of 0.2.0](scale-of-0.2.0.md)
+- [The scale of 0.3.0 and 0.4.0](scale-of-0.3.0-and-0.4.0.md)
 - [What real machines showed of 0.3.0](on-real-machines.md)
 - [250,000 instances on real machines](a-quarter-million.md)
 - [What fills the tunnel](what-fills-the-tunnel.md)

@@ -1,7 +1,7 @@
 # What real machines showed of 0.3.0
 
 ## Problem
-Datagrams, the budgets, one admission and the quicker put had been built and timed on one machine. [Scale](../docs/evidence/scale.md) has the final figures and the machines. These are the runs before them, one each.
+Datagrams, the budgets, one admission and the quicker put had been built and timed on one machine. [Scale](scale-of-0.3.0-and-0.4.0.md) has the final figures and the machines. These are the runs before them, one each.
 
 ## Wrong guesses
 - **"Writes have become 16 ms slower."** The first run had a median of 99 ms, and 0.2.0's page said 83. On the same machines 0.2.0 took 95. Only runs on the same hosts compare.

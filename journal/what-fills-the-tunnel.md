@@ -22,3 +22,6 @@ Every 2 s, each node sorted up to 2,000 of its packets by their headers.
 I had guessed at the dials, but thought that 40,000 clients were within the capacity, as they were on other hosts. Here their own arrival tipped it.
 With 14,000 clients and no arrivals, 2.5 times the requests kept 87% of the derives on time, had a median wait of 1.4 s, and was 99.99% on time from 2 s after. The earlier run's 22% did not repeat.
 0.4.0's run of that failed at its start, probably because I began it while the last run's check still listened.
+
+## The next question
+Nodes now time their network's queue, and a client whose dial goes unanswered sends each SYN once, ever more rarely. That ends the collapse in a one-machine model of the tunnel. The last model was wrong, so: does it end it on the same real machines?
