@@ -44,4 +44,4 @@ pub use rounds::Leasing;
 pub use rush::Rush;
 pub use service::{Service, Setup};
 pub use shares::Held;
-pub use ticket::MAX_LANES;
+pub use ticket::{MAX_LANES, Ticket};

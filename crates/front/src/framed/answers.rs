@@ -1,6 +1,6 @@
 //! Translating frames into the service's requests, and its answers into frames.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, future::ready, sync::Arc, time::Duration};
 
 use futures_util::{
     FutureExt as _, StreamExt as _,
@@ -14,11 +14,14 @@ use kedge_core::{
     query::Query,
 };
 use kedge_service::{
-    self as service, Answer, Answered, Call, Client, Grant, Held, LeaseRequest, Leasing, Op, Watch,
-    Writing, turns,
+    self as service, Answer, Answered, Call, Client, Grant, Held, LeaseRequest, Leasing, Op,
+    Ticket, Watch, Writing, turns,
 };
 
-use super::pending::Pending;
+use super::{
+    parked::{Confirmed, Parked},
+    pending::Pending,
+};
 
 /// Room for a derive's reply and its hints.
 const SHORT_REPLY_BYTES: usize = 128;
@@ -36,6 +39,8 @@ pub struct Answers<'a> {
     /// For the long replies in `out`.
     held: Vec<Held>,
     pub pending: Pending<'a, Done>,
+    /// From the run of frames that is being read.
+    parked: Option<Box<Parked>>,
     /// Set by anything but a ping.
     pub was_used: bool,
     pub stated_ms: u16,
@@ -69,12 +74,11 @@ enum Run<'f> {
     Batch(Box<RequestFrame<'f>>, &'f [u8]),
 }
 
-pub struct Done {
-    asked: Asked,
-    /// `None` if it was cancelled.
-    answered: Option<Answered>,
-    /// The watch whose reply it is.
-    watch: Option<Box<Watch>>,
+pub enum Done {
+    /// With the watch whose reply it is.
+    Answered(Asked, Answered, Option<Box<Watch>>),
+    Confirmed(Box<Confirmed>),
+    Cancelled,
 }
 
 impl Asked {
@@ -85,6 +89,14 @@ impl Asked {
             call: Call::new(frame.epoch),
         }
     }
+
+    /// The client's clock moves from the request to the call.
+    fn split(frame: RequestFrame<'_>) -> (Self, Request<'_>) {
+        let mut asked = Self::of(&frame);
+        let (request, clock_ms) = frame.request.undated();
+        asked.call = asked.call.dated(clock_ms);
+        (asked, request)
+    }
 }
 
 impl<'a> Answers<'a> {
@@ -93,6 +105,7 @@ impl<'a> Answers<'a> {
             out: Vec::new(),
             held: Vec::new(),
             pending: Pending::NONE,
+            parked: None,
             was_used: false,
             stated_ms: 0,
             wants_hints: true,
@@ -136,7 +149,12 @@ impl<'a> Answers<'a> {
     /// Takes frames off `input` until no whole one is left, or it is time to write.
     pub async fn answer_turn(&mut self, input: &mut &[u8]) -> Result<(), FrameError> {
         loop {
-            match self.answer_run(input)? {
+            let run = self.answer_run(input);
+            if let Some(parked) = self.parked.take() {
+                let confirmed = parked.confirm(self.client).map(Done::Confirmed);
+                self.pending.push(Box::pin(confirmed));
+            }
+            match run? {
                 Run::Over => return Ok(()),
                 Run::Long => turns::pause().await,
                 Run::Batch(frame, bytes) => Box::pin(self.answer_batch(*frame, bytes)).await,
@@ -194,9 +212,7 @@ impl<'a> Answers<'a> {
 
     /// `bytes` is the frame as it came.
     fn answer(&mut self, frame: RequestFrame<'_>, bytes: &[u8]) {
-        let (mut asked, id) = (Asked::of(&frame), frame.id);
-        let (request, clock_ms) = frame.request.undated();
-        asked.call = asked.call.dated(clock_ms);
+        let (asked @ Asked { id, .. }, request) = Asked::split(frame);
         let answered = match &request {
             Request::Cancel => return self.cancel(id),
             Request::Clock { clock_s } => {
@@ -233,8 +249,22 @@ impl<'a> Answers<'a> {
 
     pub fn finish(&mut self, done: Done) {
         self.was_used = true;
-        if let Some(answered) = done.answered {
-            self.send(done.asked, answered, done.watch);
+        match done {
+            Done::Answered(asked, answered, watch) => self.send(asked, answered, watch),
+            Done::Confirmed(reads) => self.resume(reads),
+            Done::Cancelled => {}
+        }
+    }
+
+    fn resume(&mut self, mut reads: Box<Confirmed>) {
+        let (arrived, ticket) = (reads.call.arrived, reads.ticket.clone());
+        let has_more = reads.take(|frame, bytes, held| {
+            let (mut asked, request) = Asked::split(frame);
+            asked.call.arrived = arrived;
+            self.defer(asked, request, bytes, held, ticket.clone());
+        });
+        if has_more {
+            self.pending.push(Box::pin(ready(Done::Confirmed(reads))));
         }
     }
 
@@ -347,10 +377,26 @@ impl<'a> Answers<'a> {
         match answered {
             Ok(Some(())) => self.client.count(asked.op, asked.call, None),
             Ok(None) => match self.client.hold(2 * bytes.len() + keys) {
-                Ok(held) => self.defer(asked, request, bytes, held),
+                Ok(held) if asked.call.lease > 0 && self.may_park(&request) => {
+                    let parked = || Parked::new(asked.call).into();
+                    self.parked.get_or_insert_with(parked).add(bytes, held);
+                    self.has_read = true;
+                }
+                Ok(held) => self.defer(asked, request, bytes, held, None),
                 Err(error) => self.fail(asked, error),
             },
             Err(error) => self.fail(asked, error),
+        }
+    }
+
+    fn may_park(&self, request: &Request<'_>) -> bool {
+        match request {
+            Request::Get { .. } => true,
+            // Decoding a batch again would cost more than its future does.
+            Request::Query(Query::Use(asked)) => {
+                asked.uses.len() == 1 && self.client.needs_confirm(&asked.uses)
+            }
+            _ => false,
         }
     }
 
@@ -392,7 +438,14 @@ impl<'a> Answers<'a> {
         }))
     }
 
-    fn defer(&mut self, asked: Asked, request: Request<'_>, bytes: &[u8], held: Held) {
+    fn defer(
+        &mut self,
+        asked: Asked,
+        request: Request<'_>,
+        bytes: &[u8],
+        held: Held,
+        ticket: Option<Ticket>,
+    ) {
         let (client, call) = (self.client, asked.call);
         self.has_write |= matches!(request, Request::Write { .. });
         self.has_read |= !matches!(request, Request::Write { .. } | Request::Lease { .. });
@@ -402,7 +455,7 @@ impl<'a> Answers<'a> {
                 self.push(asked, async move {
                     let (_held, name) = (held, &name);
                     client
-                        .answer(service::Request::Get { name, which }, call)
+                        .answer_after(service::Request::Get { name, which }, call, ticket.as_ref())
                         .await
                 });
             }
@@ -428,7 +481,9 @@ impl<'a> Answers<'a> {
             }
             Request::Query(query) => self.push(asked, async move {
                 let _held = held;
-                client.answer(service::Request::Query(&query), call).await
+                client
+                    .answer_after(service::Request::Query(&query), call, ticket.as_ref())
+                    .await
             }),
             Request::Write { id, write } => {
                 let (id, body) = (Some(id), None);
@@ -491,11 +546,7 @@ impl<'a> Answers<'a> {
     }
 
     fn push(&mut self, asked: Asked, answer: impl Future<Output = Answered> + Send + 'a) {
-        let done = move |answered| Done {
-            asked,
-            answered: Some(answered),
-            watch: None,
-        };
+        let done = move |answered| Done::Answered(asked, answered, None);
         self.pending.push(Box::pin(answer.map(done)));
     }
 
@@ -511,18 +562,14 @@ impl<'a> Answers<'a> {
             match watch.await {
                 Ok(mut watch) => {
                     let next = client.answer(service::Request::Changes(&mut watch), asked.call);
-                    (Some(next.await), Some(watch))
+                    Done::Answered(asked, next.await, Some(watch))
                 }
-                Err(error) => (Some(error.into()), None),
+                Err(error) => Done::Answered(asked, error.into(), None),
             }
         };
         self.pending.push(Box::pin(async move {
-            let (answered, watch) = Abortable::new(next, cancelled).await.unwrap_or_default();
-            Done {
-                asked,
-                answered,
-                watch,
-            }
+            let done = Abortable::new(next, cancelled).await;
+            done.unwrap_or(Done::Cancelled)
         }));
     }
 

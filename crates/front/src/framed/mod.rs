@@ -2,6 +2,7 @@
 //! brought with one write, and a leased derive allocates nothing and waits for nothing.
 
 mod answers;
+mod parked;
 mod pending;
 mod usage;
 

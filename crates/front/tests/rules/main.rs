@@ -8,6 +8,7 @@ mod loans;
 mod logins;
 mod marks;
 mod memory;
+mod parked;
 mod truth;
 mod vetoes;
 
@@ -457,22 +458,7 @@ impl Port {
         let (id, epoch, mut bytes) = (1, self.script.view.epoch, Vec::new());
         frames::encode(&frames::RequestFrame { id, epoch, request }, &mut bytes);
         stream.write_all(&bytes).unwrap();
-        self.while_confirming(|| {
-            loop {
-                let mut length = [0; 4];
-                stream.read_exact(&mut length).unwrap();
-                let mut body = vec![0; u32::from_le_bytes(length) as usize];
-                stream.read_exact(&mut body).unwrap();
-                let frame = wire::decode::<frames::ReplyFrame>(&body)
-                    .unwrap()
-                    .normalized();
-                match frame.reply {
-                    _ if frame.id != id => {}
-                    frames::Reply::Error(error) => return Some(error),
-                    _ => return None,
-                }
-            }
-        })
+        self.while_confirming(|| next_answer(&mut stream).1)
     }
 
     /// The kinds of the events after the first heartbeat.
@@ -601,6 +587,24 @@ impl Port {
         let block = Block::new(self.header.clone(), effects, Vec::new());
         self.header = block.header().clone();
         self.front.applied(&block);
+    }
+}
+
+/// The id of the next reply that is no hint, and its error if it is one.
+fn next_answer(stream: &mut impl Read) -> (u64, Option<kedge_core::error::Error>) {
+    loop {
+        let mut length = [0; 4];
+        stream.read_exact(&mut length).unwrap();
+        let mut body = vec![0; u32::from_le_bytes(length) as usize];
+        stream.read_exact(&mut body).unwrap();
+        let frame = wire::decode::<frames::ReplyFrame>(&body)
+            .unwrap()
+            .normalized();
+        match frame.reply {
+            _ if frame.id == 0 => {}
+            frames::Reply::Error(error) => return (frame.id, Some(error)),
+            _ => return (frame.id, None),
+        }
     }
 }
 

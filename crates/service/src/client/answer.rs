@@ -3,13 +3,23 @@
 use kedge_core::error::Error;
 
 use super::{Answer, Answered, Client, Order, Request, Watch};
-use crate::{call::Call, rush::Rush};
+use crate::{call::Call, rush::Rush, ticket::Ticket};
 
 impl Client {
     /// Checks a request, charges its app, waits for a confirm if it needs one, has the gate authorize and answer it,
     /// and audits it. A ping and a status wait for nothing.
-    pub async fn answer(&self, mut request: Request<'_>, call: Call) -> Answered {
-        let result = self.serve(&mut request, call).await;
+    pub fn answer(&self, request: Request<'_>, call: Call) -> impl Future<Output = Answered> {
+        self.answer_after(request, call, None)
+    }
+
+    /// A get or a use of a key needs no confirm of its own, if it had arrived when [`Self::confirm_reads`] was asked for `ticket`.
+    pub async fn answer_after(
+        &self,
+        mut request: Request<'_>,
+        call: Call,
+        ticket: Option<&Ticket>,
+    ) -> Answered {
+        let result = self.serve(&mut request, call, ticket).await;
         if let Err(error) = &result {
             self.record_denial(&request, error);
         }
@@ -17,7 +27,12 @@ impl Client {
     }
 
     /// The larger futures are boxed, since thousands of derives and reads wait for each confirm.
-    async fn serve(&self, request: &mut Request<'_>, call: Call) -> Result<Answer, Error> {
+    async fn serve(
+        &self,
+        request: &mut Request<'_>,
+        call: Call,
+        ticket: Option<&Ticket>,
+    ) -> Result<Answer, Error> {
         Ok(match request {
             Request::Ping => self.ping().map(|()| Answer::Pong)?,
             Request::Status => Answer::Status(self.status()?),
@@ -31,7 +46,7 @@ impl Client {
             Request::Derive(asked) => Answer::Keys(self.derive(asked, call).await?),
             Request::DeriveEach(asked) => Box::pin(self.derive_each(asked, call)).await?,
             Request::Get { name, which } => {
-                let (version, value) = self.get(name, *which, call).await?;
+                let (version, value) = self.get(name, *which, call, ticket).await?;
                 Answer::Secret { version, value }
             }
             Request::List {
@@ -43,7 +58,7 @@ impl Client {
                     .await?
                     .into(),
             ),
-            Request::Query(query) => Box::pin(self.ask(query, 0, call)).await?,
+            Request::Query(query) => Box::pin(self.ask(query, 0, call, ticket)).await?,
             Request::UnreadUses {
                 query,
                 is_held_back,
@@ -59,7 +74,7 @@ impl Client {
                     Some(confirmed) => confirmed,
                     None => Box::pin(self.lease_for_uses(query, call)).await?,
                 };
-                Box::pin(self.ask(query, height, call)).await?
+                Box::pin(self.ask(query, height, call, None)).await?
             }
             Request::Write(writing) => Answer::Written(Box::pin(self.write(writing, call)).await?),
             Request::Watch { prefix, after } => Answer::Watching(

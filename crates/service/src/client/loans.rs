@@ -43,10 +43,14 @@ impl Client {
         reads: usize,
         lookup: impl FnOnce() -> Lookup,
         call: Call,
+        ticket: Option<&Ticket>,
     ) -> Result<Source, Error> {
-        match self.gate().is_behind() {
+        match ticket.is_none() && self.gate().is_behind() {
             true => Box::pin(self.borrow(reads, lookup(), call)).await,
-            false => self.confirm_read(reads, call).await.map(Source::Own),
+            false => self
+                .confirm_charged(Need::Head, reads, call, ticket)
+                .await
+                .map(Source::Own),
         }
     }
 
@@ -65,7 +69,7 @@ impl Client {
 
     async fn borrow(&self, reads: usize, lookup: Lookup, call: Call) -> Result<Source, Error> {
         // Confirmed first, so that the read goes to no revoked peer.
-        let ticket = self.confirm_charged(Need::View, reads, call).await?;
+        let ticket = self.confirm_charged(Need::View, reads, call, None).await?;
         let permit = ticket.permit().await?.clone();
         // † Some of a certificate's claims don't travel with its caller.
         self.gate().authorize_derives(&self.caller)?;
@@ -110,7 +114,7 @@ impl Client {
     async fn look_up(&self, lookup: &Lookup, call: Call) -> Result<Lent, Error> {
         Ok(match lookup {
             Lookup::Get { name, which } => {
-                let (version, value) = self.get(name, *which, call).await?;
+                let (version, value) = self.get(name, *which, call, None).await?;
                 Lent::Secret { version, value }
             }
             Lookup::List {
@@ -118,7 +122,7 @@ impl Client {
                 after,
                 limit,
             } => Lent::Page(self.list(prefix, after.as_deref(), *limit, call).await?.0),
-            Lookup::Query(query) => Lent::Found(self.find(query, 0, call).await?),
+            Lookup::Query(query) => Lent::Found(self.find(query, 0, call, None).await?),
         })
     }
 }

@@ -16,7 +16,12 @@ use super::{
     Client,
     loans::{Source, misfit},
 };
-use crate::{batches, call::Call, ticket::Need, turns};
+use crate::{
+    batches,
+    call::Call,
+    ticket::{Need, Ticket},
+    turns,
+};
 
 /// A longer batch finds its seeds on another thread.
 const FOUND_AT_ONCE: usize = 64;
@@ -63,6 +68,7 @@ impl Client {
         asked: &KeyUses,
         confirmed_height: u64,
         call: Call,
+        ticket: Option<&Ticket>,
     ) -> Result<Vec<Result<Used, Error>>, Error> {
         let format = || self.gate().standing().view.as_ref().map(|view| view.format);
         // A peer of release 0.4.0 may have to answer it.
@@ -86,7 +92,7 @@ impl Client {
         let leased = unlocked.len();
         if let rest @ [_, ..] = &uses[leased..] {
             let lookup = || Lookup::Query(Query::Use(asked.clone()));
-            let source = self.source(1, lookup, call).await?;
+            let source = self.source(1, lookup, call, ticket).await?;
             self.owe_reads(rest.len() - 1);
             let ticket = match source {
                 Source::Own(ticket) => ticket,
@@ -125,10 +131,12 @@ impl Client {
     }
 
     /// Spares the allowances a try that would be in vain. [`kedge_node::Keys::unlock`] decides.
-    fn needs_confirm(&self, uses: &[KeyUse]) -> bool {
-        let standing = self.gate().standing();
-        let app = || standing.view.as_ref()?.policy.apps.get(&self.caller.app);
-        let leases = |key: &str| app().is_some_and(|it| it.leases_decrypts(key));
+    pub fn needs_confirm(&self, uses: &[KeyUse]) -> bool {
+        let leases = |key: &str| {
+            let standing = self.gate().standing();
+            let app = (standing.view.as_ref()).and_then(|it| it.policy.apps.get(&self.caller.app));
+            app.is_some_and(|it| it.leases_decrypts(key))
+        };
         decrypts(uses) > MAX_LEASED_DECRYPTS || uses.iter().any(|it| it.needs_confirm(leases))
     }
 

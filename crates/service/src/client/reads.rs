@@ -22,6 +22,7 @@ use super::{
     loans::{Source, misfit},
 };
 use crate::{
+    account::Rate,
     aside,
     call::Call,
     shares::{Held, overloaded},
@@ -46,6 +47,7 @@ impl Client {
         name: &str,
         which: Which,
         call: Call,
+        ticket: Option<&Ticket>,
     ) -> Result<(u64, Bytes), Error> {
         limits::check_name(name)?;
         let lookup = || Lookup::Get {
@@ -54,7 +56,7 @@ impl Client {
         };
         let get =
             move |name: &str, permit: &Permit, caller: &Caller| permit.get(caller, name, which);
-        let found = match self.source(1, lookup, call).await? {
+        let found = match self.source(1, lookup, call, ticket).await? {
             Source::Own(ticket) => self.read(&ticket, name, get, |it| it.1.len(), call).await,
             Source::Peer(loan) => loan.into_result().and_then(|lent| match lent {
                 Lent::Secret { version, value } => Ok((version, value)),
@@ -83,7 +85,7 @@ impl Client {
             after: after.map(String::from),
             limit: limit as u32,
         };
-        let source = self.source(reads(limit), lookup, call).await?;
+        let source = self.source(reads(limit), lookup, call, None).await?;
         let (mut secrets, mut bytes, mut version) = (Vec::new(), 0, None);
         let mut next = after.map(String::from);
         turns::pause().await;
@@ -160,8 +162,9 @@ impl Client {
         query: &Query,
         height: u64,
         call: Call,
+        ticket: Option<&Ticket>,
     ) -> Result<Answer, Error> {
-        let found = self.find(query, height, call).await?;
+        let found = self.find(query, height, call, ticket).await?;
         let held = self.hold_unsent(found.weight() * 7 / 3);
         Ok(Answer::Found(Box::new((
             found,
@@ -174,10 +177,11 @@ impl Client {
         query: &Query,
         height: u64,
         call: Call,
+        ticket: Option<&Ticket>,
     ) -> Result<Found, Error> {
         query.check()?;
         Ok(match query {
-            Query::Use(uses) => Found::Used(self.use_keys(uses, height, call).await?),
+            Query::Use(uses) => Found::Used(self.use_keys(uses, height, call, ticket).await?),
             Query::Timeline(period) => Found::Timeline(self.timeline(period, call).await?),
             Query::Batched(asked, after) => Box::pin(self.batched(asked, *after, call)).await?,
             _ => self.query(query, 1, call).await?,
@@ -192,7 +196,7 @@ impl Client {
         call: Call,
     ) -> Result<Found, Error> {
         let source = self
-            .source(reads, || Lookup::Query(query.clone()), call)
+            .source(reads, || Lookup::Query(query.clone()), call, None)
             .await?;
         turns::pause().await;
         // Its size is not known yet, and no time is spent on an answer that may have no room.
@@ -233,13 +237,25 @@ impl Client {
         found
     }
 
+    /// One confirm for so many reads that have all arrived. `None` if they had better go one by one, to a peer or to their refusals.
+    pub async fn confirm_reads(&self, count: usize, call: Call) -> Option<Ticket> {
+        let has_rate = (self.app.account).spend(Rate::Reads, 0, turns::Step::current().began);
+        if has_rate.is_err() || self.gate().is_behind() {
+            return None;
+        }
+        let ticket = self.lane.rounds.confirm_for(Need::Head, count, call);
+        // Each read meets the failure for itself.
+        _ = ticket.permit_by(call.deadline()).await;
+        Some(ticket)
+    }
+
     /// The ticket that it returns has its permit.
     pub(super) fn confirm_read(
         &self,
         reads: usize,
         call: Call,
     ) -> impl Future<Output = Result<Ticket, Error>> {
-        self.confirm_charged(Need::Head, reads, call)
+        self.confirm_charged(Need::Head, reads, call, None)
     }
 
     pub(super) async fn confirm_charged(
@@ -247,9 +263,13 @@ impl Client {
         need: Need,
         reads: usize,
         call: Call,
+        ticket: Option<&Ticket>,
     ) -> Result<Ticket, Error> {
         self.spend_reads(reads)?;
-        let ticket = self.lane.rounds.confirm_for(need, 1, call);
+        let ticket = ticket.map_or_else(
+            || self.lane.rounds.confirm_for(need, 1, call),
+            Ticket::clone,
+        );
         call.check_lease(ticket.permit_by(call.deadline()).await?.epoch)?;
         Ok(ticket)
     }

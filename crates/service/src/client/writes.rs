@@ -109,7 +109,10 @@ impl Client {
     /// stops if a copy is refused.
     async fn spare_history(&self, name: &str, call: Call) -> Result<(), Error> {
         let (name, values) = (name.into(), Values::None);
-        match self.find(&Query::History { name, values }, 0, call).await {
+        match self
+            .find(&Query::History { name, values }, 0, call, None)
+            .await
+        {
             Ok(Found::History(Some(it))) if it.settings.is_some() || it.revisions.len() > 2 => {
                 let why = "an agent of release 0.1.0 would erase this secret's history; upgrade the agent";
                 Err(Error::new(Code::Invalid, why))
