@@ -90,6 +90,10 @@ impl Permits {
         });
     }
 
+    pub fn has_reads(&self) -> bool {
+        !self.reading.is_empty() || self.confirming.iter().any(|it| it.read)
+    }
+
     pub fn on_view(&mut self, view: &View) {
         let roster = Roster::of(view);
         self.roster = Some((roster.hash(), Arc::new(roster)));

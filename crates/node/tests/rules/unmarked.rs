@@ -173,3 +173,46 @@ fn no_lease_unlocks_a_key_whose_change_is_unmarked() {
     finish_all_syncs(&mut script);
     assert_eq!(is_held(), [false; 2]);
 }
+
+fn syncs(script: &Script) -> usize {
+    script.held_syncs.as_ref().unwrap().len()
+}
+
+/// Another node's write is stored, and then applied while the disk stands still.
+fn apply_anothers(script: &mut Script) {
+    let mut header = child_of(&script.header).header().clone();
+    header.version += 1;
+    let block = block(header);
+    script.held_syncs = None;
+    script.spread(&block);
+    script.held_syncs = Some(Vec::new());
+    script.anchor(&block);
+    script.spread(&block);
+    assert!(script.has_applied(&block));
+}
+
+#[test]
+fn only_in_a_run_of_writes_is_a_mark_held_and_a_read_ends_that() {
+    let read = |script: &mut Script| {
+        let (token, read, nonces) = (0, true, None);
+        script.handle(Event::Request(Request::Confirm {
+            token,
+            read,
+            nonces,
+        }));
+    };
+    for end in [read, |script: &mut Script| script.pass(MOMENT)] {
+        let mut script = Script::serving();
+        script.pass(MOMENT);
+        apply_anothers(&mut script);
+        assert_eq!(syncs(&script), 1);
+        script.finish_syncs();
+        script.now += MOMENT / 4;
+        apply_anothers(&mut script);
+        assert_eq!(syncs(&script), 0);
+        end(&mut script);
+        script.finish_syncs();
+        let marked = script.node.gate().standing().version();
+        assert_eq!(marked, Some(script.header.version));
+    }
+}
