@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use fake::{Cluster, Mood, until};
+use fake::{Cluster, Mood, Step, until};
 use kedge_client::{Client, Code, Config, Credential, Profile};
 use kedge_core::{ids::NodeId, lease::LEASE_LIFETIME};
 use rustls::{
@@ -133,6 +133,33 @@ async fn a_slow_or_departing_node_is_left_alone() {
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn a_node_that_answers_others_is_not_left_for_a_decrypt_that_waits() {
+    let cluster = Cluster::start(&["a", "far"]).await;
+    let far = &cluster.nodes[1];
+    far.set(Mood::Far(Duration::from_millis(400)));
+    let client = cluster.client();
+    let is_home = async || cluster.node(derive(&client).await).entry.region == "a";
+    until("it is warm", async || {
+        far.connections() > 0 && is_home().await
+    })
+    .await;
+    cluster.state.lock().script = fake::Script {
+        steps: vec![Step::Silence, Step::Serve],
+        attempts: 0,
+    };
+    let meanwhile = async {
+        until("it is hedged", async || {
+            far.seen.lock().use_height.is_some()
+        })
+        .await;
+        assert!(is_home().await);
+    };
+    let (decrypted, ()) = tokio::join!(client.decrypt("key", "ciphertext", ""), meanwhile);
+    assert_eq!(decrypted.unwrap_err().code, Code::NotFound);
+    assert!(is_home().await);
 }
 
 #[tokio::test]

@@ -106,13 +106,18 @@ impl Operation {
     pub(super) fn pace(&self) -> Pace {
         match self {
             Self::Derive(_) | Self::Batch(_) | Self::Status | Self::Ping => Pace::Instant,
-            Self::Query(query) if matches!(**query, Query::Use(_)) => Pace::Instant,
+            _ if self.uses_keys() => Pace::Instant,
             Self::Get { .. } | Self::List { .. } | Self::Watch { .. } | Self::Query(_) => {
                 Pace::Read
             }
             Self::Write(_) => Pace::Write,
             Self::Lease => Pace::Lease,
         }
+    }
+
+    /// Only the node knows whether it answers these alone, or after a confirm.
+    pub(super) fn uses_keys(&self) -> bool {
+        matches!(self, Self::Query(query) if matches!(**query, Query::Use(_)))
     }
 
     pub(super) fn may_go_under(&self, lease: &Leaseholder) -> bool {
