@@ -103,6 +103,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [One function answers a request](one-way-for-a-request.md)
 - [What a fleet's request costs](a-fleets-request.md)
 - [Winning back what the fixes cost](waits-for-memory.md)
+- [Reads wait as bytes, and marks wait for the next block](reads-wait-as-bytes.md)
 - [Many watches](many-watches.md)
 - [Plain HTTP in one round trip](plain-http-in-one-round-trip.md)
 
