@@ -12,7 +12,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    clients::{Kind, PROBE_CLIENT, Served},
+    clients::{Kind, PROBE_CLIENT, Served, app},
     disasters::{copy_disks, restart_from},
     progress::PATIENCE,
     regressions::cluster,
@@ -252,6 +252,26 @@ fn known_issue_damage_to_every_copy_of_a_record_on_every_disk_stops_all_writes()
     world.run_for(20 * SECOND).unwrap();
     let write = world.put("other".into(), 10);
     assert!(takes_write(&mut world, write), "no write is taken");
+}
+
+/// A known issue: see docs/known-issues.md. One digest covers all apps' records.
+#[test]
+#[should_panic(expected = "the other app is stopped too")]
+fn known_issue_one_apps_lost_record_stops_the_other_apps() {
+    let serves_the_other_app = |settles| {
+        let mut world = lose_frames(settles, |_, _, values| values >= LARGE).unwrap();
+        world.run_for(20 * SECOND).unwrap();
+        let of_other_app = (world.clients.all.iter()).position(|it| it.caller.app == app(1));
+        let read = world.begin(of_other_app.unwrap(), Kind::List(""), None);
+        world.run_for(20 * SECOND).unwrap();
+        world.clients.operations[read].answer.is_some()
+    };
+    // After a second, each disk has the record twice.
+    assert!(serves_the_other_app(SECOND));
+    assert!(
+        serves_the_other_app(SECOND / 4),
+        "the other app is stopped too"
+    );
 }
 
 #[test]
