@@ -30,6 +30,9 @@ once a minute: `a_burst_that_is_too_large_for_an_echo_is_soon_in_a_checkpoint`.
 of a record which nobody has. So for any key a node can't rule out that it was changed, and an answer or a conditional write could break P2. A table of each leaf's digest in the checkpoint would confine the doubt to one
 range of keys. But that is one more copy of a part of the record, which the same damage takes too. More copies make the case rarer, and only a backup ends it.
 
+**What a fix could end.** That argument is about the app whose record is lost. The others stop only because one digest covers them all. With a digest for each app, kept with the anchor and not only on the nodes' disks,
+a node could prove their records whole. That needs a new format, and has not been tried. So it is a known issue: in `known_issue_one_apps_lost_record_stops_the_other_apps`, one frame on each disk is damaged a quarter of a second after its write.
+
 **Cost,** not measured. Each written record takes its bytes in the log twice, or three times on a quiet cluster, and a lookup on the protocol's thread. Checkpoints are an eighth larger.
 
 **Tests.** The store's `damage::a_block_that_is_lost_from_the_log_costs_only_its_values` and `a_large_checkpoint_outlasts_a_damaged_sector_without_any_peer`, and the simulator's
