@@ -209,8 +209,13 @@ Of the seeds from 40,000 to 45,186, three failed on 97bbead8. Each of these five
 | 10072 | [A revoked stranger was offered](bugs/keep-was-offered-a-revoked-stranger.md) |
 | 8905 | The admin's. Against rivals she went on only from an undamaged disk, and there was none. She now stops the node that `status` sets against the registry, and recovers again, as the manual says |
 
-Seed 718 failed on that commit too, by the oracle's fault. It took any view for saved that a node had served with for a second. But a node can serve on probation, and must not save that view.
-The second now counts from the node's first block on that branch.
+More seeds failed on that commit by the harness's fault:
+
+| Seed | Fault | Change |
+|---|---|---|
+| 718 | Any view that a node had served with for a second counted as saved. But a node can serve on probation, and must not save that view | The second counts from its first block on that branch |
+| 2349 | A client's retry made a lost write again. The node that applied it then counted as remembering it, against a read that had begun before | A write counts only if its version was first applied before the request began |
+| Ordinary 3012, 3509, 3762 | A lone admin's refused `node remove` was in the logbook of those who later recovered. The recovery then waited for a revoked member, as [it must after an abandoned proposal](bugs/a-recovery-from-a-majority-that-was-removed.md) | That admin is a thief, and has another folder |
 
 Two parts of the harness had become too loose:
 

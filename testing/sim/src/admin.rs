@@ -160,7 +160,10 @@ impl World {
                 let mut order = Order::new(action.clone(), &status, Nonce::random(&mut self.rng));
                 let view = whole_view.as_ref().unwrap_or(&status.view);
                 order.basis = (action.needs_basis()).then(|| action.outlook(view).basis);
-                self.admin.logbook.note_order(&order);
+                // One who tries alone what takes two has stolen the key, and has a folder of his own.
+                if !(errand.is_alone && errand.must_fail) {
+                    self.admin.logbook.note_order(&order);
+                }
                 let order = match errand.is_alone {
                     true => self.keys.endorse_alone(order),
                     false => self.keys.endorse(order),

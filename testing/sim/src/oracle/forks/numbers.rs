@@ -26,6 +26,10 @@ pub(super) struct Numbers {
 }
 
 impl Forks {
+    pub(super) fn is_given_since(&self, version: u64, since: Duration) -> bool {
+        (self.numbers.versions.get(&version)).is_some_and(|it| it.1 >= since)
+    }
+
     /// A node applies the effect.
     pub(super) fn versions_have_one_meaning(&mut self, effect: &Effect, now: Duration) -> Checked {
         let (version, key) = (effect.version(), effect.key());

@@ -170,8 +170,10 @@ impl World {
                 && self.has_a_say(**machine, view)
                 && !forks.may_be_stranger(**machine, view)
                 && {
-                    let Fact::Order(effect) = fact else {
-                        return true;
+                    let effect = match fact {
+                        // A client's retry may have made a lost write again while this request waited.
+                        Fact::Write(it) => return !forks.is_given_since(memory.writes[it], began),
+                        Fact::Order(effect) => effect,
                     };
                     // It may have been ordered again just now, or by admins who have been replaced since.
                     let seen = &memory.orders[effect];
