@@ -199,7 +199,7 @@ They ran on three builds, at about 85 a minute on a crowded machine, so 20,000 w
 400 ordinary seeds passed on the last build.
 
 ## The seeds that were left
-Of the seeds from 40,000 to 45,186, three failed on 97bbead8. Each of these five now has a test that failed before its change.
+Of the seeds from 40,000 to 45,186, three failed on 97bbead8. Each of these now has a test that failed before its change.
 
 | Seed | Cause |
 |---|---|
@@ -207,6 +207,7 @@ Of the seeds from 40,000 to 45,186, three failed on 97bbead8. Each of these five
 | 43265 | [`status` hid a step](bugs/status-hid-the-step-for-a-last-member.md) |
 | 45186 | [A needless doubt](bugs/a-loss-was-asked-for-unanchored-writes.md) |
 | 10072 | [A revoked stranger was offered](bugs/keep-was-offered-a-revoked-stranger.md) |
+| 2709 | [A first log refused a revocation](bugs/a-first-log-refused-a-revocation.md) |
 | 8905 | The admin's. Against rivals she went on only from an undamaged disk, and there was none. She now stops the node that `status` sets against the registry, and recovers again, as the manual says |
 
 More seeds failed on that commit by the harness's fault:
@@ -215,6 +216,7 @@ More seeds failed on that commit by the harness's fault:
 |---|---|---|
 | 718 | Any view that a node had served with for a second counted as saved. But a node can serve on probation, and must not save that view | The second counts from its first block on that branch |
 | 2349 | A client's retry made a lost write again. The node that applied it then counted as remembering it, against a read that had begun before | A write counts only if its version was first applied before the request began |
+| 3119, on 207324f9 | Against rivals the admin left a node running that had saved no view, and did not "start the key nodes" as `status` said | She starts those of her side |
 | Ordinary 3012, 3509, 3762 | A lone admin's refused `node remove` was in the logbook of those who later recovered. The recovery then waited for a revoked member, as [it must after an abandoned proposal](bugs/a-recovery-from-a-majority-that-was-removed.md) | That admin is a thief, and has another folder |
 
 Two parts of the harness had become too loose:

@@ -5,6 +5,9 @@
 
 **Cause.** One of two is no majority, so that member could not call the values lost. `node remove --accept-loss` would have let it. But `status` named that step only once a node *had* called values lost.
 
-**Fix.** It also names the step if all of the rest run and are copying, and no running node has the data. The protocol is as it was.
+**Fix.** It also names the step if all of the rest run and are copying, and no running node has the data.
+
+The script then passed, and the seed did not. It also had a cold start, and that order waited for the end of a probation which only it could end. From format 5 it is taken on probation, as a plain removal is.
+Calling a value lost erases nothing, so a recovery can undo it.
 
 **Test.** `status_says_how_to_go_on_when_the_last_member_lacks_a_value`.

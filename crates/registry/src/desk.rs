@@ -44,6 +44,7 @@ const MAX_ORDER_BYTES: usize = 1 << 20;
 const MAX_SUCCESSIONS: usize = 256;
 
 const ON_PROBATION: &str = "the registry has restarted, and takes this order once a majority of key nodes store blocks again";
+const BEFORE_GENESIS: &str = "the registry has gone back to before the cluster's first start, and takes this order once `kedge recover` has begun";
 const AWAITS_REMOVAL: &str = "a majority of the other members must first hold all the data";
 
 pub(crate) struct Desk {
@@ -443,7 +444,7 @@ impl Registry {
             return Some(Answer::Refused(OVERTAKEN.into()));
         }
         // It was judged when it was last sent, and planning a large order is not free.
-        if self.now() < order.send_at {
+        if self.now() < order.send_at || self.awaits_recovery(order) {
             return None;
         }
         let checked =
@@ -465,6 +466,14 @@ impl Registry {
             self.submit(order, RESEND_AFTER);
         }
         None
+    }
+
+    /// A log that is known to be from before the genesis serves no client, and would refuse to revoke one of a later app.
+    fn awaits_recovery(&self, order: &Pending) -> bool {
+        let action = &order.signed.order.action;
+        (matches!(action, Action::Revoke(_)) && action.terms().cuts_clients)
+            && self.state().is_open()
+            && !self.genesis.admits(&self.state().view.secret)
     }
 
     /// An issuer gets no status, so its order is done only once its nodes have gone.
@@ -492,6 +501,7 @@ impl Registry {
         match self.state().record_of(&order.hash) {
             Some(_) if self.awaits_removal(order) => AWAITS_REMOVAL.into(),
             Some(_) if self.state().is_open() => NOT_TAKEN_UP.into(),
+            None if self.awaits_recovery(order) => BEFORE_GENESIS.into(),
             None if self.state().defers(&order.signed.order.action) => ON_PROBATION.into(),
             _ => self.obstacle(),
         }

@@ -26,6 +26,7 @@ fn no_rounds_of_rollbacks_break_a_promise() {
         "recoveries with a shown loss",
         "admins replaced",
         "nodes added",
+        "views saved after a cold start",
         "named keys' versions",
     ] {
         assert!(counts.get(kind) > Some(&0), "{counts:#?}");

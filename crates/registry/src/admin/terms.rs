@@ -109,7 +109,6 @@ impl Action {
             | Self::ReplaceReplica { .. }
             | Self::SetMinNodes(_)
             | Self::DropSilentAbove(_)
-            | Self::RemoveWithLoss(_)
             | Self::SetTime(_)
             | Self::Prune { .. }
             | Self::Rotate
@@ -118,9 +117,10 @@ impl Action {
                 USUAL.cutting_clients()
             }
             // A majority of key nodes may need one of these before it can end the probation.
-            Self::AllowRelease(_) | Self::Remove(_) | Self::CancelRemoval => {
-                USUAL.from(When::OnProbation)
-            }
+            Self::AllowRelease(_)
+            | Self::Remove(_)
+            | Self::RemoveWithLoss(_)
+            | Self::CancelRemoval => USUAL.from(When::OnProbation),
             // A recovery may be waiting for the very nodes that one admin has revoked.
             Self::Restore(_) => USUAL.from(When::InRecovery),
             Self::Withdraw(_) => ONE_ADMIN.from(When::InRecovery),

@@ -96,7 +96,9 @@ impl State {
 
     /// Whether an order must wait for the end of the probation. A majority may need a removal, or a release, first.
     pub fn defers(&self, action: &Action) -> bool {
-        let is_allowed = action.terms().when <= When::OnProbation;
+        // Replicas of release 0.4.0 apply the same log, and let that one wait.
+        let is_allowed = action.terms().when <= When::OnProbation
+            && (self.view.format >= Format::V5 || !matches!(action, Action::RemoveWithLoss(_)));
         self.is_on_probation() && self.is_open() && !is_allowed && !self.names_heirs(action)
     }
 

@@ -7,6 +7,7 @@ use kedge_registry::admin::*;
 use crate::{
     foundings::{keep, waits_for_a_name},
     orders::{create, replace_admins},
+    revocations::{admits, instance},
     world::{World, block},
 };
 
@@ -528,6 +529,27 @@ fn a_first_log_makes_a_second_secret_only_if_nothing_remembers_and_no_recovery_k
             stays_pending(&mut world, &order, "more than one master secret");
         }
     }
+}
+
+#[test]
+fn a_first_log_does_not_refuse_to_revoke_a_client_whose_app_it_lacks() {
+    let world = World::with_replicas(5);
+    let first_logs = disks(&world);
+    let mut world = world.with_members(3);
+    world.must(create(&["pay"]));
+    world.run(1000);
+    world.stop_nodes(0..3);
+    world.genesis = Genesis::Made(world.view().secret.hash().unwrap());
+    restart_from(&mut world, first_logs);
+    let revocation = world.draft(Action::Revoke(instance("thief")));
+    let revocation = world.keys.endorse(revocation);
+    stays_pending(&mut world, &revocation, "once `kedge recover` has begun");
+    let recovery = world.recovery(|_| {});
+    world.submit(&recovery, 3);
+    await_done(&mut world, &revocation);
+    (0..3).for_each(|node| drop(world.reboot(node)));
+    await_done(&mut world, &recovery);
+    assert!(!admits(&world, "thief") && admits(&world, "other"));
 }
 
 #[test]

@@ -595,21 +595,32 @@ fn a_recovery_goes_on_from_a_block_that_no_node_has_whole() -> Checked {
 }
 
 /// The only other member is revoked, and has the last copy of a value.
+fn damage_the_last_member(stage: &mut Stage) -> Checked {
+    stage.found_as(0, "rrr oo..")?;
+    stage.are_writing = false;
+    let put = Kind::Write(stage.world.put("large".into(), LARGE));
+    stage.world.begin(PROBE_CLIENT, put, None);
+    stage.pass(SECOND / 10)?;
+    stage.revoke_a_node()?;
+    let last = stage.world.nodes().start + 2;
+    stage.stop(last);
+    let mut places = large_values(&stage.world).into_iter();
+    let (_, name, at) = places.find(|it| it.0 == last).unwrap();
+    stage.world.machines[last].disk.corrupt(&name, at as u64);
+    stage.world.forks().node_is_damaged(last, false);
+    Ok(())
+}
+
 #[test]
 fn status_says_how_to_go_on_when_the_last_member_lacks_a_value() -> Checked {
+    ends_in(ANY, 1, 4, damage_the_last_member)
+}
+
+#[test]
+fn a_leavers_values_can_be_given_up_on_probation() -> Checked {
     ends_in(ANY, 1, 4, |stage| {
-        stage.found_as(0, "rrr oo..")?;
-        stage.are_writing = false;
-        let put = Kind::Write(stage.world.put("large".into(), LARGE));
-        stage.world.begin(PROBE_CLIENT, put, None);
-        stage.pass(SECOND / 10)?;
-        stage.revoke_a_node()?;
-        let last = stage.world.nodes().start + 2;
-        stage.stop(last);
-        let mut places = large_values(&stage.world).into_iter();
-        let (_, name, at) = places.find(|it| it.0 == last).unwrap();
-        stage.world.machines[last].disk.corrupt(&name, at as u64);
-        stage.world.forks().node_is_damaged(last, false);
+        damage_the_last_member(stage)?;
+        stage.strike_as(0, "rrr oooo");
         Ok(())
     })
 }

@@ -38,7 +38,9 @@ impl Stage {
         let asks_for_a_member =
             |it: &str| it.contains("no member that answers") && it.contains("bring one back");
         if text.lines().any(asks_for_a_member) {
-            self.start_the_side_that_stays(status);
+            self.start_the_side_that_stays(self.world.members_of(&status.view));
+        } else if text.contains("start the key nodes") {
+            self.start_the_side_that_stays(self.world.nodes().collect());
         }
         for machine in self.world.nodes() {
             let world = &mut self.world;
@@ -89,13 +91,11 @@ impl Stage {
         Ok(())
     }
 
-    /// The one node that was left running may be no member.
-    fn start_the_side_that_stays(&mut self, status: &Status) {
+    /// The one node that was left running may be no member, or have saved no view.
+    fn start_the_side_that_stays(&mut self, asked_for: Vec<MachineId>) {
         let line = Some(self.office.teams[self.office.present].line());
         for machine in self.office.incident.sidelined.clone() {
-            if self.world.members_of(&status.view).contains(&machine)
-                && self.world.admins_on_sound_disk(machine) == line
-            {
+            if asked_for.contains(&machine) && self.world.admins_on_sound_disk(machine) == line {
                 self.start(machine);
             }
         }

@@ -7,6 +7,7 @@ use std::{
 };
 
 use kedge_core::{
+    branches::Cause,
     ids::IncarnationId,
     status::Refusal,
     view::{Slot, View},
@@ -335,7 +336,14 @@ impl World {
             {
                 memory.view = Some(view.clone());
             }
+            let is_unsaved =
+                |it: &Memory| it.saved.as_ref().is_none_or(|it| it.epoch != view.epoch);
+            let was_unsaved = is_unsaved(memory);
             memory.note_view(view, saves, now);
+            let is_cold = (view.branches.last()).is_some_and(|it| it.cause == Cause::ColdStart);
+            if is_cold && was_unsaved && !is_unsaved(memory) {
+                *(forks.counts.entry("views saved after a cold start".into())).or_default() += 1;
+            }
             let (line, founding) = (Line::in_office(view), forks.foundings.get(&view.founding()));
             let orders = forks.facts.iter().rev();
             for (fact, standing) in orders.take_while(|it| matches!(it.0, Fact::Order(_))) {
