@@ -2,15 +2,19 @@
 
 use std::time::Duration;
 
-use kedge_core::{ids::NodeId, view::SlotState, write::Outcome};
-use kedge_registry::admin::{Action, Logbook, Revocation};
+use kedge_core::{
+    ids::{NodeId, Nonce},
+    view::SlotState,
+    write::Outcome,
+};
+use kedge_registry::admin::{Action, Logbook, Order, Revocation};
 use kedge_testkit::MemDisk;
 use rand::{SeedableRng, seq::SliceRandom};
 
 use crate::{
     clients::{Kind, Load, PROBE_CLIENT, Served},
     cuts::settled,
-    disasters::{copy_disks, order_recovery, restart_from},
+    disasters::{copy_disks, order_recovery, recovery, restart_from},
     oracle::require,
     progress::PATIENCE,
     violation::Checked,
@@ -353,6 +357,32 @@ fn nor_from_one_that_they_have_seen_to_be_gone() -> Checked {
 #[test]
 fn nor_from_one_with_nodes_that_have_left_in_good_order() -> Checked {
     recovery_waits_after(LEAVE, unaware)
+}
+
+/// Its signers can't know that nobody went on with it.
+#[test]
+fn a_recovery_waits_for_a_dead_node_after_an_abandoned_proposal_to_remove_the_rest() -> Checked {
+    let mut world = without_an_issuer(3)?;
+    let machines = Vec::from_iter(world.nodes());
+    let (rest, last) = machines.split_at(2);
+    let dead = kill(&mut world, last)?[0];
+    world.await_a_write(rest)?;
+    let removal = Action::Remove(rest.iter().map(|it| world.machines[*it].node).collect());
+    let status = world.ready_leader().expect("it serves").status();
+    let proposal = Order::new(removal, &status, Nonce::random(&mut world.rng));
+    world.admin.logbook.note_order(&proposal);
+    order_recovery(&mut world, false);
+    world.run_for(30 * SECOND)?;
+    let advice = world.ready_leader().expect("it leads").status().recovery;
+    let advice = advice.expect("the recovery has ended");
+    assert!(advice.contains(&format!("such as {dead:.8}")), "{advice}");
+    world.admin.give_up();
+    world.order(Action::Recover(recovery(|it| it.accept_loss = true)));
+    world.await_orders()?;
+    world.run_for(3 * SECOND)?;
+    world.await_a_write(rest)?;
+    world.demand_progress(PATIENCE)?;
+    world.read_everything()
 }
 
 /// A limit: see docs/trust-model.md. All who take part see what they would if only the three had died.
