@@ -2,7 +2,7 @@ openapi: 3.1.0
 info:
   title: Kedge
   version: "1"
-  description: Keys and secrets from any key node. The client's certificate names the app. See api.md.
+  description: Keys and secrets from any key node. The client's certificate names the app. Any request may have X-Request-Id or traceparent, and its answer then has X-Request-Id and Server-Timing. See api.md and tracing.md.
 servers:
   - url: https://{node}
     variables:

@@ -8,7 +8,8 @@ use std::{
 };
 
 use kedge_client::{
-    Action, Client, Code, Condition, DeriveRequest, Error, Key, Secret, Which, Write, Written,
+    Action, Client, Code, Condition, DeriveRequest, Error, Key, RequestId, Secret, Which, Write,
+    Written,
 };
 use kedge_core::{
     ids::Hash,
@@ -97,6 +98,16 @@ impl Backend {
                 ..self.clone()
             }),
         }
+    }
+
+    pub fn with_request_id(&self, id: Option<RequestId>) -> Cow<'_, Self> {
+        id.map_or(Cow::Borrowed(self), |id| {
+            let client = self.client.with_request_id(id);
+            Cow::Owned(Self {
+                client,
+                ..self.clone()
+            })
+        })
     }
 
     /// Only the agent's clock has had its veto over what is cached, so a caller with another time asks anew.

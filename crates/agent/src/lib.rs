@@ -41,9 +41,9 @@ use kedge_api::{
     http1::Headers,
     listen,
     places::{Place, Places},
-    render, stamp,
+    render, stamp, trace,
 };
-use kedge_client::Client;
+use kedge_client::{Client, RequestId};
 use rustix::process::{Resource, getrlimit};
 use tokio::{io::BufReader, sync::watch};
 
@@ -163,7 +163,15 @@ impl Agent {
                 .is_none_or(|it| it.uri.path().starts_with("/v1/derive"));
             let is_head = parts.as_ref().is_some_and(|it| it.method == Method::HEAD);
             let response = match parts {
-                Some(parts) => Box::pin(self.answer(&parts, caller, token, place)).await,
+                Some(parts) => {
+                    let id = trace::id_of(&parts.headers);
+                    let answer = self.answer(&parts, id.clone(), caller, token, place);
+                    let mut response = Box::pin(answer).await;
+                    if let Some(id) = id {
+                        trace::annotate(&mut response, &id, Default::default(), began.elapsed());
+                    }
+                    response
+                }
                 None => {
                     place.keep();
                     let answer = native::derive(&self.backend, caller).await;
@@ -183,18 +191,20 @@ impl Agent {
     async fn answer(
         &self,
         head: &Parts,
+        id: Option<RequestId>,
         body: &mut Caller,
         token: Option<&Token>,
         place: &Place,
     ) -> Response {
+        let backend = self.backend.with_request_id(id);
         if aws::is_meant(head) {
-            return Box::pin(aws::answer(&self.backend, token, head, body, place)).await;
+            return Box::pin(aws::answer(&backend, token, head, body, place)).await;
         }
         let admitted = token.map_or(Ok(None), |token| token.admit(&head.headers));
         if admitted.is_ok() {
             place.keep();
         }
-        let backend = self.backend.dated(stamp::date_ms(&head.headers));
+        let backend = backend.dated(stamp::date_ms(&head.headers));
         let response = match (admitted, vault::is_meant(head, &self.mounts)) {
             _ if vault::is_login(head) => Box::pin(vault::log_in(token, head, body)).await,
             (Ok(end_s), false) => {

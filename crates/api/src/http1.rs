@@ -11,7 +11,7 @@ use hyper::{
     http::{request, response},
 };
 
-use crate::{listen::MAX_HEAD_BYTES, stamp};
+use crate::{listen::MAX_HEAD_BYTES, stamp, trace};
 
 const MAX_HEADERS: usize = 100;
 /// For a chunk's size with its extensions, and for a trailer.
@@ -21,7 +21,7 @@ pub const CONTINUE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 pub const LAST_CHUNK: &[u8] = b"0\r\n\r\n";
 
 pub struct Head {
-    /// `None` for a derive, of whose headers only the stamp matters.
+    /// `None` for a derive with no id, of whose headers only the stamp matters.
     pub parts: Option<Box<request::Parts>>,
     pub stamp: Option<u32>,
     pub body: Framing,
@@ -77,7 +77,7 @@ impl Head {
         let is_1_0 = request.version? == 0;
         let (mut length, mut is_chunked, mut expects_continue) = (None, None, false);
         let (mut closes, mut keeps, mut hosts) = (false, false, 0);
-        let (mut stamp, mut is_misstamped) = (None, false);
+        let (mut stamp, mut needs_parts) = (None, false);
         for httparse::Header { name, value } in &*request.headers {
             let tokens = || value.split(|byte| *byte == b',').map(<[u8]>::trim_ascii);
             let has = |token: &[u8]| tokens().any(|it| it.eq_ignore_ascii_case(token));
@@ -100,7 +100,9 @@ impl Head {
                 expects_continue = has(b"100-continue") && !is_1_0;
             } else if name.eq_ignore_ascii_case(stamp::HEADER) {
                 let earlier = std::mem::replace(&mut stamp, stamp::parse(value));
-                is_misstamped |= earlier.is_some() || stamp.is_none();
+                needs_parts |= earlier.is_some() || stamp.is_none();
+            } else {
+                needs_parts |= trace::is_header(name);
             }
         }
         (hosts == 1 || (hosts == 0 && is_1_0)).then_some(())?;
@@ -110,7 +112,7 @@ impl Head {
             _ => return None,
         };
         let parts = match (request.method?, request.path?) {
-            ("POST", "/v1/derive") if wanted == Headers::NotOfDerives && !is_misstamped => None,
+            ("POST", "/v1/derive") if wanted == Headers::NotOfDerives && !needs_parts => None,
             // No target has a fragment, and the URI's parser would drop it, leaving another secret's name.
             (_, target) if target.contains('#') => return None,
             (method, target) => {

@@ -20,6 +20,7 @@ pub mod render;
 mod route;
 pub mod stamp;
 mod target;
+pub mod trace;
 mod writes;
 
 pub use body::{Body, BodyReader, Response, check_coding};

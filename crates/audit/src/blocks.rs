@@ -93,6 +93,7 @@ impl Recorder {
                 time_ms: owner.time_ms(),
                 app: "",
                 instance: "",
+                request_id: "",
                 event: Event::Applied {
                     after,
                     through: header.version,
@@ -162,6 +163,7 @@ fn record_of<'a>(write: &WriteRecord<'a>, event: Event<'a>) -> Record<'a> {
         time_ms: write.time_ms,
         app: write.app,
         instance: write.instance,
+        request_id: "",
         event,
     }
 }

@@ -220,6 +220,7 @@ mod tests {
             time_ms: 5,
             app: "pay",
             instance: "web",
+            request_id: "",
             event,
         });
         let mut add_file = || {

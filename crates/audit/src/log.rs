@@ -95,6 +95,7 @@ mod tests {
             time_ms: 1,
             app,
             instance: "web",
+            request_id: "",
             event: Event::List { prefix: &name },
         };
         for app in ["first", "second", "third"] {

@@ -22,6 +22,9 @@ pub struct Record<'a> {
     pub instance: &'a str,
     #[serde(borrow)]
     pub event: Event<'a>,
+    /// The client's own, or empty.
+    #[serde(with = "kedge_core::format::since_5")]
+    pub request_id: &'a str,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -404,6 +404,7 @@ mod tests {
             time_ms: 5,
             app: "pay",
             instance: "web",
+            request_id: "",
             event,
         })
         .repeat(2);
@@ -501,6 +502,7 @@ mod tests {
             time_ms: 5,
             app: "",
             instance: "",
+            request_id: "",
             event: Event::Follows(AuditHead {
                 chain: Nonce([4; 16]),
                 ..head

@@ -38,6 +38,7 @@ impl Trail {
                 time_ms: 5,
                 app: "pay",
                 instance: "web",
+                request_id: "",
                 event: Event::List {
                     prefix: &"x".repeat(number),
                 },

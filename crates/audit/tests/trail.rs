@@ -171,6 +171,7 @@ fn a_flood_displaces_only_its_own_oldest_reads() {
             time_ms,
             app,
             instance: "web",
+            request_id: "",
             event,
         };
         let version = Ok(time_ms);
@@ -231,6 +232,7 @@ fn a_chain_names_its_predecessor_even_after_a_flood_of_records_without_an_app() 
         time_ms: 1,
         app: "",
         instance: "",
+        request_id: "",
         event: Event::CertificateRefused {
             from: [127, 0, 0, 1].into(),
             why: &why,
@@ -304,6 +306,7 @@ fn versions_without_a_record_show_but_those_that_a_recovery_skips_do_not() {
             time_ms: 1,
             app: "",
             instance: "",
+            request_id: "",
             event: Event::Applied {
                 after,
                 through,
@@ -325,6 +328,7 @@ fn boot(folder: &TempDir, spells: &[(u64, u64)]) -> AuditHead {
                 time_ms,
                 app: if number % 8 == 0 { "modest" } else { "flood" },
                 instance: "web",
+                request_id: "",
                 event: Event::List { prefix: &prefix },
             });
         }

@@ -17,6 +17,7 @@ use kedge_core::{
     limits,
     log::Settings,
     query::{Found, History, Query, Secrets, Selection, Values},
+    trace::RequestId,
     write::{Action, Condition, Write},
 };
 use tokio::{
@@ -47,6 +48,7 @@ pub struct Client {
     learnt: Arc<Learnt>,
     /// The time that its requests tell, in place of this machine's.
     date_ms: Option<u64>,
+    request_id: Option<RequestId>,
 }
 
 impl Client {
@@ -85,6 +87,7 @@ impl Client {
         Self {
             learnt,
             date_ms: None,
+            request_id: None,
             commands,
             session,
             changed_keys: Arc::default(),
@@ -141,6 +144,14 @@ impl Client {
     pub fn dated(&self, date_ms: Option<u64>) -> Self {
         Self {
             date_ms,
+            ..self.clone()
+        }
+    }
+
+    /// A clone whose requests have this id in the audit trail. Derives carry none.
+    pub fn with_request_id(&self, id: RequestId) -> Self {
+        Self {
+            request_id: Some(id),
             ..self.clone()
         }
     }
@@ -378,7 +389,13 @@ impl Client {
             Box::pin(self.session.logged_in()).await?;
         }
         let (caller, answer) = oneshot::channel();
-        let call = Command::Call(operation, caller, self.date_ms, Instant::now());
+        let call = Command::Call(
+            operation,
+            caller,
+            self.date_ms,
+            self.request_id.clone(),
+            Instant::now(),
+        );
         let sent = self.commands.send(call).await;
         sent.map_err(|_| stopped(Code::Unavailable))?;
         let answer = answer.await.map_err(|_| stopped(if_lost))?;

@@ -48,6 +48,7 @@ pub use kedge_core::{
     },
     query::{History, Kept, Named, Secrets, Selection, Values},
     revise::{Added, Revise, SettingsChange},
+    trace::RequestId,
     write::{Action, Condition, Part, Versions, Write},
 };
 pub use kedge_files as files;

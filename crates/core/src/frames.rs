@@ -55,6 +55,20 @@ pub struct RequestFrame<'a> {
     pub epoch: u64,
     #[serde(borrow)]
     pub request: Request<'a>,
+    /// A [`RequestId`](crate::trace::RequestId), or empty.
+    #[serde(with = "crate::format::since_5")]
+    pub request_id: &'a str,
+}
+
+impl<'a> RequestFrame<'a> {
+    pub fn new(id: u64, epoch: u64, request: Request<'a>) -> Self {
+        Self {
+            id,
+            epoch,
+            request,
+            request_id: "",
+        }
+    }
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -367,6 +381,7 @@ mod tests {
         };
         let frame = RequestFrame {
             id: u64::MAX,
+            request_id: "",
             epoch: u64::MAX,
             request: Request::Batch(vec![request; limits::MAX_BATCH]),
         };

@@ -48,6 +48,7 @@ pub mod session;
 pub mod status;
 pub mod timing;
 mod tls;
+pub mod trace;
 pub mod trust;
 pub mod view;
 pub mod warm;

@@ -6,12 +6,13 @@ use bytes::Bytes;
 use hyper::{Method, header::RETRY_AFTER, http::request::Parts};
 use kedge_api::{
     Body, BodyReader, DeriveJson, KeyCall, KeyRoute, MAX_DERIVE_BODY_BYTES, Rejection, Response,
-    Route, render, stamp,
+    Route, render, stamp, trace,
 };
 use kedge_core::{
     derive::DeriveRequest,
     error::{Code, Error},
     query::{Found, Query, Values},
+    trace::RequestId,
     write::{Action, Outcome, Write},
 };
 use kedge_service::{Answer, Call, Client, Held, Op, Request, Unread, Watch, Writing};
@@ -38,8 +39,13 @@ pub struct Exchange<'a> {
     pub is_head: bool,
     /// Whether the client waits for `100 Continue`.
     is_held_back: bool,
-    /// `None` for a derive. Thousands wait for each round, and must still be in the cache when it comes.
-    route: Option<Box<Result<Route, Rejection>>>,
+    /// `None` for a derive with no id. Thousands wait for each round, and must still be in the cache when it comes.
+    route: Option<Box<Routed>>,
+}
+
+struct Routed {
+    route: Result<Route, Rejection>,
+    id: Option<RequestId>,
 }
 
 /// The part of an answer that a request of its kind always gets.
@@ -60,11 +66,12 @@ impl<'a> Exchange<'a> {
             Err(error) => (Err(Rejection::Error(error)), None),
         };
         let mut exchange = Self::of_derive(client, stamp);
-        if !matches!(route, Ok(Route::Derive)) {
+        let id = trace::id_of(&head.headers);
+        if id.is_some() || !matches!(route, Ok(Route::Derive)) {
             exchange.call = exchange.call.dated(stamp::date_ms(&head.headers));
             exchange.is_head = head.method == Method::HEAD;
             exchange.is_held_back = head.headers.contains_key(hyper::header::EXPECT);
-            exchange.route = Some(Box::new(route));
+            exchange.route = Some(Box::new(Routed { route, id }));
         }
         exchange
     }
@@ -93,7 +100,10 @@ impl<'a> Exchange<'a> {
             let waiting = self.wait_for(Op::Derive);
             return waiting.count(self.derive(body).await);
         };
-        let response = Box::pin(self.respond_to(*route, body)).await;
+        let response = match route.id {
+            Some(id) => Box::pin(self.respond_traced(id, route.route, body)).await,
+            None => Box::pin(self.respond_to(route.route, body)).await,
+        };
         match self.is_head {
             true => render::without_body(response),
             false => response,
@@ -148,6 +158,18 @@ impl<'a> Exchange<'a> {
             true => work(),
             false => self.client.parse_aside(self.call, work).await,
         }
+    }
+
+    async fn respond_traced(
+        &self,
+        id: RequestId,
+        route: Result<Route, Rejection>,
+        body: &mut impl RequestBody,
+    ) -> Response {
+        let responding = Box::pin(self.respond_to(route, body));
+        let (mut response, spent) = kedge_service::traced(id.clone(), responding).await;
+        trace::annotate(&mut response, &id, spent, self.call.arrived.elapsed());
+        response
     }
 
     async fn respond_to(

@@ -21,7 +21,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
-use kedge_client::Profile;
+use kedge_client::{Profile, RequestId};
 
 use exit::required;
 
@@ -39,6 +39,10 @@ struct Cli {
     /// Print results and errors as JSON
     #[arg(long, global = true, help_heading = "Options for every command")]
     json: bool,
+    /// Give an app's reads and writes this id in the audit trail
+    #[arg(long, global = true, value_name = "ID")]
+    #[arg(help_heading = "Options for every command")]
+    request_id: Option<RequestId>,
     #[command(subcommand)]
     command: Command,
 }
@@ -73,7 +77,7 @@ fn run(cli: Cli) -> Result<ExitCode> {
     let profile = || required(given()?);
     match cli.command {
         Command::Dev(dev) => dev.run(cli.json)?,
-        Command::Service(command) => return command.run(&profile()?, cli.json),
+        Command::Service(command) => return command.run(&profile()?, cli.request_id, cli.json),
         Command::Operator(operator::Command::Status(_)) if profile()?.admin.is_none() => {
             service::node_status(&profile()?)?;
         }

@@ -4,14 +4,15 @@
 mod common;
 mod http {
     pub mod access;
-    mod audit;
+    pub mod audit;
     mod framing;
     mod load;
     pub mod model;
     pub mod openapi;
     pub mod plain;
     mod requests;
+    mod traces;
     mod watch;
 }
 
-use http::{access, model, openapi, plain};
+use http::{access, audit, model, openapi, plain};

@@ -5,10 +5,12 @@ use std::{collections::HashMap, net::IpAddr, sync::Arc};
 use kedge_audit::{Event, Owner, Record};
 use kedge_core::{
     audit::{AuditHead, AuditKey},
+    format::Format,
     ids::{AppId, AppName, NodeId},
     log::Block,
     login::Minute,
     policy::Caller,
+    trace::RequestId,
 };
 use kedge_node::Gate;
 
@@ -21,10 +23,20 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn record(&self, caller: Option<&Caller>, event: Event<'_>) {
-        let (app, instance) =
-            caller.map_or(("", ""), |caller| (caller.app.as_str(), &caller.instance));
-        self.record_of(app, instance, event);
+    pub fn record_request(&self, caller: &Caller, id: Option<&RequestId>, event: Event<'_>) {
+        // † Release 0.4.0 takes a record with an id for damage.
+        let id = id.filter(|_| self.has_format_5());
+        let id = id.map_or("", RequestId::as_str);
+        self.record_of(caller.app.as_str(), &caller.instance, id, event);
+    }
+
+    pub fn record_stranger(&self, event: Event<'_>) {
+        self.record_of("", "", "", event);
+    }
+
+    /// Release 0.4.0 must be able to read the trail until the format is raised.
+    pub fn has_format_5(&self) -> bool {
+        self.gate.standing().view.as_ref().map(|view| view.format) >= Some(Format::V5)
     }
 
     pub fn minute(&self, from: IpAddr, minute: &Minute) {
@@ -37,19 +49,21 @@ impl Log {
                 self.record_of(
                     app.as_str(),
                     instance,
+                    "",
                     Event::Certified { from, is_renewal },
                 );
             }
-            Minute::Refused(ref why) => self.record(None, Event::PetitionRefused { from, why }),
+            Minute::Refused(ref why) => self.record_stranger(Event::PetitionRefused { from, why }),
         }
     }
 
-    fn record_of(&self, app: &str, instance: &str, event: Event<'_>) {
+    fn record_of(&self, app: &str, instance: &str, request_id: &str, event: Event<'_>) {
         self.log.record(&Record {
             time_ms: self.gate.time_ms(),
             app,
             instance,
             event,
+            request_id,
         });
     }
 }
@@ -71,7 +85,7 @@ impl Owner for Audited {
         self.0.audit_predecessor.load().as_deref().copied()
     }
 
-    fn format(&self) -> kedge_core::format::Format {
+    fn format(&self) -> Format {
         let view = &self.0.standing().view;
         view.as_ref().map(|it| it.format).unwrap_or_default()
     }

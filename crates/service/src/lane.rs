@@ -126,7 +126,7 @@ impl Lane {
 
     pub fn certificate_refused(&self, from: IpAddr, why: &str) {
         self.audit
-            .record(None, Event::CertificateRefused { from, why });
+            .record_stranger(Event::CertificateRefused { from, why });
     }
 
     /// The registry's ruling, which is on record before the client has it.

@@ -29,6 +29,7 @@ mod shares;
 mod slow;
 mod stalls;
 mod ticket;
+mod trace;
 pub mod turns;
 
 pub use call::Call;
@@ -45,3 +46,4 @@ pub use rush::Rush;
 pub use service::{Service, Setup};
 pub use shares::Held;
 pub use ticket::{MAX_LANES, Ticket};
+pub use trace::traced;

@@ -6,6 +6,7 @@ use kedge_core::{
     error::Error,
     policy::Caller,
     status::Refusal,
+    trace::RequestId,
     write::{Outcome, WriteId},
 };
 use kedge_node::{Borrowed, Permit, Reply, TakenWrite, Wanted};
@@ -26,6 +27,7 @@ pub struct Forward {
     pub id: Option<WriteId>,
     pub write: TakenWrite,
     pub held: Held,
+    pub request_id: Option<RequestId>,
 }
 
 pub(crate) type Borrowing = oneshot::Sender<Result<Borrowed, Refusal>>;

@@ -16,6 +16,7 @@ use kedge_core::{
     policy::Caller,
     status::Refusal,
     timing::ROUND_PATIENCE,
+    trace::{Phase, RequestId},
     write::Outcome,
 };
 use kedge_node::{Borrowed, Permit, Reply, Request, Wanted};
@@ -33,6 +34,7 @@ use crate::{
     mailbox::{Borrowing, Forward, Message},
     shares::Held,
     ticket::{Confirmed, MAX_LANES, Need, Ticket},
+    trace::enter,
     turns::{self, Step},
 };
 
@@ -62,6 +64,7 @@ pub struct Leasing {
 /// Outlives its connection, so that a client cannot keep a write out of the audit trail by leaving.
 struct Forwarded {
     caller: Arc<Caller>,
+    request_id: Option<RequestId>,
     taken: kedge_node::TakenWrite,
     at: Instant,
     done: oneshot::Sender<Result<Outcome, Error>>,
@@ -151,6 +154,7 @@ impl Rounds {
             return Err(Error::new(Code::Unavailable, why));
         }
         let (done, outcome) = oneshot::channel();
+        enter(Phase::Commit);
         self.send(Message::Write(Box::new(forward), done));
         let Ok(Ok(outcome)) = timeout_at(deadline, outcome).await else {
             let why = "the write was sent on but not confirmed in time, so it may apply; \
@@ -327,10 +331,12 @@ impl Courier {
             id,
             write,
             held,
+            request_id,
         } = forward;
         let token = self.next_token();
         let forwarded = Forwarded {
             caller: caller.clone(),
+            request_id,
             taken: write.clone(),
             at: Instant::now(),
             done,
@@ -360,7 +366,8 @@ impl Courier {
         for (place, (verb, name)) in Verb::each(write.taken.write()).enumerate() {
             let version = parts.map_or(version, |it| it.of(place).ok_or(Code::NotFound));
             let event = Event::of_write(verb, name, version);
-            self.audit.record(Some(&write.caller), event);
+            self.audit
+                .record_request(&write.caller, write.request_id.as_ref(), event);
         }
         let _ = write.done.send(result);
     }

@@ -7,6 +7,7 @@ use kedge_core::{
     lease::MerkleTree,
     status::Refusal,
     timing::ROUND_PATIENCE,
+    trace::Phase,
 };
 use kedge_node::Permit;
 use tokio::{
@@ -14,7 +15,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use crate::{shares::overloaded, turns::Step};
+use crate::{shares::overloaded, trace::enter, turns::Step};
 
 /// A token's low byte names its lane.
 pub const MAX_LANES: usize = 256;
@@ -86,6 +87,9 @@ impl Ticket {
     }
 
     pub(crate) async fn confirmed(&self) -> Result<&Confirmed, Error> {
-        self.0.wait().await.as_ref().map_err(Error::clone)
+        enter(Phase::Quorum);
+        let confirmed = self.0.wait().await;
+        enter(Phase::Work);
+        confirmed.as_ref().map_err(Error::clone)
     }
 }

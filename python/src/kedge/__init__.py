@@ -23,6 +23,7 @@ from ._errors import (
     Unavailable,
 )
 from ._keys import Keys, Use, Used
+from ._trace import request_id
 
 __all__ = [
     "Change",
@@ -46,4 +47,5 @@ __all__ = [
     "Use",
     "Used",
     "Version",
+    "request_id",
 ]

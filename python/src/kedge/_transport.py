@@ -33,6 +33,7 @@ from ._forks import PerProcess, Process, this_process
 from ._hedge import answers_within, race
 from ._servers import IDLE_SECONDS, Dialer, Server, Servers
 from ._tls import Connection
+from ._trace import id_header
 
 T = TypeVar("T")
 
@@ -143,6 +144,7 @@ class Transport:
             if self._is_direct and target == "/v1/derive"
             else self._attempt
         )
+        headers = {**id_header(), **(headers or {})}
         attempt = partial(ask, request=Request(method, target, body, headers))
         return self._retry(attempt, kind, time.monotonic() + self._timeout, waits)
 
@@ -359,7 +361,7 @@ class Transport:
                 "GET",
                 target,
                 None,
-                {**self._headers, **_clock("watch")},
+                {**self._headers, **_clock("watch"), **id_header()},
             )
             response = connection.getresponse()
             self._servers.answered(server)

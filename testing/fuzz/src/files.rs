@@ -25,6 +25,7 @@ const RECORD: Record<'static> = Record {
     time_ms: 5,
     app: "pay",
     instance: "web",
+    request_id: "",
     event: Event::Derives { keys: 1 },
 };
 

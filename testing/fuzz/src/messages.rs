@@ -144,7 +144,7 @@ pub fn frame_seeds() -> Vec<Vec<u8>> {
     let (id, epoch) = (1, 1);
     let (nonce, need) = (Some(Nonce::default()), Need::Extra);
     [Request::Batch(vec![derive; 2]), write]
-        .map(|request| wire::encode(&RequestFrame { id, epoch, request }))
+        .map(|request| wire::encode(&RequestFrame::new(id, epoch, request)))
         .into_iter()
         .chain([Hello::new(nonce, need).protocols().join(&b',')])
         .collect()

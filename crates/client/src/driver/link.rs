@@ -344,7 +344,7 @@ impl Link {
         )
     }
 
-    pub fn ask(&mut self, id: u64, epoch: u64, request: Request<'_>, pace: Pace, now: Instant) {
+    pub fn ask(&mut self, frame: &RequestFrame<'_>, pace: Pace, now: Instant) {
         self.used = now;
         self.asked += 1;
         if pace == Pace::Lease {
@@ -354,11 +354,11 @@ impl Link {
             true => RENEWAL_BEAT,
             false => Duration::ZERO,
         };
-        self.meters[pace.meter()].time(id, held, now);
+        self.meters[pace.meter()].time(frame.id, held, now);
         if pace == Pace::Instant {
             self.unanswered.get_or_insert(now);
         }
-        self.send(id, epoch, request);
+        self.connection.send(frame);
     }
 
     /// Sends again a request whose datagram, or whose reply's, may have been lost.
@@ -401,7 +401,7 @@ impl Link {
     }
 
     pub fn send(&mut self, id: u64, epoch: u64, request: Request<'_>) {
-        self.connection.send(&RequestFrame { id, epoch, request });
+        self.connection.send(&RequestFrame::new(id, epoch, request));
     }
 
     /// Notes any reply, even one that nobody waits for any more.

@@ -46,7 +46,7 @@ use self::{
     link::LinkId,
     pool::Pool,
 };
-use crate::{Changes, Config, Credential, Error, Trust};
+use crate::{Changes, Config, Credential, Error, RequestId, Trust};
 
 /// Fills a 140 ms path at 100,000 requests a second. Further callers wait their turn.
 const MAX_CALLS: usize = 16_384;
@@ -55,7 +55,7 @@ const BURST: usize = 512;
 
 pub(crate) enum Command {
     /// With [`Call::date_ms`], and when it was made.
-    Call(Operation, Caller, Option<u64>, Instant),
+    Call(Operation, Caller, Option<u64>, Option<RequestId>, Instant),
     Credential(Credential),
     Share(Arc<Learnt>),
 }
@@ -161,10 +161,10 @@ impl Driver {
         }
         for command in burst.drain(..) {
             match command {
-                Command::Call(operation, caller, date_ms, at) => {
+                Command::Call(operation, caller, date_ms, request_id, at) => {
                     let deadline = at + self.timeout;
                     let mut call = Call::new(operation, Some(caller), now, deadline);
-                    call.date_ms = date_ms;
+                    (call.date_ms, call.request_id) = (date_ms, request_id);
                     self.start(call, now);
                 }
                 Command::Credential(credential) => {

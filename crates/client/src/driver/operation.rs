@@ -137,6 +137,12 @@ impl Operation {
         }
     }
 
+    /// Derives have no audit records of their own.
+    pub(super) fn takes_id(&self, lease: &Leaseholder) -> bool {
+        // † A node of release 0.4.0 would end the connection.
+        lease.format >= Some(Format::V5) && !matches!(self, Self::Derive(_) | Self::Batch(_))
+    }
+
     /// It tells `date_ms`, or else this machine's time.
     pub(super) fn request(
         &mut self,

@@ -12,6 +12,7 @@ use kedge_core::{
     format::Format,
     frames::{self, FrameError, Read, Reply, ReplyFrame, Request, RequestFrame, datagram::pacer},
     query::Query,
+    trace::RequestId,
 };
 use kedge_service::{
     self as service, Answer, Answered, Call, Client, Grant, Held, LeaseRequest, Leasing, Op,
@@ -56,6 +57,8 @@ pub struct Answers<'a> {
     key: Vec<u8>,
     /// Begun during the handshake, and not yet asked for.
     leasing: Option<Leasing>,
+    /// That of the frame which is being taken.
+    request_id: Option<RequestId>,
 }
 
 #[derive(Clone, Copy)]
@@ -117,6 +120,7 @@ impl<'a> Answers<'a> {
             watches: HashMap::new(),
             key: Vec::new(),
             leasing,
+            request_id: None,
         };
         if answers.leasing.is_some() {
             answers.reply(0, Reply::Directions(client.directions()));
@@ -229,7 +233,11 @@ impl<'a> Answers<'a> {
             }
             _ => Ok(None),
         };
+        if !frame.request_id.is_empty() {
+            self.request_id = frame.request_id.parse().ok();
+        }
         self.conclude(answered, asked, request, bytes);
+        self.request_id = None;
     }
 
     fn answer_at_once(&mut self, asked: Asked, request: service::Request<'_>) {
@@ -547,7 +555,14 @@ impl<'a> Answers<'a> {
 
     fn push(&mut self, asked: Asked, answer: impl Future<Output = Answered> + Send + 'a) {
         let done = move |answered| Done::Answered(asked, answered, None);
-        self.pending.push(Box::pin(answer.map(done)));
+        self.wait_for(answer.map(done));
+    }
+
+    fn wait_for(&mut self, done: impl Future<Output = Done> + Send + 'a) {
+        match self.request_id.take() {
+            Some(id) => (self.pending).push(Box::pin(service::traced(id, done).map(|it| it.0))),
+            None => self.pending.push(Box::pin(done)),
+        }
     }
 
     /// Waits for a watch's next reply.
@@ -567,10 +582,10 @@ impl<'a> Answers<'a> {
                 Err(error) => Done::Answered(asked, error.into(), None),
             }
         };
-        self.pending.push(Box::pin(async move {
+        self.wait_for(async move {
             let done = Abortable::new(next, cancelled).await;
             done.unwrap_or(Done::Cancelled)
-        }));
+        });
     }
 
     fn cancel(&mut self, id: u64) {

@@ -8,7 +8,7 @@ use super::*;
 pub fn refusal_of(port: &mut Port, epoch: u64, request: frames::Request<'_>) -> String {
     let (mut stream, mut bytes) = (port.connect(vec![frames::ALPN.into()]), Vec::new());
     let id = 1;
-    frames::encode(&RequestFrame { id, epoch, request }, &mut bytes);
+    frames::encode(&RequestFrame::new(id, epoch, request), &mut bytes);
     stream.write_all(&bytes).unwrap();
     port.while_confirming(|| {
         loop {

@@ -13,7 +13,7 @@ use super::*;
 fn is_answered(port: &mut Port, request: frames::Request<'_>, refusal: Option<Refusal>) -> bool {
     let (mut stream, mut bytes) = (port.connect(vec![frames::ALPN.into()]), Vec::new());
     let (id, epoch) = (1, 1);
-    frames::encode(&frames::RequestFrame { id, epoch, request }, &mut bytes);
+    frames::encode(&frames::RequestFrame::new(id, epoch, request), &mut bytes);
     stream.write_all(&bytes).unwrap();
     thread::scope(|scope| {
         let answer = scope.spawn(|| {
@@ -109,7 +109,7 @@ fn replies_to_a_miss(port: &mut Port, epoch: u64) -> Vec<Result<u64, String>> {
     let (mut stream, mut bytes) = (port.connect(hello.protocols()), Vec::new());
     let (id, name, which) = (1, "missing", frames::Which::Current);
     let request = frames::Request::Get { name, which };
-    frames::encode(&frames::RequestFrame { id, epoch, request }, &mut bytes);
+    frames::encode(&frames::RequestFrame::new(id, epoch, request), &mut bytes);
     stream.write_all(&bytes).unwrap();
     port.while_confirming(|| {
         let mut replies = Vec::new();

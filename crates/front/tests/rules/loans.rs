@@ -205,7 +205,7 @@ fn a_joiner_sends_a_watch_to_a_member() {
         prefix: "",
         after: None,
     };
-    frames::encode(&frames::RequestFrame { id, epoch, request }, &mut bytes);
+    frames::encode(&frames::RequestFrame::new(id, epoch, request), &mut bytes);
     stream.write_all(&bytes).unwrap();
     loop {
         let mut length = [0; 4];

@@ -61,7 +61,7 @@ fn proof(credential: &CertifiedKey, on: &Stream) -> Proof {
 fn is_served(proof: &Proof, mut stream: Stream) -> bool {
     let (id, epoch, request) = (1, 0, frames::Request::Ping);
     let mut bytes = login::framed(proof);
-    frames::encode(&frames::RequestFrame { id, epoch, request }, &mut bytes);
+    frames::encode(&frames::RequestFrame::new(id, epoch, request), &mut bytes);
     stream.write_all(&bytes).unwrap();
     stream.read_exact(&mut [0]).is_ok()
 }

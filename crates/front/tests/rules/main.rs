@@ -142,6 +142,7 @@ fn a_crowded_port_refuses_spares_before_the_handshake_and_closes_them_for_caller
         let (frame, mut bytes) = (
             frames::RequestFrame {
                 id: 1,
+                request_id: "",
                 epoch: 0,
                 request,
             },
@@ -177,6 +178,7 @@ fn a_crowded_port_refuses_spares_before_the_handshake_and_closes_them_for_caller
     frames::encode(
         &frames::RequestFrame {
             id: 2,
+            request_id: "",
             epoch: 0,
             request,
         },
@@ -217,6 +219,7 @@ fn a_renewal_waits_for_the_node_to_come_back() {
     frames::encode(
         &frames::RequestFrame {
             id: 1,
+            request_id: "",
             epoch: 1,
             request,
         },
@@ -456,7 +459,7 @@ impl Port {
     fn ask_framed(&mut self, request: frames::Request<'_>) -> Option<kedge_core::error::Error> {
         let mut stream = self.connect(Hello::new(None, Need::Only).protocols());
         let (id, epoch, mut bytes) = (1, self.script.view.epoch, Vec::new());
-        frames::encode(&frames::RequestFrame { id, epoch, request }, &mut bytes);
+        frames::encode(&frames::RequestFrame::new(id, epoch, request), &mut bytes);
         stream.write_all(&bytes).unwrap();
         self.while_confirming(|| next_answer(&mut stream).1)
     }

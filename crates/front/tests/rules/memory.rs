@@ -25,7 +25,7 @@ fn long_listings_at_once_are_answered_or_refused_within_the_memory() {
             after,
             limit,
         };
-        frames::encode(&frames::RequestFrame { id, epoch, request }, &mut bytes);
+        frames::encode(&frames::RequestFrame::new(id, epoch, request), &mut bytes);
     }
     let before = peak_mib();
     stream.write_all(&bytes).unwrap();

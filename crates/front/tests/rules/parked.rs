@@ -11,7 +11,7 @@ fn send_gets(stream: &mut impl Write, ids: Range<u64>, epoch: u64) {
     for id in ids {
         let (name, which) = (["a", "missing"][id as usize % 2], frames::Which::Current);
         let request = frames::Request::Get { name, which };
-        frames::encode(&frames::RequestFrame { id, epoch, request }, &mut bytes);
+        frames::encode(&frames::RequestFrame::new(id, epoch, request), &mut bytes);
     }
     stream.write_all(&bytes).unwrap();
 }

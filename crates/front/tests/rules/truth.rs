@@ -125,7 +125,7 @@ fn a_watch_is_told_its_app_by_the_node_that_serves_it() {
     let hello = Hello::new(None, Need::Only);
     let (mut stream, mut ping) = (port.connect(hello.protocols()), Vec::new());
     let (id, epoch, request) = (1, 0, frames::Request::Ping);
-    frames::encode(&frames::RequestFrame { id, epoch, request }, &mut ping);
+    frames::encode(&frames::RequestFrame::new(id, epoch, request), &mut ping);
     stream.write_all(&ping).unwrap();
     let (reply, mut expected) = (frames::Reply::Status(app.as_str()), Vec::new());
     frames::encode(&frames::ReplyFrame { id: 0, reply }, &mut expected);

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use kedge_audit::{Chain, Entry, Event, Folder, Record, Writes};
 use kedge_client::Profile;
-use kedge_core::{audit::Verb, ids::NodeId, policy::Policy};
+use kedge_core::{audit::Verb, ids::NodeId, policy::Policy, trace::RequestId};
 use kedge_registry::admin::Trail;
 use serde_json::{Value, json};
 
@@ -58,6 +58,9 @@ pub struct Filter {
     /// Only this client's
     #[arg(long)]
     instance: Option<String>,
+    /// Only those of the requests with this id, or with this trace id in their traceparent
+    #[arg(long, value_name = "ID")]
+    request_id: Option<RequestId>,
     /// Show this many of the newest
     #[arg(long, default_value_t = 1000, value_name = "N")]
     limit: usize,
@@ -151,10 +154,20 @@ impl Filter {
         let mount = asked.and_then(|name| Some(policy.mount_of(record.app, name)?.0));
         let owner = mount.map(|it| it.trim_matches(['@', '/']));
         let stored = mount.and_then(|mount| record.event.name()?.strip_prefix(mount));
+        let trace_id = || {
+            record
+                .request_id
+                .split('-')
+                .nth(1)
+                .filter(|it| it.len() == 32)
+        };
+        let is_its =
+            |id: &RequestId| id.as_str() == record.request_id || Some(id.as_str()) == trace_id();
         !matches!(record.event, Event::Applied { write: None, .. })
             && (is(&self.name, record.event.name()) || is(&self.name, stored))
             && (is(&self.app, Some(record.app)) || is(&self.app, owner))
             && is(&self.instance, Some(record.instance))
+            && self.request_id.as_ref().is_none_or(is_its)
     }
 }
 
@@ -263,13 +276,21 @@ fn find(operator: &mut Operator, filter: &Filter, trails: &Trails) -> Result<Rep
         other => other.to_string(),
     };
     let fields = [
-        "time", "node", "app", "instance", "event", "name", "result", "detail",
+        "time",
+        "node",
+        "app",
+        "instance",
+        "event",
+        "name",
+        "result",
+        "detail",
+        "request_id",
     ];
     let rows = found
         .iter()
         .map(|record| fields.map(|field| cell(&record[field])));
     let header = [
-        "TIME", "NODE", "APP", "INSTANCE", "EVENT", "NAME", "RESULT", "DETAIL",
+        "TIME", "NODE", "APP", "INSTANCE", "EVENT", "NAME", "RESULT", "DETAIL", "REQUEST",
     ];
     let mut report = verdict(&checked);
     let shown = format!(

@@ -19,7 +19,7 @@ use std::{io::Write as _, process::ExitCode};
 
 use anyhow::Result;
 use clap::Subcommand;
-use kedge_client::{Client, Code, Profile};
+use kedge_client::{Client, Code, Profile, RequestId};
 use kedge_core::beacon::SEED_PREFIX;
 
 use crate::{exit, report::print_line};
@@ -60,7 +60,7 @@ pub enum Command {
 }
 
 impl Command {
-    pub fn run(self, profile: &Profile, json: bool) -> Result<ExitCode> {
+    pub fn run(self, profile: &Profile, id: Option<RequestId>, json: bool) -> Result<ExitCode> {
         let done = match self {
             Self::Credentials(command) => {
                 block_on(after_look_ups(profile, command.run(profile, json)))
@@ -69,13 +69,14 @@ impl Command {
             Self::Agent(agent) => block_on(using_client(profile, async |client| {
                 agent.run(client, profile, json).await
             })),
-            request => return request.ask(profile, json),
+            request => return request.ask(profile, id, json),
         };
         done.map(|()| ExitCode::SUCCESS)
     }
 
-    fn ask(self, profile: &Profile, json: bool) -> Result<ExitCode> {
+    fn ask(self, profile: &Profile, id: Option<RequestId>, json: bool) -> Result<ExitCode> {
         with_client(profile, async |client| {
+            let client = id.map(|id| client.with_request_id(id)).unwrap_or(client);
             match self {
                 Self::Credentials(_) | Self::Agent(_) => unreachable!("`run` keeps those"),
                 Self::Derive(derive) => derive.run(&client, json).await?,

@@ -11,7 +11,7 @@ use crate::{
     plain::{HTTP_1, Plain, metric},
 };
 
-fn audit(cluster: &Cluster, arguments: &[&str]) -> Ran {
+pub fn audit(cluster: &Cluster, arguments: &[&str]) -> Ran {
     let folders = cluster
         .manifest
         .nodes

@@ -131,7 +131,7 @@ pub fn pipeline<'a, T>(
 ) -> Vec<T> {
     let (mut bytes, mut count) = (Vec::new(), 0);
     for ((epoch, request), id) in requests.zip(1..) {
-        frames::encode(&RequestFrame { id, epoch, request }, &mut bytes);
+        frames::encode(&RequestFrame::new(id, epoch, request), &mut bytes);
         count += 1;
     }
     let (mut reader, mut writer) = tokio::io::split(raw(cluster, FRAMES));

@@ -207,6 +207,7 @@ impl Framed {
         frames::encode(
             &RequestFrame {
                 id,
+                request_id: "",
                 epoch: 0,
                 request,
             },

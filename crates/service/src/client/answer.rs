@@ -1,9 +1,11 @@
 //! The one way from a request to its answer.
 
-use kedge_core::error::Error;
+use std::{future::poll_fn, pin::pin};
+
+use kedge_core::{error::Error, trace::Phase};
 
 use super::{Answer, Answered, Client, Order, Request, Watch};
-use crate::{call::Call, rush::Rush, ticket::Ticket};
+use crate::{call::Call, rush::Rush, ticket::Ticket, trace::Stopwatch};
 
 impl Client {
     /// Checks a request, charges its app, waits for a confirm if it needs one, has the gate authorize and answer it,
@@ -19,7 +21,11 @@ impl Client {
         call: Call,
         ticket: Option<&Ticket>,
     ) -> Answered {
-        let result = self.serve(&mut request, call, ticket).await;
+        let mut watch = Stopwatch::new(call.arrived, ticket.map_or(Phase::Work, |_| Phase::Quorum));
+        let result = {
+            let mut serving = pin!(self.serve(&mut request, call, ticket));
+            poll_fn(|cx| watch.poll(|| serving.as_mut().poll(cx))).await
+        };
         if let Err(error) = &result {
             self.record_denial(&request, error);
         }

@@ -5,7 +5,6 @@ use kedge_core::{
     audit::Verb,
     derive::DeriveRequest,
     error::{Code, Error},
-    format::Format,
     limits::MAX_PATH_BYTES,
     policy::Right,
     query::Query,
@@ -41,7 +40,8 @@ impl Client {
             // A batch has no names until its body is read.
             Request::Write(Some(unsent))
                 if Verb::each(&unsent.write).next().is_none()
-                    || (unsent.write.action.needs_format_5() && !self.trail_has_format_5()) =>
+                    || (unsent.write.action.needs_format_5()
+                        && !self.lane.audit.has_format_5()) =>
             {
                 self.denied("write", "", error)
             }
@@ -111,12 +111,11 @@ impl Client {
     fn denied(&self, request: &str, name: &str, Error { message: why, .. }: &Error) {
         // A path may be refused before its length is checked, and must not fill the trail.
         let name = &name[..name.floor_char_boundary(MAX_PATH_BYTES)];
-        let name = if self.trail_has_format_5() { name } else { "" };
+        let name = if self.lane.audit.has_format_5() {
+            name
+        } else {
+            ""
+        };
         self.record(Event::Denied { request, why, name });
-    }
-
-    /// Release 0.4.0 must be able to read the trail until the format is raised.
-    fn trail_has_format_5(&self) -> bool {
-        self.gate().standing().view.as_ref().map(|view| view.format) >= Some(Format::V5)
     }
 }

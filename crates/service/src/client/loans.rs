@@ -12,6 +12,7 @@ use kedge_core::{
     policy::Caller,
     query::Query,
     status::Refusal,
+    trace::Phase,
 };
 use kedge_node::{Borrowed, Lent, Loan, Lookup, Wanted};
 use tokio::time::timeout_at;
@@ -23,6 +24,7 @@ use crate::{
     lane::Lane,
     shares::overloaded,
     ticket::{Need, Ticket},
+    trace,
     turns::Step,
 };
 
@@ -88,6 +90,7 @@ impl Client {
         };
         // A guest's read goes no further.
         let wanted = (!self.is_guest).then(|| Box::new(wanted));
+        trace::enter(Phase::Peer);
         let borrowed = timeout_at(call.deadline(), async {
             let _places = self.app.account.loans.acquire_many(places).await;
             self.lane.rounds.borrow(permit, wanted).await

@@ -56,6 +56,7 @@ use crate::{
     lane::{App, Lane},
     metrics::Op,
     shares::{Held, overloaded},
+    trace,
     turns::{Step, Task},
 };
 
@@ -306,7 +307,7 @@ impl Client {
 
     fn record(&self, event: Event<'_>) {
         if !self.is_guest {
-            self.lane.audit.record(Some(&self.caller), event);
+            (self.lane.audit).record_request(&self.caller, trace::request_id().as_ref(), event);
         }
     }
 }

@@ -14,6 +14,7 @@ use kedge_core::{
     limits,
     policy::{Caller, Right},
     query::{Found, Query},
+    trace::Phase,
 };
 use kedge_node::{Lent, Lookup, Permit};
 
@@ -27,7 +28,7 @@ use crate::{
     call::Call,
     shares::{Held, overloaded},
     ticket::{Need, Ticket},
-    turns,
+    trace, turns,
 };
 
 /// So many names in a page count as one read.
@@ -308,6 +309,7 @@ impl Client {
             found if quick.is_marked() => return Break(found),
             found => return Continue(Box::pin(async move { once_marked(&quick, found).await })),
         }
+        trace::enter(Phase::Disk);
         self.lane.meters.cold_reads.fetch_add(1, Relaxed);
         let (asked, caller) = (asked.to_owned(), self.caller.clone());
         let (permit, memory) = (permit.dated(call.clock_ms()), self.app.memory.clone());
@@ -336,5 +338,6 @@ impl Client {
 
 /// † Nothing is shown before this node's disk marks it as anchored, or a rollback could undo it unnoticed.
 async fn once_marked<T>(permit: &Permit, found: Result<T, Error>) -> Result<T, Error> {
+    trace::enter(Phase::Disk);
     permit.marked().await.and(found)
 }

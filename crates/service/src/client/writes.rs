@@ -9,11 +9,14 @@ use kedge_core::{
     named::KeyChange,
     query::{Found, Query, Values},
     revise::copied_from,
+    trace::Phase,
     write::{Action, Outcome, Write, WriteId},
 };
 
 use super::{Client, Order};
-use crate::{account::Rate, call::Call, mailbox::Forward, shares::Held, ticket::Need, turns::Step};
+use crate::{
+    account::Rate, call::Call, mailbox::Forward, shares::Held, ticket::Need, trace, turns::Step,
+};
 
 /// A part of a request that is still in the socket. It is read only when this is awaited.
 pub type Unread<'a, T> = Pin<Box<dyn Future<Output = Result<T, Error>> + Send + 'a>>;
@@ -55,7 +58,9 @@ impl Client {
         }
         (self.app.account).spend(Rate::Writes, 1, Step::current().began)?;
         if let Some(body) = body.take() {
+            trace::enter(Phase::Body);
             write.action = body.await?;
+            trace::enter(Phase::Work);
         }
         if let Action::Batch(parts) = &write.action {
             // Its names may have come only now.
@@ -96,6 +101,7 @@ impl Client {
             floor,
             id,
             held,
+            request_id: trace::request_id(),
         };
         self.lane.rounds.write(forward, call.deadline()).await
     }

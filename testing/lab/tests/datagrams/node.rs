@@ -52,7 +52,7 @@ fn receive(socket: &UdpSocket) -> Result<Vec<u8>> {
 
 fn frame(request: Request<'_>) -> Vec<u8> {
     let (id, epoch, mut bytes) = (1, 0, Vec::new());
-    frames::encode(&RequestFrame { id, epoch, request }, &mut bytes);
+    frames::encode(&RequestFrame::new(id, epoch, request), &mut bytes);
     bytes
 }
 

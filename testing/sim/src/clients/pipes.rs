@@ -89,7 +89,9 @@ impl World {
         (pipe, is_datagram): (usize, bool),
         node: Pid,
         sent_at: Duration,
-        RequestFrame { id, epoch, request }: RequestFrame,
+        RequestFrame {
+            id, epoch, request, ..
+        }: RequestFrame,
     ) {
         let (request, clock_ms) = request.undated();
         let (frame, mut write_id) = (
@@ -166,7 +168,7 @@ impl World {
                 (frame.pipe, false),
                 node,
                 self.now,
-                RequestFrame { id, epoch, request },
+                RequestFrame::new(id, epoch, request),
             );
         }
     }

@@ -137,6 +137,7 @@ fn only_what_a_client_will_ask_again_goes_stale() {
             frames::encode(
                 &RequestFrame {
                     id: 1,
+                    request_id: "",
                     epoch: 1,
                     request,
                 },

@@ -340,7 +340,8 @@ impl Run {
         if let Some((.., version)) = record.write().filter(|it| writes.has(it.2)) {
             ahead.remove(&version);
         }
-        is_new
+        // A copy, which may have been shown first, lacks the id.
+        is_new || !record.request_id.is_empty()
     }
 
     fn unrecorded_writes(&mut self) -> Result<()> {
@@ -479,5 +480,6 @@ pub(super) fn describe(
         "name": name,
         "result": failure.map_or(json!("ok"), |code| json!(code)),
         "detail": detail,
+        "request_id": Some(record.request_id).filter(|it| !it.is_empty()),
     })
 }
