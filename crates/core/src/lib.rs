@@ -50,6 +50,7 @@ pub mod timing;
 mod tls;
 pub mod trace;
 pub mod trust;
+pub mod usage;
 pub mod view;
 pub mod warm;
 pub mod wire;

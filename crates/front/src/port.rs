@@ -7,6 +7,7 @@ use kedge_core::{
     log::{Block, Header},
     status::Refusal,
     trust::TrustRoot,
+    usage::{SlowRequest, Usages},
 };
 use kedge_node::{Gate, Reply, Request};
 use kedge_service::{Lane, MAX_LANES, Order, Service, ThisMachine};
@@ -142,6 +143,14 @@ impl Front {
 
     pub fn skipped(&self, header: &Header) {
         self.service.skipped(header);
+    }
+
+    pub fn usages(&self) -> Usages {
+        self.service.usages()
+    }
+
+    pub fn slow_requests(&self) -> Vec<Arc<SlowRequest>> {
+        self.service.slow_requests()
     }
 
     /// Why clients should go elsewhere, if they should.

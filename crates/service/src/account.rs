@@ -40,6 +40,7 @@ pub struct Account {
     pub allowances: Allowances,
     /// Since the node's last review.
     pub refused: AtomicU64,
+    pub over_quota: AtomicU64,
     pub busy_us: AtomicU64,
     spending: Mutex<Spending>,
 }
@@ -57,6 +58,8 @@ struct Spending {
     paid_at: [Instant; 3],
     /// Which budget of keys it last drew from, and how many.
     keys: (u64, i64),
+    /// Of each rate, since the last review.
+    used: [u64; 3],
 }
 
 impl Account {
@@ -70,25 +73,34 @@ impl Account {
             slow: SlowTurns { uses, batch, key },
             allowances: Allowances::default(),
             refused: AtomicU64::new(0),
+            over_quota: AtomicU64::new(0),
             busy_us: AtomicU64::new(0),
             spending: Mutex::new(Spending {
                 rates: DEFAULT_RATES,
                 paid_at: [Instant::now(); 3],
                 keys: (0, 0),
+                used: [0; 3],
             }),
         }
     }
 
-    pub fn set_rates(
-        &self,
+    pub fn limits(
         Rates {
             derives,
             reads,
             writes,
         }: Rates,
-    ) {
+    ) -> [u32; 3] {
         let given = [derives, reads, writes];
-        let rates = std::array::from_fn(|kind| given[kind].unwrap_or(DEFAULT_RATES[kind]));
+        std::array::from_fn(|kind| given[kind].unwrap_or(DEFAULT_RATES[kind]))
+    }
+
+    pub fn take_used(&self) -> [u64; 3] {
+        std::mem::take(&mut self.spending.lock().used)
+    }
+
+    pub fn set_rates(&self, rates: Rates) {
+        let rates = Self::limits(rates);
         let spending = &mut *self.spending.lock();
         // A debt was counted at the old rate.
         if std::mem::replace(&mut spending.rates, rates) != rates {
@@ -105,6 +117,7 @@ impl Account {
         let spending = &mut *self.spending.lock();
         let cost = spending.cost(rate, count);
         spending.paid_at[rate as usize] += cost;
+        spending.used[rate as usize] += count as u64;
     }
 
     /// False if the app has had its share of this budget.
@@ -127,6 +140,8 @@ impl Account {
         let cost = spending.cost(Rate::Derives, count);
         let paid_at = &mut spending.paid_at[Rate::Derives as usize];
         *paid_at = paid_at.checked_sub(cost).unwrap_or(*paid_at);
+        let used = &mut spending.used[Rate::Derives as usize];
+        *used = used.saturating_sub(count as u64);
     }
 
     /// Whether a new account would do as well, so that hanging up gains an app nothing.
@@ -153,6 +168,7 @@ impl Spending {
             return Err(Error::past_rate(&why, wait));
         }
         self.paid_at[rate as usize] = paid_at.max(now) + self.cost(rate, count);
+        self.used[rate as usize] += count as u64;
         Ok(())
     }
 

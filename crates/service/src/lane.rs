@@ -58,6 +58,8 @@ pub(crate) struct App {
     pub line: Arc<Line>,
     pub parser: Arc<Semaphore>,
     pub batches: Batches,
+    /// Since the last tick.
+    pub slow_requests: AtomicU64,
     /// By [`Op`].
     pub excess: [Excess; Op::Other as usize + 1],
     /// For itself, and each app that shares with it.
@@ -189,6 +191,7 @@ impl Lane {
                 sessions: self.meters.sessions.0.share(),
                 batches: Batches::new(line.clone()),
                 line,
+                slow_requests: AtomicU64::new(0),
                 excess: Default::default(),
                 parser: Arc::new(Semaphore::new(1)),
                 relays: Mutex::default(),
@@ -213,6 +216,7 @@ impl App {
 
     fn settle(&self) {
         self.excess.iter().for_each(Excess::settle);
+        self.slow_requests.store(0, Relaxed);
         let busy_us = self.line.take_busy().as_micros() as u64;
         self.account.busy_us.fetch_add(busy_us, Relaxed);
     }

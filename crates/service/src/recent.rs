@@ -1,35 +1,64 @@
-//! What this node's clients have seen in the last few seconds, for `kedge status`.
+//! What this node's clients have seen in the last few seconds, for `kedge status` and `kedge app usage`.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kedge_core::{ids::AppName, status::Served};
+use kedge_core::{
+    ids::AppName,
+    status::Served,
+    usage::{Refusals, Usages},
+};
 use tokio::time::Instant;
 
 /// Reviews, which are a second apart.
 const WINDOW: usize = 5;
 
 #[derive(Default)]
-pub(crate) struct Recent(VecDeque<Review>);
+pub(crate) struct Recent {
+    reviews: VecDeque<Review>,
+    /// Since the node started.
+    refusals: BTreeMap<AppName, Refusals>,
+}
 
 pub(crate) struct Review {
     pub at: Instant,
     /// Since the node started. It names no app.
     pub totals: Served,
-    /// Each app that was active since the review before, with its busy microseconds and its refusals.
-    pub apps: Vec<(AppName, u64, u64)>,
+    /// Each app that was active since the review before.
+    pub apps: Vec<(AppName, Activity)>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Activity {
+    pub busy_us: u64,
+    pub refusals: Refusals,
+    /// Keys, reads and writes.
+    pub used: [u64; 3],
 }
 
 impl Recent {
     pub fn add(&mut self, review: Review, lanes: usize) -> Served {
-        if self.0.len() > WINDOW {
-            self.0.pop_front();
+        for (app, activity) in review
+            .apps
+            .iter()
+            .filter(|it| it.1.refusals != Refusals::default())
+        {
+            self.refusals
+                .entry(app.clone())
+                .or_default()
+                .add(activity.refusals);
         }
-        self.0.push_back(review);
-        let (old, new) = (&self.0[0], &self.0[self.0.len() - 1]);
+        if self.reviews.len() > WINDOW {
+            self.reviews.pop_front();
+        }
+        self.reviews.push_back(review);
+        let (old, new) = (&self.reviews[0], &self.reviews[self.reviews.len() - 1]);
         let mut apps = BTreeMap::<_, (u64, u64)>::new();
-        for (app, busy_us, refused) in self.0.iter().skip(1).flat_map(|it| &it.apps) {
+        for (app, activity) in self.activities() {
             let sums = apps.entry(app).or_default();
-            *sums = (sums.0 + busy_us, sums.1 + refused);
+            *sums = (
+                sums.0 + activity.busy_us,
+                sums.1 + activity.refusals.overloaded,
+            );
         }
         let most = |pick: fn(&(u64, u64)) -> u64| {
             let most = apps.iter().max_by_key(|(_, sums)| pick(sums));
@@ -49,6 +78,28 @@ impl Recent {
             ..Served::default()
         }
     }
+
+    /// Without data or limits.
+    pub fn usages(&self) -> Usages {
+        let mut usages = Usages::new();
+        for (app, activity) in self.activities() {
+            let rates = &mut usages.entry(app.clone()).or_default().rates;
+            (rates.iter_mut().zip(activity.used)).for_each(|(rate, used)| rate.used += used);
+        }
+        let ends = self.reviews.front().zip(self.reviews.back());
+        let ms = ends.map_or(0, |(old, new)| (new.at - old.at).as_millis() as u64);
+        for rate in usages.values_mut().flat_map(|it| &mut it.rates) {
+            rate.used = (1000 * rate.used).div_ceil(ms.max(1));
+        }
+        for (app, refusals) in &self.refusals {
+            usages.entry(app.clone()).or_default().refusals = *refusals;
+        }
+        usages
+    }
+
+    fn activities(&self) -> impl Iterator<Item = &(AppName, Activity)> {
+        self.reviews.iter().skip(1).flat_map(|it| &it.apps)
+    }
 }
 
 #[cfg(test)]
@@ -61,12 +112,14 @@ mod tests {
     fn a_bad_second_shows_for_five_with_the_app_behind_it() {
         let (mut recent, start) = (Recent::default(), Instant::now());
         let hog: AppName = "hog".parse().unwrap();
+        let mut busy = Activity::default();
+        (busy.busy_us, busy.refusals.overloaded) = (1_000_000, 3);
         let seen = Vec::from_iter((0..7).map(|second| {
             let totals = Served {
                 late: [if second > 0 { 7 } else { 0 }, 0, 0],
                 ..Served::default()
             };
-            let apps = Vec::from_iter((second == 1).then(|| (hog.clone(), 1_000_000, 3)));
+            let apps = Vec::from_iter((second == 1).then(|| (hog.clone(), busy)));
             let at = start + Duration::from_secs(second);
             recent.add(Review { at, totals, apps }, 2)
         }));

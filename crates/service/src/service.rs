@@ -1,7 +1,7 @@
 //! What all of a node's client threads have in common, and what the node tells them.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, VecDeque},
     io,
     sync::{
         Arc,
@@ -16,6 +16,7 @@ use kedge_core::{
     log::{Block, Header},
     named::ParsedKeys,
     status::Refusal,
+    usage::{Refusals, SlowRequest, Usages},
 };
 use kedge_node::{Gate, Reply, Request};
 use parking_lot::Mutex;
@@ -35,7 +36,7 @@ use crate::{
     mailbox::{Mailbox, lane_of},
     metrics::{self, Meters, Timings},
     petitions::Petitions,
-    recent::{Recent, Review},
+    recent::{Activity, Recent, Review},
     rush::Rush,
     shares::Pool,
     slow::SlowThreads,
@@ -77,6 +78,8 @@ pub struct Service {
     /// Each review empties it, so a destroyed key does not stay there.
     pub(crate) parsed_keys: Mutex<ParsedKeys>,
     pub(crate) petitions: Petitions,
+    /// Oldest first.
+    pub(crate) slow_requests: Mutex<VecDeque<Arc<SlowRequest>>>,
     pub(crate) timings: Timings,
     pub(crate) stalls: Arc<Mutex<Stalls>>,
     /// One of each for each lane.
@@ -104,6 +107,7 @@ impl Service {
             parser: Arc::new(Semaphore::new(aside::PARSE_THREADS)),
 
             petitions: Petitions::default(),
+            slow_requests: Mutex::default(),
             timings: Timings::default(),
             stalls: Arc::default(),
             meters: (0..lanes).map(|_| Arc::default()).collect(),
@@ -174,6 +178,24 @@ impl Service {
         sleep(REPORT_WAIT).await;
     }
 
+    /// Of every app. It takes milliseconds, so no client thread calls it.
+    pub fn usages(&self) -> Usages {
+        let mut usages = self.recent.lock().usages();
+        let view = self.gate.standing().view.clone();
+        for (name, app) in view.iter().flat_map(|it| it.policy.apps.iter()) {
+            let usage = usages.entry(name.clone()).or_default();
+            usage.stored = self.gate.stored_by(app);
+            for (rate, limit) in usage.rates.iter_mut().zip(Account::limits(app.rates)) {
+                rate.limit = limit.into();
+            }
+        }
+        usages
+    }
+
+    pub fn slow_requests(&self) -> Vec<Arc<SlowRequest>> {
+        self.slow_requests.lock().clone().into()
+    }
+
     pub(crate) fn account(&self, app: Option<&AppName>) -> Arc<Account> {
         let mut accounts = self.accounts.lock();
         let open = |app: &Option<AppName>| {
@@ -196,10 +218,16 @@ impl Service {
             self.set_rates(app, account);
             account.allowances.prune(self.gate.rounds());
             let is_kept = Arc::strong_count(account) > 1 || !account.is_settled(budget, now);
-            let refused = account.refused.swap(0, Relaxed);
-            let busy_us = account.busy_us.swap(0, Relaxed);
-            let active = app.as_ref().filter(|_| busy_us + refused > 0);
-            apps.extend(active.map(|app| (app.clone(), busy_us, refused)));
+            let activity = Activity {
+                busy_us: account.busy_us.swap(0, Relaxed),
+                refusals: Refusals {
+                    overloaded: account.refused.swap(0, Relaxed),
+                    quota_exceeded: account.over_quota.swap(0, Relaxed),
+                },
+                used: account.take_used(),
+            };
+            let active = app.as_ref().filter(|_| activity != Activity::default());
+            apps.extend(active.map(|app| (app.clone(), activity)));
             is_kept
         });
         let (at, totals) = (now, metrics::totals(&self.meters));

@@ -39,11 +39,12 @@ pub(crate) struct Stopwatch {
 }
 
 impl Stopwatch {
-    pub fn new(arrived: Instant) -> Self {
+    /// It has been in this phase so far.
+    pub fn new(arrived: Instant, phase: Phase) -> Self {
         Self {
             spent: Spent::default(),
             counted_to: arrived,
-            phase: Phase::Work,
+            phase,
         }
     }
 

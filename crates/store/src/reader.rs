@@ -11,13 +11,14 @@ use std::{
 use bytes::Bytes;
 use kedge_core::{
     frames::Which,
+    ids::AppId,
     log::{Key, Record, Space},
     policy::Sight,
 };
 use parking_lot::RwLockReadGuard;
 
 use crate::{
-    CopyReply, CopyRequest, ReadError, copy,
+    CopyReply, CopyRequest, ReadError, Usage, copy,
     file::Source,
     index::{Entry, NAME_START, Queue, owner, pack_inline, pack_parts},
     state::{Located, Shared, State},
@@ -254,6 +255,11 @@ impl Reader {
     /// Reads a few MiB from disk: run it as a job. A store with damaged values still serves the others.
     pub fn serve_copy(&self, request: &CopyRequest) -> Result<CopyReply, ReadError> {
         copy::serve(&self.0, request)
+    }
+
+    pub fn usage(&self, app: AppId) -> Result<Usage, ReadError> {
+        let usage = self.verified()?.index.totals().by_app.get(&app).copied();
+        Ok(usage.unwrap_or_default())
     }
 
     pub(crate) fn verified(&self) -> Result<RwLockReadGuard<'_, State>, ReadError> {

@@ -70,7 +70,7 @@ pub(crate) struct Learnt {
 
 impl Command {
     pub fn call(operation: Operation, caller: oneshot::Sender<Result<Answer, Error>>) -> Self {
-        Self::Call(operation, caller, None, Instant::now())
+        Self::Call(operation, caller, None, None, Instant::now())
     }
 }
 

@@ -216,6 +216,7 @@ impl<'a> Answers<'a> {
 
     /// `bytes` is the frame as it came.
     fn answer(&mut self, frame: RequestFrame<'_>, bytes: &[u8]) {
+        let request_id = frame.request_id;
         let (asked @ Asked { id, .. }, request) = Asked::split(frame);
         let answered = match &request {
             Request::Cancel => return self.cancel(id),
@@ -233,8 +234,8 @@ impl<'a> Answers<'a> {
             }
             _ => Ok(None),
         };
-        if !frame.request_id.is_empty() {
-            self.request_id = frame.request_id.parse().ok();
+        if !request_id.is_empty() {
+            self.request_id = request_id.parse().ok();
         }
         self.conclude(answered, asked, request, bytes);
         self.request_id = None;
@@ -399,6 +400,7 @@ impl<'a> Answers<'a> {
 
     fn may_park(&self, request: &Request<'_>) -> bool {
         match request {
+            _ if self.request_id.is_some() => false,
             Request::Get { .. } => true,
             // Decoding a batch again would cost more than its future does.
             Request::Query(Query::Use(asked)) => {

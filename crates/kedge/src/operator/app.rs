@@ -21,6 +21,7 @@ use super::{
     proposal::{self, change},
     revocation::{self, Destroy, Restore, Revoke},
     roles::{LeaseDecrypts, SetRole, Share},
+    usage,
 };
 use crate::report::{Report, table};
 
@@ -67,6 +68,19 @@ pub enum Command {
     },
     /// List the apps
     List,
+    /// Show each app's data, its rates at its busiest node and its refusals, against its limits
+    Usage {
+        #[arg(value_name = "NAME")]
+        app: Option<AppName>,
+    },
+    /// Show the latest slow requests, and where their time went
+    Slow {
+        #[arg(value_name = "NAME")]
+        app: Option<AppName>,
+        /// Show this many of the newest
+        #[arg(long, default_value_t = 100, value_name = "N")]
+        limit: usize,
+    },
 }
 
 #[derive(Args, Default)]
@@ -124,6 +138,8 @@ impl Command {
             Self::Quota { app, limits } => change(operator, &app, |_, now| {
                 Ok(Action::SetQuota(app.clone(), limits.over(now.quota)))
             }),
+            Self::Usage { app } => usage::usage(operator, app),
+            Self::Slow { app, limit } => usage::slow(operator, app, limit),
             Self::List => Ok(list(&Registry::connect(operator)?.status(operator)?)),
         }
     }

@@ -36,6 +36,7 @@ mod root;
 mod secret;
 mod status;
 mod time;
+mod usage;
 
 use anyhow::Result;
 use clap::Subcommand;

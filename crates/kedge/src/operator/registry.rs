@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kedge_core::{
     attest::Platform,
     crypto::{Sealed, Signature, SigningKey},
@@ -299,6 +299,35 @@ impl Registry {
             .runtime
             .block_on(fetching)?
             .map_err(|why| format!("{why:#}")))
+    }
+
+    /// Every node's whole answer. All are asked at once, so that silent ones cost one wait.
+    pub fn short_errands(
+        &self,
+        operator: &Operator,
+        members: &Members,
+        errand: &Errand,
+    ) -> Result<Vec<(NodeId, Result<Vec<u8>>)>> {
+        const PATIENCE: Duration = Duration::from_secs(10);
+        let (trust, key) = (operator.trust(), operator.key()?.signer());
+        let ask = async |member: &Member| {
+            let whole = tokio::time::timeout(PATIENCE, async {
+                let asked =
+                    Pieces::ask(trust, &key, &member.process, members.epoch, errand.clone());
+                let (mut pieces, mut bytes) = (asked.await?, Vec::new());
+                while let Some(piece) = pieces.next().await? {
+                    bytes.extend_from_slice(&piece);
+                }
+                Ok(bytes)
+            });
+            (
+                member.node,
+                whole.await.context("it does not answer").flatten(),
+            )
+        };
+        Ok((self.runtime).block_on(futures_util::future::join_all(
+            members.nodes.iter().map(ask),
+        )))
     }
 
     /// Why the policy turns this client away, if it does.

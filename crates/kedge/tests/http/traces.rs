@@ -1,6 +1,11 @@
 //! Requests' ids, and where their time went.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    io::{BufRead as _, BufReader, Write as _},
+    process::Stdio,
+    time::Duration,
+};
 
 use serde_json::{Value, json};
 
@@ -71,7 +76,7 @@ fn an_id_comes_back_in_the_answer_and_is_in_its_own_records_alone() {
         );
         assert!(timing(&derived).contains_key("quorum"));
         assert_eq!(derived.json(), client.derive("k").json());
-        for unusable in ["é", &"x".repeat(129)] {
+        for unusable in ["a\tb", &"x".repeat(129)] {
             let answer = client.ask("GET", &path, &[("X-Request-Id", unusable)], "");
             assert!(answer.status == 200 && !answer.headers.contains_key("x-request-id"));
         }
@@ -151,4 +156,102 @@ fn the_library_sends_no_id_to_nodes_of_the_old_release() {
         .args(["put", "a", "--request-id", "job"])
         .feed(b"v")
         .ok();
+}
+
+#[test]
+fn a_slow_request_is_logged_with_what_it_waited_for_even_without_an_id() {
+    let cluster = Cluster::start();
+    let (pem, url) = (
+        &cluster.manifest.apps["demo"].pem,
+        &cluster.manifest.nodes[0].url,
+    );
+    for header in ["X-Request-Id: upload", "Accept: */*"] {
+        let mut curl = std::process::Command::new("curl");
+        curl.args([
+            "-sfv",
+            "--http1.1",
+            "--noproxy",
+            "*",
+            "-T",
+            "-",
+            "-H",
+            header,
+            "--expect100-timeout",
+            "30",
+        ]);
+        curl.arg("--cacert")
+            .arg(&cluster.manifest.ca)
+            .arg("--cert")
+            .arg(pem);
+        curl.arg(format!("{url}/v1/secrets/a"))
+            .stdin(Stdio::piped())
+            .stderr(Stdio::piped());
+        let mut curl = curl.spawn().unwrap();
+        let mut lines = BufReader::new(curl.stderr.take().unwrap()).lines();
+        assert!(lines.any(|it| it.unwrap().contains("100 Continue")));
+        std::thread::sleep(Duration::from_millis(700));
+        curl.stdin.take().unwrap().write_all(b"value").unwrap();
+        assert!(curl.wait().unwrap().success());
+    }
+    let slow = |app| cluster.admin(&["app", "slow", app, "--json"]).json()["requests"].take();
+    let brief = |it: &Value| {
+        json!([
+            it["kind"],
+            it["result"],
+            it["request_id"],
+            it["phases"]["body"].as_f64() >= Some(700.0)
+        ])
+    };
+    assert_eq!(
+        Value::from_iter(
+            slow("demo")
+                .as_array()
+                .unwrap()
+                .iter()
+                .filter(|it| it["kind"] != "lease")
+                .map(brief)
+        ),
+        json!([["write", "ok", "upload", true], ["write", "ok", null, true]])
+    );
+    assert_eq!(slow("other"), json!([]));
+}
+
+#[test]
+fn usage_has_each_apps_data_rates_and_refusals_and_names_a_silent_node() {
+    let mut cluster = Cluster::start();
+    (cluster.admin(&["app", "quota", "demo", "--max-secrets", "1"])).ok();
+    (cluster.admin(&["app", "rates", "demo", "--reads", "2"])).ok();
+    let mut clients = [0, 1].map(|node| Plain::new(&cluster, "demo", node));
+    clients[0].put("a", "12345").ok();
+    let mut overloaded = 0;
+    for client in &mut clients {
+        assert_ne!(client.put("b", "v").status, 200);
+        overloaded += (0..30).filter(|_| client.get("a").status == 429).count();
+    }
+    let usage = |cluster: &Cluster| cluster.admin(&["app", "usage", "--json"]);
+    let apps = wait_for("the next review", || {
+        clients[0].derive("k").ok();
+        let apps = usage(&cluster).json()["apps"].take();
+        let refusals = json!({"overloaded": overloaded, "quota_exceeded": 2});
+        (apps["demo"]["refusals"] == refusals && apps["demo"]["derives"]["used"] != 0)
+            .then_some(apps)
+    });
+    assert!(overloaded > 0 && apps["demo"]["reads"]["limit"] == 2);
+    assert_eq!(apps["demo"]["secrets"], json!({"used": 1, "limit": 1}));
+    assert_eq!(
+        [
+            &apps["demo"]["bytes"]["used"],
+            &apps["other"]["derives"]["used"]
+        ],
+        [5, 0]
+    );
+
+    let node = cluster.manifest.nodes[2].clone();
+    cluster.kill(&node);
+    let partial = usage(&cluster);
+    partial.fails(5, &node.id);
+    assert_eq!(
+        partial.json()["apps"]["demo"]["refusals"],
+        apps["demo"]["refusals"]
+    );
 }

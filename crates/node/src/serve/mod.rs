@@ -10,3 +10,4 @@ mod reached;
 pub mod rounds;
 pub(crate) mod time;
 pub(crate) mod unmarked;
+mod usage;

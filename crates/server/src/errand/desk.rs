@@ -15,6 +15,7 @@ use kedge_core::{
     wire,
 };
 use kedge_folder::Subfolder;
+use kedge_front::Front;
 use kedge_net::{Lane, Network};
 use kedge_node::Gate;
 use parking_lot::Mutex;
@@ -26,6 +27,7 @@ const MAX_ERRANDS: usize = 2;
 /// A serving node hears of a new block or epoch well within this.
 const CATCH_UP: Duration = Duration::from_secs(3);
 const CATCH_UP_CHECK: Duration = Duration::from_millis(20);
+const PIECE_BYTES: usize = 256 << 10;
 
 type Answer = Box<dyn Iterator<Item = Result<Vec<u8>, String>>>;
 
@@ -36,6 +38,7 @@ pub(crate) struct Desk {
     audit: Subfolder,
     past: Past,
     pub network: OnceLock<Network>,
+    pub front: OnceLock<Front>,
     /// Tells each running errand that its caller wants the next piece.
     running: Mutex<HashMap<IncarnationId, mpsc::SyncSender<()>>>,
 }
@@ -48,6 +51,7 @@ impl Desk {
             audit,
             past: Past::default(),
             network: OnceLock::new(),
+            front: OnceLock::new(),
             running: Mutex::default(),
         })
     }
@@ -108,6 +112,8 @@ impl Desk {
 
     fn begin(&self, errand: &Errand) -> Result<Option<Answer>, String> {
         match *errand {
+            Errand::Usage => Ok(self.front.get().map(|it| in_pieces(&it.usages()))),
+            Errand::SlowRequests => Ok(self.front.get().map(|it| in_pieces(&it.slow_requests()))),
             Errand::Audit(ref seen, since_ms) => {
                 let failed = |error| format!("it cannot read its trail: {error}");
                 let old = (self.past).before(since_ms, &self.audit, &self.gate.audit_keys());
@@ -133,7 +139,7 @@ impl Desk {
         }
         let duty = match errand {
             Errand::Backup { .. } => Duty::Backup,
-            Errand::Audit(..) => Duty::Audit,
+            Errand::Audit(..) | Errand::Usage | Errand::SlowRequests => Duty::Audit,
         };
         let policy = standing.view.as_ref().map(|view| &view.policy);
         match policy.is_some_and(|it| it.admins.keys.contains(key) || it.custody.has(key, &duty)) {
@@ -147,4 +153,9 @@ impl Desk {
             network.reply_on(Lane::Bulk, to, wire::encode(reply).into());
         }
     }
+}
+
+fn in_pieces(value: &impl serde::Serialize) -> Answer {
+    let bytes = wire::encode(value);
+    Box::new(Vec::from_iter(bytes.chunks(PIECE_BYTES).map(|it| Ok(it.into()))).into_iter())
 }

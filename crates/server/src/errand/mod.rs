@@ -24,6 +24,10 @@ pub enum Errand {
     Backup { height: u64, base: Option<Base> },
     /// The rest of the node's trail, still sealed. It may leave out what is older than this cluster time.
     Audit(Seen, #[serde(with = "kedge_core::format::since_5")] u64),
+    /// The pieces are one [`Usages`](kedge_core::usage::Usages).
+    Usage,
+    /// They are a list of [`SlowRequest`](kedge_core::usage::SlowRequest).
+    SlowRequests,
 }
 
 #[derive(Serialize, Deserialize)]

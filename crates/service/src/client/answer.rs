@@ -4,7 +4,7 @@ use std::{future::poll_fn, pin::pin};
 
 use kedge_core::{error::Error, trace::Phase};
 
-use super::{Answer, Answered, Client, Order, Request, Watch};
+use super::{Answer, Answered, Client, Order, Request, Watch, delays::Timed};
 use crate::{call::Call, rush::Rush, ticket::Ticket, trace::Stopwatch};
 
 impl Client {
@@ -21,11 +21,13 @@ impl Client {
         call: Call,
         ticket: Option<&Ticket>,
     ) -> Answered {
-        let mut watch = Stopwatch::new(call.arrived, ticket.map_or(Phase::Work, |_| Phase::Quorum));
+        let watch = Stopwatch::new(call.arrived, ticket.map_or(Phase::Work, |_| Phase::Quorum));
+        let mut timed = Timed::new(self, &request, watch);
         let result = {
             let mut serving = pin!(self.serve(&mut request, call, ticket));
-            poll_fn(|cx| watch.poll(|| serving.as_mut().poll(cx))).await
+            poll_fn(|cx| timed.watch.poll(|| serving.as_mut().poll(cx))).await
         };
+        timed.answered(&result);
         if let Err(error) = &result {
             self.record_denial(&request, error);
         }

@@ -3,6 +3,7 @@
 mod answer;
 mod batched;
 mod branch;
+mod delays;
 mod denials;
 mod derives;
 mod directions;
@@ -33,6 +34,7 @@ use kedge_core::{
     format::Format,
     policy::Caller,
     status::Refusal,
+    timing::DERIVE_ON_TIME,
     view::View,
 };
 use kedge_node::Gate;
@@ -229,10 +231,15 @@ impl Client {
     pub fn count(&self, op: Op, call: Call, failure: Option<Code>) {
         let waited = Step::current().began - call.arrived;
         self.lane.meters.count(op, waited, failure);
+        if waited > DERIVE_ON_TIME && matches!(op, Op::Derive | Op::Batch) {
+            self.log_if_leased(call, failure);
+        }
         let is_refused = failure == Some(Code::Overloaded);
         self.app.excess[op as usize].count(is_refused);
         if is_refused {
             self.app.account.refused.fetch_add(1, Relaxed);
+        } else if failure == Some(Code::QuotaExceeded) {
+            self.app.account.over_quota.fetch_add(1, Relaxed);
         }
     }
 
