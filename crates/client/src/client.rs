@@ -273,6 +273,8 @@ impl Client {
         write.check()?;
         if let Action::Batch(_) = write.action {
             Box::pin(self.needs_format_5("a write of several secrets")).await?;
+        } else if let Action::Key(crate::KeyChange::RotateEvery(_)) = write.action {
+            Box::pin(self.needs_format_5("rotating on a period")).await?;
         }
         let is_of_key = matches!(write.action, Action::Key(_) | Action::ImportKey(_));
         self.writes.fetch_add(1, Relaxed);

@@ -31,6 +31,7 @@ fn a_secret_is_unused_unless_someone_got_its_value_and_a_doubtful_trail_says_so(
             ["@demo/idle", "@demo/shared"].iter().all(has) && reads("got") && reads("many")
         })
     });
+    run("demo", "put later").ok();
     let unused = |more: &str, since: &str| {
         let mut command = common::kedge(&cluster.manifest.admin);
         command.args([
@@ -52,7 +53,16 @@ fn a_secret_is_unused_unless_someone_got_its_value_and_a_doubtful_trail_says_so(
         json!([0, [["idle", then]]])
     );
     assert_eq!(unused(&old.to_string(), then), json!([0, []]));
-    for doubt in [r#"{"event": "gap"}"#, r#"{"event": "get", "na"#] {
+    assert_eq!(
+        unused(&old.to_string().replace('T', " "), then),
+        json!([0, []])
+    );
+    assert_eq!(unused("", "2100-01-01T00:00:00Z")[0], 1);
+    for doubt in [
+        &old.to_string().replace('Z', "+02:00"),
+        r#"{"event": "gap"}"#,
+        r#"{"event": "get", "na"#,
+    ] {
         assert_eq!(unused(&format!("{old}\n{doubt}"), "30d")[0], 1);
     }
 }

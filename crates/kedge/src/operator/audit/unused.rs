@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use kedge_client::{Profile, patiently};
+use kedge_client::{Listed, Profile, patiently};
 use kedge_core::ids::AppName;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -47,6 +47,7 @@ struct Line {
     name: Option<String>,
     result: Option<String>,
     from_block: Option<bool>,
+    detail: Option<Value>,
 }
 
 /// Its times are [`timestamp`]s, which sort as text.
@@ -56,6 +57,8 @@ struct Uses {
     written: HashMap<String, String>,
     /// Of the first and the last request.
     span: Option<(String, String)>,
+    /// Of the last write.
+    version: Option<u64>,
     gaps: usize,
 }
 
@@ -67,7 +70,10 @@ impl Unused {
                 .with_context(|| format!("cannot read {}", file.display()))?;
         }
         let (first, last) = (uses.span.as_ref()).context("these files have no record of a request; give what `kedge audit export` prints, in UTF-8")?;
-        let (names, since) = (self.names(profile)?, timestamp(self.since));
+        let (present, since) = (self.secrets(profile)?, timestamp(self.since));
+        let is_covered = |it: &&Listed| uses.version.is_none_or(|last| it.version <= last);
+        let names = Vec::from_iter(present.iter().filter(is_covered).map(|it| it.name.clone()));
+        let newer = present.len() - names.len();
         let unused = Vec::from_iter(names.iter().filter(|it| uses.read.get(*it) < Some(&since)));
         let cell = |time: Option<&String>| time.map_or("-".into(), String::clone);
         let row = |&name: &&String| {
@@ -90,16 +96,23 @@ impl Unused {
             text +=
                 "It does not reach back that far, so these may have been read before it begins.\n";
         }
+        let is_stale = *last < timestamp(self.since.max(parse_since("1h")?));
+        if is_stale {
+            text += "It ends too early, so these may have been read since; export again.\n";
+        }
+        if newer > 0 {
+            text += &format!("Written after its end, and so left out: {newer}.\n");
+        }
         if uses.gaps > 0 {
             text += &format!(
                 "Gaps and unreadable lines, which may hide reads: {}.\n",
                 uses.gaps
             );
         }
-        let is_whole = *first <= since && uses.gaps == 0;
+        let is_whole = *first <= since && !is_stale && uses.gaps == 0;
         let describe = |&name: &&String| json!({"name": name, "last_read": uses.read.get(name), "last_written": uses.written.get(name)});
         let json = json!({
-            "unused": Value::from_iter(unused.iter().map(describe)), "secrets": names.len(),
+            "unused": Value::from_iter(unused.iter().map(describe)), "secrets": names.len(), "newer": newer,
             "from": first, "to": last, "gaps": uses.gaps, "whole": is_whole,
         });
         Ok(Report {
@@ -110,7 +123,7 @@ impl Unused {
     }
 
     /// As a client of the app, which an admin's profile issues for the purpose.
-    fn names(&self, mut profile: Profile) -> Result<Vec<String>> {
+    fn secrets(&self, mut profile: Profile) -> Result<Vec<Listed>> {
         let (folder, app) = (tempfile::tempdir()?, &self.app);
         if profile.admin.is_some() {
             let out = folder.path().join("reader.toml");
@@ -127,8 +140,7 @@ impl Unused {
                 status["app"] == app.as_str(),
                 "this profile is not app {app}'s; use one of that app, or an admin's"
             );
-            let listing = patiently(|| client.list(&self.prefix)).await?;
-            Ok(listing.secrets.into_iter().map(|it| it.name).collect())
+            Ok(patiently(|| client.list(&self.prefix)).await?.secrets)
         })
     }
 }
@@ -155,7 +167,11 @@ impl Uses {
 
     /// `None` for a gap, which has no time.
     fn note(&mut self, line: Line, app: &AppName, shared: &str) -> Option<()> {
-        let time = line.time?;
+        let time = humantime::parse_rfc3339_weak(&line.time?).ok()?;
+        let time = humantime::format_rfc3339_seconds(time).to_string();
+        if matches!(&line.event[..], "put" | "delete") {
+            self.version = self.version.max(line.detail.and_then(|it| it.as_u64()));
+        }
         // Admins' actions, and copies of writes, can be older than the oldest read that is kept.
         if line.from_block == Some(false) {
             let (first, last) = self
