@@ -151,6 +151,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The manual's words](the-manuals-words.md)
 - [Rendering one change](rendering-one-change.md)
 - [Several secrets in one write](several-secrets-in-one-write.md)
+- [Request ids, slow requests and usage](request-ids-and-slow-requests.md)
 
 ## Testing
 - [Hostile hosts around an unmodified binary](hostile-hosts.md)
