@@ -3,6 +3,8 @@
 #[allow(dead_code)]
 mod fake;
 
+use std::time::Duration;
+
 use fake::{Cluster, Mood};
 use kedge_client::{Client, Code, Config};
 use kedge_core::{
@@ -32,6 +34,15 @@ async fn a_client_whose_nodes_were_all_replaced_and_run_on_finds_the_new_ones() 
 
 #[tokio::test]
 async fn a_client_whose_nodes_were_all_dropped_finds_a_survivor_in_time() {
+    find_the_survivor(Duration::ZERO).await;
+}
+
+#[tokio::test]
+async fn a_client_whose_nodes_were_the_last_of_a_wave_finds_a_survivor_too() {
+    find_the_survivor(Duration::from_secs(4)).await;
+}
+
+async fn find_the_survivor(dropped_after: Duration) {
     let cluster = Cluster::start(&["a"; 100]).await;
     let seeds = [
         cluster.nodes[0].entry.address.clone(),
@@ -41,7 +52,7 @@ async fn a_client_whose_nodes_were_all_dropped_finds_a_survivor_in_time() {
     let clients = [(); 4].map(|()| {
         Client::new(Config {
             seeds: seeds.clone().into(),
-            timeout: OTHER_ON_TIME,
+            timeout: dropped_after + OTHER_ON_TIME,
             ..cluster.config()
         })
     });
@@ -51,12 +62,13 @@ async fn a_client_whose_nodes_were_all_dropped_finds_a_survivor_in_time() {
     tokio::time::sleep(LEASE_RENEWAL).await;
     let survivor = cluster.nodes.iter().rfind(|it| it.connections() == 0);
     let survivor = survivor.unwrap().entry.node;
-    for node in cluster.nodes.iter().filter(|it| it.entry.node != survivor) {
-        node.set(Mood::Paused);
-        cluster.revoke(node);
-    }
-    for client in &clients {
-        let key = client.derive("path", "", 16).await;
+    let others = cluster.nodes.iter().filter(|it| it.entry.node != survivor);
+    others.clone().for_each(|node| node.set(Mood::Paused));
+    let keys = clients.map(|it| tokio::spawn(async move { it.derive("path", "", 16).await }));
+    tokio::time::sleep(dropped_after).await;
+    others.for_each(|node| cluster.revoke(node));
+    for key in keys {
+        let key = key.await.unwrap();
         assert_eq!(key.expect("no survivor was found").node, survivor);
     }
 }

@@ -19,7 +19,12 @@ use crate::driver::{
     credit::Claim,
 };
 
-const DROPPED_AFTER: [Duration; 2] = [DROP_KILLED_AFTER, DROP_SILENT_AFTER];
+/// The last nodes of a wave may be dropped well after the first.
+const DROPPED_AFTER: [Duration; 3] = [
+    DROP_KILLED_AFTER,
+    DROP_SILENT_AFTER,
+    DROP_SILENT_AFTER.saturating_mul(2),
+];
 
 /// It lasts for as long as requests wait and no node is heard.
 pub(super) struct RollCall {
