@@ -62,7 +62,39 @@ Three runs each, in turn, on 8 cores with four processes, at commit 1dd67573:
 In the bad run the load lagged again, from the doubling on. So 8 cores are still marginal, and **the library still misses its target**. In a fourth run, five of its six late derives were made by clients that had just started,
 and all six in `eu-west`.
 
+## Client threads yield to the lab
+"The collapse was the load's" was only half of it. Both releases are late once the lab fills its cores, but this one is far later. These runs are of 97bbead8, with four load processes, on cores of their own in a busy machine.
+
+| Late library requests, of 117,026 | 0.4.0 | Now |
+|---|---|---|
+| 10 cores | 0 | 0, 0, 1 |
+| 8 cores | 0, 0 | 0, 113 |
+
+The 113 came during the doubling, in seconds in which the median derive took up to 98 ms, and none while the leader was paused. So the workload was cut down to 6 quiet and 9 doubled seconds with one cut, at 0.85 of the rates on 5 cores.
+The host's speed varied from minute to minute, so two variants ran side by side, and took turns at the two sets of cores.
+
+| Side by side | Late library requests, pair by pair |
+|---|---|
+| Now against 0.4.0 | 10,509 and 0; 2,694 and 0. At 0.9 of the rates: 1,156 and 34; 12,087 and 14; 7,225 and 632; 13,742 and 5,953; 12,006 and 773 |
+| Now, against itself with the nodes' threads set back to niceness 0 | 765 and 26; 8,527 and 1,288; 1,461 and 2; but also 2,153 and 12,928 |
+| Niceness 0 against 0.4.0 | 1,432 and 550; 189 and 0 |
+
+**The main cause is [niceness](the-servers-links-come-first.md#yielding).** Client threads yield to the node's protocol, and thereby to the lab's load, its proxies and every other server on the same cores.
+Even before the doubling they waited 1.8 to 4.5 times as long for a core as at niceness 0. The rest is probably cost: the same quiet load took 3 to 12% more CPU, with more syncs, and new threads for lags, notes and accepting.
+
+| Option | |
+|---|---|
+| No niceness | Overloaded nodes would again look cut off, which is worse |
+| Yield only under overload | A thread without privileges can't take its niceness back |
+| A control group for each of the lab's servers | It would improve the lab's figure, and not Kedge |
+| **List it** | Chosen. `known_issue_a_busy_neighbour_comes_before_client_threads` holds it |
+
+**Wrong guesses.**
+- That clients which start during a failover had become slower. With 60 new clients a second, through a cut, a paused node and two paused leaders, no request was late in two runs of either release.
+- That the new library costs the load much more. With 0.4.0's clients on the new servers, one pair was much better and one much worse.
+- That running the whole lab at niceness 19 would level its threads. It did, but the lab then used a fifth less CPU, for a reason that was not found, so those runs were left out.
+
 ## Open
-- Whether this release's clients cost the load more than 0.4.0's. With one process on a busy machine, this release's was full before any fault, while 0.4.0's, a minute later, lasted until the doubling.
+- Single late derives on cores with room, such as the one of 276 ms above, were not traced. One in 117,026 just meets the target, and so few requests can't show it.
 - The very first runs were on 8 cores of a machine with a load average over 150, and say nothing of Kedge. The grey faults gave 11.3% now, and were late before any fault, against 99.88% for 0.4.0.
   The rolling restart gave 5.5% against 38.6%. In the three bad runs the load lagged by 1.4 to 5.0 s.

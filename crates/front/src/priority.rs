@@ -71,13 +71,18 @@ fn only_the_calling_thread_yields_and_only_once() {
     assert_eq!(own(), before);
 }
 
+#[cfg(test)]
+fn stay_on_this_core() {
+    let mut core = rustix::thread::CpuSet::new();
+    core.set(rustix::thread::sched_getcpu());
+    rustix::thread::sched_setaffinity(None, &core).unwrap();
+}
+
 #[test]
 fn a_thread_that_shares_its_core_with_five_others_mostly_waits() {
     use std::thread;
     thread::spawn(|| {
-        let mut core = rustix::thread::CpuSet::new();
-        core.set(rustix::thread::sched_getcpu());
-        rustix::thread::sched_setaffinity(None, &core).unwrap();
+        stay_on_this_core();
         let (mut wait, began) = (CoreWait::of_this_thread().unwrap(), Instant::now());
         assert_eq!(wait.share(), Some(0.0));
         let spin = || while began.elapsed() < 4 * CoreWait::MEAN_OVER {};
@@ -89,4 +94,28 @@ fn a_thread_that_shares_its_core_with_five_others_mostly_waits() {
     })
     .join()
     .unwrap();
+}
+
+/// A known issue: see docs/known-issues.md. Niceness counts against other processes too.
+#[test]
+#[should_panic(expected = "the neighbour came first")]
+fn known_issue_a_busy_neighbour_comes_before_client_threads() {
+    let ran_ns = |task: &str| -> u64 {
+        let figures = std::fs::read_to_string(format!("/proc/{task}/schedstat")).unwrap();
+        figures.split(' ').next().unwrap().parse().unwrap()
+    };
+    let race = std::thread::spawn(move || {
+        stay_on_this_core();
+        let mut neighbour = std::process::Command::new("sh");
+        neighbour.args(["-c", "ulimit -t 10; while :; do :; done"]);
+        let mut neighbour = neighbour.spawn().unwrap();
+        yield_to_links();
+        let both = || [ran_ns("thread-self"), ran_ns(&neighbour.id().to_string())];
+        let times = std::iter::repeat_with(both).find(|[own, _]| *own > 200_000_000);
+        neighbour.kill().unwrap();
+        neighbour.wait().unwrap();
+        times.unwrap()
+    });
+    let [own, neighbours] = race.join().unwrap();
+    assert!(neighbours < own * 3 / 2, "the neighbour came first");
 }
