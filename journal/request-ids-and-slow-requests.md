@@ -11,7 +11,7 @@ A model that ran a large fleet as a new user could not tell why one request was 
 | A last field of the frame, and a task-local value around the future | Chosen. Without an id, neither takes a byte |
 
 A header that is no valid id is ignored. Proxies add such headers, so a refusal would break programs that worked before.
-The id is not in a write's block, which would have cost every node 55 bytes for each write. So `export` may have shown a copy without it, and then shows the write again.
+The id is not in a write's block, which would have cost every node 55 bytes for each write. So `export` may have shown a copy without it, and at first then showed the write again. A model tester got 800 of 800 writes twice, which broke the promise of one line for each. The later line now has an event of its own.
 Derives stay sums in the trail, since a fleet that traces everything would otherwise fill it in minutes.
 
 ## Where the time went

@@ -76,6 +76,10 @@ pub fn slow(operator: &Operator, only: Option<AppName>, limit: usize) -> Result<
     let (answers, exit) = ask_all::<Vec<SlowRequest>>(operator, Errand::SlowRequests)?;
     let all = (answers.iter()).flat_map(|(node, log)| log.iter().map(move |it| (node, it)));
     let mut all = Vec::from_iter(all.filter(|it| only.as_ref().is_none_or(|app| *app == it.1.app)));
+    if all.is_empty() && only.is_some() && exit == 0 {
+        // It refuses a name that no app has.
+        usage(operator, only)?;
+    }
     all.sort_by_key(|it| it.1.time_ms);
     let describe = |&(node, it): &(&NodeId, &SlowRequest)| {
         let result = it.result.map_or(json!("abandoned"), |it| {

@@ -97,6 +97,7 @@ fn an_id_comes_back_in_the_answer_and_is_in_its_own_records_alone() {
     );
     let exported = cluster.admin(&["audit", "export"]).ok();
     assert_eq!(exported.matches(&json!(odd).to_string()).count(), 3);
+    assert_eq!(exported.matches(r#""event":"put""#).count(), 3);
 }
 
 #[test]
@@ -214,6 +215,9 @@ fn a_slow_request_is_logged_with_what_it_waited_for_even_without_an_id() {
         json!([["write", "ok", "upload", true], ["write", "ok", null, true]])
     );
     assert_eq!(slow("other"), json!([]));
+    cluster
+        .admin(&["app", "slow", "nope"])
+        .fails(1, "no app nope");
 }
 
 #[test]

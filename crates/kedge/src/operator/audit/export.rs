@@ -283,8 +283,17 @@ impl Run {
         let (mut is_settled, mut written) = (true, Ok(()));
         let from = self.cursor.trails[node].chains.clone();
         let chains = files.read_after(from.into_values(), *node, keys, heads, |entry| {
-            if self.is_new(&entry) && entry.record.time_ms >= self.since_ms && written.is_ok() {
-                written = self.line(&describe(&entry));
+            let (is_new, record) = (self.is_new(&entry), &entry.record);
+            if (is_new || !record.request_id.is_empty())
+                && record.time_ms >= self.since_ms
+                && written.is_ok()
+            {
+                let mut line = describe(&entry);
+                // The write has been shown by a copy, which lacks the id.
+                if !is_new {
+                    line["event"] = "write_id".into();
+                }
+                written = self.line(&line);
             }
         })?;
         written?;
@@ -340,8 +349,7 @@ impl Run {
         if let Some((.., version)) = record.write().filter(|it| writes.has(it.2)) {
             ahead.remove(&version);
         }
-        // A copy, which may have been shown first, lacks the id.
-        is_new || !record.request_id.is_empty()
+        is_new
     }
 
     fn unrecorded_writes(&mut self) -> Result<()> {
