@@ -25,3 +25,10 @@ With 14,000 clients and no arrivals, 2.5 times the requests kept 87% of the deri
 
 ## The next question
 Nodes now time their network's queue, and a client whose dial goes unanswered sends each SYN once, ever more rarely. That ends the collapse in a one-machine model of the tunnel. The last model was wrong, so: does it end it on the same real machines?
+
+**It does.** With a draft of it, 40,000 clients got 114,000 derives a second on time, and 100,000 got 88,000, or 77%. While they arrived it was 29%. From 2 to 10 s after the rate fell, 96% were on time, and then 99.6%.
+At 2.5 times the requests it kept 92%. These hosts were quicker than the last ones, but about as quick as those of the first collapse.
+
+## And at full size
+In the target's run, nearly all late requests came while a lost region's clients filled their neighbours' tunnels. The new rule acts in just that state, and could help or could turn refugees away. Only 250,000 clients on 30 machines make that state.
+So `quarter-million.toml` runs once more, on the release's code, and so do the three overloads on three nodes.
