@@ -224,6 +224,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A new term was ended by a report from before it](bugs/a-new-term-ended-by-an-old-report.md)
 - [A term's end was counted twice](bugs/a-terms-end-was-counted-twice.md)
 - [A client went on behind what it had seen](bugs/a-client-went-on-behind-itself.md)
+- [A first log refused a revocation](bugs/a-first-log-refused-a-revocation.md)
 - [A recovery asked leave to drop writes that were never anchored](bugs/a-loss-was-asked-for-unanchored-writes.md)
 - [`status` hid the step for a last member that lacks a value](bugs/status-hid-the-step-for-a-last-member.md)
 - [`--keep` was offered a node that its own history had revoked](bugs/keep-was-offered-a-revoked-stranger.md)

@@ -32,5 +32,9 @@ The registry now carries all of a message's blocks or none. A head whose version
 **Cost.** A client that missed a whole branch must restart if every record of that branch's start is lost, even if it lost nothing. In 500 seeds, clients were judged by 150 plain recoveries.
 The list refused at 4 of them where the bare comparison would not have. Those were not traced, so some may be refusals that an earlier branch had already made.
 
-**Tests.** `rollbacks/scripts/clients.rs` has both wrong answers, and two scripts in which the client must go on.
+**One more, which I had let stand.** Any founding with higher numbers excused a client. I saw that its branch might have begun after that founding, and took it for a limit, since nothing tells which came first.
+Seed 5997 on 207324f9 then made it: an old founding's disks came back under a client that had gone on elsewhere. Not knowing is a reason to refuse, as it is for a stranger.
+A founding now excuses only the clients of branches that it knew. So if every disk that it hears is from before the last cold start, running clients must restart although a loss was accepted.
+
+**Tests.** `rollbacks/scripts/clients.rs` has three wrong answers, and three scripts in which the client must go on.
 The first script asked for `--accept-loss` at first: the node's objection had told the registry of the cold start. In the seed the registry had no quorum to hear it, so the script empties it.

@@ -210,16 +210,20 @@ impl Branch {
             .any(|end| are_near(end.term, term) && term <= end.term && head.height <= end.height)
     }
 
+    fn has_heard_of(&self, epoch: u64) -> bool {
+        (self.weighed.extents.iter()).any(|it| are_near(it.epoch, epoch))
+    }
+
     /// Whether it is known to have begun with all that a lease of this epoch has shown, up to this version.
     fn vouches_for(&self, epoch: u64, version: u64, is_of_parent: bool) -> bool {
-        let Weighed { kept, extents, .. } = &self.weighed;
+        let kept = &self.weighed.kept;
         // † A recovery's own version says nothing: its chain may have leapt there on a branch that no view lists.
         if !kept.is_empty() {
             return (kept.iter()).any(|it| are_near(it.epoch, epoch) && version <= it.version);
         }
         // † Format 4 has no room for that list. There only a recovery leaps, which shows by its era.
         let known = (version >> ERA_SHIFT).max(self.after.era.into());
-        (is_of_parent || extents.iter().any(|it| are_near(it.epoch, epoch)))
+        (is_of_parent || self.has_heard_of(epoch))
             && self.version.least() >> ERA_SHIFT <= known
             && (self.cause == Cause::Raise || self.version.may_reach(version))
     }
@@ -343,7 +347,10 @@ impl Branches {
         };
         let is_lost = version > 0 && !later.is_empty() && !later.iter().enumerate().any(vouches);
         let is_later = |it: &Branch| it.epoch > epoch || u64::from(it.era) > version >> ERA_SHIFT;
-        let is_excused = self.foundings().any(is_later);
+        let mut before_a_loss = later.iter().rev().skip_while(|it| it.cause != Cause::Loss);
+        // † As with a stranger, the client's branch may have begun after a founding that never heard of it.
+        let is_known = is_listed || before_a_loss.any(|it| it.has_heard_of(epoch));
+        let is_excused = is_known && self.foundings().any(is_later);
         self.disowns(epoch) || (is_lost && !is_excused)
     }
 

@@ -136,3 +136,11 @@ fn a_head_whose_version_is_not_known_has_none_of_a_later_era() {
     cold.0[0].version = Version::AtLeast(10);
     assert!(!cold.has_forgotten(5, 11) && cold.has_forgotten(5, 1 << 40));
 }
+
+#[test]
+fn a_founding_lets_on_only_the_clients_of_branches_that_it_heard_of() {
+    let (mut founded, epoch) = (history(&[(Cause::Loss, 10)]), LEAP / 2);
+    assert!(founded.has_forgotten(epoch, 11));
+    founded.0[0].weighed.extents = vec![Extent::of(&Mark::of_epoch(0, epoch))];
+    assert!(!founded.has_forgotten(epoch, 11));
+}

@@ -1,4 +1,4 @@
-//! A library client runs through a rollback and a plain recovery. It goes on just if nothing that it saw is gone.
+//! A library client runs through rollbacks and recoveries. It goes on just if nothing that it saw is gone without the admins' leave.
 
 use super::{ANY, PLAIN, cluster};
 use crate::{
@@ -111,4 +111,34 @@ fn a_client_goes_on_from_a_branch_that_never_left_its_probation() -> Checked {
         stage.strike_as(0, "eee .oo");
         Ok(())
     })
+}
+
+/// The client starts only once every disk has gone back to before that founding.
+#[test]
+fn a_loss_that_was_accepted_before_a_clients_history_began_does_not_let_it_on() -> Checked {
+    let mut stages = (0..).map(|seed| cluster(3, seed).unwrap());
+    let mut stage = stages.find(|it| !it.world.is_real(LIBRARY_CLIENT)).unwrap();
+    stage.found_as(0, "rrr roo")?;
+    stage.demand_recovery()?;
+    let founded = stage.mark();
+    stage.strike_as(0, "bbb bbb");
+    stage.goes_on()?;
+    stage.world.start_library();
+    stage.show_the_library_a_write()?;
+    stage.strike_as(founded, "bbb bbb");
+    stage.demand_recovery()?;
+    assert!(!stage.answers_the_library()?);
+    Ok(())
+}
+
+#[test]
+fn a_client_goes_on_once_the_admins_have_accepted_the_loss_of_its_write() -> Checked {
+    let mut stage = cluster(3, 0)?;
+    if !stage.world.is_real(LIBRARY_CLIENT) {
+        stage.world.start_library();
+    }
+    let before = stage.show_the_library_a_write()?;
+    stage.found_as(before, "bbb bee")?;
+    assert!(stage.answers_the_library()?);
+    Ok(())
 }
