@@ -217,7 +217,8 @@ More seeds failed on that commit by the harness's fault:
 | 718 | Any view that a node had served with for a second counted as saved. But a node can serve on probation, and must not save that view | The second counts from its first block on that branch |
 | 2349 | A client's retry made a lost write again. The node that applied it then counted as remembering it, against a read that had begun before | A write counts only if its version was first applied before the request began |
 | 3119, on 207324f9 | Against rivals the admin left a node running that had saved no view, and did not "start the key nodes" as `status` said | She starts those of her side |
-| Ordinary 3012, 3509, 3762 | A lone admin's refused `node remove` was in the logbook of those who later recovered. The recovery then waited for a revoked member, as [it must after an abandoned proposal](bugs/a-recovery-from-a-majority-that-was-removed.md) | That admin is a thief, and has another folder |
+| 7280, on 5ef4f15d | Admins restored a member and then handed over. Its return counted as the work of admins out of office | As after a drop, it may return in a history that has been through that order |
+| Ordinary 3012, 3509, 3762, and 8840 on 207324f9 | A lone admin's refused `node remove` was in the logbook of those who later recovered. The recovery then waited for a revoked member, as [it must after an abandoned proposal](bugs/a-recovery-from-a-majority-that-was-removed.md) | That admin is a thief, and has another folder |
 
 Two parts of the harness had become too loose:
 

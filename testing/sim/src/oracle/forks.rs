@@ -50,8 +50,8 @@ pub(crate) struct Forks {
     pub restored: BTreeSet<(NodeId, Line)>,
     /// The highest of any view. Each adoption that repeats a release's revocation raises it.
     pub key_generation: u32,
-    /// Each silent member that was being dropped, with the epoch.
-    dropped: BTreeSet<(NodeId, u64)>,
+    /// Each silent member that was being dropped, and each node that was restored, with the epoch.
+    pub may_return: BTreeSet<(NodeId, u64)>,
     /// The admins of every view so far.
     took_office: BTreeSet<Line>,
     /// When each branch was first in a view, by its first epoch.
@@ -84,7 +84,7 @@ impl Forks {
         (self.registered).extend(view.incarnations().map(|it| it.2.id));
         for slot in view.slots.values() {
             if slot.is_silent && self.is_silent(slot) {
-                self.dropped.insert((slot.node, view.epoch));
+                self.may_return.insert((slot.node, view.epoch));
             }
         }
         self.key_generation = self.key_generation.max(view.key_generation);

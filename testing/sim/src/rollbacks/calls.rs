@@ -123,7 +123,10 @@ impl Stage {
             let answer = self.call(team, slot, Call::Order(order.clone()))?;
             tracing::info!("the registry answers {answer:?}");
             match answer {
-                Some(Answer::Done { .. }) => {
+                Some(Answer::Done { epoch }) => {
+                    if let Action::Restore(Revocation::Node(node)) = order.statement.action {
+                        self.world.forks().may_return.insert((node, epoch));
+                    }
                     if let Action::Revoke(Revocation::Node(node)) = order.statement.action {
                         self.world.forks().restored.remove(&(node, line));
                     }

@@ -108,7 +108,7 @@ impl Forks {
                     "a member is dropped without ground: node {}",
                     slot.node
                 );
-                self.dropped.insert((slot.node, new.epoch));
+                self.may_return.insert((slot.node, new.epoch));
                 self.count("silent members dropped");
             }
         }

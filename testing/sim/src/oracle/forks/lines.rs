@@ -77,8 +77,8 @@ impl World {
             let node = self.machines[machine].node;
             // The admins in office may restore a former member, whoever certified it.
             let is_restored = self.known_forks().restored.contains(&(node, line.clone()));
-            let mut dropped = self.known_forks().dropped.iter();
-            let returns = dropped.any(|&(it, epoch)| it == node && old.has_been_through(epoch));
+            let mut former = self.known_forks().may_return.iter();
+            let returns = former.any(|&(it, epoch)| it == node && old.has_been_through(epoch));
             require!(
                 P3Sealed,
                 is_restored || returns || new.seat_of_node(&node).is_none(),

@@ -1,10 +1,10 @@
 //! Disks from several histories meet, and a recovery must lose no more than the admins have chosen to.
 
-use kedge_registry::admin::Recover;
+use kedge_registry::admin::{Action, Recover, Revocation};
 use kedge_server::overview::Overview;
 use kedge_store::Disk;
 
-use super::{SHOWN, cluster, ends_in};
+use super::{ANY, SHOWN, cluster, ends_in};
 use crate::{
     rollbacks::stage::{SECOND, Stage},
     violation::Checked,
@@ -76,6 +76,24 @@ fn a_recovery_does_not_ask_for_admins_whom_the_registry_would_refuse() -> Checke
     let problems = stage.problems()?;
     assert!(problems.contains("\"Rival admins\""), "{problems}");
     stage.demand_recovery()
+}
+
+#[test]
+fn a_member_that_admins_restored_while_in_office_returns_under_their_heirs() -> Checked {
+    ends_in(ANY, 0, 4, |stage| {
+        let machine = stage.world.nodes().start;
+        let node = stage.world.machines[machine].node;
+        assert!(stage.order(0, Action::Revoke(Revocation::Node(node)))?);
+        stage.pass(2 * SECOND)?;
+        stage.stop(machine);
+        assert!(stage.order(0, Action::Restore(Revocation::Node(node)))?);
+        stage.replace_admins()?;
+        stage.pass(SECOND)?;
+        stage.start(machine);
+        stage.pass(3 * SECOND)?;
+        assert!(stage.status(1)?.unwrap().view.seat_of_node(&node).is_some());
+        Ok(())
+    })
 }
 
 #[test]
