@@ -3,6 +3,7 @@
 //! On loopback a server drops a packet for nothing, so a fleet that sends too many never overloads it.
 
 mod packet;
+mod tunnel;
 mod wire;
 
 use std::fmt::Write as _;
@@ -89,6 +90,7 @@ impl Reserved {
                     is_replica: matches!(id, Id::Replica(_)),
                     cores: own,
                     toll: Duration::from_micros(toll_us.into()),
+                    tunnel: self.toll.tunnel.filter(|_| !matches!(id, Id::Replica(_))),
                     metrics_port: cluster[id].metrics_port(),
                 });
             }

@@ -16,7 +16,7 @@ pub struct Packet {
 
 /// Packets in some stretch of time, in the order of [`Counts::NAMES`].
 #[derive(Clone, Copy, Default)]
-pub struct Counts(pub [u64; 8]);
+pub struct Counts(pub [u64; 10]);
 
 enum Count {
     DatagramsToNodes,
@@ -27,6 +27,8 @@ enum Count {
     BetweenServers,
     LostOfClients,
     LostOfServers,
+    TcpToClients,
+    DialsTaken,
 }
 
 impl Packet {
@@ -51,8 +53,9 @@ impl Packet {
 }
 
 impl Counts {
-    /// The first four are sent by clients. Dials are SYNs, and are among the TCP packets too.
-    pub const NAMES: [&str; 8] = [
+    /// The first four are sent by clients. Dials are SYNs, and are among the TCP packets too. The last two are among those
+    /// to clients.
+    pub const NAMES: [&str; 10] = [
         "datagrams_to_nodes",
         "tcp_to_nodes",
         "dials",
@@ -61,6 +64,8 @@ impl Counts {
         "between_servers",
         "lost_of_clients",
         "lost_of_servers",
+        "tcp_to_clients",
+        "dials_taken",
     ];
 
     /// Each end says whether it is a replica, if it is a server.
@@ -68,7 +73,12 @@ impl Counts {
         let count = match (ends, packet.tcp_flags) {
             ([None, None], _) => return,
             ([Some(_), Some(_)], _) => Count::BetweenServers,
-            ([Some(_), None], _) => Count::ToClients,
+            ([Some(_), None], None) => Count::ToClients,
+            ([Some(_), None], Some(flags)) => {
+                self.0[Count::TcpToClients as usize] += 1;
+                self.0[Count::DialsTaken as usize] += u64::from(flags & SYN != 0);
+                Count::ToClients
+            }
             ([None, Some(true)], _) => Count::ToReplicas,
             ([None, Some(false)], None) => Count::DatagramsToNodes,
             ([None, Some(false)], Some(flags)) => {

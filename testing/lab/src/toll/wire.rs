@@ -2,7 +2,8 @@
 //!
 //! Every packet of a private network namespace is routed into one TUN device. A switch thread reads it, and passes it
 //! through its sender's card, the delay between the two regions, and its receiver's card, back into the device.
-//! A card is two bounded queues, first come, first served. Clients have none.
+//! A card is two bounded queues, first come, first served. Clients have none, and a key node may have a
+//! [tunnel](super::tunnel) instead.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::net::Ipv4Addr;
@@ -17,7 +18,9 @@ use rustix::thread::{CpuSet, UnshareFlags, sched_setaffinity};
 use tun_rs::{DeviceBuilder, SyncDevice};
 
 use super::packet::{Counts, Packet};
+use super::tunnel::Tunnel;
 use crate::host::{network::regions, routes::ip};
+use crate::workload;
 
 const DEVICE: &str = "wire";
 const MTU: u16 = 9000;
@@ -37,6 +40,7 @@ pub struct Machine {
     /// Where its card works.
     pub cores: CpuSet,
     pub toll: Duration,
+    pub tunnel: Option<workload::Tunnel>,
     /// The lab's own probes of this port go round the card.
     pub metrics_port: u16,
 }
@@ -56,6 +60,13 @@ struct Card {
     machine: Machine,
     incoming: Mutex<VecDeque<Packet>>,
     outgoing: Mutex<VecDeque<Packet>>,
+    tunnel: Option<Mutex<Tunnel<(Way, Packet)>>>,
+}
+
+#[derive(Clone, Copy)]
+enum Way {
+    In,
+    Out,
 }
 
 /// Moves this thread, and the threads and processes that it starts from now on, to a new network namespace.
@@ -71,6 +82,7 @@ impl Wire {
     pub fn start(machines: Vec<Machine>, round_trip_ms: Vec<Vec<f64>>) -> Result<Arc<Self>> {
         let card = |machine: Machine| {
             let card = Card {
+                tunnel: machine.tunnel.map(|size| Tunnel::new(size).into()),
                 machine,
                 incoming: Mutex::default(),
                 outgoing: Mutex::default(),
@@ -143,10 +155,23 @@ impl Wire {
                 continue;
             };
             match self.card_at(packet.from) {
-                Some(card) => self.enqueue(&card.outgoing, packet),
+                Some(card) => self.enqueue(card, Way::Out, packet),
                 None => self.launch(packet),
             }
+            // Or a full tunnel would give all its room to what leaves.
+            self.land();
         }
+        for tunnel in self.cards.values().filter_map(|it| it.tunnel.as_ref()) {
+            let (mut tunnel, now) = (tunnel.lock(), Instant::now());
+            while let Some((way, packet)) = tunnel.leave(now) {
+                self.pass_on(way, packet);
+            }
+        }
+        self.land();
+        read == BURST
+    }
+
+    fn land(&self) {
         let (now, mut arrived) = (Instant::now(), Vec::new());
         for queue in self.in_flight.lock().values_mut() {
             let due = queue.partition_point(|(at, _)| *at <= now);
@@ -154,25 +179,30 @@ impl Wire {
         }
         for packet in arrived {
             match self.card_at(packet.to) {
-                Some(card) => self.enqueue(&card.incoming, packet),
-                None => _ = self.device.send(&packet.bytes),
+                Some(card) => self.enqueue(card, Way::In, packet),
+                None => self.pass_on(Way::In, packet),
             }
         }
-        read == BURST
+    }
+
+    fn pass_on(&self, way: Way, packet: Packet) {
+        match way {
+            Way::In => _ = self.device.send(&packet.bytes),
+            Way::Out => self.launch(packet),
+        }
     }
 
     fn work(&self, card: &Card) -> bool {
-        let pass = |queue: &Mutex<VecDeque<Packet>>, then: &dyn Fn(Packet)| {
+        let pass = |queue: &Mutex<VecDeque<Packet>>, way| {
             let packets = std::iter::from_fn(|| queue.lock().pop_front());
             for packet in packets.take(BURST) {
                 let began = Instant::now();
                 while began.elapsed() < card.machine.toll {}
-                then(packet);
+                self.pass_on(way, packet);
             }
             !queue.lock().is_empty()
         };
-        pass(&card.incoming, &|it| _ = self.device.send(&it.bytes))
-            | pass(&card.outgoing, &|it| self.launch(it))
+        pass(&card.incoming, Way::In) | pass(&card.outgoing, Way::Out)
     }
 
     fn card_at(&self, (ip, port): (Ipv4Addr, u16)) -> Option<&Card> {
@@ -185,11 +215,19 @@ impl Wire {
         [packet.from, packet.to].map(|end| Some(self.card_at(end)?.machine.is_replica))
     }
 
-    fn enqueue(&self, queue: &Mutex<VecDeque<Packet>>, packet: Packet) {
-        let mut queue = queue.lock();
+    fn enqueue(&self, card: &Card, way: Way, packet: Packet) {
+        let lose = |packet| self.counts.lock().add_lost(self.ends(&packet));
+        let mut queue = match (&card.tunnel, way) {
+            (Some(tunnel), _) => {
+                let entered = tunnel.lock().enter((way, packet), Instant::now());
+                return entered.unwrap_or_else(|(_, packet)| lose(packet));
+            }
+            (None, Way::In) => card.incoming.lock(),
+            (None, Way::Out) => card.outgoing.lock(),
+        };
         match queue.len() {
             ..QUEUE_PACKETS => queue.push_back(packet),
-            _ => self.counts.lock().add_lost(self.ends(&packet)),
+            _ => lose(packet),
         }
     }
 

@@ -85,6 +85,17 @@ pub struct Toll {
     pub node_cores: NonZeroUsize,
     pub replica_us: u16,
     pub replica_cores: NonZeroUsize,
+    /// Takes the place of each key node's card.
+    pub tunnel: Option<Tunnel>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tunnel {
+    /// For each packet.
+    pub us: u16,
+    /// The most that it holds.
+    pub packets: NonZeroUsize,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
