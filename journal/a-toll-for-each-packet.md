@@ -17,5 +17,5 @@ Four terms ended, all nodes stopped serving, and 10 s after the load fell they w
 At 1,000 new clients a second, no first request was on time after 12 s, and the nodes got 9,000 SYNs a second.
 
 ## Limits
-The card's priority is a guess at a virtual machine's, and it has one queue where real cards have several. A network that is full while the node's cores are idle is not modelled.
+The card's priority is a guess at a virtual machine's, and it has one queue where real cards have several. A network that is full while the node's cores are idle was not modelled, until [the tunnel](sounding-the-network.md).
 Only real machines can say whether the model is fair.

@@ -1,6 +1,7 @@
 //! `kedge-lab run` with a toll for each packet.
 
 use std::fs;
+use std::ops::Range;
 use std::process::Command;
 
 use serde_json::Value;
@@ -54,24 +55,48 @@ fn a_flood_of_plain_clients_stops_no_node() {
 
 #[test]
 #[ignore = "needs root, /dev/net/tun and six cores"]
-fn known_issue_a_flood_of_plain_clients_ends_terms() {
-    assert!(figure_of_a_plain_flood("max_terms_ended") > 0.0);
+fn known_issue_a_flood_of_plain_clients_leaves_little_on_time() {
+    // A third of them would be the capacity.
+    let (share, _) = share_on_time("plain-3x", 10..20);
+    assert!(share < 0.25, "{share}");
 }
 
-#[test]
-#[ignore = "needs root, /dev/net/tun and six cores"]
-fn known_issue_a_rush_of_new_clients_is_not_all_in_2_s_after_it() {
+/// Of the derives in these seconds. Also whether the workload's own bounds were met.
+fn share_on_time(workload: &str, seconds: Range<u32>) -> (f64, bool) {
     let folder = tempfile::tempdir().unwrap();
     let (mut lab, out) = (
         Command::new(env!("CARGO_BIN_EXE_kedge-lab")),
         folder.path().join("out"),
     );
-    lab.args(["run", "../workloads/toll/arrivals-5x.toml", "--out"]);
-    assert!(lab.arg(&out).output().unwrap().status.success());
+    lab.args([
+        "run",
+        &format!("../workloads/toll/{workload}.toml"),
+        "--out",
+    ]);
+    let status = lab.arg(&out).output().unwrap().status;
+    assert!(matches!(status.code(), Some(0 | 2)), "{status}");
     let waits = fs::read_to_string(out.join("waits.csv")).unwrap();
-    let row = waits.lines().find_map(|it| it.strip_prefix("22,derive,"));
-    let counts = row.unwrap().split(',').take(3);
-    let counts = Vec::from_iter(counts.map(|it| it.parse::<f64>().unwrap()));
-    let (requests, on_time) = (counts[0], counts[2]);
-    assert!((0.5..0.95).contains(&(on_time / requests)), "{counts:?}");
+    let total = |column| -> f64 {
+        let count = |second| {
+            let start = format!("{second},derive,");
+            let row = waits.lines().find_map(|it| it.strip_prefix(&start));
+            row?.split(',').nth(column)?.parse::<f64>().ok()
+        };
+        seconds.clone().map(|it| count(it).unwrap()).sum()
+    };
+    (total(2) / total(0), status.success())
+}
+
+#[test]
+#[ignore = "needs root, /dev/net/tun and six cores"]
+fn known_issue_a_rush_of_new_clients_is_not_all_in_2_s_after_it() {
+    let (share, meets_bounds) = share_on_time("arrivals-5x", 22..23);
+    assert!(meets_bounds && (0.5..0.95).contains(&share), "{share}");
+}
+
+#[test]
+#[ignore = "needs root, /dev/net/tun and six cores"]
+fn the_dials_of_a_fleet_that_has_outgrown_its_tunnels_do_not_keep_them_full() {
+    let (share, _) = share_on_time("tunnel", 57..62);
+    assert!(share > 0.9, "{share}");
 }

@@ -17,7 +17,7 @@ use kedge_core::{
     error::Code,
     frames,
     frames::datagram::{EXPORTER_LABEL, MAX_MESSAGE_BYTES},
-    hello::{Hello, Need},
+    hello::Hello,
     ids::IncarnationId,
     limits::DEADLINE,
     login,
@@ -110,6 +110,7 @@ impl Connection {
         source: Option<IpAddr>,
         tls: Arc<ClientConfig>,
         hello: Hello,
+        repeats: bool,
     ) -> Result<Box<Self>, Undialled> {
         let dial = async {
             if let Some(dialled) = surroundings::replaced(|it| it.dial(&address, hello)) {
@@ -125,7 +126,6 @@ impl Connection {
             }
             let found = look_up(&address).await?;
             let shake_hands = async {
-                let repeats = hello.nonce.is_none() || hello.need == Need::Only;
                 let tcp = open_tcp(found, source, repeats).await?;
                 // It closes only what it wants nothing more from, and a reset is one packet where a goodbye is four.
                 tcp.set_zero_linger()?;

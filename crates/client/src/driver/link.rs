@@ -164,6 +164,10 @@ pub(super) struct Link {
     /// Since when it has said nothing, although it was sent a datagram that it could answer alone.
     unanswered: Option<Instant>,
     pub pause: Option<Pause>,
+    /// The last pause, if it was long, until its turn is taken or its node shows that it has room.
+    long_pause: Option<Duration>,
+    /// Whether it keeps that again only until its turn is answered.
+    awaits_verdict: bool,
     /// How long it last said that requests wait for its CPU, and when.
     stated: Option<(Duration, Instant)>,
     meters: [Meter; 3],
@@ -209,6 +213,8 @@ impl Link {
             starved_until: now,
             unanswered: None,
             pause: None,
+            long_pause: None,
+            awaits_verdict: false,
             stated: None,
             meters: Default::default(),
         }
@@ -266,7 +272,22 @@ impl Link {
 
     /// A pause is never lengthened, so that no node can keep a client from asking it, and then from leaving it.
     pub fn pause_for(&mut self, pause: Duration, now: Instant) {
+        if std::mem::take(&mut self.awaits_verdict) {
+            self.pause = None;
+        }
         self.pause.get_or_insert(Pause::new(pause, now));
+        self.long_pause = Some(pause).filter(|it| *it >= LOST);
+    }
+
+    /// If the turn after a long pause is leaving, returns that pause.
+    pub fn take_turn(&mut self) -> Option<Duration> {
+        let is_leaving = |_: &mut _| self.pause.is_none() && self.connection.has_datagram();
+        self.long_pause.take_if(is_leaving)
+    }
+
+    /// Its pause ends with the next reply, unless that asks for another.
+    pub fn await_verdict(&mut self) {
+        self.awaits_verdict = true;
     }
 
     /// Returns whether a pause has just ended.
@@ -282,6 +303,7 @@ impl Link {
     pub fn called_back(&mut self, now: Instant) {
         (self.heard, self.unanswered) = (now, None);
         (self.called, self.stated) = (Some(now), None);
+        (self.long_pause, self.awaits_verdict) = (None, false);
         self.pause = self.pause.and_then(|pause| pause.called_back(now));
         self.awaits_pong &= self.ping_left.is_none();
         self.stalled_until = now;
@@ -407,6 +429,10 @@ impl Link {
     /// Notes any reply, even one that nobody waits for any more.
     pub fn replied(&mut self, id: u64, served: bool, now: Instant) {
         (self.heard, self.unanswered) = (now, None);
+        if std::mem::take(&mut self.awaits_verdict) || !self.is_paused() {
+            self.long_pause = None;
+            self.pause = self.pause.map(|_| Pause::new(Duration::ZERO, now));
+        }
         for (index, meter) in self.meters.iter_mut().enumerate() {
             let timed = meter.timing.take_if(|(timed, ..)| *timed == id);
             if let Some((_, sent, held)) = timed.filter(|_| served) {

@@ -4,6 +4,7 @@
 //! nearest. More are opened only when all of those have failed a request, and closed when they fall idle.
 
 mod dials;
+mod ignored;
 mod rest;
 mod roll_call;
 mod search;
@@ -214,8 +215,9 @@ impl Pool {
             Some(until) => self.paced_until = self.paced_until.max(until + (until - now)),
             None => self.credit.earn(pace == Pace::Lease),
         }
-        if let Some(spent) = spent.filter(|_| !link.is_busy(now)) {
-            self.credit.found(spent);
+        if !link.is_busy(now) {
+            self.search.ignored = None;
+            spent.inspect(|&spent| self.credit.found(spent));
         }
     }
 
@@ -336,6 +338,13 @@ impl Pool {
 
     /// Returns whether the driver must poll again at once.
     pub fn flush(&mut self, cx: &mut Context<'_>) -> bool {
+        for index in 0..self.links.len() {
+            // Or the turn would last for a round trip, and bring the more datagrams the longer the queue is.
+            if let Some(pause) = self.links[index].take_turn() {
+                self.pause(index, pause, Instant::now());
+                self.links[index].await_verdict();
+            }
+        }
         for link in self.links.iter_mut().filter(|link| link.broken.is_none()) {
             if let Poll::Ready(Err(error)) = link.connection.poll_flush(cx) {
                 link.broken = Some(explain(&link.address, &error));
@@ -350,6 +359,8 @@ impl Pool {
         let (link, now) = (self.links.swap_remove(index), Instant::now());
         let error = link.broken?;
         if !link.retired {
+            // A node that has started again ends the old sessions.
+            self.search.ignored = None;
             self.atlas.shun(link.connection.incarnation, now);
             self.failed(error.clone(), now);
         }

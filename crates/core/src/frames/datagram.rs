@@ -13,6 +13,7 @@
 
 pub mod pacer;
 pub mod sieve;
+pub mod sounder;
 
 use std::{borrow::Cow, time::Duration};
 
@@ -28,6 +29,8 @@ pub const DATAGRAM_BYTES: usize = 1200;
 pub const MAX_MESSAGE_BYTES: usize = MAX_PIECES * BODY_BYTES;
 /// The shortest datagram that holds a [`Message::Token`].
 pub const TOKEN_DATAGRAM_BYTES: usize = OVERHEAD_BYTES + size_of::<u64>();
+/// Fewer sessions have little work to share, and don't fill a node's network.
+pub const CROWD: usize = 256;
 /// For TLS's exporter, with no context.
 pub const EXPORTER_LABEL: &[u8] = b"EXPORTER-kedge-datagrams-1";
 

@@ -16,7 +16,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use kedge_core::timing::RENEWAL_BEAT;
+use kedge_core::{frames::datagram::CROWD, timing::RENEWAL_BEAT};
 use kedge_service::{
     Lane,
     turns::{self, Step},
@@ -30,8 +30,6 @@ use tokio::{io::unix::AsyncFd, sync::Notify, time::Instant};
 
 use crate::framed::Answers;
 
-/// With fewer sessions there is little to share, and nobody waits.
-const CROWD: usize = 256;
 /// With fewer, and unless the thread is busy, only renewals wait, which no caller notices.
 const THRONG: usize = 3000;
 

@@ -11,6 +11,7 @@ mod call_back;
 mod reader;
 mod sessions;
 mod socket;
+mod soundings;
 mod survey;
 
 use std::{
@@ -53,6 +54,7 @@ use self::{
     beat::Beats,
     sessions::{Remote, SHARDS},
     socket::{Batch, Route, Socket},
+    soundings::Network,
 };
 use crate::{
     connections::{DERIVE_SUM_SECONDS, must_go},
@@ -182,10 +184,14 @@ impl Datagrams {
         self.lane.strangers.spawn(tell).detach();
     }
 
-    fn take_all(&self, batch: &mut Batch, sieve: &Sieve) {
+    fn take_all(&self, batch: &mut Batch, sieve: &Sieve, mut network: Network) {
         for (datagram, arrival, waited) in batch.datagrams() {
             // The kernel may have let it in before the sieve narrowed.
-            if sieve.passes(datagram) && self.take(datagram, arrival, waited, sieve).is_none() {
+            if sieve.passes(datagram)
+                && self
+                    .take(datagram, arrival, waited, sieve, &mut network)
+                    .is_none()
+            {
                 self.lane.meters.datagrams_refused.fetch_add(1, Relaxed);
             }
         }
@@ -197,6 +203,7 @@ impl Datagrams {
         arrival: &RecvMeta,
         waited: Duration,
         sieve: &Sieve,
+        network: &mut Network,
     ) -> Option<()> {
         let (id, datagram_bytes) = (datagram::session_of(datagram)?, datagram.len());
         let route = Route {
@@ -241,12 +248,21 @@ impl Datagrams {
                 datagram_bytes,
             };
             if datagram_bytes >= datagram::TOKEN_DATAGRAM_BYTES {
+                remote.way.moved();
+                self.port.time_token(&mut remote);
                 sessions::send(&mut remote.session, &challenge, &route);
             }
             return Some(());
         }
         remote.route = Some(route);
-        let arrival = Arrival::new(waited, sieve);
+        match message {
+            Some(Message::Token { .. }) => self.port.hear_echo(&mut remote, waited),
+            _ if std::mem::take(&mut network.wants_sounding) => {
+                self.sound(&mut remote, arrival.addr.ip())
+            }
+            _ => {}
+        }
+        let arrival = Arrival::new(waited, network.wait, sieve);
         if let Some(Message::Frames(frames)) = message
             && !self.port.drops(&mut remote, &frames, waited, arrival)
         {

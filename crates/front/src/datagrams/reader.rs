@@ -100,13 +100,14 @@ impl Datagrams {
         if traffic.count(batch.count, queue, step.began) {
             self.port.is_behind.notify_one();
         }
+        let network = self.look_at_network(batch);
         self.sift(socket, batch.waited(), traffic);
         if batch.count > 1 {
             let heard = batch.datagrams().filter(|it| traffic.sieve.passes(it.0));
             let ids = Vec::from_iter(heard.filter_map(|it| session_of(it.0)));
             self.port.sessions.warm(&ids);
         }
-        self.take_all(batch, &traffic.sieve);
+        self.take_all(batch, &traffic.sieve, network);
         is_empty
     }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use kedge_core::{
     frames::datagram::{
         self, EXPORTER_LABEL, Message, Session, SessionId, Side, pacer::Place, sieve::spared::Pace,
+        sounder::Way,
     },
     warm,
 };
@@ -38,6 +39,7 @@ pub struct Remote {
     pub stated_ms: u16,
     pub pace: Pace,
     pub place: Place,
+    pub way: Way,
 }
 
 /// Lasts as long as the session's connection.
@@ -68,6 +70,7 @@ impl Sessions {
             stated_ms: 0,
             pace: Pace::default(),
             place: Place::default(),
+            way: Way::default(),
         };
         shard.insert(id, Arc::new(remote.into()));
         Some(Offer(self.clone(), id))

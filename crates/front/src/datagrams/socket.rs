@@ -164,6 +164,12 @@ impl Batch {
         last.map_or(Duration::ZERO, |last| waited(last, self.read_us))
     }
 
+    /// Likewise the first.
+    pub fn longest_wait(&self) -> Duration {
+        let first = self.arrivals[..self.count].first();
+        first.map_or(Duration::ZERO, |first| waited(first, self.read_us))
+    }
+
     /// Each with how long it has waited.
     pub fn datagrams(&mut self) -> impl Iterator<Item = (&mut [u8], &RecvMeta, Duration)> {
         let (buffers, read_us) = (self.bytes.chunks_mut(JOINED_BYTES), self.read_us);

@@ -11,7 +11,7 @@ use super::{CLIENTS, Fleet, USUAL, Udp};
 const AT_ONCE: Duration = Duration::from_millis(500);
 
 impl Fleet {
-    /// The registry goes with them. All must be on time again from `recovery` seconds after their restart.
+    /// The registry goes with them. 99% must be on time again from `recovery` seconds after their restart.
     pub(super) async fn lose_two_regions(&mut self, seconds: usize, recovery: usize) {
         let lost = Vec::from_iter((0..self.nodes.len()).filter(|number| number % 3 != 2));
         let calm = self.run(4, USUAL).await;
@@ -87,21 +87,21 @@ async fn a_fleet_falls_quiet_in_a_stall_and_is_on_time_a_second_after_it() {
         let end = fleet.run(seconds, USUAL).await.end;
         let after = fleet.recovery(1).await;
         let sent = fleet.sent(end - 1..end) as f64 / fleet.sent(calm.end - 1..calm.end) as f64;
-        assert!(after > 0.99, "{after} after {seconds} s");
+        assert!(after > 0.999, "{after} after {seconds} s");
         assert!(sent < 3.0 / seconds as f64, "{sent} after {seconds} s");
     }
 }
 
 /// It takes over half of the nodes' time, so they have little for its dials.
 #[tokio::test(start_paused = true)]
-async fn a_fleet_near_the_capacity_is_on_time_a_second_or_two_after_a_stall() {
+async fn a_fleet_near_the_capacity_is_on_time_a_second_after_a_stall() {
     let mut fleet = Fleet::on_machines(Udp::Open, true).await;
-    for (seconds, recovery) in [(3, 1), (10, 2)] {
+    for seconds in [3, 10] {
         fleet.run(15, USUAL).await;
         fleet.stall(|_| true, seconds as u64);
         fleet.run(seconds, USUAL).await;
-        let after = fleet.recovery(recovery).await;
-        assert!(after > 0.99, "{after} after {seconds} s");
+        let after = fleet.recovery(1).await;
+        assert!(after > 0.999, "{after} after {seconds} s");
     }
 }
 
@@ -124,7 +124,7 @@ async fn small_fleet(nodes: u8) -> Fleet {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_small_fleet_is_on_time_at_once_after_a_cut_in_its_own_network() {
+async fn a_small_fleet_is_mostly_on_time_at_once_after_a_cut_in_its_own_network() {
     let mut fleet = small_fleet(6).await;
     for seconds in [3, 8, 20] {
         fleet.cut_for(seconds).await;
@@ -165,6 +165,17 @@ async fn known_issue_a_crowd_is_slow_to_return_after_a_cut_in_its_own_network() 
     fleet.cut_for(8).await;
     let late = fleet.stays_late().await;
     assert!(late < AT_ONCE, "it stays late for {late:?}");
+}
+
+/// It can't tell that from an overload either.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it stays late")]
+async fn known_issue_a_crowd_is_slow_to_leave_blocked_udp() {
+    let mut fleet = Fleet::sized(Udp::Open, 1, (3, 20));
+    fleet.settle().await;
+    fleet.lose(100);
+    let late = fleet.stays_late().await;
+    assert!(late < 4 * AT_ONCE, "it stays late for {late:?}");
 }
 
 /// As on hosts that lend a machine's cores to others.

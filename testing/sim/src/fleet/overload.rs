@@ -58,21 +58,21 @@ impl Fleet {
 async fn at_one_and_a_half_times_the_capacity_most_of_the_goodput_stays() {
     let mut fleet = Fleet::on_machines(Udp::Open, true).await;
     let (share, sent) = fleet.overload(3, 24, 2).await;
-    assert!(share > 0.45 && sent < 1.25, "{share} on time, {sent} sent");
+    assert!(share > 0.6 && sent < 1.0, "{share} on time, {sent} sent");
 }
 
 #[tokio::test(start_paused = true)]
 async fn clients_that_nobody_answers_send_no_more_than_when_they_are_served() {
     let mut fleet = Fleet::on_machines(Udp::Open, true).await;
     let (_, sent) = fleet.overload(12, 24, 2).await;
-    assert!(sent < 1.1, "{sent}");
+    assert!(sent < 1.0, "{sent}");
 }
 
 /// The fleet takes half of the nodes' time, so they could answer `2 / slowness` of its requests one by one.
 #[tokio::test(start_paused = true)]
 async fn at_three_and_five_times_the_capacity_goodput_stays_and_all_is_on_time_two_seconds_after() {
     let mut fleet = Fleet::on_machines(Udp::Open, true).await;
-    for (times, least) in [(3, 0.9), (5, 0.75)] {
+    for (times, least) in [(3, 0.9), (5, 0.9)] {
         let (share, _) = fleet.overload(2 * times, 24, 2).await;
         let goodput = share * f64::from(times);
         println!("{times} times the capacity: a goodput of {goodput:.2}");
@@ -83,7 +83,7 @@ async fn at_three_and_five_times_the_capacity_goodput_stays_and_all_is_on_time_t
 #[tokio::test(start_paused = true)]
 async fn goodput_stays_in_the_first_ten_seconds_of_an_overload_too() {
     let mut fleet = Fleet::on_machines(Udp::Open, true).await;
-    for (times, least) in [(3, 0.7), (5, 0.4)] {
+    for (times, least) in [(3, 0.75), (5, 0.4)] {
         let goodput = fleet.onset(times).await;
         assert!(goodput > least, "{goodput} at {times} times");
     }
@@ -136,4 +136,13 @@ async fn clients_on_streams_are_on_time_again_after_a_minutes_overload() {
         .await
         .overload(12, 60, 10)
         .await;
+}
+
+/// Only sessions get pauses.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "most of the goodput is lost")]
+async fn known_issue_clients_on_streams_lose_their_goodput_far_past_the_capacity() {
+    let mut fleet = Fleet::on_machines(Udp::Blocked, true).await;
+    let (share, _) = fleet.overload(12, 24, 10).await;
+    assert!(6.0 * share > 0.5, "most of the goodput is lost");
 }

@@ -165,6 +165,10 @@ impl Path {
         outbox.extend(asked.flat_map(|asked| asked.frame));
     }
 
+    pub fn has_datagram(&self) -> bool {
+        !self.outbox.is_empty()
+    }
+
     pub fn is_loading(&self) -> bool {
         (1..DATAGRAM_BYTES * 3 / 4).contains(&self.outbox.len())
     }

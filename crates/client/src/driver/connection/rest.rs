@@ -53,6 +53,10 @@ impl Connection {
         self.is_resting() && self.path.as_ref().is_some_and(path::Path::is_loading)
     }
 
+    pub fn has_datagram(&self) -> bool {
+        self.path.as_ref().is_some_and(path::Path::has_datagram)
+    }
+
     pub fn is_resting(&self) -> bool {
         self.stream.is_none()
     }

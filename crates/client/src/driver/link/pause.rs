@@ -6,9 +6,10 @@
 use std::time::Duration;
 
 use kedge_core::{frames::datagram::pacer::LONGEST_PAUSE, lease::LEASE_LIFETIME};
+use rand::RngExt;
 use tokio::time::Instant;
 
-use crate::surroundings::jittered;
+use crate::surroundings::{jittered, random};
 
 /// A derive that has waited no longer can still be on time, at a node that has its usual queue.
 const FRESH: Duration = Duration::from_millis(170);
@@ -51,7 +52,9 @@ impl Pause {
 
     /// For the client's next turn at any node.
     pub fn within_a_lease(self, lease_age: Duration, now: Instant) -> Self {
-        let latest = now + (LEASE_LIFETIME - RENEWAL_TIME).saturating_sub(lease_age);
+        let left = (LEASE_LIFETIME - RENEWAL_TIME).saturating_sub(lease_age);
+        // Or a fleet that was told together would come back in waves.
+        let latest = now + left.mul_f32(random(|rng| rng.random_range(0.5..1.0)));
         let excess = self.ends(Fresh::None).saturating_duration_since(latest);
         Self(self.0.map(|end| end - excess))
     }

@@ -19,7 +19,7 @@ use kedge_core::{
 use rustls::ClientConfig;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Pool, SILENCE};
+use super::{Pool, SILENCE, ignored::Ignored};
 use crate::{
     driver::{
         challenge::Challenge,
@@ -61,6 +61,7 @@ pub(super) struct Search {
     misses: u32,
     /// Since the last link was made.
     pub was_turned_away: bool,
+    pub ignored: Option<Ignored>,
     /// When it last asked a replica for directions.
     pub queried: Option<Instant>,
 }
@@ -71,6 +72,7 @@ impl Search {
             paused_until: now,
             misses: 0,
             was_turned_away: false,
+            ignored: None,
             queried: None,
         }
     }
@@ -106,11 +108,15 @@ impl Pool {
             };
             let (dial, now) = (self.dials.swap_remove(index), Instant::now());
             let found = result.as_ref().ok().map(|found| found.incarnation);
+            let is_silent = matches!(&result, Err(it) if matches!(it.miss, Miss::Failed));
+            match is_silent {
+                true => self.note_ignored(now),
+                false => self.search.ignored = None,
+            }
             if let Some((expected, _)) = dial.target.filter(|target| Some(target.0) != found)
                 && !self.rests_on(expected, &dial.tls)
             {
                 // With one dial in 3 s, a client that hears nobody would meet the same silent nodes for ever.
-                let is_silent = matches!(&result, Err(it) if matches!(it.miss, Miss::Failed));
                 match is_silent && self.are_all_silent(now) {
                     true => self.atlas.write_off(expected, now),
                     false => self.atlas.shun(expected, now),
@@ -183,14 +189,19 @@ impl Pool {
         need: Need,
         now: Instant,
     ) {
-        if self.credit.spend(Claim::Dial(need), now).is_err() {
+        let ignored = &mut self.search.ignored;
+        if ignored.as_ref().is_some_and(|it| !it.allows(now))
+            || self.credit.spend(Claim::Dial(need), now).is_err()
+        {
             return;
         }
+        ignored.iter_mut().for_each(|it| it.dialled(now));
         let kept = self.seeds.kept.take().filter(|it| it.address == address);
         let challenge = || kept.as_deref().map_or_else(Challenge::new, Kept::challenge);
         let offered = (need != Need::Spare && self.atlas.is_blank()).then(challenge);
         let hello = Hello::new(offered.map(|offered| offered.nonce), need);
-        let future = Connection::dial(address.clone(), self.source, tls.clone(), hello);
+        let repeats = ignored.is_none() && (offered.is_none() || need == Need::Only);
+        let future = Connection::dial(address.clone(), self.source, tls.clone(), hello, repeats);
         let mut future: Dialling = Box::pin(future);
         if let Some(kept) = kept {
             future = Box::pin(kept.open_or(future));

@@ -10,7 +10,10 @@
 
 use std::time::Duration;
 
-use super::sieve::{QUEUE, Sieve};
+use super::{
+    sieve::{QUEUE, Sieve},
+    sounder::Sounder,
+};
 use crate::frames::{self, Reply, ReplyFrame};
 
 /// A client's three nodes then give it just the turns that keep its lease. Beyond that, only the sieve helps.
@@ -53,6 +56,7 @@ pub fn wait_frame(pause: Duration) -> Vec<u8> {
 /// One for each node.
 #[derive(Default)]
 pub struct Pacer {
+    pub sounder: Sounder,
     /// When a pause that began now would end.
     booked: Duration,
     /// When a datagram was last late.
@@ -88,10 +92,11 @@ pub struct Arrival {
 }
 
 impl Arrival {
-    pub fn new(waited: Duration, sieve: &Sieve) -> Self {
+    /// It has `waited` in the node, and the `network`'s wait is [the sounder's](Sounder::wait).
+    pub fn new(waited: Duration, network: Duration, sieve: &Sieve) -> Self {
         let (aim, share) = (sieve.aim(), sieve.share());
         Self {
-            waited,
+            waited: waited.max(network.mul_f32(aim.div_duration_f32(QUEUE))),
             aim,
             share,
             was_stalled: sieve.was_stalled_for(waited) && sieve.is_open(),
@@ -120,6 +125,10 @@ impl Pacer {
         Some(pause).filter(|pause| *pause >= LEAST_PAUSE)
     }
 
+    pub fn wants_sounding(&self, sessions: usize, now: Duration) -> bool {
+        (self.sounder).is_due(sessions, now < self.behind_at + QUEUE, now)
+    }
+
     /// How long a pause would be now.
     pub fn line(&self, now: Duration) -> Duration {
         self.booked.saturating_sub(now)
@@ -133,12 +142,16 @@ impl Pacer {
     /// How long datagrams wait, or would if no client kept a pause or waited for its call.
     pub fn backlog(&self, now: Duration, sieve: &Sieve) -> Duration {
         let is_awaited = self.is_past_capacity(now) || self.was_silent;
-        sieve.backlog().max(QUEUE * is_awaited.into())
+        let is_jammed = self.sounder.wait() >= QUEUE / 2;
+        sieve
+            .backlog()
+            .max(QUEUE * (is_awaited || is_jammed).into())
     }
 
     /// After each look for datagrams, with how long they were in the kernel. Returns whether some may have been lost.
     pub fn note(&mut self, now: Duration, waited: Duration, sieve: &Sieve) -> bool {
-        self.is_full = waited >= sieve.aim() / 4 || !sieve.is_open();
+        self.is_full =
+            waited >= sieve.aim() / 4 || !sieve.is_open() || self.sounder.wait() >= QUEUE / 4;
         self.was_full |= self.is_full;
         // The aim is at most a third of what the kernel's buffer holds.
         let may_have_lost = waited >= 3 * sieve.aim() || !sieve.is_open();
@@ -242,20 +255,20 @@ mod tests {
     #[test]
     fn pauses_grow_while_a_queue_stands_and_not_for_what_a_stall_left() {
         let (mut pacer, mut sieve) = (Pacer::default(), sieve());
-        let late = Arrival::new(QUEUE, &sieve);
-        assert!(late.is_late() && !Arrival::new(QUEUE / 4, &sieve).is_late());
+        let late = Arrival::new(QUEUE, Duration::ZERO, &sieve);
+        assert!(late.is_late() && !Arrival::new(QUEUE / 4, Duration::ZERO, &sieve).is_late());
         let pauses = Vec::from_iter((1000..3000).filter_map(|ms| pacer.pause(MS * ms, late)));
         assert!(pauses[10] < MS * 100 && pauses[1999] > MS * 2000);
         assert!(pacer.is_past_capacity(MS * 3000) && !pacer.is_past_capacity(MS * 5000));
 
         sieve.note(MS * 4000, MS * 2900, QUEUE);
-        assert!(!Arrival::new(MS * 2900, &sieve).is_late());
+        assert!(!Arrival::new(MS * 2900, Duration::ZERO, &sieve).is_late());
     }
 
     #[test]
     fn a_queue_in_one_apps_line_neither_shortens_pauses_nor_saves_up_calls() {
         let (mut pacer, now) = (Pacer::default(), MS * 3000);
-        let late = Arrival::new(QUEUE, &sieve());
+        let late = Arrival::new(QUEUE, Duration::ZERO, &sieve());
         (1000..3000).for_each(|ms| _ = pacer.pause(MS * ms, late));
         let line = pacer.line(now);
         assert!((0..50).map(|_| pacer.tick(now)).max() > Some(20));

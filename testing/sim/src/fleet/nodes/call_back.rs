@@ -35,7 +35,12 @@ impl Node {
                         .told(self.born.elapsed(), Duration::ZERO);
                     self.work(super::FRAME).await;
                     self.pay_for(1).await;
-                    remote.send(&call);
+                    let (node, call) = (self.clone(), call.clone());
+                    tokio::spawn(async move {
+                        if node.pass(1).await {
+                            remote.send(&call);
+                        }
+                    });
                 }
             }
             self.pacer.lock().unwrap().pass_ended(self.born.elapsed());

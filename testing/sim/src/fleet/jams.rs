@@ -1,0 +1,108 @@
+//! Networks that fill while their nodes' threads have room, and so show only as delay and loss.
+
+use std::{ops::Range, time::Duration};
+
+use super::{CLIENTS, Fleet, USUAL, Udp, nodes::Tunnel};
+
+/// The fleet's packets then take about three quarters of each tunnel, which is about the most that stays on time.
+const EACH_PACKET: Duration = Duration::from_micros(250);
+const SHALLOW: Duration = Duration::from_millis(15);
+const DEEP: Duration = Duration::from_secs(3);
+/// Each overload, as a multiple of the capacity.
+const TIMES: u32 = 3;
+
+impl Fleet {
+    /// With a whole core for each of three nodes.
+    async fn behind_tunnels(depth: Duration) -> Self {
+        let mut fleet = Self::sized(Udp::Open, 1, (3, 20));
+        fleet.settle().await;
+        for node in &fleet.nodes {
+            *node.tunnel.lock().unwrap() = Some(Tunnel::new(EACH_PACKET, depth));
+        }
+        fleet
+    }
+
+    async fn used_to_tunnels(depth: Duration) -> Self {
+        let mut fleet = Self::behind_tunnels(depth).await;
+        assert!(fleet.recovery(9).await > 0.99, "they carry this load");
+        fleet
+    }
+
+    fn change_tunnels(&self, change: impl Fn(&mut Tunnel)) {
+        (self.nodes.iter()).for_each(|it| it.tunnel.lock().unwrap().iter_mut().for_each(&change));
+    }
+
+    async fn last_share(&self, span: Range<usize>) -> f64 {
+        self.share(span.clone()).await;
+        self.share(span.end - 8..span.end).await
+    }
+}
+
+async fn goodput_stays_and_returns(depth: Duration) {
+    let mut fleet = Fleet::used_to_tunnels(depth).await;
+    fleet.change_tunnels(|it| it.each_packet *= TIMES);
+    let span = fleet.run(32, USUAL).await;
+    fleet.change_tunnels(|it| it.each_packet = EACH_PACKET / 2);
+    let after = fleet.recovery(3).await;
+    let goodput = fleet.last_share(span).await * f64::from(TIMES);
+    println!("{TIMES} times the network's capacity: a goodput of {goodput:.2}");
+    assert!(
+        goodput > 0.9 && after > 0.999,
+        "{goodput}, and then {after}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn goodput_stays_behind_a_network_whose_queue_is_seconds_deep() {
+    goodput_stays_and_returns(DEEP).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn goodput_stays_behind_a_network_that_only_loses_the_excess() {
+    goodput_stays_and_returns(SHALLOW).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn goodput_stays_when_a_few_busy_clients_fill_a_deep_queue() {
+    let mut fleet = Fleet::used_to_tunnels(DEEP).await;
+    fleet.clients.truncate(CLIENTS / 3);
+    let span = fleet.run(16, 3 * TIMES as usize * USUAL).await;
+    let after = fleet.recovery(2).await;
+    let goodput = fleet.last_share(span).await * f64::from(TIMES);
+    println!("{TIMES} times the requests: a goodput of {goodput:.2}");
+    assert!(
+        goodput > 0.9 && after > 0.999,
+        "{goodput}, and then {after}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_way_that_has_only_got_longer_does_not_keep_a_fleet_paced() {
+    let mut fleet = Fleet::used_to_tunnels(DEEP).await;
+    fleet.change_tunnels(|it| (it.each_packet, it.delay) = (EACH_PACKET / 4, 2 * SHALLOW));
+    let span = fleet.run(60, USUAL).await;
+    let (whole, last) = (
+        fleet.share(span.clone()).await,
+        fleet.last_share(span).await,
+    );
+    assert!(whole > 0.9 && last > 0.999, "{whole}, and at last {last}");
+}
+
+/// Answers are slower than they were, so each client spends its credit on hedges, and those overload the nodes.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "its start is late")]
+async fn known_issue_a_load_that_is_suddenly_near_the_capacity_is_late_at_first() {
+    let mut fleet = Fleet::behind_tunnels(DEEP).await;
+    let span = fleet.run(3, USUAL).await;
+    assert!(fleet.share(span).await > 0.99, "its start is late");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "most of the goodput is lost")]
+async fn known_issue_a_deep_queue_takes_ten_seconds_to_drain() {
+    let mut fleet = Fleet::used_to_tunnels(DEEP).await;
+    fleet.change_tunnels(|it| it.each_packet *= TIMES);
+    let span = fleet.run(10, USUAL).await;
+    let goodput = fleet.share(span).await * f64::from(TIMES);
+    assert!(goodput > 0.5, "most of the goodput is lost");
+}
