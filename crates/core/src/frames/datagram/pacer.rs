@@ -190,6 +190,8 @@ impl Pacer {
     pub fn tick(&mut self, now: Duration) -> usize {
         // After a long pause a client answers a call with its next request, so a queue is slower to show.
         let growth = match self.is_past_capacity(now) {
+            // One in its network shows later still.
+            true if self.sounder.is_jammed() => 1.03,
             true => 1.07,
             false => 1.5,
         };

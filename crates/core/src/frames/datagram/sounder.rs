@@ -158,13 +158,17 @@ impl Sounder {
 
     /// The wait for its thread that would call for the same response as its network does.
     pub fn wait(&self) -> Duration {
-        match &self.jam {
-            Some(Jam { excuse: None, .. }) => {
+        match self.is_jammed() {
+            true => {
                 let wait = (QUEUE / 2).mul_f32(self.pressure).min(2 * QUEUE);
                 wait.max(self.standing.min(MOST_STANDING.1))
             }
-            _ => self.standing.min(MOST_STANDING.0),
+            false => self.standing.min(MOST_STANDING.0),
         }
+    }
+
+    pub(super) fn is_jammed(&self) -> bool {
+        matches!(self.jam, Some(Jam { excuse: None, .. }))
     }
 
     fn judge(&mut self, now: Duration) {
