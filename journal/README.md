@@ -88,6 +88,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Servers set the pace](servers-set-the-pace.md)
 - [The pace, measured apart from its design](the-pace-measured-apart.md)
 - [Spacing a silent crowd](spacing-a-silent-crowd.md)
+- [Sounding the network](sounding-the-network.md)
 - [The servers' links come first](the-servers-links-come-first.md)
 - [How clients come in](how-clients-come-in.md)
 

@@ -28,6 +28,12 @@ impl Fleet {
         fleet
     }
 
+    async fn on_a_longer_way() -> Self {
+        let fleet = Self::used_to_tunnels(DEEP).await;
+        fleet.change_tunnels(|it| (it.each_packet, it.delay) = (EACH_PACKET / 4, 2 * SHALLOW));
+        fleet
+    }
+
     fn change_tunnels(&self, change: impl Fn(&mut Tunnel)) {
         (self.nodes.iter()).for_each(|it| it.tunnel.lock().unwrap().iter_mut().for_each(&change));
     }
@@ -78,8 +84,7 @@ async fn goodput_stays_when_a_few_busy_clients_fill_a_deep_queue() {
 
 #[tokio::test(start_paused = true)]
 async fn a_way_that_has_only_got_longer_does_not_keep_a_fleet_paced() {
-    let mut fleet = Fleet::used_to_tunnels(DEEP).await;
-    fleet.change_tunnels(|it| (it.each_packet, it.delay) = (EACH_PACKET / 4, 2 * SHALLOW));
+    let mut fleet = Fleet::on_a_longer_way().await;
     let span = fleet.run(60, USUAL).await;
     let (whole, last) = (
         fleet.share(span.clone()).await,
@@ -105,4 +110,13 @@ async fn known_issue_a_deep_queue_takes_ten_seconds_to_drain() {
     let span = fleet.run(10, USUAL).await;
     let goodput = fleet.share(span).await * f64::from(TIMES);
     assert!(goodput > 0.5, "most of the goodput is lost");
+}
+
+/// Only pauses can show that it is no queue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is taken for a jam")]
+async fn known_issue_a_longer_way_is_paced_for_some_seconds() {
+    let mut fleet = Fleet::on_a_longer_way().await;
+    let span = fleet.run(5, USUAL).await;
+    assert!(fleet.share(span).await > 0.99, "it is taken for a jam");
 }
