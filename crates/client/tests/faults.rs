@@ -159,7 +159,14 @@ async fn a_node_that_answers_others_is_not_left_for_a_decrypt_that_waits() {
     };
     let (decrypted, ()) = tokio::join!(client.decrypt("key", "ciphertext", ""), meanwhile);
     assert_eq!(decrypted.unwrap_err().code, Code::NotFound);
-    assert!(is_home().await);
+    // Only the first node that is asked says so.
+    let refusal = kedge_core::error::Error::new(Code::Invalid, "as told");
+    cluster.state.lock().script = fake::Script {
+        steps: vec![Step::Fail(refusal), Step::Silence],
+        attempts: 0,
+    };
+    let first = client.derive("path", "context", 16).await.unwrap_err().node;
+    assert_eq!(cluster.node(first.unwrap()).entry.region, "a");
 }
 
 #[tokio::test]

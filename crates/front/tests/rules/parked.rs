@@ -60,6 +60,7 @@ fn refused_at(reads: u32, rounds: usize) -> usize {
     send_gets(&mut stream, 1..21, port.script.view.epoch);
     (0..rounds).for_each(|_| port.grant_confirm());
     let failures = failures(&mut stream, 20).into_iter();
+    assert!(port.requests.try_recv().is_err());
     failures.filter(|it| *it == Some(Code::Overloaded)).count()
 }
 
