@@ -31,8 +31,10 @@ The allowances themselves already waited for two refills. Now the account waits 
 **Wrong guess.** That the flag in a key's description could go to every client. One of 0.4.0 can't decode it, so an order would have broken its `keys show`. The node leaves it out for those.
 
 ## Measured
-[The figures](../docs/evidence/performance.md#decrypts-across-regions) are 0.4 ms for 67 to 83, while an instance stays within its 16. Far beyond them the waits are the default's.
+[The figures](../docs/evidence/performance.md#decrypts-across-regions) are 0.6 ms for 68 to 83, while an instance stays within its 16. Far beyond them the waits are the default's.
 
-**In between, the tail is worse than the default's:** at 200 a second, p99 was 135 ms, not 75. The likely cause, by the code and the numbers, is the library's hedge. It can't tell that a decrypt waits for a check, so it sends a copy within 40 ms.
+**In between, the tail was at first worse than the default's:** at 200 a second, p99 was 135 ms, not 75. The likely cause, by the code and the numbers, is the library's hedge. It can't tell that a decrypt waits for a check, so it sends a copy within 40 ms.
 With one node a region, that goes abroad, where a fresh 16 answer in 65 ms, just before the check does. The client then prefers that node, and a decrypt past the 16 there takes 65 + 70 ms.
 With a second node in the region the copy should go there instead, which was not measured. A node could say at once that a use waits. That needs a new reply, and was not built.
+
+The mend was smaller. A client no longer holds a lost race for a use of a key against a node that has answered other requests since the copy left. It stays at home, and p99 at 200 a second fell to 73 ms, beside the default's 76.

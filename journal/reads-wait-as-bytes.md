@@ -45,4 +45,4 @@ In such a run, a watch at a node with no other requests hears up to 10 ms later.
 | Thousand reads a CPU-second | 60 (52–65) | 57 (46–60) | 62 (56–71) |
 | HMACs | 58 (52–77) | 75 (72–81) | 81 (72–88) |
 
-The write's gain lies within that noise.
+The write's gain lies within that noise. On a quieter host, [the release](figures-of-0.5.0.md) was still 6% behind 0.4.0 in reads, and 0.25 ms in a lone write, so neither cause is the whole of it.
