@@ -43,6 +43,8 @@ pub(crate) struct Forks {
     pub(super) guards: Vec<Vec<Guard>>,
     /// Every process that has had a slot, in any history.
     pub(super) registered: BTreeSet<IncarnationId>,
+    /// Their nodes.
+    seated: BTreeSet<NodeId>,
     /// What the orders of admins out of office did.
     trespasses: Vec<(Effect, Line)>,
     /// Each key node that has been ordered restored, with the admins who signed that.
@@ -51,7 +53,7 @@ pub(crate) struct Forks {
     /// The highest of any view. Each adoption that repeats a release's revocation raises it.
     pub key_generation: u32,
     /// Each silent member that was being dropped, and each node that was restored, with the epoch.
-    pub may_return: BTreeSet<(NodeId, u64)>,
+    may_return: BTreeSet<(NodeId, u64)>,
     /// The admins of every view so far.
     took_office: BTreeSet<Line>,
     /// When each branch was first in a view, by its first epoch.
@@ -83,6 +85,7 @@ impl Forks {
     pub(super) fn note_view(&mut self, view: &View) {
         (self.registered).extend(view.incarnations().map(|it| it.2.id));
         for slot in view.slots.values() {
+            self.seated.insert(slot.node);
             if slot.is_silent && self.is_silent(slot) {
                 self.may_return.insert((slot.node, view.epoch));
             }
@@ -93,6 +96,12 @@ impl Forks {
         let guards = &view.policy.custody.guards;
         if !self.guards.contains(guards) {
             self.guards.push(guards.clone());
+        }
+    }
+
+    pub fn node_is_restored(&mut self, node: NodeId, epoch: u64) {
+        if self.seated.contains(&node) {
+            self.may_return.insert((node, epoch));
         }
     }
 

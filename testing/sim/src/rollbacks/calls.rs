@@ -125,7 +125,7 @@ impl Stage {
             match answer {
                 Some(Answer::Done { epoch }) => {
                     if let Action::Restore(Revocation::Node(node)) = order.statement.action {
-                        self.world.forks().may_return.insert((node, epoch));
+                        self.world.forks().node_is_restored(node, epoch);
                     }
                     if let Action::Revoke(Revocation::Node(node)) = order.statement.action {
                         self.world.forks().restored.remove(&(node, line));
