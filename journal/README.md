@@ -177,6 +177,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The figures of 0.1.0](figures-of-0.1.0.md)
 - [The figures of 0.2.0](figures-of-0.2.0.md)
 - [The figures of 0.3.0 and 0.4.0](figures-of-0.3.0.md)
+- [0.5.0 beside 0.4.0 and the first working version](figures-of-0.5.0.md)
 - [The scale of 0.2.0](scale-of-0.2.0.md)
 - [The scale of 0.3.0 and 0.4.0](scale-of-0.3.0-and-0.4.0.md)
 - [What real machines showed of 0.3.0](on-real-machines.md)
