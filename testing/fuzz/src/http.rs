@@ -64,6 +64,11 @@ pub fn http_head(input: &[u8]) {
     let Some(request) = request(input) else {
         return;
     };
+    if let Some(id) = api::trace::id_of(request.headers()) {
+        let mut answer = api::Response::new(api::Body::Whole(Bytes::new()));
+        api::trace::annotate(&mut answer, &id, Default::default(), Default::default());
+        assert_eq!(api::trace::id_of(answer.headers()), Some(id));
+    }
     match Route::parse(&request.into_parts().0) {
         Ok(Route::Put(pending)) => pending.with_value(Bytes::new()).check().unwrap(),
         Ok(Route::Delete(write)) => write.check().unwrap(),
@@ -83,7 +88,7 @@ pub fn head_seeds() -> Vec<Vec<u8>> {
         "GET /v1/secrets?prefix=a+b&after=c&limit=10",
         "GET /v1/watch?prefix=a&after=1\nlast-event-id:2",
         "POST /v1/derive/batch",
-        "GET /v1/history/a",
+        "GET /v1/history/a\nx-request-id:a b\ntraceparent:00-1-2-01",
         "GET /v1/keys?prefix=a&after=b",
         "POST /v1/keys/a\nidempotency-key:k",
     ])
