@@ -31,8 +31,9 @@ const RECORD: Record<'static> = Record {
 
 /// The input is a file, in which only authentic records may be found, and then a batch's records.
 pub fn audit(input: &[u8]) {
-    read_trail(input, |record| assert!(record == RECORD));
-    read_trail(&sealer().seal(input, 2, 0).1, |_| {});
+    assert_eq!(count_chains(input, |record| assert!(record == RECORD)), 1);
+    // An authentic record may name the chain that this one follows.
+    assert!(count_chains(&sealer().seal(input, 2, 0).1, |_| {}) >= 1);
 }
 
 pub fn audit_seeds() -> Vec<Vec<u8>> {
@@ -41,13 +42,13 @@ pub fn audit_seeds() -> Vec<Vec<u8>> {
     vec![batches.concat(), records]
 }
 
-fn read_trail(file: &[u8], check: impl Fn(Record<'_>)) {
+fn count_chains(file: &[u8], check: impl Fn(Record<'_>)) -> usize {
     let (place, mut folder) = (tempfile::tempdir().unwrap(), Folder::default());
     let name = Name::of(&sealer().seal(&[], 0, 0).0).to_string();
     fs::write(place.path().join(name), file).unwrap();
     folder.add(place.path()).unwrap();
     let chains = folder.read(NODE, &[audit_key()], &[], |entry| check(entry.record));
-    assert_eq!(chains.unwrap().len(), 1);
+    chains.unwrap().len()
 }
 
 fn sealer() -> Sealer {
