@@ -47,8 +47,22 @@ On real machines, the last soundings of clients that had just left made a jam fo
 In the simulator, at three times the capacity, goodput went from 0 to 1.29 behind a queue of 3 s, and from 0.02 to 1.38 behind one of 15 ms. With few and busy clients it went from 0 to 1.13.
 Where the CPU is the limit, it is 1.36 at three times and 1.35 at five, and 0.89 and 0.53 in the first 10 s. [Real machines](what-fills-the-tunnel.md#the-next-question) have their own entry.
 
+On real processes, one run of each build, side by side on five cores each of a busy machine:
+
+| | Commit 97bbead8 | 376d4fc7 |
+|---|---|---|
+| `toll/tunnel.toml`: derives on time a second while the fleet grows, where 4,200 had been | 277 | 358 |
+| In the overload's last 10 s | 0 | 2,971 |
+| On time from 2 to 10 s after the rate fell; then | 0; 0 | 91%; 99% |
+| Terms ended; nodes that refused at some time | 8; 3 | **2; 3** |
+| A node is paused and the sequencer killed, under 1,000 clients: late derives | 0 | 0 |
+| `toll/stalls.toml`: late derives, for 3 s and for 10 | 9,770 and 30,783 | 9,349 and 30,719 |
+| `toll/two-regions.toml` with 6 nodes and 1,000 clients: late derives after the restart | 8,321 | 5,596 |
+| `toll/arrivals-5x.toml`: on time in the third to sixth second after the rush, % | 83, 95, 100, 100 | 86, 95, **96, 99** |
+
 ## What is left
 - A deep queue fills before any client can be told. At three times the capacity, 3 s of it take about 10 s to drain, and meanwhile a term can end.
 - When answers first get slower, each client spends its credit on hedges. In the simulator that was half as many datagrams again, which turns a load near the capacity into an overload. It may also be why `toll/capacity.toml` starts late.
+- A client that has never had a lease, or has lost its sessions, returns later if the registry answers while all its nodes are silent: by up to an eighth of that time, or about 30 s. Not measured.
 - Clients on TLS get no pauses, and give no soundings.
 - A new client makes over four dials where three would do.
