@@ -18,7 +18,10 @@ three times on one machine of 32 cores. Cells are medians and ranges. The host w
 | The clients' cores, with the load generator | | 2.3 | 3.5 (3.5–3.6) |
 
 **Here 0.5.0 is no better than 0.4.0, and dearer.** With 400 clients a node the long beats don't apply. Its late requests were all derives, and rise with the cores that the host withheld; that cause is inferred.
-The dearer servers and clients, and the writes' p99, are alike in all three runs, and were not traced.
+The dearer servers and clients, and the writes' p99, are alike in all three runs. Only the clients were looked into.
+
+One pair of profiles of 3,000 clients across regions, side by side on a busy machine, had 6,900 samples against 0.4.0's 5,400. Waking threads rose from 177 to 558, and the library's `Driver::poll` from 263 to 435.
+Timers, `Call::advance` and the pool's upkeep came into the top of the list, and checking leases was level. So a client seems to wake more often, by its timers. Which timer it is was not found.
 
 ## Closed loops and the fleet
 | `kedge-lab compare --seconds 2` | 0.4.0 | 0.5.0 | Change |
