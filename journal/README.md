@@ -186,6 +186,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The figures midway to 0.3.0](figures-midway-to-0.3.0.md)
 - [Drops and borrowed reads, checked on real processes](drops-and-joins-on-real-processes.md)
 - [Two workloads that nothing was tuned for](two-untuned-workloads.md)
+- [The known cases and the studies, before 0.5.0](cases-before-0.5.0.md)
 
 ## Bugs
 One file for each: who found it, how it showed, its cause, the fix and its test.

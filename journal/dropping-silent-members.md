@@ -34,6 +34,20 @@ A dropped node may never hear of its drop. Its disk then shows a view in which i
 On real processes writes met their targets ([the figures](../docs/membership.md#how-long-it-takes)), and no promise broke. But 4 to 7% of the library's derives got no answer in 2 s, and some were late until the nodes came back, 10 s on. The simulator had shown only that every survivor derives.
 
 By the code, the cause is in the library; I did not trace a client. A quiet client has three sessions, and a third of the clients lose all three. A dead node's session looks like a stalled one's, so the client dials slowly, from a roster that is 70% dead. The next roster would come only through a node.
-The beacon knows at once, but is asked only after the lease has lapsed. The plan is to ask one replica about the client's own nodes after 0.9 s and 2.5 s without any answer, and to follow its directions only if they are no longer members. A stall would then cost two datagrams a client, and no handshake. It is not built.
+The beacon knows at once, but is asked only after the lease has lapsed. The plan is to ask one replica about the client's own nodes after 0.9 s and 2.5 s without any answer, and to follow its directions only if they are no longer members. A stall would then cost two datagrams a client, and no handshake. It was built later.
 
 Derives were also late for 5 to 8 s after the nodes returned. The lab put most of that down to its own load generator's lag.
+
+## The roll call
+That plan had been tested only against a fake registry that drops every node at once. On real processes, with 35 of 50 nodes killed, the last late derive came after 2.8 s.
+But with them paused, about 3% of the derives got no answer until the nodes woke. The leader had marked the nodes in batches, from 1.8 to 2.8 s, and the second query came at 2.5.
+A client that then heard that its nodes were members, or was sent to another paused one, never asked again.
+
+It now asks a third time, at 4.7 s, which its credit already allowed. Moving the second query instead would delay every other client. A stall costs one more datagram a client.
+
+| 35 of 50 paused for 12 s | Two queries | Three |
+|---|---|---|
+| The last late derive of the pause, s | 12.1, 12.1, 12.0 | 4.6, 3.6 |
+| Derives without an answer, of 86,294 | 1,122, 1,282, 1,233 | 676, 582 |
+
+With later changes to the library's pacing as well, it came after 3.0 s. The test is `a_client_whose_nodes_were_the_last_of_a_wave_finds_a_survivor_too`.

@@ -95,6 +95,7 @@ Even before the doubling they waited 1.8 to 4.5 times as long for a core as at n
 - That running the whole lab at niceness 19 would level its threads. It did, but the lab then used a fifth less CPU, for a reason that was not found, so those runs were left out.
 
 ## Open
-- Single late derives on cores with room, such as the one of 276 ms above, were not traced. One in 117,026 just meets the target, and so few requests can't show it.
+- A few derives are late on cores with room too: one above, and four in a later run, of 259 to 345 ms. The target allows one. Two were new clients' in `eu-west`, just after the leader was paused.
+  Three came in `us-east` at 24.8 s, while one node was killed, one slow and one without power, beside the restarts. None was traced further.
 - The very first runs were on 8 cores of a machine with a load average over 150, and say nothing of Kedge. The grey faults gave 11.3% now, and were late before any fault, against 99.88% for 0.4.0.
   The rolling restart gave 5.5% against 38.6%. In the three bad runs the load lagged by 1.4 to 5.0 s.
