@@ -13,7 +13,10 @@ from time import monotonic
 
 from . import (  # noqa: F401 (they add their faults)
     backups,
+    borrowing,
     datagrams,
+    decrypts,
+    dropping,
     endings,
     logins,
     revocations,
@@ -21,14 +24,15 @@ from . import (  # noqa: F401 (they add their faults)
     roots,
     rotations,
     shocks,
+    together,
     undoing,
 )
 from .audit import Archive
 from .check import EXPIRY_PATIENCE, check
-from .cluster import NEWEST_FORMAT, NODE_REGIONS, ROOT, Cluster, Stuck
+from .cluster import NEWEST_FORMAT, NODE_REGIONS, ROOT, Cluster
 from .crowd import grow
 from .custody import Custody
-from .faults import FAULTS, IN_CUSTODY, Hosts
+from .faults import AT_FORMAT_5, FAULTS, IN_CUSTODY, Hosts
 from .kept import Keeper
 from .load import LONGEST_TTL, MARK, Load
 from .record import Record
@@ -97,9 +101,16 @@ def main() -> int:
         "--upgrade-from",
         type=Path,
         metavar="KEDGE",
-        help="begin with this executable of release 0.4.0, and cause the faults first while half upgraded",
+        help="begin with this executable of release 0.4.0, and cause the faults first while half upgraded. With no faults: roll forward, back and forward",
     )
     add("--one-region", action="store_true", help="no distance between the servers")
+    # Lets a run end on a saturated machine, where `status` is never SAFE. Off, since a fault may then strike a
+    # cluster that is still late. Use it beside other heavy work. See journal/an-independent-check.md.
+    add(
+        "--busy",
+        action="store_true",
+        help="go on if `status` finds only lateness. The run then fails as late",
+    )
     add("--out", type=Path, help="use and keep this new folder")
     add("--recheck", type=Path, metavar="RECORD", help="only check a record.json")
     options = parser.parse_args()
@@ -136,6 +147,7 @@ def main() -> int:
     kedge = Path(shutil.copy(options.kedge, folder / "kedge"))
     kind = Custody if options.custody else Cluster
     cluster = kind(kedge, folder, record, options.one_region)
+    cluster.is_busy = options.busy
     try:
         asyncio.run(run(cluster, record, options))
         record.leaks += leaks(folder / "cluster", record)
@@ -166,17 +178,20 @@ async def run(cluster: Cluster, record: Record, options: argparse.Namespace) -> 
             calm = asyncio.sleep(hosts.rng.uniform(0.5, 2))
             await asyncio.gather(archive.collect(), calm)
 
-    try:
+    async with load.running():
         await cluster.start()
         await load.start()
         await datagrams.start(load)
         await Keeper(load).start()
         await rights.start(load)
         audited = monotonic()
-        if upgrade:
+        if upgrade and options.faults:
             await upgrade.begin()
-            await deal(options.faults)
+            await deal([name for name in options.faults if name not in AT_FORMAT_5])
             await upgrade.finish()
+        elif upgrade:
+            await upgrade.roll_calmly()
+        await together.start(load)
         await asyncio.sleep(2)
         end = monotonic() + options.seconds
         while options.faults:
@@ -189,15 +204,6 @@ async def run(cluster: Cluster, record: Record, options: argparse.Namespace) -> 
         await asyncio.sleep(LONGEST_TTL + EXPIRY_PATIENCE)
         await load.read_back()
         record.trails = await archive.search(audited)
-    except Stuck as stuck:
-        record.troubles.append(str(stuck))
-    finally:
-        tasks = load.background | load.steady | load.requests
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
-        cluster.stop()
-    record.troubles += [f"a client failed: {failure!r}" for failure in load.failures]
 
 
 def leaks(folder: Path, record: Record) -> list[str]:

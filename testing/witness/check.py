@@ -1,13 +1,13 @@
 """Judges a record. Written from the documents alone; it knows nothing of how Kedge works inside."""
 
 from bisect import bisect_left, bisect_right
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import accumulate, pairwise
 from math import inf
 from statistics import mean
 
-from .history import Gap, History
+from .history import Gap, History, spans
 from .kept import check_histories
 from .record import (
     INFORMATIVE,
@@ -15,6 +15,7 @@ from .record import (
     NO_ANSWER,
     NOT_SENT,
     WRITES,
+    Call,
     Crowd,
     Duty,
     Record,
@@ -61,7 +62,8 @@ def check(record: Record) -> Verdict:
     _one_log(history, verdict)
     _watches(record, history, verdict)
     _versions_kept(record, history, gaps, verdict)
-    _keys(record, verdict)
+    check_keys(record, verdict)
+    check_together(record, verdict)
     _statuses(record, verdict)
     _waits(record, verdict)
     _expiries(record, history, verdict)
@@ -179,7 +181,7 @@ def _versions_kept(
                 verdict.require("history", named, call, version, "is not by", writer)
 
 
-def _keys(record: Record, verdict: Verdict) -> None:
+def check_keys(record: Record, verdict: Verdict) -> None:
     keys: dict[tuple[object, ...], str] = {}
     requests: dict[str, tuple[object, ...]] = {}
     for call in record.calls:
@@ -199,6 +201,18 @@ def _keys(record: Record, verdict: Verdict) -> None:
             other = requests.setdefault(key[:32], asked)
             promise = "P1" if other[0] == call.app else "isolation"
             verdict.require(promise, other == asked, asked, "has the key of", other)
+
+
+def check_together(record: Record, verdict: Verdict) -> None:
+    parts = {call.value: call for call in record.calls if call.together}
+    wholes: defaultdict[str, list[Call]] = defaultdict(list)
+    for part in parts.values():
+        wholes[part.together].append(part)
+    for page in record.calls:
+        shown = set(page.values)
+        for whole in {parts[value].together for value in shown & parts.keys()}:
+            due = {part.value for part in wholes[whole] if spans(page, part.name)}
+            verdict.require("together", due <= shown, page, "has a part of", whole)
 
 
 def _statuses(record: Record, verdict: Verdict) -> None:

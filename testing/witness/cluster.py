@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 from .host import DIRECT_PORT, HIDDEN_PORT, PEER_PORT, PORT, Host, start_tied
-from .record import Record
+from .record import Figure, Record
 
 ROOT = Path(__file__).parents[2]
 REGIONS = ("east", "west", "eu")
@@ -24,6 +24,7 @@ NODE_REGIONS = (0, 1, 2, 0, 1, 2, 0)
 FIRST_NODE_IP, LAST_IP = 10, 250
 PATIENCE = 90
 NEWEST_FORMAT = 5
+LATENESS = re.compile("are on time|is stalled")
 # The address that agents and commands call from.
 AGENTS = Host("agents", Path("agents"), "127.0.0.1", 0)
 
@@ -40,6 +41,7 @@ class Cluster:
         self.kedge, self.folder, self.record = kedge, folder / "cluster", record
         self.format = NEWEST_FORMAT
         self.newest = kedge
+        self.is_busy = False
         # In one region, the three groups of hosts share a name and have no delay between them.
         self.one_region = one_region
         self.regions = REGIONS[:1] * len(REGIONS) if one_region else REGIONS
@@ -173,10 +175,12 @@ class Cluster:
             await asyncio.sleep(0.02)
         return path
 
+    @property
+    def admin_command(self) -> tuple[str | Path, ...]:
+        return self.kedge, "--json", "--profile", self.folder / "admin.toml"
+
     async def admin(self, *words: str | Path) -> str:
-        return await run_command(
-            self.kedge, "--json", "--profile", self.folder / "admin.toml", *words
-        )
+        return await run_command(*self.admin_command, *words)
 
     async def status(self) -> dict[str, Any]:
         """Empty if the cluster is down."""
@@ -230,12 +234,17 @@ class Cluster:
     def _take(self, status: dict[str, Any]) -> bool:
         serving = {node["id"] for node in status["nodes"] if node["serving"]}
         by_id = {node.id: node for node in self.nodes}
-        if status["health"] != "safe" or serving != by_id.keys():
+        problems = [f["problem"] for f in status["findings"] if f["health"] != "safe"]
+        is_excused = self.is_busy and all(map(LATENESS.search, problems))
+        if not (status["health"] == "safe" or is_excused) or serving != by_id.keys():
             return False
         if status["sequencer"] not in by_id or status["leader"] is None:
             return False
         self.sequencer = by_id[status["sequencer"]]
         self.leader: Host = self.replicas[status["leader"]]
+        self.record.figures += [
+            Figure("timely", late, 1, most=0) for late in problems[:1]
+        ]
         return True
 
     def _host(self, role: str, number: int, last: int, region: int) -> Host:

@@ -23,6 +23,7 @@ Fault = Callable[["Hosts"], Awaitable[None]]
 FAULTS: dict[str, Fault] = {}
 # Those that need several admins.
 IN_CUSTODY: set[str] = set()
+AT_FORMAT_5: set[str] = set()
 
 
 def fault(strike: Fault) -> Fault:
@@ -32,6 +33,11 @@ def fault(strike: Fault) -> Fault:
 
 def in_custody(strike: Fault) -> Fault:
     IN_CUSTODY.add(strike.__name__)
+    return fault(strike)
+
+
+def at_format_5(strike: Fault) -> Fault:
+    AT_FORMAT_5.add(strike.__name__)
     return fault(strike)
 
 
@@ -49,10 +55,7 @@ class Hosts:
             await self.load.burst()
             await sleep(self.rng.uniform(0, 0.3))
         await FAULTS[name](self)
-        await cluster.cut([])
-        await cluster.set_weather()
-        for host in cluster.servers:
-            host.mend()
+        await self.mend()
         mended = monotonic()
         await sleep(1)
         await cluster.wait_safe()
@@ -62,6 +65,12 @@ class Hosts:
             flush=True,
         )
         await asyncio.gather(*map(self.load.sample, cluster.nodes))
+
+    async def mend(self) -> None:
+        await self.cluster.cut([])
+        await self.cluster.set_weather()
+        for host in self.cluster.servers:
+            host.mend()
 
     async def save_disks(self) -> None:
         for host in self.cluster.servers:

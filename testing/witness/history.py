@@ -228,9 +228,9 @@ class History:
     def _add_page(self, call: Call) -> None:
         listed, names = dict(call.listed), [name for name, _ in call.listed]
         promise = PAGES[call.op]
-        orderly = names == sorted(listed) and all(_spans(call, n) for n in names)
+        orderly = names == sorted(listed) and all(spans(call, n) for n in names)
         self.verdict.require(promise, orderly, call, names)
-        absent = {n for n in call.names if _spans(call, n)} - listed.keys()
+        absent = {n for n in call.names if spans(call, n)} - listed.keys()
         self.verdict.require(promise, set(call.missing) == absent, call, call.missing)
         for key in self._within(call):
             secret, name = self.secrets[key], key[1]
@@ -244,7 +244,7 @@ class History:
         return [
             key
             for key in known
-            if key[0] == page.app and key in self.secrets and _spans(page, key[1])
+            if key[0] == page.app and key in self.secrets and spans(page, key[1])
         ]
 
     def _one_moment(
@@ -275,7 +275,7 @@ class History:
         self.verdict.require(PAGES[batch.op], holds, batch, "is of no one moment")
 
 
-def _spans(page: Call, name: str) -> bool:
+def spans(page: Call, name: str) -> bool:
     asked = name in page.names if page.names else name.startswith(page.name)
     return asked and page.after < name and (page.next is None or name <= page.next)
 

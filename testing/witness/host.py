@@ -142,8 +142,11 @@ class Host:
         if self.process:
             self.mend()
 
-    async def restore_disk(self, name: str) -> None:
+    async def mount_disk(self, name: str) -> None:
         await asyncio.to_thread(_copy, self.folder / name, self.data)
+
+    async def restore_disk(self, name: str) -> None:
+        await self.mount_disk(name)
         # A hostile host also removes the note by which a replica would notice.
         for note in self.folder.glob("reached-*"):
             note.unlink()

@@ -21,7 +21,7 @@ from time import monotonic
 from .cluster import PATIENCE, REGIONS, Cluster, Stuck
 from .host import DIRECT_PORT, METRICS_PORT, Host
 from .record import INFORMATIVE, Call, Figure, Record, Sample, Span, Stream
-from .recorder import digest, send, watch
+from .recorder import digest, send, send_together, watch
 from .wire import BROKEN, Route
 
 APPS = ("red", "blue")
@@ -91,6 +91,21 @@ class Load:
             await self.write(self.agents_of(APPS[0])[number], lasting)
         self.spawn(self.measure_own_delays(), self.background)
         self.resume()
+
+    @asynccontextmanager
+    async def running(self) -> AsyncIterator[None]:
+        """Ends every client and server afterwards, and records what went wrong."""
+        try:
+            yield
+        except Stuck as stuck:
+            self.record.troubles.append(str(stuck))
+        finally:
+            tasks = self.background | self.steady | self.requests
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+            self.cluster.stop()
+        self.record.troubles += [f"a client failed: {each!r}" for each in self.failures]
 
     def resume(self) -> None:
         self.sending = self.spawn(self.run(), self.steady)
@@ -340,6 +355,15 @@ class Load:
         """One attempt, and nothing after it."""
         call = Call("put", route.app, name, write=f"w{next(self.numbers)}")
         return await send(self.record, route, call, self.fill(call, size))
+
+    async def put_together(self, route: Route, folder: str, size: int) -> None:
+        """Nothing else writes these names."""
+        puts = [
+            Call("put", route.app, f"{folder}/{part}", write=f"w{next(self.numbers)}")
+            for part in range(3)
+        ]
+        parts = [(put, self.fill(put, size)) for put in puts]
+        await send_together(self.record, route, parts)
 
     async def delete(self, route: Route, name: str) -> Call:
         call = Call("delete", route.app, name, write=f"w{next(self.numbers)}")

@@ -33,6 +33,7 @@ class Call:
     value: str = ""  # the digest of the bytes written or read
     write: str = ""
     idempotency_key: str = ""
+    together: str = ""  # the write of several secrets that this put is a part of
     wanted: int = 0  # the version or generation that it names
     if_match: int = 0
     if_absent: bool = False

@@ -5,6 +5,7 @@ import base64
 import hashlib
 import json
 import random
+from dataclasses import replace
 from time import monotonic, time
 from urllib.parse import quote, urlencode
 
@@ -49,6 +50,25 @@ async def send(
         call.ended = monotonic()
         record.calls.append(call)
     return call
+
+
+async def send_together(
+    record: Record, route: Route, parts: list[tuple[Call, bytes]]
+) -> None:
+    """One request, which is recorded as a put for each of its parts."""
+    writes = [
+        {"name": put.name, "value": base64.b64encode(body).decode()}
+        for put, body in parts
+    ]
+    request = json.dumps({"writes": writes}).encode()
+    whole = Call("write", route.app, together=parts[0][0].write)
+    try:
+        await send(Record(), route, whole, request)
+    finally:
+        for put, _ in parts:
+            version = dict(whole.listed).get(put.name, 0)
+            part = replace(whole, op="put", name=put.name, version=version, listed=[])
+            record.calls.append(replace(part, write=put.write, value=put.value))
 
 
 async def watch(record: Record, route: Route, stream: Stream, seconds: float) -> int:
@@ -114,6 +134,8 @@ def _request(
             "generation": generation,
         }
         return "POST", "/v1/derive", {}, json.dumps(one).encode()
+    if call.op == "write":
+        return "POST", "/v1/write", {}, body
     if call.op == "batch":
         which = {"names": call.names} if call.names else {"prefixes": [call.name]}
         page = {**which, "after": call.after or None}
@@ -165,9 +187,8 @@ def _take(call: Call, status: int, headers: dict[str, str], answer: bytes) -> No
         ]
     else:
         call.version, call.next = fields["version"], fields.get("next")
-        call.listed = [
-            (each["name"], each["version"]) for each in fields.get("secrets", [])
-        ]
+        entries = fields.get("writes" if call.op == "write" else "secrets", [])
+        call.listed = [(each["name"], each["version"]) for each in entries]
         if call.op == "batch":
             call.missing = fields["missing"]
             call.values = [

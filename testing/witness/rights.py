@@ -8,7 +8,7 @@ from math import inf
 from time import monotonic
 
 from .cluster import AGENTS
-from .faults import REVOCATION, Hosts, fault
+from .faults import REVOCATION, Hosts, at_format_5, fault
 from .load import APPS, HOT, MARK, Ask, Load
 from .record import Call, Silence
 from .recorder import send
@@ -136,5 +136,21 @@ async def stop_a_share_or_delete_a_role(hosts: Hosts) -> None:
         partial(visit, load),
         partial(admin, *order),
         partial(admin, *undo),
+        confines_agents=True,
+    )
+
+
+@at_format_5
+async def apply_a_policy_without_the_role(hosts: Hosts) -> None:
+    load, admin = hosts.load, hosts.cluster.admin
+    file = hosts.cluster.folder / "policy.toml"
+    file.write_text(f"[apps.{GUEST}]\n")
+    await withdraw(
+        hosts,
+        "a policy leaves the role out:",
+        load.guests,
+        partial(visit, load),
+        partial(admin, "policy", "apply", file, "--yes"),
+        partial(admin, *ROLE),
         confines_agents=True,
     )

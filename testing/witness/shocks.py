@@ -5,7 +5,7 @@ import signal
 from asyncio import sleep
 from time import monotonic
 
-from .faults import BIG_VALUE, WITHOUT_ANCHORS, Hosts, fault
+from .faults import BIG_VALUE, WITHOUT_ANCHORS, Hosts, at_format_5, fault
 from .host import Host
 from .load import APPS, MARK
 from .record import WRITES, Silence
@@ -343,3 +343,21 @@ async def roll_back_the_registry_and_recover(hosts: Hosts) -> None:
         replica.start()
     await sleep(3)
     await cluster.admin("recover")
+
+
+@at_format_5
+async def mount_old_copies_everywhere(hosts: Hosts) -> None:
+    """Only the replicas' notes can tell. With the true folders back, no admin is needed."""
+    cluster = hosts.cluster
+    for host in cluster.servers:
+        host.signal(signal.SIGSTOP)
+    for host in cluster.servers:
+        host.kill()
+        await host.save_disk("good")
+        await host.mount_disk("old")
+    for host in cluster.servers:
+        host.mend()
+    await hosts.silent("P2", "every folder is an old copy:", cluster.nodes, 6)
+    for host in cluster.servers:
+        host.kill()
+    await asyncio.gather(*(host.mount_disk("good") for host in cluster.servers))

@@ -9,6 +9,7 @@ from time import monotonic
 from .cluster import NEWEST_FORMAT, PATIENCE, Stuck
 from .faults import Hosts
 from .host import Host
+from .record import LEASE
 
 
 class Upgrade:
@@ -19,12 +20,27 @@ class Upgrade:
 
     async def begin(self) -> None:
         cluster = self.cluster
-        allowed = json.loads(await cluster.admin("release", "allow", self.new))
-        for host in cluster.servers:
-            shutil.copy(allowed["file"], host.folder / "releases")
+        await self._allow()
         for group in (cluster.nodes, cluster.replicas):
             for host in self.hosts.rng.sample(group, len(group) // 2):
                 await self._restart(host, self.new)
+
+    async def roll_calmly(self) -> None:
+        """Forward, back, forward and the raise. No agent's request may fail."""
+        hosts, cluster, start = self.hosts, self.cluster, monotonic()
+        await self._allow()
+        servers = [cluster.authority, *cluster.servers]
+        for kedge in (self.new, self.old):
+            for host in hosts.rng.sample(servers, len(servers)):
+                await self._restart(host, kedge)
+        await self.finish()
+        await asyncio.sleep(LEASE)
+        calls = [c for c in hosts.record.calls if c.sent > start]
+        statuses = [c.status for c in calls if c.via.startswith("agent")]
+        statuses += [call.status for call in hosts.record.vault if call.sent > start]
+        failed = sum(not 200 <= status < 429 for status in statuses)
+        what = f"of {len(statuses)} requests through agents, failed in the upgrade"
+        hosts.measured("goes on", what, failed, most=0)
 
     async def shuffle(self) -> None:
         """Rolls one server forward or back."""
@@ -48,6 +64,11 @@ class Upgrade:
                 await asyncio.sleep(1)
         await cluster.wait_safe()
         print(f"{monotonic():.1f} the format is raised", flush=True)
+
+    async def _allow(self) -> None:
+        allowed = json.loads(await self.cluster.admin("release", "allow", self.new))
+        for host in self.cluster.servers:
+            shutil.copy(allowed["file"], host.folder / "releases")
 
     async def _restart(self, host: Host, kedge: Path) -> None:
         await host.stop()

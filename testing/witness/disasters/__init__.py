@@ -1,0 +1,1 @@
+"""Random disasters beyond the trust model, which an admin mends by `kedge status` alone."""
