@@ -2,9 +2,10 @@
 
 from asyncio import gather, sleep
 from functools import partial
+from time import monotonic
 
 from ..load import APPS, MARK, Load, demand
-from ..record import Call, Figure, Stream
+from ..record import LEASE, Call, Figure, Stream
 from ..recorder import send, watch
 from ..rotations import post
 from ..wire import Route
@@ -15,6 +16,7 @@ APP, PLAIN = APPS[0], "plain"
 class Clients(Load):
     async def start(self) -> None:
         self.thieves: list[Route] = []
+        self.agents: list[tuple[Route, float]] = []
         await self.cluster.admin("app", "create", APP)
         self.direct = await self.add_client(APP, PLAIN, True)
         await self.replace_an_agent()
@@ -25,10 +27,10 @@ class Clients(Load):
 
     async def replace_an_agent(self) -> None:
         """Each lives through three disasters."""
-        agents = [route.client for route in self.routes if not route.tls]
-        self.forget(agents[:-2])
+        self.forget([agent.client for agent, _ in self.agents[:-2]])
         name = f"a{next(self.numbers)}"
-        await self.add_client(APP, name, True, self.rng.randrange(3))
+        (agent,) = await self.add_client(APP, name, True, self.rng.randrange(3))
+        self.agents.append((agent, monotonic()))
 
     async def change_key(self, action: str) -> None:
         once = f"w{next(self.numbers)}"
@@ -72,8 +74,20 @@ class Clients(Load):
         await demand(self.cluster, self.record, [partial(read_all, r) for r in routes])
         await gather(*(self.ask_key(thief, "derive") for thief in self.thieves))
         puts = (c for c in self.record.calls if c.op == "put" and c.status == 200)
-        for lost in [put for put in puts if put.name not in listed][-1:]:
+        gone = [put for put in puts if put.name not in listed]
+        for agent, start in self.agents[-3:]:
+            if all(put.ended < start for put in gone):
+                await self._must_go_on(agent)
+        for lost in gone[-1:]:
             stream = Stream(APP, "", lost.version)
             await watch(self.record, self.rng.choice(routes), stream, 0)
             what = f"events of a watch from the lost {lost}"
             self.record.figures.append(Figure("watch", what, len(stream.events), 0, 0))
+
+    async def _must_go_on(self, agent: Route) -> None:
+        deadline, page = monotonic() + 2 * LEASE, Call("list", APP)
+        while page.status != 200 and monotonic() < deadline:
+            page = await send(self.record, agent, Call("list", APP), limit=1)
+            await sleep(0.1)
+        what = f"nothing is lost, and an agent is refused: {page} {page.message}"
+        self.record.figures.append(Figure("goes on", what, page.status != 200, 0, 0))
