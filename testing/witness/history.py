@@ -130,13 +130,17 @@ class History:
             for at, kind, version, name in stream.events:
                 if kind != "heartbeat":
                     self._saw((stream.app, name), version, kind == "delete", at)
+        self.versions = {k: sorted(each.changes) for k, each in self.secrets.items()}
+        self.under = {
+            prefix: [key for key in self.secrets if key[1].startswith(prefix)]
+            for prefix in {call.name for call in pages}
+        }
         for call in pages:
             self._add_page(call)
 
     def check(self, gaps: list[Gap]) -> None:
-        versions = {key: sorted(each.changes) for key, each in self.secrets.items()}
         for call in self.batches:
-            self._one_moment(call, versions, gaps)
+            self._one_moment(call, self.versions, gaps)
         for key, secret in self.secrets.items():
             known = [
                 Change(0, True),
@@ -235,12 +239,13 @@ class History:
         for key in self._within(call):
             secret, name = self.secrets[key], key[1]
             # A watch from the page's version sends none of these, so the page must show them.
-            due = max((v for v in secret.changes if v <= call.version), default=0)
+            at = bisect_right(self.versions[key], call.version)
+            due = self.versions[key][at - 1] if at else 0
             fits = _fits_entry(listed.get(name), due)
             secret.sights.append(Sight(promise, call, call.sent, fits, name in listed))
 
     def _within(self, page: Call) -> list[Key]:
-        known = [(page.app, name) for name in page.names] or self.secrets
+        known = [(page.app, name) for name in page.names] or self.under[page.name]
         return [
             key
             for key in known
