@@ -143,3 +143,22 @@ It found four things, none a wrong key or value.
 - **`status` said `SAFE` while a restarted replica's vote was changing hands.** Two other replicas were cut off 0.6 s after the restart, and the registry had no
   quorum. The check's upgrade had skipped the guide's wait for `/readyz`, and now has it.
 - **One agent took 3.2 s to leave blocked UDP for TLS,** on a machine with four times more work than cores. The others took under 2 s. It was not traced.
+
+## Disasters, and the check of 0.5.0
+
+Another model added drops, borrowed reads, writes of several secrets, leased decrypts and old volumes, and random disasters on real processes.
+[The results](../docs/evidence/witness.md#results-for-050) have no wrong answer.
+
+The linearizability checker needs one history, and a disaster may rightly make two. So there each put has a name of its own, a 404 is a loss, and the judge asks
+only whether that loss was allowed. It goes by what the hosts and the admin did, and by the one version that `recover` shows.
+
+- **The first judge excused too much.** `--accept-loss` runs twice, and the first run has shown no loss yet. That alone excused every loss, so the version shown was never checked.
+- **Uniform choices seldom hid a rollback.** In the first 30 disasters no old value was served, since some server that knew better nearly always ran. Now one in three is built to be hidden.
+- **One false alarm was mine.** A write of several secrets that was cancelled at the end of a run left no record, and then showed in a watch.
+- **A long record took over 8 minutes of CPU to judge,** since each page scanned all of a secret's changes. With a bisection it takes 2, and gives the same counts.
+
+On the saturated machine `status` rightly never said `SAFE`, so each run ended after its first fault. A longer wait would not have helped, and taking `DEGRADED` for safe would loosen
+every run. So `--busy` goes on past findings of lateness alone, and still fails the run as late.
+
+Twice a crowd of 24 or 50 nodes hardly served for the rest of its run, and P7's bytes for a write came out negative, since the writes had failed. In the one that I read, the replicas kept losing each other too.
+All links go through three Python proxies, so I take it that those starved, but I did not prove it. At a third of the load average, the same seed and executable gave flat figures.
