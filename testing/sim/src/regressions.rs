@@ -333,6 +333,36 @@ fn known_issue_a_rollback_is_not_noticed_while_every_node_that_knows_better_is_o
     }
 }
 
+/// See journal/bugs/a-recovery-waits-for-nodes-that-run.md.
+#[test]
+#[should_panic(expected = "two lost views: Progress: after 40s, the admin still waits to recover")]
+fn known_issue_a_recovery_waits_for_running_nodes_that_show_no_view() {
+    let recovers = |damaged, mends_for, accept_loss| {
+        let mut world = cluster(6, 0)?;
+        for machine in world.nodes().take(damaged) {
+            world.machines[machine].disk.plant("view", vec![0; 100]);
+            world.machines[machine].tampered_at = Some(world.now);
+        }
+        world.run_for(mends_for)?;
+        for machine in world.nodes() {
+            world.end_all(machine, Ending::PowerLoss);
+        }
+        for slot in world.replicas() {
+            let disk = world.first_disk(slot);
+            restart_from(&mut world, slot, &disk);
+        }
+        world.order(Action::Recover(recovery(|it| it.accept_loss = accept_loss)));
+        world.demand_progress(PATIENCE)?;
+        world.read_everything()
+    };
+    recovers(1, Duration::ZERO, false).unwrap();
+    recovers(2, 6 * SECOND, false).unwrap();
+    recovers(2, Duration::ZERO, true).unwrap();
+    if let Err(violation) = recovers(2, Duration::ZERO, false) {
+        panic!("two lost views: {violation}");
+    }
+}
+
 /// Only a confirm makes a claim the anchored secret, and a recovery gives none.
 #[test]
 fn a_recovery_does_not_wait_for_a_node_whose_disk_has_only_a_claim() -> Checked {
