@@ -363,6 +363,17 @@ fn known_issue_a_recovery_waits_for_running_nodes_that_show_no_view() {
     }
 }
 
+/// See journal/bugs/a-state-was-not-set-aside-twice.md. A change to the protocol can move the seed.
+#[test]
+#[should_panic(
+    expected = "Progress: a recovery does not end: a recovery is under way: no member that answers has both the master secret and a whole state"
+)]
+fn known_issue_a_state_is_not_set_aside_over_a_damaged_folder_of_its_name() {
+    if let Some(violation) = crate::rollbacks::run(2659).violation {
+        panic!("{violation}");
+    }
+}
+
 /// Only a confirm makes a claim the anchored secret, and a recovery gives none.
 #[test]
 fn a_recovery_does_not_wait_for_a_node_whose_disk_has_only_a_claim() -> Checked {
