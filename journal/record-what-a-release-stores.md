@@ -32,3 +32,10 @@ The hooks are not in the tree, since they would put a file write into the produc
 - I expected a listing to come back the same. Its `version` is the log's position, which a restore raises. The record keeps only its secrets.
 - I waited for `status` to advise `--accept-loss`. 0.3.0 says that only after a plain `recover` has refused.
 - I expected the stores of 0.3.0 and 0.4.0 to be equal again, given the same blocks. They differ, so both are kept. 0.2.0's copy was 0.1.0's, and is gone.
+
+## 0.5.0's own
+The recorder used only what 0.4.0 could store, so its archive of 0.5.0 would have had few of format 5's layouts. It now also applies a policy file, keeps a deleted secret, writes several at once, and gives a request an id.
+It makes keys of the new kinds, imports keys from files and from Vault, restores one, gives one a period, leases decrypts, and lets silent members be dropped. Through the agent it stores AWS's aliases, tags and stages.
+For an imported history, the other app's agent stands in for Vault, so that recording needs no other program.
+
+It lacks a `recover --keep`, a member that was really dropped, and a drill. 0.5.0's messages and registry commands are not recorded: only a later release that runs beside it needs them, and the hooks above can take them from its commit.

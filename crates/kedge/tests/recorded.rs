@@ -4,10 +4,14 @@
 //! and the release's own answers to some questions. Their keys protect nothing.
 
 mod common;
+#[path = "recorded/features.rs"]
+mod features;
 #[path = "recorded/questions.rs"]
 mod questions;
 #[path = "recorded/record.rs"]
 mod record;
+#[path = "recorded/recorder.rs"]
+mod recorder;
 
 use std::{fs, process::Command};
 
@@ -73,6 +77,11 @@ fn the_cluster_of_0_4_0_opens_whole() {
 }
 
 #[test]
+fn the_cluster_of_0_5_0_opens_whole() {
+    opens_whole("0.5.0");
+}
+
+#[test]
 fn the_backups_of_0_3_0_restore() {
     backups_restore("0.3.0");
 }
@@ -80,4 +89,9 @@ fn the_backups_of_0_3_0_restore() {
 #[test]
 fn the_backups_of_0_4_0_restore() {
     backups_restore("0.4.0");
+}
+
+#[test]
+fn the_backups_of_0_5_0_restore() {
+    backups_restore("0.5.0");
 }

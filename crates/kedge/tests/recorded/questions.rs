@@ -45,6 +45,8 @@ pub enum Question {
     },
     /// A path of Vault's interface, under `/v1/`.
     Vault(String),
+    /// An AWS call's target and input.
+    Aws(String, Value),
 }
 
 /// One release's command and agent, in a cluster's folder.
@@ -93,6 +95,12 @@ impl Asker {
             Question::Vault(path) => {
                 let answer = self.agent.request("GET", &format!("/v1/{path}"), &[], b"");
                 json!({"status": answer.status, "data": answer.json()["data"]})
+            }
+            Question::Aws(target, input) => {
+                let (target, body) = (format!("X-Amz-Target: {target}"), input.to_string());
+                let answer = self.agent.request("POST", "/", &[&target], body.as_bytes());
+                let output = serde_json::from_slice(&answer.body).unwrap_or(Value::Null);
+                json!({"status": answer.status, "output": output})
             }
         }
     }

@@ -8,45 +8,10 @@ use serde_json::{Value, json};
 use crate::{
     common::{Cluster, KEDGE, Run, Server, archive::tar, wait_until},
     questions::{Asker, DEMO, Known, Question, archive_of},
+    recorder::{ADMIN, OTHER, Recorder, command},
 };
 
-const ADMIN: &str = "dev/cluster/admin.toml";
-const OTHER: &str = "dev/apps/other.toml";
-
-struct Recorder {
-    cluster: Cluster,
-    asker: Asker,
-    data: Vec<Question>,
-}
-
-fn command(profile: &str, line: &str, input: &str) -> Question {
-    let [profile, line, input] = [profile, line, input].map(String::from);
-    Question::Command {
-        profile,
-        line,
-        input,
-    }
-}
-
 impl Recorder {
-    fn admin(&self, line: &str) -> String {
-        self.asker.run(ADMIN, line, b"").ok()
-    }
-
-    fn demo(&self, line: &str, input: &str) -> String {
-        let printed = self.asker.run(DEMO, line, input.as_bytes()).ok();
-        printed.trim().into()
-    }
-
-    fn new_key(&self, line: &str) -> String {
-        let made: Value = serde_json::from_str(&self.admin(&format!("--json {line}"))).unwrap();
-        made["key"].as_str().unwrap().into()
-    }
-
-    fn will_ask(&mut self, line: &str, input: &str) {
-        self.data.push(command(DEMO, line, input));
-    }
-
     fn servers(&self) -> Vec<Server> {
         let manifest = &self.cluster.manifest;
         [&manifest.registry[..], &manifest.nodes[..3]].concat()
@@ -109,7 +74,7 @@ impl Recorder {
         self.demo("put lasts --ttl 4000000000", "for decades");
         self.demo("put ended --ttl 1", "for a second");
         self.demo("put deleted", "gone");
-        self.demo("delete deleted", "");
+        self.demo("--request-id order-7731 delete deleted", "");
         self.demo("put plain", "no JSON");
         let value = |it: u8| json!({"data": {"user": "shop", "n": it}});
         for (path, body) in [
@@ -286,12 +251,18 @@ fn record_this_release() {
     it.set_policy();
     it.write_secrets();
     it.make_keys();
+    it.set_newer_policy();
+    it.write_several();
+    it.make_newer_keys();
+    it.write_as_aws();
+    it.import_a_history();
     it.rotate();
     it.lose_the_registry();
     it.rotate();
     it.change_admins();
     it.lose_a_write();
     it.admin("backup --out backups/full");
+    it.restore_a_key("backups/full");
     let last_generation = it.rotate();
     it.admin("secret retire 0 --app other");
     let last_version = it.demo("put last", "write").parse().unwrap();
@@ -304,11 +275,13 @@ fn record_this_release() {
         ("narrow.toml", "get db/password"),
         ("narrow.toml", "get binary"),
         ("revoked.toml", "get db/password"),
+        (OTHER, "history kept"),
     ];
     let trails = Vec::from_iter((0..4).map(|n| format!("dev/cluster/node-{n}/data"))).join(" ");
     let records = [
         "app list",
         "app role demo",
+        "app role filed",
         "admin list",
         "admin log --all",
         "ca list",
