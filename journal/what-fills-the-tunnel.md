@@ -26,9 +26,25 @@ With 14,000 clients and no arrivals, 2.5 times the requests kept 87% of the deri
 ## The next question
 Nodes now time their network's queue, and a client whose dial goes unanswered sends each SYN once, ever more rarely. That ends the collapse in a one-machine model of the tunnel. The last model was wrong, so: does it end it on the same real machines?
 
-**It does.** With a draft of it, 40,000 clients got 114,000 derives a second on time, and 100,000 got 88,000, or 77%. While they arrived it was 29%. From 2 to 10 s after the rate fell, 96% were on time, and then 99.6%.
+**It did.** With a draft of it, 40,000 clients got 114,000 derives a second on time, and 100,000 got 88,000, or 77%. While they arrived it was 29%. From 2 to 10 s after the rate fell, 96% were on time, and then 99.6%.
 At 2.5 times the requests it kept 92%. These hosts were quicker than the last ones, but about as quick as those of the first collapse.
 
 ## And at full size
 In the target's run, nearly all late requests came while a lost region's clients filled their neighbours' tunnels. The new rule acts in just that state, and could help or could turn refugees away. Only 250,000 clients on 30 machines make that state.
 So `quarter-million.toml` runs once more, on the release's code, and so do the three overloads on three nodes.
+
+**The target had 99.960% on time, against 99.938%.** Late requests around the lost region fell from 86,391 to 46,993. Elsewhere they rose from 3,877 to 10,986, of which 3,233 came in two quiet seconds at the start.
+With one run of each, on other hosts, neither can be credited to the change. It did not turn refugees away: 1,089 requests went unanswered.
+
+**The three nodes did much worse with the release's code than with the draft.**
+
+| 40,000 clients, and then 100,000 | 97bbead8 and 0.4.0 | The draft | bea8a032 |
+|---|---|---|---|
+| Derives on time a second, at 40,000 | 8,900 and 10,000 | 114,000 | 113,000 |
+| At 100,000 | 0 | 88,000 | 23,000 |
+| On time from 2 to 10 s after the rate fell; in the next 20 s | 0; 0 | 96%; 99.6% | 39%; 92% |
+| The longest pause in writes, s | 19 and 20, or more | 0.15 | 0.28 |
+
+So the cluster no longer stays down, and no term ended, but I was too quick to call it mended. The draft and the release differ in the spread of turns, the growth of calls and the soundings that a jam needs, and ran on other hosts.
+In the last run the load lagged by up to 1.2 s. I don't know which of those decided it. The next step is both builds in turn on one set of machines.
+At 2.5 times the requests it kept 104%, and recovered within 2 s. One term ended in that run, for the sequencer's distance from the leader. Five times the handshakes is no better than before.
