@@ -29,6 +29,7 @@ The machine's load average was 100 to 500 on 32 cores. Cases that judge times ha
 - **`collapse-cpu` did not pass.** In the first run, clients were late for 5 s after a stall, where it allows 2. A sudden fleet was 85.4% on time after 24 s, against the control's 96.1%.
   In the second, the control itself failed: a gentle start was 84.5% on time, where it needs 90. I blamed the host, since a shorter probe on five cores gave 98.8 to 100%. But the script then gave 88.6%.
   Its whole first load, once each and with under 2% withheld, gave 100% with 0.4.0, 99.6% with 97bbead8 and **91.1% with bea8a032**. That is a regression, probably from the new pacing, and was not bisected. So the later build has no verdict on stalls or sudden fleets.
+  A bisection then failed to repeat it. That code gave 99.6%; without the soundings 97.4, without the rarer dials 99.5, and without one datagram a turn 99.8, once each. So it comes and goes, and its cause is not known.
 
 ### Ports
 None changes what counts as a wrong answer.

@@ -12,7 +12,8 @@ const AT_ONCE: Duration = Duration::from_millis(500);
 
 impl Fleet {
     /// The registry goes with them. 99% must be on time again from `recovery` seconds after their restart.
-    pub(super) async fn lose_two_regions(&mut self, seconds: usize, recovery: usize) {
+    /// Returns the share that is.
+    pub(super) async fn lose_two_regions(&mut self, seconds: usize, recovery: usize) -> f64 {
         let lost = Vec::from_iter((0..self.nodes.len()).filter(|number| number % 3 != 2));
         let calm = self.run(4, USUAL).await;
         (lost.iter()).for_each(|&number| self.nodes[number].is_dead.store(true, Relaxed));
@@ -36,6 +37,7 @@ impl Fleet {
         );
         // On average a client has lost two of its three nodes.
         assert!(handshakes < 2.4, "{handshakes} handshakes each");
+        after
     }
 
     /// From now.
@@ -74,6 +76,15 @@ async fn two_regions_come_back_in_two_seconds_for_one_handshake_a_lost_node() {
     let mut fleet = Fleet::on_machines(Udp::Open, true).await;
     fleet.clients.truncate(CLIENTS / 2);
     fleet.lose_two_regions(20, 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "some stay late")]
+async fn known_issue_stragglers_stay_late_after_two_regions_return() {
+    let mut fleet = Fleet::on_machines(Udp::Open, true).await;
+    fleet.clients.truncate(CLIENTS / 2);
+    let after = fleet.lose_two_regions(20, 3).await;
+    assert!(after > 0.9999, "some stay late: {after}");
 }
 
 /// Clients that have all but stopped asking must not be the slower for it.
