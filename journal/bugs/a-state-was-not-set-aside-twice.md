@@ -1,4 +1,4 @@
-# A damaged folder took the place of a state to be set aside (open)
+# A damaged folder took the place of a state to be set aside
 
 **Symptom.** Seed 2659 of `--rollbacks` fails on bea8a032: "a recovery does not end", since "no member that answers has both the master secret and a whole state".
 The hosts had left one node a sound disk, as they must. No answer was found wrong.
@@ -23,6 +23,13 @@ That the damage at 82.0 reached the folder through its hard links is inferred. S
 **What is lost.** In this run the sound log file was still in the data folder, byte for byte, followed by the start of the copy. No step in the manual gets its state back from there,
 and a copy that went further might remove it. Whoever still has the snapshot can restore it again; that was not tried here.
 
-**Not fixed.** It was found too late for a second reader. A node should use a new label if the folder has other files under the same names.
+| Option | Verdict |
+|---|---|
+| Replace the folder's files | The earlier ones may be the sound ones |
+| Never link into a folder that is there | I wrote this first, since it is the simplest rule. A second reader showed that without hard links each restart or retry would add a copy until the disk was full, and that a crash would leave a folder incomplete for good |
+| **Take a new folder only if a store file differs** | Chosen. Its label ends in `+2`, and it is removed with the first. Repeating it changes nothing |
 
-**Test.** The simulator's `known_issue_a_state_is_not_set_aside_over_a_damaged_folder_of_its_name` pins the seed, so a change to the protocol can move it. It then needs a script.
+A file that is linked already is not read. Without hard links, each repeat reads both copies. If one can't be read, the node does not go on to replace its state.
+The small sealed files are not compared, since they rightly change. So a folder in which only `secret` is damaged is still used, and needs that file from the data folder.
+
+**Test.** `a_state_is_set_aside_beside_a_damaged_folder_of_its_name` runs the seed, which a change to the protocol can move. So the store also has `a_damaged_folder_of_the_same_label…`.

@@ -6,19 +6,18 @@
 //! | `recovery-ERA-unread` | In place of that, if the recovery has given up some of the disk's keys | Only by hand |
 //! | `unread-ERA-HEIGHT` | For files that the node had no key for, once it has caught up without them | Only by hand |
 //! | `copy-ERA-HEIGHT` | Before a copy over a usable state, whose source may die half way | Once a later state of that era is whole and on disk, or the disk can't hold both |
+//!
+//! A folder's label [can end](set_aside) in `+2` and so on. It goes with the first.
 
 use std::sync::Arc;
 
 use kedge_core::log::{Digest, ERA_SHIFT, Header};
-use kedge_store::{Disk, Store};
+use kedge_store::{Disk, Store, is_store_file, set_aside};
 
 use crate::sealed_files::{KEYS_FILE, SECRET_FILE, VIEW_FILE};
 
 /// With these, what is set aside boots as a data folder.
 const OTHER_FILES: &[&str] = &[SECRET_FILE, VIEW_FILE, KEYS_FILE];
-
-/// How their names begin.
-const STORE_FILES: &[&str] = &["log-v", "index-v"];
 
 pub(crate) struct Asides {
     disk: Arc<dyn Disk>,
@@ -55,11 +54,10 @@ pub(crate) fn start_empty(disk: &dyn Disk, era: u32) -> std::io::Result<()> {
 
 /// Those that are not the store's also stay where they are.
 fn move_aside(disk: &dyn Disk, label: &str, names: &[String]) -> std::io::Result<()> {
-    disk.link_aside(label, names)?;
-    let is_stores = |name: &&String| STORE_FILES.iter().any(|it| name.starts_with(it));
+    set_aside(disk, label, names)?;
     names
         .iter()
-        .filter(is_stores)
+        .filter(|it| is_store_file(it))
         .try_for_each(|it| disk.remove(it))?;
     disk.sync()
 }
@@ -146,8 +144,10 @@ impl Tidying {
         }
         let prefix = format!("copy-{}-", self.era);
         let is_superseded = |label: &String| {
+            let label = label.split('+').next().unwrap_or(label);
             let height = label.strip_prefix(&prefix).and_then(|it| it.parse().ok());
-            self.cleared.contains(label) || height.is_some_and(|it: u64| it < self.height)
+            self.cleared.iter().any(|it| it == label)
+                || height.is_some_and(|it: u64| it < self.height)
         };
         let labels = self.disk.list_aside().unwrap_or_default();
         for label in labels.into_iter().filter(is_superseded) {

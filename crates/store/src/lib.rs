@@ -41,7 +41,7 @@ mod tuning;
 use std::{io, sync::Arc};
 
 pub use copy::{CopyReply, CopyRequest, Inquest, Pool, UnpackJob, Unpacked};
-pub use disk::{Disk, File, FsDisk, make_folder};
+pub use disk::{Disk, File, FsDisk, is_store_file, make_folder, set_aside};
 pub use glance::last_applied;
 pub use index::Queue;
 pub use kedge_core::frames::Which;

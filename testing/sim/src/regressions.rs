@@ -365,10 +365,7 @@ fn known_issue_a_recovery_waits_for_running_nodes_that_show_no_view() {
 
 /// See journal/bugs/a-state-was-not-set-aside-twice.md. A change to the protocol can move the seed.
 #[test]
-#[should_panic(
-    expected = "Progress: a recovery does not end: a recovery is under way: no member that answers has both the master secret and a whole state"
-)]
-fn known_issue_a_state_is_not_set_aside_over_a_damaged_folder_of_its_name() {
+fn a_state_is_set_aside_beside_a_damaged_folder_of_its_name() {
     if let Some(violation) = crate::rollbacks::run(2659).violation {
         panic!("{violation}");
     }

@@ -334,6 +334,12 @@ impl Disk for MemDisk {
         Ok(())
     }
 
+    fn open_aside(&self, label: &str, name: &str) -> io::Result<Arc<dyn File>> {
+        let aside = self.aside.lock();
+        let file = aside.get(label).and_then(|it| it.get(name));
+        Ok(file.ok_or(io::ErrorKind::NotFound)?.clone())
+    }
+
     fn list_aside(&self) -> io::Result<Vec<String>> {
         Ok(self.aside.lock().keys().cloned().collect())
     }

@@ -40,6 +40,45 @@ fn nothing_replaces_a_state_on_disk_before_it_is_set_aside() {
 }
 
 #[test]
+fn a_damaged_folder_of_the_same_label_neither_stands_for_a_state_nor_is_replaced() {
+    let old = history(500, 2);
+    let mut node = Node::with(2, &old);
+    let snapshot = node.disk.contents();
+    let names = Vec::from_iter(snapshot.keys().cloned());
+    names.iter().for_each(|it| node.disk.truncate(it, 9));
+    node.disk.link_aside("old", &names).unwrap();
+    let damaged = node.disk.contents();
+    for (name, bytes) in snapshot {
+        node.disk.plant(&name, bytes);
+    }
+    node.reopen();
+    node.store.set_aside("old".into(), &[]);
+    node.store.begin_copy(&history(300, 5).header);
+    assert!(node.sync());
+    open_aside(&node, "old+2").assert_holds(&old);
+    assert!(node.disk.aside("old").unwrap().contents() == damaged);
+}
+
+#[test]
+fn a_folder_is_used_again_until_a_store_file_in_it_differs() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = FsDisk::new(folder.path()).unwrap();
+    let names = ["log-v1".into(), "view".into()];
+    for (round, (last, folders)) in [(0, 1), (0, 1), (1, 2), (1, 2), (0, 2)].iter().enumerate() {
+        names
+            .iter()
+            .for_each(|it: &String| disk.remove(it).unwrap());
+        let write = |name, at, byte| disk.create(name).unwrap().write_at(at, &[byte]).unwrap();
+        write("log-v1", 100_000, *last);
+        write("view", 0, round as u8);
+        kedge_store::set_aside(&disk, "x", &names).unwrap();
+        assert_eq!(disk.list_aside().unwrap().len(), *folders);
+    }
+    let last = |label| std::fs::read(folder.path().join(format!("set-aside/{label}/log-v1")));
+    assert_eq!(["x", "x+2"].map(|it| last(it).unwrap()[100_000]), [0, 1]);
+}
+
+#[test]
 fn links_outlast_their_files_and_missing_files_are_passed_over() {
     let folder = tempfile::tempdir().unwrap();
     let disk = FsDisk::new(folder.path()).unwrap();

@@ -64,6 +64,7 @@ impl Disk for Mount {
         ballast() -> u64;
         set_ballast(bytes: u64) -> io::Result<()>;
         link_aside(label: &str, names: &[String]) -> io::Result<()>;
+        open_aside(label: &str, name: &str) -> io::Result<Arc<dyn File>>;
         list_aside() -> io::Result<Vec<String>>;
         remove_aside(label: &str) -> io::Result<()>;
     }

@@ -95,6 +95,10 @@ impl Disk for Mount {
         self.disk.link_aside(label, names)
     }
 
+    fn open_aside(&self, label: &str, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self.wrap(self.disk.open_aside(label, name)?))
+    }
+
     fn list_aside(&self) -> io::Result<Vec<String>> {
         self.disk.list_aside()
     }
