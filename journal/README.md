@@ -245,6 +245,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A recovery passed over a whole node's writes](bugs/a-recovery-passed-over-a-nodes-writes.md)
 - [A recovery says to start nodes that already run (open)](bugs/a-recovery-waits-for-nodes-that-run.md)
 - [A damaged folder took the place of a state to be set aside](bugs/a-state-was-not-set-aside-twice.md)
+- [The first node to report a load seemed starved](bugs/the-first-to-report-a-load-seemed-starved.md)
 - [A refused replacement certificate locked out a quiet client](bugs/a-refused-replacement-locks-a-client-out.md)
 - [`registry replace` counted a replica whose disk hung](bugs/a-replacement-beside-a-hung-disk.md)
 - [A replica that restarted while another of three was down stopped the registry](bugs/a-restart-beside-a-lost-replica.md)

@@ -16,6 +16,13 @@ const WAKES_PER_WRITE: u32 = 4;
 /// The lag is the median of this many intervals of this length, so that one pause or one long sync counts for nothing.
 const INTERVALS: usize = 5;
 const INTERVAL: Duration = Duration::from_millis(170);
+/// A starved server's lag is above this many times its peers', and this much more.
+const TIMES: u32 = 3;
+const MARGIN: Duration = Duration::from_millis(5);
+
+pub fn is_far_above(lag: Duration, usual: Duration) -> bool {
+    lag > usual.saturating_mul(TIMES).saturating_add(MARGIN)
+}
 
 /// The servers that one replica takes for starved.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,18 +4,18 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kedge_core::{ids::IncarnationId, lag::Starved};
+use kedge_core::{
+    ids::IncarnationId,
+    lag::{Starved, is_far_above},
+};
 
 use crate::{
     census::Census,
     fellows::{Fellow, Fellows},
 };
 
-/// A starved server's lag is above this many times its peers', and this much more.
-const TIMES: u32 = 3;
-const MARGIN: Duration = Duration::from_millis(5);
 /// For this long, in which the peers report too if the same load has struck them.
-const PROVEN_AFTER: Duration = Duration::from_millis(450);
+const PROVEN_AFTER: Duration = Duration::from_millis(550);
 /// A verdict outlasts its cause, since the server may be better only for the work that it has lost.
 const HELD_FOR: Duration = Duration::from_secs(10);
 /// Where a role has starved this many holders in a row, the cause may be the work itself. The next keeps it this long.
@@ -116,7 +116,7 @@ impl Starvation {
         }
         for Server { id, region, lag } in servers {
             let usual = median_without(&all, lag).max(median_without(&by_region[region], lag));
-            let usual = usual.filter(|it| lag > it.saturating_mul(TIMES).saturating_add(MARGIN));
+            let usual = usual.filter(|it| is_far_above(lag, *it));
             let record = self.records.entry(id).or_default();
             if record.note(usual.map(|usual| lag - usual), now) {
                 tracing::info!(process = ?id, ?lag, ?usual, "a server is starved");

@@ -41,10 +41,7 @@ impl Node {
             None => self.cx.view.epoch,
         };
         let nonces = self.permits.nonces_for(&self.rounds, self.cx.now);
-        let report = self
-            .rounds
-            .is_report_due(self.cx.now)
-            .then(|| self.report());
+        let report = self.rounds.is_report_due(&self.cx).then(|| self.report());
         let known = self.known();
         self.rounds
             .start(epoch, nonces, report, known, &self.replicas, &mut self.cx);

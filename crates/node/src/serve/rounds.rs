@@ -7,6 +7,7 @@ use std::{collections::VecDeque, sync::atomic::Ordering::SeqCst, time::Duration}
 
 use kedge_core::{
     ids::Hash,
+    lag,
     session::{Confirm, ToRegistry},
     status::Report,
     timing::IDLE_CONFIRM_PERIOD,
@@ -36,6 +37,7 @@ pub(crate) struct Rounds {
     /// How far rounds usually are from `usual`.
     jitter: Duration,
     reported_at: Duration,
+    reported_lag: Duration,
 }
 
 pub(crate) struct Round {
@@ -60,6 +62,7 @@ impl Rounds {
             usual: Duration::from_millis(50),
             jitter: Duration::from_millis(25),
             reported_at: Duration::ZERO,
+            reported_lag: Duration::ZERO,
         }
     }
 
@@ -129,8 +132,12 @@ impl Rounds {
         (self.usual + self.usual / 4 + 4 * self.jitter).clamp(MIN_PATIENCE, MAX_PATIENCE)
     }
 
-    pub fn is_report_due(&self, now: Duration) -> bool {
-        self.reported_at.is_zero() || now >= self.reported_at + REPORT_PERIOD
+    /// A leap in its lag is told at once, or a peer that the same load has struck would seem the only slow one.
+    pub fn is_report_due(&self, cx: &Context) -> bool {
+        let has_leapt = |lag| lag::is_far_above(lag, self.reported_lag);
+        self.reported_at.is_zero()
+            || cx.now >= self.reported_at + REPORT_PERIOD
+            || cx.gate.counters.lag().is_some_and(has_leapt)
     }
 
     pub fn start(
@@ -145,6 +152,7 @@ impl Rounds {
         let slot = replicas.best(cx.now);
         if report.is_some() {
             self.reported_at = cx.now;
+            self.reported_lag = cx.gate.counters.lag().unwrap_or_default();
         }
         if self.open.len() == MAX_OPEN {
             self.open.pop_front();

@@ -258,3 +258,16 @@ fn on_busy_machines_too_the_loss_of_the_leaders_region_ends_one_term() -> Checke
     assert_eq!(terms, [1; 12]);
     Ok(())
 }
+
+#[test]
+fn the_first_node_to_report_its_regions_load_is_not_taken_for_starved() -> Checked {
+    for seed in 0..25 {
+        let mut world = loaded(9, seed)?;
+        let is_struck = |it: &MachineId| world.machines[*it].region == 0;
+        let struck = Vec::from_iter((0..world.machines.len()).filter(is_struck));
+        world.afflict(struck, Ailment::Cpu(40));
+        world.run_for(3 * SECOND)?;
+        assert_eq!(world.sending_clients_elsewhere(), [0; 0], "seed {seed}");
+    }
+    Ok(())
+}
