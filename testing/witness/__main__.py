@@ -25,6 +25,7 @@ from . import (  # noqa: F401 (they add their faults)
     rotations,
     shocks,
     together,
+    tracing,
     undoing,
 )
 from .audit import Archive

@@ -38,6 +38,7 @@ PROMISES = {
     "sealed": "no name, value or key on a disk, in a log or in metrics",
     "leased": "a revoked client gets at most 16 leased decrypts from a frozen node",
     "veto": "a dated request gets 503 where the clocks disagree about a lifetime",
+    "tracing": "ids, timings, slow requests, usage and unused secrets fit what the clients saw",
     "status": "not SAFE without an authority",
     "P6 pace": "a crowd joins within a minute, while writes and derives go on",
     "damage": "a node serves on through a little damage, counts it and repairs it",

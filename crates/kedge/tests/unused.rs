@@ -66,3 +66,27 @@ fn a_secret_is_unused_unless_someone_got_its_value_and_a_doubtful_trail_says_so(
         assert_eq!(unused(&format!("{old}\n{doubt}"), "30d")[0], 1);
     }
 }
+
+/// The node may have answered a read in its last second, and no record can say otherwise.
+#[test]
+#[should_panic(expected = "it calls the trail whole")]
+fn known_issue_a_killed_nodes_last_reads_raise_no_doubt() {
+    let mut cluster = Cluster::start();
+    cluster.curl("demo", 0).put("name", "value").ok();
+    let node = cluster.manifest.nodes[0].clone();
+    wait_for("the write's record", || {
+        Some(cluster.admin(&["audit", "export"]).ok())
+            .filter(|it| it.contains(r#""from_block":false"#))
+    });
+    cluster.kill(&node);
+    cluster.restart(&node);
+    cluster.await_safe();
+    let trail = cluster.admin(&["audit", "export"]).ok();
+    let first = json!({"time": "2020-01-01T00:00:00Z", "event": "list", "from_block": false});
+    let unused = common::kedge(&cluster.manifest.admin)
+        .args("--json audit unused --app demo --since 30d -".split(' '))
+        .feed(format!("{first}\n{trail}").as_bytes())
+        .json();
+    assert_eq!(unused["unused"][0]["name"], "name");
+    assert!(unused["whole"] == false, "it calls the trail whole");
+}

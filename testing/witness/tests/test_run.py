@@ -28,7 +28,7 @@ FAULTS = [
     "undo_a_deploy_while_leaders_die",
 ]
 # Only the long runs test these.
-LONG = {"custody", "destroyed", "leased", "veto"}
+LONG = {"custody", "destroyed", "leased", "veto", "tracing"}
 
 
 def test_no_answer_is_wrong_and_service_returns(tmp_path_factory):
