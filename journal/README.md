@@ -477,6 +477,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [`restore --app` could never pass a name that a share had taken](bugs/restore-stopped-at-a-shadowed-name.md)
 - [`ca restore` brought back renewals that had been turned off](bugs/restored-ca-renews-again.md)
 - [A node that was restored during a recovery did not come back](bugs/restored-during-a-recovery.md)
+- [A restored node had no say in a recovery](bugs/a-restored-node-had-no-say.md)
 - [`node restore` did not bring a node back after `admin set`](bugs/restored-node-stays-out.md)
 - [Sixteen restores took versions past 2^53](bugs/restores-used-up-the-versions.md)
 - [`root retire` cut off the clients that had moved](bugs/retire-cuts-off-the-moved.md)

@@ -121,10 +121,7 @@ impl Inquiry {
                 && (state.view.seat_of_node(&it.node))
                     .is_none_or(|it| state.view.slots[&it].state != SlotState::Member)
         };
-        let witnesses = self
-            .witnesses
-            .panel(&state.view, &state.view, None)
-            .witnesses;
+        let witnesses = self.witnesses.panel(state, &state.view, None).witnesses;
         witnesses
             .into_values()
             .filter(is_holder)
@@ -133,12 +130,12 @@ impl Inquiry {
     }
 
     pub fn review(&mut self, cx: &Context) -> Option<Command> {
-        let (view, recovery) = (&cx.state().view, cx.state().recovery.as_ref()?);
+        let (state, recovery) = (cx.state(), cx.state().recovery.as_ref()?);
         let review = Review {
             inquiry: self,
             cx,
             recovery,
-            panel: self.witnesses.panel(view, &recovery.own_view, self.keep),
+            panel: self.witnesses.panel(state, &recovery.own_view, self.keep),
         };
         let step = review.next_step();
         let wait = step.as_ref().err();

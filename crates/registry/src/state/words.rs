@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use kedge_core::{
     branches::are_near,
+    foundings::sets,
     ids::PublicKey,
-    policy::{PolicyChange, Subject},
+    policy::{Policy, PolicyChange, Subject},
     view::{Change, View},
 };
 use serde::{Deserialize, Serialize};
@@ -99,13 +100,7 @@ impl State {
         let unsigned = unsigned.filter(|it| revokes(it) || judges.policy.admins == policy.admins);
         // † A registry that went back, or lost its state, obeys admins who have since been replaced.
         let signed = self.descent.words.iter().filter(|word| {
-            let needed = if word.needs_one_admin {
-                1
-            } else {
-                policy.admins.threshold
-            };
-            enough(&word.signers, needed, policy, "").is_ok()
-                || word.heirs.as_ref().is_some_and(|it| it.is_current(policy))
+            word.is_backed_by(policy)
                 || (word.needs_one_admin && word.signers.iter().any(|it| predecessors.contains(it)))
         });
         // † Old disks bring back old words, and the admins may have said otherwise since.
@@ -113,9 +108,29 @@ impl State {
         let signed = signed.flat_map(|word| &word.changes);
         unsigned.chain(signed).cloned().collect()
     }
+
+    /// Whether the admins of `view`, or their heirs, have told this registry since to restore the subject.
+    pub fn has_restored(&self, subject: &Subject, view: &View) -> bool {
+        let restores = |change: &PolicyChange| matches!(change, PolicyChange::Standing(own, it) if own == subject && !it.revoked);
+        let policy = &self.view.policy;
+        let mut words = (self.descent.words.iter()).filter(|it| it.changes.iter().any(restores));
+        // † Former admins on old disks must not give a say to a node that their heirs have revoked.
+        view.policy.obeys(sets(&policy.successions))
+            && words.any(|it| it.is_backed_by(policy) && !it.is_past_in(view))
+    }
 }
 
 impl Word {
+    fn is_backed_by(&self, policy: &Policy) -> bool {
+        let needed = if self.needs_one_admin {
+            1
+        } else {
+            policy.admins.threshold
+        };
+        enough(&self.signers, needed, policy, "").is_ok()
+            || self.heirs.as_ref().is_some_and(|it| it.is_current(policy))
+    }
+
     fn is_past_in(&self, view: &View) -> bool {
         let mut weighed = view.branches.0.iter().flat_map(|it| &it.weighed.orders);
         let last = view.branches.end_of(self.epoch).unwrap_or(view.epoch);

@@ -1,9 +1,12 @@
 //! Who has a say in a recovery, and who can vouch.
 
-use kedge_core::{log::Header, status::Refusal};
+use kedge_core::{log::Header, session::TermEnd, status::Refusal};
 use kedge_registry::admin::*;
 
 use crate::{
+    branches::{forked, write_up_to},
+    foundings::keep,
+    orders::replace_admins,
     recovery::{at_rest, await_done, disks, highest_tip, restart_from, stays_pending},
     world::{World, block},
 };
@@ -120,6 +123,106 @@ fn a_revoked_node_has_no_say_before_a_registry_that_has_forgotten_it() {
     let order = world.recovery(|it| it.accept_empty = true);
     await_done(&mut world, &order);
     assert!(world.view().branches.last().unwrap().after.epoch < forged);
+}
+
+/// The last node is revoked and restored, and all store a write. Then all stop, and the others' data goes back to while
+/// it was revoked, as do the views of the first `stale`. Returns the replicas' disks of that time, and the write's block.
+fn with_a_restored_node(nodes: usize, stale: usize) -> (World, Vec<Vec<u8>>, Header) {
+    let (mut world, last) = (World::serving(nodes), nodes - 1);
+    write_up_to(&mut world, 10);
+    let node = Revocation::Node(world.nodes[last].id());
+    world.must(Action::Revoke(node.clone()));
+    world.run(1000);
+    let (logs, view, tip) = (
+        disks(&world),
+        world.nodes[0].view.clone(),
+        highest_tip(&world),
+    );
+    world.must(Action::Restore(node));
+    world.reboot(last);
+    write_up_to(&mut world, 20);
+    world.stop_nodes(0..nodes);
+    for node in &mut world.nodes[..last] {
+        (node.tip, node.applied) = (Some(tip.clone()), Some(tip.head()));
+    }
+    (world.nodes[..stale].iter_mut()).for_each(|it| it.view.clone_from(&view));
+    let written = highest_tip(&world);
+    assert_eq!(written.version, 20);
+    let (term, height) = (tip.term, tip.height);
+    (world.nodes[last].term_ends).extend((term < written.term).then_some(TermEnd { term, height }));
+    (world, logs, written)
+}
+
+fn recover_as_the_nodes_start(world: &mut World, meanwhile: Option<Action>) {
+    let order = world.recovery(|it| it.accept_empty = true);
+    world.submit(&order, 3);
+    meanwhile.into_iter().for_each(|it| world.must(it));
+    (0..world.nodes.len()).for_each(|node| drop(world.reboot(node)));
+    await_done(world, &order);
+}
+
+#[test]
+fn a_node_has_a_say_if_the_registry_knows_of_its_restoration() {
+    let (mut world, _, written) = with_a_restored_node(3, 2);
+    recover_as_the_nodes_start(&mut world, None);
+    assert_eq!(world.stamp().head, written.head());
+}
+
+#[test]
+fn a_node_has_a_say_if_another_knows_of_its_restoration() {
+    let (mut world, _, written) = with_a_restored_node(5, 3);
+    restart_from(&mut world, vec![Vec::new(); 5]);
+    recover_as_the_nodes_start(&mut world, None);
+    assert_eq!(world.stamp().head, written.head());
+}
+
+#[test]
+fn a_node_has_a_say_once_it_is_restored_during_the_recovery() {
+    let (mut world, logs, written) = with_a_restored_node(3, 2);
+    restart_from(&mut world, logs);
+    let restore = Action::Restore(Revocation::Node(world.nodes[2].id()));
+    recover_as_the_nodes_start(&mut world, Some(restore));
+    assert_eq!(world.stamp().head, written.head());
+}
+
+#[test]
+fn former_admins_on_old_disks_give_no_say_to_a_node_that_their_heirs_revoked() {
+    let mut world = World::serving(3);
+    let (logs, former) = (disks(&world), world.keys.admins.clone());
+    let mut view = kedge_core::view::View::clone(&world.view());
+    replace_admins(&mut world);
+    let node = Revocation::Node(world.nodes[2].id());
+    world.must(Action::Revoke(node.clone()));
+    world.run(1000);
+    world.stop_nodes(0..3);
+    (world.keys.admins, world.keys.successions) = (former, Vec::new());
+    restart_from(&mut world, logs);
+    world.must(Action::Revoke(node.clone()));
+    world.must(Action::Restore(node));
+    view.epoch += 1000;
+    let seal = (world.keys.root.signing_key()).sign(&world.keys.trust.cluster(), view.seal());
+    let view = view.into();
+    world.nodes[2].view = Some(kedge_core::view::SignedView { view, seal });
+    let order = world.recovery(|_| {});
+    world.submit(&order, 3);
+    (0..3).for_each(|node| drop(world.reboot(node)));
+    stays_pending(&mut world, &order, "newer admins");
+}
+
+#[test]
+fn a_node_can_be_kept_although_the_other_history_has_revoked_and_restored_it() {
+    let (mut world, tips) = forked(20, 30);
+    let id = world.nodes[2].id();
+    world.must(Action::Revoke(Revocation::Node(id)));
+    world.run(1000);
+    world.stop_nodes(0..2);
+    world.must(Action::Restore(Revocation::Node(id)));
+    let order = world.recovery(|_| {});
+    world.submit(&order, 3);
+    (0..3).for_each(|node| drop(world.reboot(node)));
+    keep(&mut world, 2);
+    assert_eq!(world.stamp().head, tips[0].head());
+    assert!(!world.view().policy.banned_platforms.contains(&id));
 }
 
 #[test]

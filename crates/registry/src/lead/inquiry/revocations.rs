@@ -9,7 +9,7 @@ use kedge_core::{
     view::{Change, View},
 };
 
-use super::{Review, histories::Choice};
+use super::{Review, histories::Choice, witnesses::is_undone};
 use crate::state::keep_foreign_revocations;
 
 impl Review<'_> {
@@ -27,7 +27,7 @@ impl Review<'_> {
                 (others.map(|it| it.key_generation)).fold(view.key_generation, u32::max);
             return self.with_heirs(view, choice);
         }
-        others.for_each(|other| keep_foreign_revocations(&mut view, other));
+        others.for_each(|other| keep_foreign_revocations(&mut view, &self.without_undone(other)));
         for &rival in &choice.rivals {
             let mut rival = rival.clone();
             Arc::make_mut(&mut rival.policy).outdate_restorations(&choice.view.policy);
@@ -41,6 +41,16 @@ impl Review<'_> {
             keep_foreign_revocations(&mut view, &rival);
         }
         self.with_heirs(view, choice)
+    }
+
+    /// † A node that lags must not bring back a server's revocation that its own history has undone.
+    fn without_undone(&self, view: &View) -> View {
+        let (own, mut rest) = (&self.recovery.own_view, view.clone());
+        (Arc::make_mut(&mut rest.policy).standings.edit()).retain(|it, _| {
+            !matches!(it, Subject::Node(_) | Subject::Issuer(_))
+                || !is_undone(it, view, own, &self.panel.views)
+        });
+        rest
     }
 
     /// † A disk may have keys from an order that no saved view has.

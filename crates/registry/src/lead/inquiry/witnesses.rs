@@ -1,6 +1,7 @@
 //! What the fenced nodes have said, and which of them have a say.
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
@@ -11,6 +12,7 @@ use kedge_core::{
     ids::{Hash, IncarnationId, NodeId},
     keying::Keying,
     log::Header,
+    policy::Subject,
     session::{DiskReport, Fenced, Stamp},
     view::{SignedView, View, ViewSeal},
 };
@@ -18,6 +20,7 @@ use kedge_core::{
 use crate::{
     candidate::MAX_SLOTS,
     lead::{chains::Chain, context::Context},
+    state::State,
 };
 
 /// A platform's clones and reboots may each have another.
@@ -157,8 +160,8 @@ impl Witnesses {
     }
 
     /// `own` is the registry's view from before the recovery, and `keep` the node that the admins have named.
-    pub fn panel<'a>(&'a self, present: &View, own: &'a View, keep: Option<NodeId>) -> Panel<'a> {
-        let mut witnesses = self.unrevoked(present);
+    pub fn panel<'a>(&'a self, state: &State, own: &'a View, keep: Option<NodeId>) -> Panel<'a> {
+        let mut witnesses = self.unrevoked(state, own);
         let view_of = |it: &Witness| it.view.map(|hash| &*self.views[&hash].view);
         let revoked = self
             .all
@@ -199,19 +202,29 @@ impl Witnesses {
 
     /// † A revoked node's enclave may be broken, and may have a root that signs views. The registry
     /// may have forgotten its revocation, so the word of most other nodes counts too.
-    fn unrevoked(&self, present: &View) -> BTreeMap<NodeId, &Witness> {
+    fn unrevoked(&self, state: &State, own: &View) -> BTreeMap<NodeId, &Witness> {
         let mut votes = BTreeMap::<_, usize>::new();
         for hash in self.all.values().filter_map(|it| it.view) {
             *votes.entry(hash).or_default() += 1;
         }
+        // † Or broken nodes could restore themselves, or each other.
+        let is_unsuspected = |node| !self.views.values().any(|it| is_revoked(&it.view, node));
+        let trusted = (self.views.values()).filter(|it| it.by.iter().any(is_unsuspected));
+        let trusted = LazyCell::new(|| Vec::from_iter(trusted));
+        // † A view that is older than the restoration must not silence the node, which may have the last writes.
+        let stands = |subject: &Subject, view: &View| {
+            !is_undone(subject, view, own, &trusted) && !state.has_restored(subject, view)
+        };
         let has_say = |node: &NodeId| {
             let changes = |view: &View| view.policy.successions.len();
             let own = self.all[node].view.map(|it| changes(&self.views[&it].view));
             // Former admins on old disks may have revoked the nodes that know their heirs.
-            let is_against = |view: &View| is_revoked(view, node) && Some(changes(view)) >= own;
+            let is_against = |view: &View| {
+                revocations_of(view, node).any(|it| stands(&it, view)) && Some(changes(view)) >= own
+            };
             let against = (votes.iter()).filter(|it| is_against(&self.views[it.0].view));
             let against: usize = against.map(|(_, count)| count).sum();
-            !is_revoked(present, node) && 2 * against <= votes.values().sum()
+            !is_revoked(&state.view, node) && 2 * against <= votes.values().sum()
         };
         let witnesses = self.all.iter().filter(|(node, _)| has_say(node));
         witnesses.map(|(&node, it)| (node, it)).collect()
@@ -267,8 +280,25 @@ impl Witness {
 }
 
 pub(super) fn is_revoked(view: &View, node: &NodeId) -> bool {
-    let is_by_issuer =
-        || (view.seat_of_node(node)).is_some_and(|it| view.is_banned(&view.slots[&it]));
-    view.policy.banned_platforms.contains(node)
-        || (!view.policy.revoked_issuers.is_empty() && is_by_issuer())
+    revocations_of(view, node).next().is_some()
+}
+
+/// The node and its issuer, each if the view has revoked it.
+fn revocations_of(view: &View, node: &NodeId) -> impl Iterator<Item = Subject> {
+    let (nodes, issuers) = (&view.policy.banned_platforms, &view.policy.revoked_issuers);
+    let issuer = || view.slots[&view.seat_of_node(node)?].issuer;
+    let issuer = (!issuers.is_empty()).then(issuer).flatten();
+    let own = nodes.contains(node).then_some(Subject::Node(*node));
+    (own.into_iter()).chain(
+        issuer
+            .filter(|it| issuers.contains(it))
+            .map(Subject::Issuer),
+    )
+}
+
+/// Whether the history of `view` has since restored the subject, by the registry's `own` view or one that was `shown`.
+pub(super) fn is_undone(subject: &Subject, view: &View, own: &View, shown: &[&Shown]) -> bool {
+    let proven = shown.iter().filter(|it| it.is_proven).map(|it| &*it.view);
+    let mut later = (proven.chain([own])).filter(|it| it.has_been_through(view.epoch));
+    later.any(|it| (it.policy.standings.get(subject)).is_some_and(|it| !it.revoked))
 }
