@@ -15,7 +15,7 @@ use kedge_core::{
     view::{Slot, SlotState, View},
 };
 
-use crate::{census::Seated, lead::context::Context};
+use crate::{candidate::Candidate, census::Seated, lead::context::Context};
 
 /// While one more loss would stop the cluster, or a newcomer waits for a place under its issuer's cap.
 const DROP_IF_PRESSED_AFTER: Duration = Duration::from_secs(5);
@@ -69,7 +69,8 @@ impl Departures {
     }
 
     /// The members that have fallen silent, and those that no longer count as silent.
-    pub fn review(&mut self, cx: &Context) -> Vec<(NodeId, bool)> {
+    /// The same batch seats `reboots`, and their earlier boots' silence says nothing of them.
+    pub fn review(&mut self, cx: &Context, reboots: &[&Candidate]) -> Vec<(NodeId, bool)> {
         self.follow(cx);
         let (could_go_on, lasted) = (self.could_go_on.0, cx.since(self.could_go_on.1));
         // When all come back from an outage, the first must not drop the others.
@@ -82,6 +83,7 @@ impl Departures {
             false => may_begin && self.silence(cx, slot) >= self.patience(cx, slot, is_pressed),
         };
         let changed = members(&cx.state().view).filter(|it| is_silent(it) != it.is_silent);
+        let changed = changed.filter(|slot| reboots.iter().all(|it| it.node != slot.node));
         let changes = Vec::from_iter(changed.map(|it| (it.node, !it.is_silent)));
         for (node, _) in changes.iter().filter(|(_, is_silent)| *is_silent) {
             tracing::warn!(%node, "a member is silent, and is dropped if it can be spared");

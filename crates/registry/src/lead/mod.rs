@@ -316,10 +316,10 @@ impl Leader {
             .filter(|it| !it.is_overtaken(&state.view))
             .partition(|it| state.view.seat_of_node(&it.node).is_some());
         let mut changes = SlotChanges {
-            reboots: reboots.into_iter().cloned().collect(),
+            reboots: reboots.iter().copied().cloned().collect(),
             holding: std::mem::take(&mut self.holding).into_iter().collect(),
             leaving: self.departures.leavers(cx),
-            silent: self.departures.review(cx),
+            silent: self.departures.review(cx, &reboots),
             ..SlotChanges::default()
         };
         if state.is_open() {

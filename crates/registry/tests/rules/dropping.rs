@@ -97,6 +97,31 @@ fn a_silent_minority_gets_time_to_restart() {
     world.until(12_000, |it| it.members() == 7);
 }
 
+/// Another node's restart keeps a batch on its way, so that the next one has much to decide.
+#[test]
+fn a_member_that_restarts_just_as_its_time_is_up_is_not_taken_for_silent() {
+    let without_three = || {
+        let mut world = dropping(World::serving(7), 3);
+        kill(&mut world, 4..7);
+        world
+    };
+    let is_going = |world: &World| world.slot(6).is_none_or(|it| it.is_silent);
+    let patience = without_three().until(10_000, is_going);
+    for early in (40..240).step_by(20) {
+        let mut world = without_three();
+        world.run(patience - early - 30);
+        world.reboot(3);
+        world.run(30);
+        world.reboot(6);
+        for _ in 0..500 {
+            world.run(1);
+            let is_seated = world.view().seat_of(&world.nodes[6].boot.id).is_some();
+            assert!(!(is_seated && is_going(&world)), "{early} ms early");
+        }
+        world.until(5000, |it| !is_going(it));
+    }
+}
+
 #[test]
 fn drops_end_at_the_floor_and_with_the_order() {
     let mut world = dropping(World::serving(9), 5);
