@@ -322,7 +322,15 @@ fn of_majority(status: &Status, nodes: &[Node]) -> Option<Finding> {
         finding(Health::Down, problem, format!("start at least {min_nodes}"))
     } else if margin.spare < 0 {
         let short = count(margin.spare.unsigned_abs() as usize, "more key node");
-        finding(Health::Down, format!("a majority needs {short}"), restore)
+        // The registry removes no last member, and without a majority no joiner becomes one.
+        let remedy = match do_only_leavers_run(status) {
+            true => {
+                "only members that are being removed still run: bring back another, or run \
+                 `kedge node remove --cancel`, and then remove those that are gone for good"
+            }
+            false => restore,
+        };
+        finding(Health::Down, format!("a majority needs {short}"), remedy)
     } else if stalled {
         let remedy = "if this lasts, check the network between the key nodes, and their disks";
         finding(Health::Down, "no block is being anchored", remedy)
@@ -353,6 +361,13 @@ fn of_majority(status: &Status, nodes: &[Node]) -> Option<Finding> {
     } else {
         return None;
     })
+}
+
+fn do_only_leavers_run(status: &Status) -> bool {
+    let live = BTreeSet::from_iter(status.nodes.iter().filter(|it| it.live).map(|it| it.node));
+    let slots = status.view.slots.values();
+    let mut running = slots.filter(|it| it.state == SlotState::Member && live.contains(&it.node));
+    running.clone().next().is_some() && running.all(|it| it.is_removed())
 }
 
 fn of_nodes(status: &Status, nodes: &[Node]) -> Vec<Finding> {

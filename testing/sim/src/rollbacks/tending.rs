@@ -35,12 +35,21 @@ impl Stage {
         let asks_for_papers = text.contains("no member that answers")
             || text.contains("start them with an allowed release");
         let lacks_values = text.contains("kedge node remove --accept-loss");
+        let needs_the_leavers = text.contains("only members that are being removed still run");
         let asks_for_a_member =
             |it: &str| it.contains("no member that answers") && it.contains("bring one back");
         if text.lines().any(asks_for_a_member) {
             self.start_the_side_that_stays(self.world.members_of(&status.view));
         } else if text.contains("start the key nodes") {
             self.start_the_side_that_stays(self.world.nodes().collect());
+        }
+        // The other step that it names is to bring a member back.
+        let are_all_on = self.world.running_nodes().count() == self.world.nodes().len();
+        if needs_the_leavers && are_all_on && status.recovery.is_none() {
+            let team = self.office.team_of(&Line::in_office(&status.view));
+            if self.order(team, Action::CancelRemoval)? {
+                self.world.forks().count("removals cancelled");
+            }
         }
         for machine in self.world.nodes() {
             let world = &mut self.world;

@@ -211,6 +211,23 @@ fn so_too_if_a_restarted_registry_has_revoked_it() -> Checked {
     keep_a_stranger_after_revoking_its_release(true)
 }
 
+#[test]
+fn status_says_to_cancel_a_removal_once_only_those_who_leave_are_left() -> Checked {
+    ends_in("removals cancelled", 1, 4, |stage| {
+        let world = &stage.world;
+        let nodes = Vec::from_iter(world.nodes().map(|it| world.machines[it].node));
+        assert!(stage.order(0, Action::Remove(nodes[..2].into()))?);
+        stage.pass(SECOND)?;
+        stage.strike_as(0, "... oo.o");
+        stage.pass(SECOND)?;
+        stage.order(0, Action::Remove(vec![nodes[2]]))?;
+        stage.revoke_a_node()?;
+        stage.demand_recovery()?;
+        assert!(stage.world.now < PATIENCE, "the advice comes late");
+        Ok(())
+    })
+}
+
 /// Two foundings know nothing of each other, and begin the same era. A node of the first returns without its view.
 fn return_without_a_view() -> Checked<Stage> {
     let mut stage = cluster(3, 0)?;
