@@ -243,7 +243,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [An idle joiner kept the last disk waiting](bugs/an-idle-joiner-kept-the-last-disk-waiting.md)
 - [`recover` gave up a moment too soon](bugs/recover-gave-up-a-moment-too-soon.md)
 - [A recovery passed over a whole node's writes](bugs/a-recovery-passed-over-a-nodes-writes.md)
-- [A recovery says to start nodes that already run (open)](bugs/a-recovery-waits-for-nodes-that-run.md)
+- [A recovery said to start nodes that already ran](bugs/a-recovery-waits-for-nodes-that-run.md)
 - [A node's new boot was marked as silent](bugs/a-new-boot-was-taken-for-silent.md)
 - [`status` advised a removal that the registry must refuse](bugs/only-leavers-were-left.md)
 - [A damaged folder took the place of a state to be set aside](bugs/a-state-was-not-set-aside-twice.md)

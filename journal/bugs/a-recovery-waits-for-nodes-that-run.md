@@ -1,4 +1,4 @@
-# A recovery says to start nodes that already run (open)
+# A recovery said to start nodes that already ran
 
 **Symptom.** Ordinary seed 582 fails on bea8a032: "after 40s, the admin still waits to recover". No invariant about losses or answers fails up to then.
 
@@ -33,7 +33,14 @@ It is inferred that the faults took each node's file `view`, since the trace doe
 
 **Wrong guess.** The first script damaged two nodes of one region, and passed. That is probably because with three regions a block must be stored in two, so those could not have gone on alone.
 
-**Not fixed.** It was found too late for a second reader. The message should say "start" only of nodes that are silent. The simulated admin should accept the loss when all that it names run on harmed disks, with the invariants still allowing none.
-Seed 582 itself has not been run on with `--accept-loss`.
+Seed 3504 on 704daf46 is the same, with two corrupted disks among seven.
 
-**Test.** The simulator's `known_issue_a_recovery_waits_for_running_nodes_that_show_no_view` runs the four rows. It pins the wait and not the words, so a fix of the advice must replace it with a test of the words.
+**Can the wait go?** Both nodes have whole states, so the recovery could adopt the others' view, give the two their keys, and count them once they show their blocks. That would keep every write, but not every order.
+Take a second run, in which the issuer removes three of the others in the last anchor, and a revocation is then saved by these two and says "Done". If they store no further block, and the third member has saved nothing more, every disk is as in the seed once their views are gone.
+An order that said "Done" may be undone only by an accepted loss, so no rule that reads these disks can go on unasked. A second copy of the view would only move the case to two damaged files.
+
+**Fix.** The recovery says "start" only of nodes that have not answered, and names only those. If all have, it says: "those run, and have none to show: bring back their disks, or run `kedge recover --accept-loss`".
+
+The simulated admin takes that step after 10 s, but only if the hosts have harmed the disk of each node that is named, and those are more than half of the minimum. The invariants still allow no loss.
+
+**Tests.** The registry's `a_recovery_says_to_start_only_the_nodes_that_do_not_answer` has the words. The simulator's `a_recovery_asks_for_a_loss_only_if_the_nodes_without_a_view_could_have_gone_on_alone` runs the script.

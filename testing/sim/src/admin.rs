@@ -22,6 +22,8 @@ const RETRY: Duration = Duration::from_millis(250);
 /// An interrupted change of term can look just like one after a rollback, even with every member back.
 const FORK_DOUBT: &str = "may lack acknowledged writes of term";
 const SILENT_DOUBT: &str = "writes that only silent members have";
+/// An issuer may have shrunk the cluster until the harmed nodes were a majority, and only their disks could tell.
+const HARMED_DOUBT: &str = "those run, and have none to show";
 /// Longer than any fault during a recovery, so that no member is silent by then.
 const DOUBT_FOR: Duration = Duration::from_secs(10);
 
@@ -137,6 +139,8 @@ impl World {
             return Ok(());
         }
         let are_only_revoked_silent = self.are_only_revoked_members_silent();
+        let are_too_many_harmed =
+            matches!(&answer, Answer::Pending(why) if self.names_a_harmed_majority(why));
         // In place of `Call::Foresee`: a status lists no revoked clients.
         let leader = self.leader().and_then(|pid| self.processes[pid].registry());
         let whole_view = leader.map(|it| it.view().clone());
@@ -228,6 +232,15 @@ impl World {
                 self.admin.doubts_overruled += 1;
                 (recover.accept_loss, errand.order) = (true, None);
             }
+            // As the recovery tells it to. The invariants still allow no loss.
+            (Answer::Pending(why), Action::Recover(recover))
+                if are_too_many_harmed
+                    && !recover.accept_loss
+                    && self.now >= *errand.doubted_since.get_or_insert(self.now) + DOUBT_FOR =>
+            {
+                tracing::info!("the admin does without harmed disks: {why}");
+                (recover.accept_loss, errand.order) = (true, None);
+            }
             (Answer::WouldLose(loss), Action::Recover(recover)) => {
                 tracing::info!("the admin agrees to lose {loss}");
                 (recover.told, errand.order) = (Some(loss), None);
@@ -237,6 +250,15 @@ impl World {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Whether the hosts have harmed each node that a recovery waits for, and those are most of the smallest cluster.
+    fn names_a_harmed_majority(&self, why: &str) -> bool {
+        let mut named =
+            (self.machines.iter()).filter(|it| why.contains(&format!("{:.8}", it.node)));
+        why.contains(HARMED_DOUBT)
+            && 2 * named.clone().count() > self.layout.min_nodes.into()
+            && named.all(|it| it.tampered_at.is_some())
     }
 
     fn are_only_revoked_members_silent(&self) -> bool {

@@ -335,9 +335,9 @@ fn known_issue_a_rollback_is_not_noticed_while_every_node_that_knows_better_is_o
 
 /// See journal/bugs/a-recovery-waits-for-nodes-that-run.md.
 #[test]
-#[should_panic(expected = "two lost views: Progress: after 40s, the admin still waits to recover")]
-fn known_issue_a_recovery_waits_for_running_nodes_that_show_no_view() {
-    let recovers = |damaged, mends_for, accept_loss| {
+fn a_recovery_asks_for_a_loss_only_if_the_nodes_without_a_view_could_have_gone_on_alone() -> Checked
+{
+    let needs_a_loss = |damaged, mends_for| -> Checked<bool> {
         let mut world = cluster(6, 0)?;
         for machine in world.nodes().take(damaged) {
             world.machines[machine].disk.plant("view", vec![0; 100]);
@@ -351,16 +351,15 @@ fn known_issue_a_recovery_waits_for_running_nodes_that_show_no_view() {
             let disk = world.first_disk(slot);
             restart_from(&mut world, slot, &disk);
         }
-        world.order(Action::Recover(recovery(|it| it.accept_loss = accept_loss)));
+        world.order(Action::Recover(Recover::default()));
         world.demand_progress(PATIENCE)?;
-        world.read_everything()
+        world.read_everything()?;
+        Ok(world.oracle.view().unwrap().founding() > 0)
     };
-    recovers(1, Duration::ZERO, false).unwrap();
-    recovers(2, 6 * SECOND, false).unwrap();
-    recovers(2, Duration::ZERO, true).unwrap();
-    if let Err(violation) = recovers(2, Duration::ZERO, false) {
-        panic!("two lost views: {violation}");
-    }
+    assert!(!needs_a_loss(1, Duration::ZERO)?);
+    assert!(!needs_a_loss(2, 6 * SECOND)?);
+    assert!(needs_a_loss(2, Duration::ZERO)?);
+    Ok(())
 }
 
 /// See journal/bugs/a-state-was-not-set-aside-twice.md. A change to the protocol can move the seed.

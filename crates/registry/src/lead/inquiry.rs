@@ -315,10 +315,24 @@ impl Review<'_> {
         let rosters = &self.recovery.order.rosters;
         let others = rosters.could_go_on_alone(source, view, |slot| !is_heard(slot));
         if let Some(others) = others.filter(|_| vouching >= needed) {
-            let named = Vec::from_iter(others.iter().take(MAX_NAMED).map(|it| format!("{it:.8}")));
+            let has_answered = |node| {
+                self.panel
+                    .witnesses
+                    .get(node)
+                    .is_some_and(|it| answered(it))
+            };
+            let silent = Vec::from_iter(others.iter().filter(|it| !has_answered(it)).copied());
+            let (named, step) = match silent.is_empty() {
+                true => (
+                    &others,
+                    "those run, and have none to show: bring back their disks",
+                ),
+                false => (&silent, "start the others"),
+            };
+            let named = Vec::from_iter(named.iter().take(MAX_NAMED).map(|it| format!("{it:.8}")));
             self.accept_loss(format!(
                 "{vouching} of {count} members have {what}, but {} other nodes could have gone on \
-                 without them, such as {}: start the others",
+                 without them, such as {}: {step}",
                 others.len(),
                 named.join(", ")
             ))?;

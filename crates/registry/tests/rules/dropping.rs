@@ -284,6 +284,25 @@ fn nor_from_one_whose_view_has_a_removal_under_way() {
     recovery_waits_for_the_first_three(world);
 }
 
+#[test]
+fn a_recovery_says_to_start_only_the_nodes_that_do_not_answer() {
+    let (mut world, _) = scaled();
+    world.run(1000);
+    kill(&mut world, 0..9);
+    restart_from(&mut world, vec![Vec::new(); 5]);
+    (world.nodes[0].view, world.nodes[1].view) = (None, None);
+    (1..9).for_each(|node| drop(world.reboot(node)));
+    let order = world.recovery(|it| it.accept_empty = true);
+    let silent = world.nodes[0].id();
+    stays_pending(&mut world, &order, &format!("such as {silent:.8}: start"));
+    world.reboot(0);
+    stays_pending(
+        &mut world,
+        &order,
+        "have none to show: bring back their disks",
+    );
+}
+
 fn recovery_waits_for_the_first_three(mut world: World) {
     world.run(1000);
     kill(&mut world, 0..9);
