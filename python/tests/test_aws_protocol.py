@@ -219,8 +219,7 @@ def test_roles_and_the_audit_trail_apply_and_an_alias_gives_no_right(
     wait_until(lambda: admin(*find, f"alias/{folder}/own").count("key_label") >= 2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_a_creation_with_too_much_text_leaves_its_key(kms):
+def test_a_creation_with_too_much_text_makes_no_key(kms):
     before = kms.list_keys(Limit=1000)["Keys"]
     tags = [{"TagKey": f"{it}{'界' * 126}", "TagValue": "界" * 256} for it in range(50)]
     with pytest.raises(ClientError):

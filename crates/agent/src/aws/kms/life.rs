@@ -1,7 +1,8 @@
 //! Making and changing keys.
 
-use kedge_client::{KeyChange, Kind};
-use kedge_core::named::KeyRefusal;
+use bytes::Bytes;
+use kedge_client::{History, KeyChange, Kind};
+use kedge_core::{limits::check_value_len, named::KeyRefusal};
 use serde_json::json;
 
 use super::{
@@ -35,6 +36,8 @@ pub(super) async fn create(call: &Call<'_>, mut input: Input) -> Answer {
     if has_labels || kind.needs_format_5() {
         call.needs_format_5(NEED_LABELS).await?;
     }
+    // The labels take a write of their own, which must not be refused once the key is made.
+    check_value_len(new_labels(&History::default(), Some(&description), &tags)?.len())?;
     // A retry arrives at the same name, and so finishes what a failed attempt began.
     let key = Key::named(call, &uuid(call.identity()));
     key.change(KeyChange::Create(kind)).await?;
@@ -148,12 +151,20 @@ async fn relabel(
 ) -> Result<(), Failure> {
     notes::edit(call, &key.id.name, |history| {
         history.revisions.last().ok_or(KeyRefusal::Missing)?;
-        let mut labels = Labels::of(history);
-        tags.apply(&mut labels.tags, &TAGS)?;
-        if let Some(description) = description.clone() {
-            labels.set_note(&KeyNote { description });
-        }
-        Ok(labels.replacing(history))
+        new_labels(history, description.as_deref(), &tags)
     })
     .await
+}
+
+fn new_labels(
+    history: &History,
+    description: Option<&str>,
+    tags: &tags::Change,
+) -> Result<Bytes, Failure> {
+    let mut labels = Labels::of(history);
+    tags.apply(&mut labels.tags, &TAGS)?;
+    if let Some(description) = description.map(String::from) {
+        labels.set_note(&KeyNote { description });
+    }
+    Ok(labels.replacing(history))
 }
