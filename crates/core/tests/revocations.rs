@@ -202,6 +202,21 @@ proptest! {
 }
 
 #[test]
+fn apps_are_sealed_alike_if_each_new_one_has_the_first_name() {
+    let mut made = view(Format::NEWEST);
+    let names = Vec::from_iter((1000..2500).rev().map(|it| app(&format!("a{it}"))));
+    for name in &names {
+        made.apply(Change::Policy(PolicyChange::App(
+            name.clone(),
+            Quota::default(),
+        )));
+    }
+    let read: View = wire::decode(&wire::encode(&made)).unwrap();
+    assert_eq!(made.seal(), read.seal());
+    assert!(names.iter().all(|it| made.policy.apps.contains_key(it)));
+}
+
+#[test]
 fn apps_are_sealed_as_one_map_at_format_2_and_alike_in_any_order_at_format_3() {
     let with_apps = |format, numbers: &mut dyn Iterator<Item = u32>| {
         let mut view = view(format);

@@ -36,6 +36,9 @@ pub struct Apps {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
 struct Leaf {
     apps: Shared<BTreeMap<AppName, App>>,
+    /// Its first name, unless it is the first leaf.
+    #[serde(skip)]
+    start: Aside<Option<AppName>>,
     #[serde(skip)]
     rights_bytes: Aside<OnceLock<usize>>,
     /// A copy of `apps`. A search of the tree follows a pointer for each of a dozen names.
@@ -103,27 +106,25 @@ impl Apps {
         name: AppName,
         new: impl FnOnce(&AppName) -> App,
     ) -> &mut App {
-        if !self.contains_key(&name) {
-            self.insert(name.clone(), new(&name));
+        let mut at = self.leaf_of(name.as_str());
+        if !(self.leaves.get(at)).is_some_and(|leaf| leaf.apps.contains_key(&name)) {
+            self.insert(at, name.clone(), new(&name));
+            at = self.leaf_of(name.as_str());
         }
-        let apps = self.edit(self.leaf_of(name.as_str()));
-        apps.get_mut(&name).expect("it was inserted")
+        self.edit(at).get_mut(&name).expect("it was inserted")
     }
 
-    fn insert(&mut self, name: AppName, app: App) {
-        let at = self.leaf_of(name.as_str());
+    fn insert(&mut self, at: usize, name: AppName, app: App) {
         let apps = self.edit(at);
+        // No other app can come to start a leaf than this one, or the one that it displaces as the first of all.
+        let start = apps.first_key_value().and_then(|first| {
+            let (later, app) = std::cmp::max_by_key(first, (&name, &app), |it| it.0);
+            starts_leaf(app).then(|| later.clone())
+        });
         apps.insert(name, app);
-        let start = apps.iter().skip(1).find(|(_, app)| starts_leaf(app));
-        if let Some(start) = start.map(|(name, _)| name.clone()) {
-            let apps = apps.split_off(&start).into();
-            self.leaves.edit().insert(
-                at + 1,
-                Leaf {
-                    apps,
-                    ..Leaf::default()
-                },
-            );
+        if let Some(start) = start {
+            let apps = apps.split_off(&start);
+            self.leaves.edit().insert(at + 1, Leaf::new(start, apps));
         }
     }
 
@@ -138,15 +139,20 @@ impl Apps {
     }
 
     fn leaf_of(&self, name: &str) -> usize {
-        let begins_by = |leaf: &Leaf| {
-            leaf.apps
-                .keys()
-                .next()
-                .is_some_and(|it| it.as_str() <= name)
-        };
+        let begins_by = |leaf: &Leaf| leaf.start.0.as_ref().is_some_and(|it| it.as_str() <= name);
         self.leaves
             .get(1..)
             .map_or(0, |rest| rest.partition_point(begins_by))
+    }
+}
+
+impl Leaf {
+    fn new(start: AppName, apps: BTreeMap<AppName, App>) -> Self {
+        Self {
+            apps: apps.into(),
+            start: Aside(Some(start)),
+            ..Self::default()
+        }
     }
 }
 
@@ -199,7 +205,7 @@ impl<'de> Deserialize<'de> for Apps {
         let mut leaves = Vec::<Leaf>::new();
         for (name, app) in BTreeMap::<AppName, App>::deserialize(deserializer)? {
             if leaves.is_empty() || starts_leaf(&app) {
-                leaves.push(Leaf::default());
+                leaves.push(Leaf::new(name.clone(), BTreeMap::new()));
             }
             let last = leaves.last_mut().expect("one was pushed");
             last.apps.edit().insert(name, app);
