@@ -17,4 +17,7 @@ Together that could exceed the 450 ms for which a node had to be the only slow o
 
 Two thirds of the seeds were throttled in periods of 40 ms, and the rest of 100. The last column is one seed for each of three kinds of slowness. The price is one more report at each leap, and 100 ms more before a starved replica is passed over.
 
+**Idle nodes** have a round only every 400 ms, so I expected the false verdict to remain for them. It did not come in 1,300 runs of an idle cluster: 6 or 9 nodes, throttled in periods of 10, 40 or 100 ms or with slow disks, at a fixed or a random moment.
+So a leap starts no round of its own.
+
 **Test.** `the_first_node_to_report_its_regions_load_is_not_taken_for_starved` runs 25 of those seeds, of which four had failed.

@@ -132,7 +132,7 @@ impl Rounds {
         (self.usual + self.usual / 4 + 4 * self.jitter).clamp(MIN_PATIENCE, MAX_PATIENCE)
     }
 
-    /// A leap in its lag is told at once, or a peer that the same load has struck would seem the only slow one.
+    /// A leap in its lag goes with the next round, or a peer that the same load has struck would seem the only slow one.
     pub fn is_report_due(&self, cx: &Context) -> bool {
         let has_leapt = |lag| lag::is_far_above(lag, self.reported_lag);
         self.reported_at.is_zero()
