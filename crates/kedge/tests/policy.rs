@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::{fs, thread};
+use std::fs;
 
 use common::{Cluster, Ran, Run, kedge};
 
@@ -245,35 +245,6 @@ fn apps_with_three_roles(count: usize) -> String {
         )
     };
     String::from_iter((0..count).flat_map(|app| ["api", "batch", "deploy"].map(|it| role(app, it))))
-}
-
-/// A known issue: see docs/known-issues.md. The replicas plan it on the thread that answers quorum checks.
-#[test]
-#[should_panic(expected = "a derive is late or refused")]
-fn known_issue_a_large_policy_holds_up_plain_derives() {
-    let office = Office::with_threshold(2);
-    let proposal = office.propose(&apps_with_three_roles(12_000));
-    // The node's own count leaves out the time that curl takes to start.
-    let late_checks = || {
-        let page = common::page(&office.0.manifest.nodes[0], "/metrics");
-        let [all, quick] = ["+Inf", "0.256"].map(|seconds| {
-            let name = format!("kedge_confirm_seconds_bucket{{le=\"{seconds}\"}} ");
-            let count = page.lines().find_map(|it| it.strip_prefix(&name));
-            count.unwrap().parse::<u64>().unwrap()
-        });
-        all - quick
-    };
-    let (before, mut refused) = (late_checks(), 0);
-    thread::scope(|scope| {
-        let signing = scope.spawn(|| office.sign(&proposal).ok());
-        while !signing.is_finished() {
-            let answer = office.0.curl("demo", 0).derive("db");
-            assert!([200, 503].contains(&answer.status), "{answer:?}");
-            refused += u64::from(answer.status == 503);
-        }
-    });
-    let late = late_checks() - before;
-    assert_eq!((late, refused), (0, 0), "a derive is late or refused");
 }
 
 #[test]

@@ -492,8 +492,13 @@ impl Registry {
 
     fn submit(&mut self, order: &mut Pending, resend_after: Duration) {
         if self.now() >= order.send_at {
+            let errand = Errand::Order(Box::new(order.signed.clone()));
+            // Each rehearses it, and the leader proposes a later copy.
+            match (order.signed.order.action.is_large(), order.is_on_its_way) {
+                (true, false) => self.tell_all(errand),
+                _ => self.tell_leader(errand),
+            }
             (order.send_at, order.is_on_its_way) = (self.now() + resend_after, true);
-            self.tell_leader(Errand::Order(Box::new(order.signed.clone())));
         }
     }
 

@@ -62,18 +62,17 @@ impl Settings {
             "one proposal has at most 50,000 changes, of 12 MB, or 1 MB when compressed: apply a file with fewer of the apps first",
         )
     }
+
+    pub(crate) fn describe(list: &[Setting]) -> String {
+        let each = list.iter().take(MAX_DESCRIBED).map(|it| format!("; {it}"));
+        let more = (list.len() > MAX_DESCRIBED).then(|| "; ...".into());
+        let each = String::from_iter(each.chain(more));
+        format!("apply a policy (changes: {}){each}", list.len())
+    }
 }
 
 impl fmt::Display for Settings {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let list = self.list().unwrap_or_default();
-        write!(f, "apply a policy (changes: {})", list.len())?;
-        let mut described = list.iter().take(MAX_DESCRIBED);
-        described.try_for_each(|setting| write!(f, "; {setting}"))?;
-        f.write_str(if list.len() > MAX_DESCRIBED {
-            "; ..."
-        } else {
-            ""
-        })
+        f.write_str(&Self::describe(&self.list().unwrap_or_default()))
     }
 }

@@ -27,6 +27,7 @@ mod time;
 mod words;
 
 use std::{
+    cell::RefCell,
     collections::{BTreeSet, VecDeque},
     sync::Arc,
 };
@@ -49,6 +50,7 @@ use kedge_core::{
     view::{Change, Storers, View},
     wire,
 };
+pub use orders::Rehearsal;
 pub(crate) use orders::{SignedOrder, check_nodes};
 use records::{RecordIndex, Volumes};
 pub(crate) use recovery::{Adoption, NewBranch, Onset, Recovery, Resumption};
@@ -116,6 +118,8 @@ pub(crate) struct State {
     record_index: RecordIndex,
     #[serde(skip)]
     pub history: History,
+    #[serde(skip)]
+    rehearsal: RefCell<Option<Arc<Rehearsal>>>,
     /// What the command in hand has changed so far.
     #[serde(skip)]
     batch: Vec<Change>,
@@ -223,6 +227,7 @@ impl State {
             dropped: VecDeque::new(),
             record_index: RecordIndex::new(),
             history: History::default(),
+            rehearsal: RefCell::default(),
             batch: Vec::new(),
         }
     }

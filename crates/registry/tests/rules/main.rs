@@ -21,6 +21,7 @@ mod raised;
 mod reboots;
 mod recovery;
 mod registration;
+mod rehearsals;
 mod revocations;
 mod terms;
 mod time;

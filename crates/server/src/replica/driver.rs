@@ -219,6 +219,7 @@ impl Driver {
                 self.tell_node(to, &answer);
             }
             Output::Hear(hearing) => self.notary.take(hearing),
+            Output::Rehearse(order) => drop(tokio::task::spawn_blocking(move || order.run())),
             Output::ToReplica(to, message) => self.send(to, &message),
             Output::ToAdmin(to, mut reply) => {
                 if let admin::Answer::MayCertify(order, secret) = &reply.answer {

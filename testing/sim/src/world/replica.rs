@@ -160,6 +160,7 @@ impl World {
             Output::ToNode(to, message) => self.send(pid, self.pids[&to], &message),
             Output::ToReplica(to, message) => self.send(pid, self.pids[&to], &message),
             Output::Hear(_) => {}
+            Output::Rehearse(order) => order.run(),
             Output::Admit(to, admit) => {
                 let admitted = ToNode::Admitted(admit.admission(Vec::new(), Vec::new()));
                 self.send(pid, self.pids[&to], &admitted);

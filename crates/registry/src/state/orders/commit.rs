@@ -50,7 +50,7 @@ impl State {
         if terms.cuts_clients {
             self.cut_off = self.view.epoch;
         }
-        let mut description = action.to_string();
+        let mut description = plan.description.unwrap_or_else(|| action.to_string());
         description.truncate(description.floor_char_boundary(MAX_DESCRIPTION_BYTES));
         if plan.refusal.is_none() {
             self.note_topics(&plan.topics);
@@ -73,6 +73,7 @@ impl State {
     fn take_step(&mut self, step: Step, signed: &SignedOrder) {
         match step {
             Step::Set(change) => self.set(change),
+            Step::SetAll(changes, view) => (self.batch, self.view) = (changes, view.into()),
             Step::Say(change) => self.say(change),
             Step::RotateKeys => self.change(Change::RotateKeys),
             Step::Raise(format) => self.change(Change::Format(format)),

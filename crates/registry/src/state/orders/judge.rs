@@ -22,7 +22,7 @@ impl State {
     /// What fails here leaves no record, so the same order can come again with more signatures.
     pub fn judge(&self, signed: &SignedOrder) -> Result<Plan, String> {
         self.admit(signed)?;
-        let mut plan = self.plan(signed, false);
+        let mut plan = (self.take_rehearsed(signed)).unwrap_or_else(|| self.plan(signed, false));
         match self.check_basis(&signed.order, &plan) {
             Err(why) if signed.order.action.is_large() => {
                 (plan.steps, plan.refusal) = (Vec::new(), Some(Refusal::Final(why)));
@@ -105,7 +105,7 @@ impl State {
         require(is_current, CHANGED_SINCE)
     }
 
-    fn plan(&self, signed: &SignedOrder, is_preview: bool) -> Plan {
+    pub(super) fn plan(&self, signed: &SignedOrder, is_preview: bool) -> Plan {
         let mut planner = Planner {
             state: self,
             view: &self.view,
@@ -133,7 +133,8 @@ impl Order {
 }
 
 impl Action {
-    /// Whether planning it holds up quorum checks. Then only the log does, and records any refusal.
+    /// Whether planning it would hold up quorum checks. It is then [rehearsed](super::Rehearsal), so its plan
+    /// must depend on the view alone, and the log records any refusal.
     pub fn is_large(&self) -> bool {
         matches!(self, Self::ApplyPolicy(_))
     }

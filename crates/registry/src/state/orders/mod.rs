@@ -13,15 +13,18 @@ mod custody;
 mod destruction;
 mod judge;
 mod plan;
+mod rehearsal;
 mod revocations;
 mod roles;
 mod rotation;
 mod servers;
 mod settings;
 mod signed;
+mod steps;
 #[cfg(test)]
 mod tests;
 
+pub use rehearsal::Rehearsal;
 pub(crate) use servers::check_nodes;
 pub(crate) use signed::SignedOrder;
 pub(super) use signed::{enough, require};

@@ -1,59 +1,15 @@
-//! An order's plan, and what the families of orders make it with.
+//! What the families of orders make a plan with.
 
 use kedge_core::{
-    format::Format,
-    ids::{AppName, Hash, NodeId, PublicKey},
+    ids::{AppName, Hash},
     policy::{App, Moment, Policy, PolicyChange, Standing, Subject},
-    seats::Seat,
     view::View,
 };
 use serde::Serialize;
 
 use super::signed::SignedOrder;
-use crate::{
-    admin::{Outlook, SetTime},
-    state::State,
-};
-
-#[derive(Default)]
-pub(crate) struct Plan {
-    pub(super) outlook: Outlook,
-    /// Stands for the setting that it replaces. A setting can come back to an earlier value, which a basis does not show.
-    pub(super) topic: Option<Hash>,
-    /// The same, for an order that replaces many.
-    pub(super) topics: Vec<Hash>,
-    pub(super) steps: Vec<Step>,
-    pub(super) refusal: Option<Refusal>,
-}
-
-pub(super) enum Refusal {
-    /// The admin log records it, which uses the order up.
-    Final(String),
-    /// It leaves no record, so the same order may come again.
-    Unfit(String),
-}
-
-/// No step can fail. Those that name no change depend on the view that the earlier steps leave.
-pub(super) enum Step {
-    Set(PolicyChange),
-    /// A revocation or a restoration, which a recovery must not lose.
-    Say(PolicyChange),
-    RotateKeys,
-    Raise(Format),
-    GuardDisks,
-    EvictRevoked,
-    RetireBanned,
-    /// Calls off the removal of those that are no longer banned.
-    Readmit(Vec<Seat>),
-    Remove(Vec<NodeId>),
-    AcceptLoss(Vec<NodeId>),
-    CancelRemoval,
-    SetTime(SetTime),
-    Withdraw(Hash, Vec<PublicKey>),
-    Recover {
-        accept_loss: bool,
-    },
-}
+pub(super) use super::steps::{Plan, Refusal, Step};
+use crate::{admin::Outlook, state::State};
 
 /// What each family's function returns. It describes the order before it checks it, since a stale
 /// proposal is refused as stale, whatever else is wrong with it.
@@ -67,25 +23,6 @@ pub(super) struct Planner<'a> {
     pub signed: &'a SignedOrder,
     pub is_preview: bool,
     pub plan: Plan,
-}
-
-impl From<String> for Refusal {
-    fn from(why: String) -> Self {
-        Self::Final(why)
-    }
-}
-
-impl From<&str> for Refusal {
-    fn from(why: &str) -> Self {
-        Self::Final(why.into())
-    }
-}
-
-impl Refusal {
-    pub fn into_reason(self) -> String {
-        let (Self::Final(why) | Self::Unfit(why)) = self;
-        why
-    }
 }
 
 pub(super) fn unfit_unless(holds: bool, why: &str) -> Result<(), Refusal> {

@@ -2,10 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use kedge_core::{ids::Hash, policy::Policy};
+use kedge_core::{
+    ids::Hash,
+    policy::Policy,
+    view::{Change, View},
+};
 
 use super::{
-    plan::{Plan, Planned, Planner, Step},
+    plan::{Plan, Planned, Planner, Refusal, Step},
     roles::check_growth,
 };
 use crate::admin::{Outlook, Setting, Settings};
@@ -13,6 +17,7 @@ use crate::admin::{Outlook, Setting, Settings};
 impl Planner<'_> {
     pub(super) fn apply_policy(&mut self, settings: &Settings) -> Planned {
         let settings = settings.list()?;
+        self.plan.description = Some(Settings::describe(&settings));
         let (mut new_apps, mut others) = (Vec::new(), Vec::new());
         for setting in &settings {
             if let Setting::NewApp(name, quota) = setting {
@@ -22,30 +27,38 @@ impl Planner<'_> {
             }
         }
         let is_any_made = (new_apps.iter()).any(|(name, _)| self.policy.apps.contains_key(name));
-        let (created, mut after) = (self.create_apps(&new_apps), self.policy.clone());
-        apply(created.iter().flatten(), &mut after);
-        let (changed, bases) = self.plan_each(&others, &after);
+        let (mut changes, mut after) = (Vec::with_capacity(settings.len()), self.view.clone());
+        let created = (self.create_apps(&new_apps)).map(|it| changes.extend(changes_in(it)));
+        apply(&changes, &mut after);
+        let applied = changes.len();
+        let (changed, bases) = self.plan_each(&others, &after.policy, &mut changes);
         self.plan.outlook.basis = Outlook::on((is_any_made, bases), true).basis;
 
-        let (mut steps, changed) = (created?, changed?);
-        apply(&changed, &mut after);
+        created.and(changed)?;
+        apply(&changes[applied..], &mut after);
         let apps = BTreeSet::from_iter(others.iter().filter_map(|it| it.app()));
-        check_growth([&self.policy.apps, &after.apps], apps)?;
-        steps.extend(changed);
-        Ok(steps)
+        check_growth([&self.policy.apps, &after.policy.apps], apps)?;
+        // Its parts keep their digests, so that a rehearsal does the hashing too.
+        after.seal();
+        Ok(vec![Step::SetAll(changes, Box::new(after))])
     }
 
-    /// With each one's basis, even if some are refused.
-    fn plan_each(&mut self, settings: &[&Setting], policy: &Policy) -> (Planned, Vec<Hash>) {
+    /// Adds to `changes`. Returns each one's basis, even if some are refused.
+    fn plan_each(
+        &mut self,
+        settings: &[&Setting],
+        policy: &Policy,
+        changes: &mut Vec<Change>,
+    ) -> (Result<(), Refusal>, Vec<Hash>) {
         let mut part = Planner {
             policy,
             plan: Plan::default(),
             ..*self
         };
-        let (mut steps, mut bases, mut refusal) = (Vec::new(), Vec::new(), None);
+        let (mut bases, mut refusal) = (Vec::with_capacity(settings.len()), None);
         for setting in settings {
             match part.plan_setting(setting) {
-                Ok(more) => steps.extend(more),
+                Ok(steps) => changes.extend(changes_in(steps)),
                 Err(why) => refusal = refusal.or(Some(why)),
             }
             let Plan { outlook, topic, .. } = &mut part.plan;
@@ -62,7 +75,7 @@ impl Planner<'_> {
                     }),
             );
         }
-        (refusal.map_or(Ok(steps), Err), bases)
+        (refusal.map_or(Ok(()), Err), bases)
     }
 
     fn plan_setting(&mut self, setting: &Setting) -> Planned {
@@ -78,10 +91,15 @@ impl Planner<'_> {
     }
 }
 
-fn apply<'a>(steps: impl IntoIterator<Item = &'a Step>, policy: &mut Policy) {
-    for step in steps {
-        if let Step::Set(change) = step {
-            policy.apply(change.clone());
-        }
-    }
+fn changes_in(steps: Vec<Step>) -> impl Iterator<Item = Change> {
+    steps.into_iter().map(|step| {
+        let Step::Set(change) = step else {
+            unreachable!("a setting's plan only sets")
+        };
+        Change::Policy(change)
+    })
+}
+
+fn apply(changes: &[Change], view: &mut View) {
+    changes.iter().for_each(|it| view.apply(it.clone()));
 }

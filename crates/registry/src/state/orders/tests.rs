@@ -1,11 +1,12 @@
 //! What the log does with commands that no replica of this release would pass on.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use kedge_consensus::StateMachine;
 use kedge_core::{
     format::Format,
     ids::{Hash, Nonce},
+    policy::Quota,
     trust::TrustRoot,
 };
 use kedge_testkit::keys::Keys;
@@ -14,7 +15,7 @@ use rand_chacha::ChaCha20Rng;
 
 use super::signed::SignedOrder;
 use crate::{
-    admin::{Action, Order, SetTime},
+    admin::{Action, Order, SetTime, Setting, Settings},
     state::State,
 };
 
@@ -79,4 +80,22 @@ fn a_snapshot_from_before_the_oldest_format_is_refused() {
         );
         assert!(state.view.format >= Format::OLDEST);
     }
+}
+
+#[test]
+fn a_rehearsed_order_leaves_the_same_state_as_one_that_the_log_plans() {
+    let new_app = Setting::NewApp("pay".parse().unwrap(), Quota::default());
+    let action = Action::ApplyPolicy(Settings::new(&[new_app]));
+    let [mut planned, mut rehearsed] = [Format::V5; 2].map(state_at);
+    let mut signed = by_all(&planned, action.clone());
+    signed.order.basis = Some(planned.preview(action).basis);
+    let rehearse = |it: &State| it.begin_rehearsal(&signed, Duration::ZERO).unwrap().run();
+    rehearse(&planned);
+    assert!(planned.take_rehearsed(&signed).is_some());
+    rehearse(&rehearsed);
+    planned.obey(signed.clone());
+    rehearsed.obey(signed);
+    assert!(rehearsed.rehearsal.borrow().is_none() && rehearsed.view.policy.apps.len() == 1);
+    assert!(planned.snapshot() == rehearsed.snapshot());
+    assert_eq!(planned.history.newest(1), rehearsed.history.newest(1));
 }

@@ -40,6 +40,8 @@ pub struct World {
     packets: BTreeMap<(u64, u64), Packet>,
     counter: u64,
     replies: Vec<Reply>,
+    /// None runs unless the test runs it.
+    pub rehearsals: Vec<Arc<kedge_registry::Rehearsal>>,
     /// The replica that admins call, in place of the last one that runs.
     pub called: Option<usize>,
     /// What a replica's folder remembers when it starts.
@@ -128,6 +130,7 @@ impl World {
             now: 0,
             replicas: (0..count).map(replica).collect(),
             nodes: Vec::new(),
+            rehearsals: Vec::new(),
             longest_gap: 0,
             nodes_shift: 0,
             head: (0, 0),
@@ -467,6 +470,7 @@ impl World {
         let (to, message) = match output {
             Output::ToNode(to, message) => (to, message),
             Output::Hear(_) => return,
+            Output::Rehearse(order) => return self.rehearsals.push(order),
             Output::Admit(to, admit) => {
                 // The certificate is only its date.
                 let admission = admit.admission(admit.time_ms.to_be_bytes().into(), Vec::new());
