@@ -94,8 +94,25 @@ Even before the doubling they waited 1.8 to 4.5 times as long for a core as at n
 - That the new library costs the load much more. With 0.4.0's clients on the new servers, one pair was much better and one much worse.
 - That running the whole lab at niceness 19 would level its threads. It did, but the lab then used a fifth less CPU, for a reason that was not found, so those runs were left out.
 
-## Open
-- A few derives are late on cores with room too: one above, and four in a later run, of 259 to 345 ms. The target allows one. Two were new clients' in `eu-west`, just after the leader was paused.
-  Three came in `us-east` at 24.8 s, while one node was killed, one slow and one without power, beside the restarts. None was traced further.
-- The very first runs were on 8 cores of a machine with a load average over 150, and say nothing of Kedge. The grey faults gave 11.3% now, and were late before any fault, against 99.88% for 0.4.0.
-  The rolling restart gave 5.5% against 38.6%. In the three bad runs the load lagged by 1.4 to 5.0 s.
+## What makes the library late
+On cores with room, up to four derives a run were still late, by 259 to 345 ms, where the target allows one. With the library's clients alone, three runs had 1, 1 and 0.
+A throwaway patch then printed a client's links whenever a derive had waited 110 ms. There were three causes.
+
+**A client left a stopping node for a dead spare.** That was the group in `us-east` at 24.5 to 24.8 s.
+
+**A new client in Europe, just after the leader hangs.** It waits 110 ms and two handshakes for its lease, and then asks [the beacon](the-beacon.md), whose quorum now needs the west, 140 ms away. Its first key took 261 to 267 ms, and 146 once a new leader stood.
+
+| Option | |
+|---|---|
+| Ask the beacon at once | Argued: 145 ms. But every new client would cost each replica a query, which the beacon was built to avoid |
+| Give up on the lease after 90 ms | Argued: about 245. But Europe's usual wait is 84 to 94 ms, so many clients would dial two more regions, most of all in a rush |
+| **List it** | Chosen. Only a request in a client's first 15 ms is late. `known_issue_a_far_new_client…` holds it |
+
+**All of a client's nodes fall silent together.** This showed in a harsher workload, made to repeat the first cause: during the rolling restart, three of the 12 nodes were killed every 6 s. The lab's hosts hide the kernel's refusals.
+Of about 170,000 derives, 346 were late. A client with two silent links waits 1 s before it dials a third node at home, and with three 2.25 s, [since a stall of every node looks the same](ending-the-feedback.md).
+Meanwhile it only dials a missing spare abroad, which takes 270 to 350 ms. Many had lost that spare to the restarts, and a lost one is replaced only after up to 8 s.
+In the simulated fleet, with four of 12 nodes silent, some were late for 9.3 s, since a crowd also spreads its dials. Quicker dials would undo that work on overload, so `known_issue_clients_whose_own_nodes_fall_silent…` holds it.
+
+## Runs that say nothing
+The very first runs were on 8 cores of a machine with a load average over 150, and say nothing of Kedge. The grey faults gave 11.3% now, and were late before any fault, against 99.88% for 0.4.0.
+The rolling restart gave 5.5% against 38.6%. In the three bad runs the load lagged by 1.4 to 5.0 s.

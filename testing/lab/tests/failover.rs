@@ -1,7 +1,10 @@
 //! One server is killed under load: no answer is wrong, and service returns with no help.
 
-use anyhow::Result;
-use kedge_lab::cluster::{Cluster, Id, Spec};
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use kedge_core::timing::DERIVE_ON_TIME;
+use kedge_lab::cluster::{App, Cluster, Id, Spec};
 use kedge_lab::wait;
 
 #[test]
@@ -25,6 +28,35 @@ fn a_registry_follower_is_killed_under_load() {
             .unwrap())
     })
     .unwrap();
+}
+
+/// It waits 110 ms for its lease, and then the beacon's nearest quorum is 140 ms away.
+#[test]
+#[should_panic(expected = "its first key is late")]
+fn known_issue_a_far_new_client_is_late_just_after_the_registrys_leader_hangs() {
+    let first_key = || {
+        let round_trips = [[0., 65., 80.], [65., 0., 140.], [80., 140., 0.]];
+        let mut cluster = Cluster::start(Spec {
+            round_trip_ms: round_trips.map(Vec::from).into(),
+            ..Spec::in_three_regions(3, 0.0)
+        })?;
+        let app = App {
+            instance: cluster.instance("billing", 1, 2)?,
+            ..cluster.app("billing")?
+        };
+        let leader = wait::for_ok("the middle region leads", || {
+            cluster.library(&app)?.derive("db", "tenant")?;
+            let leader = cluster.registry_leader()?;
+            ensure!(cluster[leader].region == 0);
+            Ok(leader)
+        })?;
+        cluster[leader].pause();
+        let began = Instant::now();
+        cluster.library(&app)?.derive("db", "tenant")?;
+        anyhow::Ok(began.elapsed())
+    };
+    let wait = first_key().unwrap();
+    assert!(wait <= DERIVE_ON_TIME, "its first key is late: {wait:?}");
 }
 
 fn survives_the_loss_of(choose: impl Fn(&Cluster) -> Result<Id>) -> Result<()> {

@@ -206,3 +206,15 @@ async fn nodes_that_each_stop_for_a_moment_every_few_seconds_make_next_to_nobody
     let share = fleet.share(span).await;
     assert!(share > 0.9999, "{share}");
 }
+
+/// They take that for a stall of every node, which their dials would make worse.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "some are late")]
+async fn known_issue_clients_whose_own_nodes_fall_silent_together_are_slow_to_try_others() {
+    let mut fleet = Fleet::sized(Udp::Open, 1, (12, 1));
+    fleet.settle().await;
+    let silent = ["node-0", "node-1", "node-2", "node-3"];
+    fleet.stall(|entry| silent.contains(&&*entry.address), 100);
+    let late = fleet.stays_late().await;
+    assert!(late.is_zero(), "some are late for {late:?}");
+}
