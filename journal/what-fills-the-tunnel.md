@@ -48,3 +48,7 @@ With one run of each, on other hosts, neither can be credited to the change. It 
 So the cluster no longer stays down, and no term ended, but I was too quick to call it mended. The draft and the release differ in the spread of turns, the growth of calls and the soundings that a jam needs, and ran on other hosts.
 In the last run the load lagged by up to 1.2 s. I don't know which of those decided it. The next step is both builds in turn on one set of machines.
 At 2.5 times the requests it kept 104%, and recovered within 2 s. One term ended in that run, for the sequencer's distance from the leader. Five times the handshakes is no better than before.
+
+## A leak in the filter
+The kept counters showed 2,000 connections a second accepted in a jam, where the rule allows 200. That was [a bug](bugs/a-crowd-from-two-dozen-addresses.md), which needs callers from 16 to 100 addresses. The 24 load machines are such, and one machine's clients are not.
+The question for the machines: with that mended, what do the same three nodes keep, and what fills their tunnels then? Both builds run in turn on one set.

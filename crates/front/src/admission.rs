@@ -7,6 +7,9 @@
 //!
 //! Those that are in come first. While the machine is *short* of time, handshakes give nothing back, and each thread
 //! takes in one caller a tick.
+//!
+//! A few addresses that make most of the calls are *floods*. The others owe only for their own calls, so a flood keeps
+//! nobody else out. They must owe for those: a flood that is held back is soon forgotten, and is then one of the others.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -41,16 +44,18 @@ const REMEMBERED_TICKS: u32 = 50;
 const RECENT_CALLERS: usize = 256;
 /// An address is a flood if it has this many of the recent callers, and sends a quarter as much as any other.
 const FLOOD: usize = 4;
+/// Floods are sought anew after so many callers, which is before one could use up the others' places.
+const SORTED_EVERY: usize = 32;
 // The kernel's filter jumps over its list of floods, by at most 255 instructions.
 const _: () = assert!(RECENT_CALLERS / FLOOD < 255);
 
 /// Which requests to connect the kernel lets in.
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub struct Limit {
-    /// Drawn at random.
-    pub share: f32,
-    /// Only these addresses are limited. `None` means all.
-    pub floods: Option<BTreeSet<IpAddr>>,
+    pub floods: BTreeSet<IpAddr>,
+    /// Drawn at random. It is never above the others'.
+    pub floods_share: f32,
+    pub others_share: f32,
 }
 
 /// What all threads have done with their callers so far.
@@ -77,9 +82,11 @@ impl Progress {
 pub struct Admission {
     threads: i64,
     places: i64,
+    /// What those would be without the floods.
+    others_places: i64,
     /// Each with the number of requests to connect that it stands for, ignored ones included.
     recent: VecDeque<(IpAddr, f32)>,
-    step: i64,
+    unsorted: usize,
     limit: Limit,
     progress: Progress,
     /// In a row.
@@ -93,11 +100,13 @@ impl Admission {
         Self {
             threads: threads as i64,
             places: BURST * threads as i64,
+            others_places: BURST * threads as i64,
             recent: VecDeque::new(),
-            step: 0,
+            unsorted: 0,
             limit: Limit {
-                share: 1.0,
-                floods: None,
+                floods: BTreeSet::new(),
+                floods_share: 1.0,
+                others_share: 1.0,
             },
             progress: Progress::default(),
             calm_ticks: 0,
@@ -113,10 +122,16 @@ impl Admission {
         }
         self.recent
             .push_back((from, self.limit.share_of(from).recip()));
-        self.add(match self.progress.is_short() {
-            true => -PLACES_WHEN_SHORT,
-            false => -1,
-        })
+        self.unsorted += 1;
+        let taken = match self.progress.is_short() {
+            true => PLACES_WHEN_SHORT,
+            false => 1,
+        };
+        self.places -= taken;
+        if !self.limit.floods.contains(&from) {
+            self.others_places -= taken;
+        }
+        self.settle()
     }
 
     /// Each [`TICK`], until it [is full](Self::is_full). Returns as [`Self::arrived`] does.
@@ -139,7 +154,11 @@ impl Admission {
             } else {
                 HALVING / STEPS_A_HALVING
             };
-            return self.add(-self.places.max(0) - fall * self.threads);
+            self.places = self.places.min(0) - fall * self.threads;
+            if self.limit.floods.is_empty() {
+                self.others_places = self.places;
+            }
+            return self.settle();
         }
         let is_calm = now.is_idle && now.core_wait < ROOM_BELOW && now.lost == before.lost;
         self.calm_ticks = match is_calm && !now.is_short() {
@@ -147,16 +166,20 @@ impl Admission {
             false => 0,
         };
         let earned = PLACES_A_HANDSHAKE * (now.handshakes - before.handshakes) as i64;
-        self.add(match now.is_short() {
+        let given = match now.is_short() {
             true if now.core_wait > SWAMPED_ABOVE => self.threads,
             true => PLACES_WHEN_SHORT * self.threads,
             false => earned + (self.threads << self.calm_ticks),
-        })
+        };
+        self.places += given;
+        self.others_places += given;
+        self.settle()
     }
 
     pub fn rush(&self) -> Rush {
         let is_for_time = self.ticks_since_short < REMEMBERED_TICKS;
-        let ignored_percent = (100.0 * (1.0 - self.limit.share)) as u8 * u8::from(is_for_time);
+        let ignored_percent =
+            (100.0 * (1.0 - self.limit.floods_share)) as u8 * u8::from(is_for_time);
         Rush {
             ignored_percent,
             swamps: ignored_percent > 50 && self.progress.core_wait > SWAMPED_ABOVE,
@@ -167,22 +190,27 @@ impl Admission {
         self.places == BURST * self.threads
     }
 
-    fn add(&mut self, places: i64) -> Option<&Limit> {
+    fn settle(&mut self) -> Option<&Limit> {
         let halving = HALVING * self.threads;
-        self.places = (self.places + places).clamp(-MOST_HALVINGS * halving, BURST * self.threads);
-        let step = (-self.places * STEPS_A_HALVING / halving).max(0);
-        if std::mem::replace(&mut self.step, step) == step {
-            return None;
-        }
-        self.limit = Limit {
-            share: (-step as f32 / STEPS_A_HALVING as f32).exp2(),
-            floods: self.floods(),
+        let [floods_share, others_share] = [&mut self.places, &mut self.others_places].map(|it| {
+            *it = (*it).clamp(-MOST_HALVINGS * halving, BURST * self.threads);
+            let step = (-*it * STEPS_A_HALVING / halving).max(0);
+            (-step as f32 / STEPS_A_HALVING as f32).exp2()
+        });
+        self.unsorted %= SORTED_EVERY;
+        let limit = Limit {
+            floods: match self.unsorted {
+                0 => self.floods(),
+                _ => self.limit.floods.clone(),
+            },
+            floods_share,
+            others_share,
         };
-        Some(&self.limit)
+        (std::mem::replace(&mut self.limit, limit) != self.limit).then_some(&self.limit)
     }
 
-    /// `None` unless a few addresses send most of the requests to connect.
-    fn floods(&self) -> Option<BTreeSet<IpAddr>> {
+    /// None, unless a few addresses send most of the requests to connect.
+    fn floods(&self) -> BTreeSet<IpAddr> {
         let mut by_address = BTreeMap::<_, (usize, f32)>::new();
         for &(address, requests) in &self.recent {
             let (callers, sent) = by_address.entry(address).or_default();
@@ -192,19 +220,24 @@ impl Admission {
         let all = sum(&by_address);
         let most = by_address.values().map(|it| it.1).fold(0.0, f32::max);
         by_address.retain(|_, &mut (callers, sent)| callers >= FLOOD && sent >= most / 4.0);
-        (2.0 * sum(&by_address) > all).then(|| by_address.into_keys().collect())
+        let send_most = 2.0 * sum(&by_address) > all;
+        by_address.into_keys().filter(|_| send_most).collect()
     }
 }
 
 impl Limit {
     fn share_of(&self, address: IpAddr) -> f32 {
-        let is_limited = self.floods.as_ref().is_none_or(|it| it.contains(&address));
-        if is_limited { self.share } else { 1.0 }
+        match self.floods.contains(&address) {
+            true => self.floods_share,
+            false => self.others_share,
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
     use super::*;
 
     /// For 1,000 ticks these callers come in each, from a round trip of 5 ticks away, to a node that can finish
@@ -287,11 +320,29 @@ mod tests {
     }
 
     #[test]
+    fn a_crowd_is_paced_from_any_number_of_addresses() {
+        for (has_backlog, pace) in [(false, 21.0), (true, 1.0)] {
+            for addresses in [1, 3, 8, 16, 24, 40, 64, 100, 1000] {
+                let progress = Progress {
+                    has_backlog,
+                    ..Progress::default()
+                };
+                let hasher = BuildHasherDefault::<DefaultHasher>::default();
+                let address = |call: u32| (hasher.hash_one(call) % addresses) as u32;
+                let callers = |tick| (tick * 200..(tick + 1) * 200).map(address).collect();
+                let let_in = crowd_at(&mut Admission::new(1), progress, callers);
+                let mean = let_in.concat().len() as f32 / let_in.len() as f32;
+                assert!((0.7..1.5).contains(&(mean / pace)), "{addresses}: {mean}");
+            }
+        }
+    }
+
+    #[test]
     fn a_queue_that_stands_in_the_kernel_lowers_the_share_before_its_callers_are_seen() {
         let mut admission = Admission::new(1);
         let mut stand = |ticks| {
             (0..ticks).for_each(|_| _ = admission.tick(Progress::default(), false));
-            admission.limit.share
+            admission.limit.others_share
         };
         assert_eq!([stand(STANDING_TICKS - 1), stand(8)], [1.0, 0.25]);
     }
@@ -300,7 +351,7 @@ mod tests {
     fn an_idle_node_soon_has_all_its_places_again() {
         let mut admission = Admission::new(4);
         (0..100_000).for_each(|it| _ = admission.arrived(IpAddr::V4(it.into())));
-        assert!(admission.limit.share < 0.001 && admission.limit.floods.is_none());
+        assert!(admission.limit.others_share < 0.001 && admission.limit.floods.is_empty());
         for _ in 0..12 {
             admission.tick(
                 Progress {
@@ -310,6 +361,6 @@ mod tests {
                 true,
             );
         }
-        assert!(admission.is_full() && admission.limit.share == 1.0);
+        assert!(admission.is_full() && admission.limit.floods_share == 1.0);
     }
 }

@@ -90,7 +90,10 @@ fn impose(tcp: &TcpListener, change: Option<&Limit>) {
     // If the kernel has no memory for a filter, callers come in as before, and the door turns them away.
     let _ = match change {
         None => return,
-        Some(Limit { share: 1.0.., .. }) => SockRef::from(tcp).detach_filter(),
+        Some(Limit {
+            floods_share: 1.0..,
+            ..
+        }) => SockRef::from(tcp).detach_filter(),
         Some(limit) => SockRef::from(tcp).attach_filter(&filter(limit)),
     };
 }
@@ -117,30 +120,29 @@ fn filter(limit: &Limit) -> Vec<SockFilter> {
         plain(LOAD_BYTE, TCP_FLAGS),
         SockFilter::new(JUMP_IF_ANY_BIT, 1, 0, SYN),
         plain(KEEP_BYTES, u32::MAX),
+        plain(LOAD_BYTE, IP_HEADER),
+        SockFilter::new(JUMP_IF_ANY_BIT, 2, 0, VERSION_IS_6),
+        plain(LOAD_WORD, IP_HEADER + 12),
+        plain(JUMP, 1),
+        plain(LOAD_WORD, IP_HEADER + 20),
     ];
-    if let Some(addresses) = &limit.floods {
-        program.extend([
-            plain(LOAD_BYTE, IP_HEADER),
-            SockFilter::new(JUMP_IF_ANY_BIT, 2, 0, VERSION_IS_6),
-            plain(LOAD_WORD, IP_HEADER + 12),
-            plain(JUMP, 1),
-            plain(LOAD_WORD, IP_HEADER + 20),
-        ]);
-        for (skip, address) in (1..=addresses.len() as u8).rev().zip(addresses) {
-            let last_word = match address {
-                IpAddr::V4(address) => address.to_bits(),
-                IpAddr::V6(address) => address.to_bits() as u32,
-            };
-            program.push(SockFilter::new(JUMP_IF_EQUAL, skip, 0, last_word));
-        }
-        program.push(plain(KEEP_BYTES, u32::MAX));
+    let [others, floods] = [limit.others_share, limit.floods_share].map(|share| {
+        [
+            plain(LOAD_WORD, RANDOM),
+            SockFilter::new(JUMP_IF_ABOVE, 1, 0, (share * u32::MAX as f32) as u32),
+            plain(KEEP_BYTES, u32::MAX),
+            plain(KEEP_BYTES, 0),
+        ]
+    });
+    for (later, address) in (0..limit.floods.len()).rev().zip(&limit.floods) {
+        let last_word = match address {
+            IpAddr::V4(address) => address.to_bits(),
+            IpAddr::V6(address) => address.to_bits() as u32,
+        };
+        let skip = (later + others.len()) as u8;
+        program.push(SockFilter::new(JUMP_IF_EQUAL, skip, 0, last_word));
     }
-    program.extend([
-        plain(LOAD_WORD, RANDOM),
-        SockFilter::new(JUMP_IF_ABOVE, 1, 0, (limit.share * u32::MAX as f32) as u32),
-        plain(KEEP_BYTES, u32::MAX),
-        plain(KEEP_BYTES, 0),
-    ]);
+    program.extend(others.into_iter().chain(floods));
     program
 }
 
@@ -182,18 +184,27 @@ mod tests {
         let tcp = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = tcp.local_addr().unwrap();
         let floods = [[10, 0, 0, 1].into(), flood, [192, 0, 2, 1].into()];
-        let limit = |share, floods| impose(&tcp, Some(&Limit { share, floods }));
-        limit(0.0, Some(floods.into()));
+        let limit = |floods_share, others_share| {
+            impose(
+                &tcp,
+                Some(&Limit {
+                    floods: floods.into(),
+                    floods_share,
+                    others_share,
+                }),
+            )
+        };
+        limit(0.0, 1.0);
         assert!(dial(flood, address).await.is_none());
         let mut connected = dial(other, address).await.unwrap();
-        limit(0.0, None);
+        limit(0.0, 0.0);
         assert!(dial(other, address).await.is_none());
         connected.write_u8(7).await.unwrap();
         assert_eq!(tcp.accept().await.unwrap().0.read_u8().await.unwrap(), 7);
-        limit(0.5, None);
+        limit(0.0, 0.5);
         let dials = futures_util::future::join_all((0..100).map(|_| dial(other, address))).await;
         assert!((20..80).contains(&dials.iter().flatten().count()));
-        limit(1.0, None);
+        limit(1.0, 1.0);
         assert!(dial(flood, address).await.is_some());
     }
 
