@@ -35,7 +35,7 @@ const STANDING_TICKS: u32 = 5;
 /// What a caller takes while the machine is short, so that the share soon finds its level.
 const PLACES_WHEN_SHORT: i64 = 4;
 /// Shares of the threads' time spent waiting for a core. Under the first they have room, although others share their cores.
-const ROOM_BELOW: f32 = 0.6;
+pub const ROOM_BELOW: f32 = 0.6;
 const SHORT_ABOVE: f32 = 0.75;
 /// Nothing is on time then, and the servers' own packets are lost with the rest.
 const SWAMPED_ABOVE: f32 = 0.9;

@@ -31,7 +31,7 @@ use tokio::{
 };
 
 use crate::{
-    admission::Progress,
+    admission::{Progress, ROOM_BELOW},
     datagrams::Sessions,
     door::Door,
     framed::{self, Usage},
@@ -219,6 +219,18 @@ impl Connections {
         }
     }
 
+    /// Spares go before the kernel must ignore callers, since it can't tell them from those that have no other node.
+    fn has_room_for_a_spare(&self) -> bool {
+        !self.lane.is_crowded()
+            && self.lane.rush().ignored_percent == 0
+            && self.core_wait() < ROOM_BELOW
+    }
+
+    fn core_wait(&self) -> f32 {
+        let share = self.core_wait.lock().as_mut().and_then(CoreWait::share);
+        share.unwrap_or(0.0)
+    }
+
     /// Fails with `ResourceBusy` if the caller is turned away.
     async fn turn(&self, id: u64, from: IpAddr, hello: Option<Hello>) -> io::Result<()> {
         let need = match hello.map_or(Need::Only, |hello| hello.need()) {
@@ -226,7 +238,7 @@ impl Connections {
             Need::Extra if self.lane.rush().ignored_percent > 0 => Need::Only,
             need => need,
         };
-        let has_room = need != Need::Spare || !self.lane.is_crowded();
+        let has_room = need != Need::Spare || self.has_room_for_a_spare();
         let has_time = || self.lane.strangers.turns().queue() < need.longest_queue();
         if !(has_room && has_time() && self.door.wait(from, need).await && has_time()) {
             self.lane.meters.dials_turned_away.fetch_add(1, Relaxed);
@@ -294,21 +306,15 @@ impl Connections {
 impl Takers for Arc<[Arc<Connections>]> {
     fn progress(&self) -> Progress {
         let mut progress = Progress::default();
-        for Connections {
-            lane,
-            door,
-            core_wait,
-            ..
-        } in self.iter().map(Arc::as_ref)
-        {
+        for thread in self.iter() {
+            let Connections { lane, door, .. } = &**thread;
             progress.handshakes += lane.meters.handshakes.load(Relaxed);
             progress.lost += lane.meters.handshakes_shed.load(Relaxed);
             progress.lost += lane.meters.dials_turned_away.load(Relaxed);
             let has_time = lane.strangers.turns().queue() < Need::Spare.longest_queue();
             progress.has_backlog |= lane.strangers.turns().backlog() >= sieve::QUEUE;
             progress.is_idle |= has_time && door.is_empty();
-            let wait = core_wait.lock().as_mut().and_then(CoreWait::share);
-            progress.core_wait += wait.unwrap_or(0.0) / self.len() as f32;
+            progress.core_wait += thread.core_wait() / self.len() as f32;
         }
         progress
     }

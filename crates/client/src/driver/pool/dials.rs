@@ -33,6 +33,8 @@ use crate::{
 
 /// A node that turns a caller away is alive and full. A client with sessions will be called back, so it leaves it at that for so long.
 const NO_ROOM: Duration = Duration::from_secs(8);
+/// The pause after a spare has not got in, and how often that doubles.
+const SPARES_PAUSE: (Duration, u8) = (Duration::from_secs(4), 3);
 /// TCP repeats a request to connect after a second.
 const SHORT_DIAL: Duration = Duration::from_millis(800);
 const BETWEEN_SHORT_DIALS: Duration = Duration::from_secs(2);
@@ -62,6 +64,8 @@ pub(super) struct Search {
     /// Since the last link was made.
     pub was_turned_away: bool,
     pub ignored: Option<Ignored>,
+    /// In a row, and when the next may be dialled.
+    spares_refused: (u8, Instant),
     /// When it last asked a replica for directions.
     pub queried: Option<Instant>,
 }
@@ -73,6 +77,7 @@ impl Search {
             misses: 0,
             was_turned_away: false,
             ignored: None,
+            spares_refused: (0, now),
             queried: None,
         }
     }
@@ -85,6 +90,15 @@ impl Search {
     pub fn missed(&mut self, now: Instant) {
         self.misses = self.misses.saturating_add(1);
         self.paused_until = now + self.pause();
+    }
+
+    /// Nobody waits for a spare, and its dial may take the place of a new client's only one.
+    fn put_off_spares(&mut self, now: Instant) {
+        let doublings = self.spares_refused.0.min(SPARES_PAUSE.1);
+        self.spares_refused = (
+            doublings + 1,
+            now + jittered(SPARES_PAUSE.0 * (1 << doublings)),
+        );
     }
 
     fn pause(&self) -> Duration {
@@ -126,6 +140,11 @@ impl Pool {
                 Ok(connection) => self.add_link(dial, connection, epoch, now),
                 Err(Undialled { error, miss }) => {
                     self.failed(error, now);
+                    let is_full = matches!(miss, Miss::TurnedAway)
+                        || is_silent && self.credit.is_in_a_crowd();
+                    if dial.need == Need::Spare && is_full {
+                        self.search.put_off_spares(now);
+                    }
                     match miss {
                         // Nodes that refuse will call back, so the client need not keep trying the dead.
                         Miss::Absent if self.do_all_refuse() => {}
@@ -191,6 +210,7 @@ impl Pool {
     ) {
         let ignored = &mut self.search.ignored;
         if ignored.as_ref().is_some_and(|it| !it.allows(now))
+            || need == Need::Spare && now < self.search.spares_refused.1
             || self.credit.spend(Claim::Dial(need), now).is_err()
         {
             return;
@@ -200,7 +220,12 @@ impl Pool {
         let challenge = || kept.as_deref().map_or_else(Challenge::new, Kept::challenge);
         let offered = (need != Need::Spare && self.atlas.is_blank()).then(challenge);
         let hello = Hello::new(offered.map(|offered| offered.nonce), need);
-        let repeats = ignored.is_none() && (offered.is_none() || need == Need::Only);
+        let repeats = ignored.is_none()
+            && match need {
+                Need::Only => true,
+                Need::Extra => offered.is_none(),
+                Need::Spare => !self.credit.is_in_a_crowd(),
+            };
         let future = Connection::dial(address.clone(), self.source, tls.clone(), hello, repeats);
         let mut future: Dialling = Box::pin(future);
         if let Some(kept) = kept {
@@ -268,6 +293,9 @@ impl Pool {
         self.rank_links();
         let search = &mut self.search;
         search.was_turned_away = false;
+        if dial.need == Need::Spare {
+            search.spares_refused = (0, now);
+        }
         // If this node refuses at once, the next need not wait for a dial that has already ended.
         if self.dials.is_empty() || !self.atlas.is_blank() {
             search.paused_until = search.paused_until.min(now + search.pause());
