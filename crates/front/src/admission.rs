@@ -6,7 +6,7 @@
 //! and its caller's TCP repeats it.
 //!
 //! Those that are in come first. While the machine is *short* of time, handshakes give nothing back, and each thread
-//! takes in one caller a tick.
+//! takes in one caller a tick, or four that it turns away.
 //!
 //! A few addresses that make most of the calls are *floods*. The others owe only for their own calls, so a flood keeps
 //! nobody else out. They must owe for those: a flood that is held back is soon forgotten, and is then one of the others.
@@ -35,7 +35,7 @@ const STANDING_TICKS: u32 = 5;
 /// What a caller takes while the machine is short, so that the share soon finds its level.
 const PLACES_WHEN_SHORT: i64 = 4;
 /// Shares of the threads' time spent waiting for a core. Under the first they have room, although others share their cores.
-pub const ROOM_BELOW: f32 = 0.6;
+const ROOM_BELOW: f32 = 0.6;
 const SHORT_ABOVE: f32 = 0.75;
 /// Nothing is on time then, and the servers' own packets are lost with the rest.
 const SWAMPED_ABOVE: f32 = 0.9;
@@ -64,6 +64,8 @@ pub struct Progress {
     pub handshakes: u64,
     /// Callers that were turned away, or gave up.
     pub lost: u64,
+    /// Those of them that were turned away.
+    pub turned_away: u64,
     /// Whether some thread has no line, of callers or of requests.
     pub is_idle: bool,
     /// Whether datagrams queue in the kernel, where they hold up every app.
@@ -77,6 +79,11 @@ impl Progress {
     fn is_short(&self) -> bool {
         self.has_backlog || self.core_wait > SHORT_ABOVE
     }
+}
+
+/// Spares go before the kernel must ignore callers, since it can't tell them from those that have no other node.
+pub fn has_time_for_spares(rush: Rush, core_wait: f32) -> bool {
+    rush.ignored_percent == 0 && core_wait < ROOM_BELOW
 }
 
 pub struct Admission {
@@ -166,9 +173,11 @@ impl Admission {
             false => 0,
         };
         let earned = PLACES_A_HANDSHAKE * (now.handshakes - before.handshakes) as i64;
+        // Or the spares that it turns away would use up the places of clients that have no node.
+        let unused = (PLACES_WHEN_SHORT - 1) * (now.turned_away - before.turned_away) as i64;
         let given = match now.is_short() {
             true if now.core_wait > SWAMPED_ABOVE => self.threads,
-            true => PLACES_WHEN_SHORT * self.threads,
+            true => PLACES_WHEN_SHORT * self.threads + unused,
             false => earned + (self.threads << self.calm_ticks),
         };
         self.places += given;
@@ -299,6 +308,49 @@ mod tests {
             let rush = admission.rush();
             assert_eq!((rush.ignored_percent > 90, rush.swamps), (is_told, swamps));
         }
+    }
+
+    /// Each tick brings two new clients and four spares, and the core is full at five handshakes.
+    #[test]
+    fn spares_keep_no_new_client_out() {
+        let (mut admission, mut progress) = (Admission::new(1), Progress::default());
+        for tick in 0..1000 {
+            let before = progress.handshakes;
+            for caller in 0..6 {
+                admission.arrived(IpAddr::V4((6 * tick + caller).into()));
+                let is_taken =
+                    caller < 2 || has_time_for_spares(admission.rush(), progress.core_wait);
+                progress.handshakes += u64::from(is_taken);
+                progress.turned_away += u64::from(!is_taken);
+            }
+            let load = (progress.handshakes - before) as f32 / 5.0;
+            progress.core_wait += (load.min(1.0) - progress.core_wait) / 10.0;
+            progress.lost = progress.turned_away;
+            admission.tick(progress, true);
+            assert_eq!(admission.limit.others_share, 1.0, "at tick {tick}");
+        }
+        assert!(
+            progress.handshakes > 2500,
+            "spares get the time that is left"
+        );
+    }
+
+    #[test]
+    fn a_short_machine_looks_at_more_callers_if_it_turns_them_away() {
+        let mut admission = Admission::new(1);
+        let (mut progress, mut luck) = (Progress::default(), 0.0_f32);
+        progress.has_backlog = true;
+        for caller in 0..100_000 {
+            luck = luck.fract() + admission.limit.others_share;
+            if luck >= 1.0 {
+                admission.arrived(IpAddr::V4(caller.into()));
+                progress.turned_away += 1;
+            }
+            if caller % 50 == 0 {
+                admission.tick(progress, true);
+            }
+        }
+        assert_eq!(progress.turned_away / 2000, 4);
     }
 
     #[test]

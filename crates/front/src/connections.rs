@@ -31,7 +31,7 @@ use tokio::{
 };
 
 use crate::{
-    admission::{Progress, ROOM_BELOW},
+    admission::{Progress, has_time_for_spares},
     datagrams::Sessions,
     door::Door,
     framed::{self, Usage},
@@ -219,11 +219,8 @@ impl Connections {
         }
     }
 
-    /// Spares go before the kernel must ignore callers, since it can't tell them from those that have no other node.
     fn has_room_for_a_spare(&self) -> bool {
-        !self.lane.is_crowded()
-            && self.lane.rush().ignored_percent == 0
-            && self.core_wait() < ROOM_BELOW
+        !self.lane.is_crowded() && has_time_for_spares(self.lane.rush(), self.core_wait())
     }
 
     fn core_wait(&self) -> f32 {
@@ -309,8 +306,9 @@ impl Takers for Arc<[Arc<Connections>]> {
         for thread in self.iter() {
             let Connections { lane, door, .. } = &**thread;
             progress.handshakes += lane.meters.handshakes.load(Relaxed);
-            progress.lost += lane.meters.handshakes_shed.load(Relaxed);
-            progress.lost += lane.meters.dials_turned_away.load(Relaxed);
+            let turned_away = lane.meters.dials_turned_away.load(Relaxed);
+            progress.turned_away += turned_away;
+            progress.lost += turned_away + lane.meters.handshakes_shed.load(Relaxed);
             let has_time = lane.strangers.turns().queue() < Need::Spare.longest_queue();
             progress.has_backlog |= lane.strangers.turns().backlog() >= sieve::QUEUE;
             progress.is_idle |= has_time && door.is_empty();

@@ -12,7 +12,7 @@ impl Fleet {
         fleet
     }
 
-    fn charge_for_packets(&self, has_many_apps: bool) {
+    pub(super) fn charge_for_packets(&self, has_many_apps: bool) {
         for node in &self.nodes {
             node.pays_for_network.store(true, Relaxed);
             node.has_many_apps.store(has_many_apps, Relaxed);
