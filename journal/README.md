@@ -195,6 +195,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A change of keys stopped nodes whose disks were full](bugs/a-change-of-keys-stopped-full-disks.md)
 - [A node with only a claim held up a recovery for ever](bugs/a-claim-held-up-a-recovery.md)
 - [A client stayed with nodes that had been revoked or removed](bugs/a-client-stayed-with-revoked-nodes.md)
+- [A crowd from two dozen addresses passed the filter](bugs/a-crowd-from-two-dozen-addresses.md)
+- [Spares kept new clients out](bugs/spares-kept-new-clients-out.md)
 - [A cold start gave up on each log before it had arrived](bugs/a-cold-start-gave-up-on-each-log.md)
 - [A dead process's late vote took the place of its successor's](bugs/a-dead-process-outvoted-its-successor.md)
 - [A demoted replica passed `/readyz`](bugs/a-demoted-replica-said-ready.md)

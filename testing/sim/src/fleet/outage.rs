@@ -78,13 +78,21 @@ async fn two_regions_come_back_in_two_seconds_for_one_handshake_a_lost_node() {
     fleet.lose_two_regions(20, 2).await;
 }
 
-#[tokio::test(start_paused = true)]
+/// About half of all seeds have some.
+#[test]
 #[should_panic(expected = "some stay late")]
-async fn known_issue_stragglers_stay_late_after_two_regions_return() {
-    let mut fleet = Fleet::on_machines(Udp::Open, true).await;
-    fleet.clients.truncate(CLIENTS / 2);
-    let after = fleet.lose_two_regions(20, 3).await;
-    assert!(after > 0.9999, "some stay late: {after}");
+fn known_issue_stragglers_stay_late_after_two_regions_return() {
+    #[tokio::main(flavor = "current_thread", start_paused = true)]
+    async fn on_time(seed: u64) -> f64 {
+        let mut fleet = Fleet::settled_from(Udp::Open, seed).await;
+        fleet.charge_for_packets(true);
+        fleet.clients.truncate(CLIENTS / 2);
+        fleet.lose_two_regions(20, 3).await
+    }
+    for seed in 1..=10 {
+        let after = on_time(seed);
+        assert!(after > 0.9999, "some stay late: {after}, with seed {seed}");
+    }
 }
 
 /// Clients that have all but stopped asking must not be the slower for it.
