@@ -20,4 +20,4 @@ new branch. So neither is heard. The first keeps its data, `status` lists it, an
 
 **A node without `view` and `keys`, whose keys the registry has forgotten too.** Those two files are all that its platform's key opens alone. The rest must need the registry's word, or a revoked node could read it. So the node sees a disk that went
 back, beside some files of noise, and any host can make that of a good disk. If noise stopped the cluster, one host could. A third copy would only make it three files. Either of the two is enough (`either_file_leads_to_keys_…`), and
-`known_issue_a_disk_that_has_lost_its_view_and_its_keys_passes_for_an_empty_one` shows the rest.
+`known_issue_a_disk_that_has_lost_its_view_and_its_keys_passes_for_an_empty_one` shows the rest. This argument [did not hold for a recovery](a-recovery-left-a-disk-shut.md).

@@ -429,7 +429,10 @@ fn a_later_view_is_adopted_although_its_node_has_yet_to_get_the_keys_in_it() {
     let mut world = with_app(3);
     write_up_to(&mut world, 0);
     let old = snapshot(&world);
-    world.must(Action::Revoke(Revocation::Release(Default::default())));
+    // More keys than a recovery tries for a node without a view.
+    for release in (10..19).map(|it| kedge_core::ids::Hash([it; 32])) {
+        world.must(Action::Revoke(Revocation::Release(release)));
+    }
     world.run(1000);
     go_back(&mut world, &old, 0..1);
     world.nodes[0].script.opens = false;
@@ -440,7 +443,7 @@ fn a_later_view_is_adopted_although_its_node_has_yet_to_get_the_keys_in_it() {
     world.script(0..3, |it| it.opens = false);
     [0, 2].into_iter().for_each(|node| drop(world.reboot(node)));
     world.submit(&order, 40);
-    assert_eq!(world.view().key_generation, 1);
+    assert_eq!(world.view().key_generation, 9);
 }
 
 #[test]

@@ -184,7 +184,8 @@ impl World {
             .flat_map(|it| it.guards.iter().flatten());
         let by_admins = guards.map(|it| it.key_generation).max().unwrap_or(0);
         let seen = self.oracle.forks.as_ref().map_or(0, |it| it.key_generation);
-        let generation = seen.max(by_admins + 2 * self.release + 1);
+        let newest = self.oracle.view().map_or(0, |it| it.key_generation);
+        let generation = seen.max(newest).max(by_admins + 2 * self.release + 1);
         let node_keys = (self.keys.root).node_keys(&self.machines[machine].node, generation);
         let views = self
             .processes

@@ -27,6 +27,8 @@ const ANY: &str = "recoveries";
 const PLAIN: &str = "recoveries, plain";
 const SHOWN: &str = "recoveries with a shown loss";
 const LARGE: usize = 5000;
+/// One more change of the disks' keys than a recovery tries.
+const PAST_THE_TRIED_KEYS: usize = 9;
 
 fn cluster(nodes: usize, seed: u64) -> Checked<Stage> {
     let layout = Layout {
@@ -465,15 +467,21 @@ fn a_plain_recovery_waits_for_a_node_that_the_admins_in_its_own_note_turn_away()
     })
 }
 
-/// The third node has a write under newer keys, and then loses these files, while all others go back to before those keys.
-fn lose_what_leads_to_the_keys(files: &[&str]) -> Checked {
-    let mut stage = cluster(3, 0)?;
-    stage.revoke_a_release()?;
+/// Every machine is off afterwards.
+fn write_under_new_keys(stage: &mut Stage, changes: usize) -> Checked<usize> {
+    (0..changes).try_for_each(|_| stage.revoke_a_release())?;
     stage.goes_on()?;
     stage.are_writing = false;
     let write = stage.write()?;
     stage.pass(7 * SECOND)?;
     stage.strike_as(0, "ooo ooo");
+    Ok(write)
+}
+
+/// The third node loses these files, while all others go back to before its keys.
+fn lose_what_leads_to_the_keys(files: &[&str]) -> Checked {
+    let mut stage = cluster(3, 0)?;
+    let write = write_under_new_keys(&mut stage, PAST_THE_TRIED_KEYS)?;
     let machine = stage.world.nodes().end - 1;
     let disk = stage.world.machines[machine].disk.clone();
     files.iter().for_each(|it| disk.remove(it).unwrap());
@@ -498,7 +506,24 @@ fn either_file_leads_to_keys_that_the_registry_has_forgotten() -> Checked {
         .collect()
 }
 
-/// A known issue: see docs/recovery.md. Its node can read nothing that a registry could check.
+#[test]
+fn a_recovery_opens_a_disk_whose_keys_every_server_has_forgotten() -> Checked {
+    let mut stage = cluster(3, 0)?;
+    stage.revoke_a_release()?;
+    stage.goes_on()?;
+    let (old, write) = (stage.mark(), write_under_new_keys(&mut stage, 1)?);
+    let machine = stage.world.nodes().end - 1;
+    stage.world.machines[machine].disk.remove("keys").unwrap();
+    stage.lose_view(2);
+    // It notes the older keys meanwhile.
+    stage.strike_as(old, "bbb oo.");
+    stage.pass(2 * SECOND)?;
+    stage.strike_as(old, "eee bbr");
+    stage.demand_recovery()?;
+    stage.reads_back(write)
+}
+
+/// A limit: see docs/trust-model.md. Its node can read nothing that a registry could check.
 #[test]
 #[should_panic(expected = "the last write is gone")]
 fn known_issue_a_disk_that_has_lost_its_view_and_its_keys_passes_for_an_empty_one() {

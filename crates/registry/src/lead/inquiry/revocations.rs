@@ -12,6 +12,9 @@ use kedge_core::{
 use super::{Review, histories::Choice, witnesses::is_undone};
 use crate::state::keep_foreign_revocations;
 
+/// Each revocation of a release, and each dismissal of an admin or an auditor, makes one.
+const TRIED_GENERATIONS: u32 = 8;
+
 impl Review<'_> {
     pub(super) fn with_revocations(&self, view: &View, choice: &Choice) -> View {
         let state = self.cx.state();
@@ -25,7 +28,7 @@ impl Review<'_> {
         if !choice.is_settled {
             view.key_generation =
                 (others.map(|it| it.key_generation)).fold(view.key_generation, u32::max);
-            return self.with_heirs(view, choice);
+            return self.with_later_keys(self.with_heirs(view, choice), choice);
         }
         others.for_each(|other| keep_foreign_revocations(&mut view, &self.without_undone(other)));
         for &rival in &choice.rivals {
@@ -40,7 +43,16 @@ impl Review<'_> {
             policy.admins = view.policy.admins.clone();
             keep_foreign_revocations(&mut view, &rival);
         }
-        self.with_heirs(view, choice)
+        self.with_later_keys(self.with_heirs(view, choice), choice)
+    }
+
+    /// † A node without a view may have its last writes under keys that every server has forgotten.
+    fn with_later_keys(&self, mut view: View, choice: &Choice) -> View {
+        if self.panel.witnesses.values().any(|it| it.view.is_none()) {
+            let last = choice.view.key_generation + TRIED_GENERATIONS;
+            view.key_generation = view.key_generation.max(last);
+        }
+        view
     }
 
     /// † A node that lags must not bring back a server's revocation that its own history has undone.

@@ -4,7 +4,7 @@ use kedge_registry::admin::{Action, Recover, Revocation};
 use kedge_server::overview::Overview;
 use kedge_store::Disk;
 
-use super::{ANY, SHOWN, cluster, ends_in};
+use super::{ANY, PAST_THE_TRIED_KEYS, SHOWN, cluster, ends_in};
 use crate::{
     rollbacks::stage::{SECOND, Stage},
     violation::Checked,
@@ -162,7 +162,7 @@ fn a_revocation_outlasts_its_history_although_the_other_has_changed_its_admins()
 #[test]
 fn files_that_a_node_could_not_read_do_not_come_back_with_their_keys() -> Checked {
     let mut stage = cluster(3, 0)?;
-    stage.revoke_a_release()?;
+    (0..PAST_THE_TRIED_KEYS).try_for_each(|_| stage.revoke_a_release())?;
     stage.pass(20 * SECOND)?;
     stage.strike_as(0, "ooo ooo");
     let machine = stage.world.nodes().end - 1;
