@@ -65,7 +65,7 @@ impl Enrolment {
         (self.refusal.as_ref()).or(self.is_expired.then_some(&Refusal::Registering))
     }
 
-    /// Whether this process can never have a slot again.
+    /// Whether this process has no slot again, unless the registry that said so is on old disks.
     pub fn is_over(&self) -> bool {
         self.refusal().is_some_and(Refusal::is_final)
     }

@@ -96,6 +96,46 @@ fn a_member_that_admins_restored_while_in_office_returns_under_their_heirs() -> 
     })
 }
 
+/// The last node is revoked and restored. The one before stops, and so misses a write. The letters' snapshot is from between the two orders.
+fn go_back_to_a_revocation(letters: &str) -> Checked {
+    let mut stage = cluster(7, 0)?;
+    let machine = stage.world.nodes().end - 1;
+    let node = Revocation::Node(stage.world.machines[machine].node);
+    assert!(stage.order(0, Action::Revoke(node.clone()))?);
+    stage.pass(2 * SECOND)?;
+    let revoked = stage.mark();
+    assert!(stage.order(0, Action::Restore(node))?);
+    stage.strike_as(0, "... ......r");
+    stage.goes_on()?;
+    stage.stop(machine - 1);
+    stage.pass(2 * SECOND)?;
+    stage.are_writing = false;
+    let write = stage.write()?;
+    stage.pass(SECOND)?;
+    stage.strike_as(revoked, letters);
+    stage.pass(5 * SECOND)?;
+    if stage.problems()?.contains("kedge recover") {
+        // So that the admins don't restore it themselves.
+        stage.world.forks().outcasts.insert(machine);
+        stage.recover_anyway()?;
+        assert_eq!(stage.count(ANY), 1);
+    }
+    stage.reads_back(write)
+}
+
+#[test]
+fn a_recovery_hears_a_node_that_old_disks_have_called_revoked() -> Checked {
+    go_back_to_a_revocation("bbb bbbbbrr")?;
+    go_back_to_a_revocation("bbb bbbbbr.")
+}
+
+/// A limit: see docs/trust-model.md.
+#[test]
+#[should_panic(expected = "the last write is gone")]
+fn known_issue_a_node_that_alone_remembers_its_restoration_is_not_heard() {
+    go_back_to_a_revocation("bbb bbbbbbr").unwrap();
+}
+
 #[test]
 fn rival_admins_are_parted_although_every_disk_is_damaged() -> Checked {
     ends_in("rivalries settled", 1, 3, |stage| {
