@@ -53,6 +53,11 @@ impl Node {
     }
 
     pub(super) fn on_loan(&mut self, from: IncarnationId, id: u64, loan: Box<Loan>) {
+        // It may have been paused since it asked. The read then ends at its deadline.
+        self.publish();
+        if self.published.derive_refusal.is_some() {
+            return;
+        }
         let own = self.borrower.on_loan((from, id), loan, &mut self.cx);
         if let Some(Ok(Lent::Seeds(seeds))) = own.map(|it| it.into_result()) {
             self.published.seeds.on_lent(seeds, &self.cx.view);

@@ -82,6 +82,16 @@ fn only_the_peer_that_was_asked_can_answer() {
 }
 
 #[test]
+fn a_node_that_was_paused_for_long_gives_out_no_loan() {
+    let mut script = Script::serving();
+    borrow(&mut script);
+    let lender = asked(&script)[0];
+    script.now += 10 * SECOND;
+    lend(&mut script, lender);
+    assert!(matches!(outcome(&script), Some(Err(_))));
+}
+
+#[test]
 fn another_peer_is_asked_after_a_refusal_or_after_a_silence_and_a_confirm() {
     for is_silent in [false, true] {
         let mut script = Script::serving();
