@@ -482,6 +482,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [`ca restore` brought back renewals that had been turned off](bugs/restored-ca-renews-again.md)
 - [A node that was restored during a recovery did not come back](bugs/restored-during-a-recovery.md)
 - [A restored node had no say in a recovery](bugs/a-restored-node-had-no-say.md)
+- [Old disks silenced a restored node for good](bugs/old-disks-silenced-a-restored-node.md)
+- [A recovery left a disk shut that it could have opened](bugs/a-recovery-left-a-disk-shut.md)
+- [A borrowed read was answered after a long pause](bugs/a-loan-outlasted-a-pause.md)
 - [`node restore` did not bring a node back after `admin set`](bugs/restored-node-stays-out.md)
 - [Sixteen restores took versions past 2^53](bugs/restores-used-up-the-versions.md)
 - [`root retire` cut off the clients that had moved](bugs/retire-cuts-off-the-moved.md)
