@@ -98,7 +98,9 @@ Even before the doubling they waited 1.8 to 4.5 times as long for a core as at n
 On cores with room, up to four derives a run were still late, by 259 to 345 ms, where the target allows one. With the library's clients alone, three runs had 1, 1 and 0.
 A throwaway patch then printed a client's links whenever a derive had waited 110 ms. There were three causes.
 
-**A client left a stopping node for a dead spare.** That was the group in `us-east` at 24.5 to 24.8 s.
+**A client left a stopping node for a dead spare.** That was the group in `us-east` at 24.5 to 24.8 s. One node had lost power 4 s before, and nothing had been asked of it as a spare, so it still counted as sound.
+When the client's other node began to stop, the client closed that session at once, although it would have answered for two more seconds. Now the client pings its spare, and keeps the departing node until the spare answers.
+If the spare stays silent, it dials a third node. That costs a ping from each client of a stopping node, and the stop takes about a quarter of a second longer. `a_departing_node_is_not_left_for_a_spare_that_has_died_unnoticed` holds it.
 
 **A new client in Europe, just after the leader hangs.** It waits 110 ms and two handshakes for its lease, and then asks [the beacon](the-beacon.md), whose quorum now needs the west, 140 ms away. Its first key took 261 to 267 ms, and 146 once a new leader stood.
 

@@ -189,6 +189,28 @@ async fn a_client_whose_nodes_both_depart_finds_the_one_that_stays() {
 }
 
 #[tokio::test]
+async fn a_departing_node_is_not_left_for_a_spare_that_has_died_unnoticed() {
+    let cluster = Cluster::start(&["a", "a"]).await;
+    let client = cluster.client();
+    until("it is warm", async || cluster.connections() == 2).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let used = cluster.node(derive(&client).await);
+    cluster.nodes.iter().for_each(|it| it.set(Mood::Paused));
+    used.set(Mood::GoingAway);
+    for _ in 0..100 {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        assert_eq!(used.connections(), 1);
+    }
+    assert_eq!(derive(&client).await, used.entry.node);
+    let spare = cluster
+        .nodes
+        .iter()
+        .find(|it| it.entry.node != used.entry.node);
+    spare.unwrap().set(Mood::Well);
+    until("it has left", async || used.connections() == 0).await;
+}
+
+#[tokio::test]
 async fn a_lost_region_is_left_for_the_nearest_and_returned_to() {
     for mood in [Mood::Dead, Mood::Paused] {
         let cluster = Cluster::start(&["a", "a", "a", "a", "far", "near"]).await;

@@ -408,16 +408,17 @@ impl Pool {
         tracing::debug!("a connection failed: {error}");
         self.trouble = Some(error);
         self.search.missed(now);
-        self.upkeep_by(match self.is_being_left() {
+        self.upkeep_by(match self.is_being_left(now) {
             true => self.search.paused_until,
             false => now + jittered(UPKEEP_BUSY),
         });
     }
 
-    /// Whether the home nodes in use are all going away, so that another is needed before they close.
-    fn is_being_left(&self) -> bool {
-        let mut home = self.links.iter().filter(|link| link.is_home()).peekable();
-        home.peek().is_some() && home.all(|link| link.health == Health::Leaving)
+    /// Whether the home nodes in use are going away, but for silent ones, so that another is needed before they close.
+    fn is_being_left(&self, now: Instant) -> bool {
+        let is_leaving = |link: &Link| link.health == Health::Leaving;
+        let mut home = self.links.iter().filter(|link| link.is_home());
+        home.clone().any(is_leaving) && home.all(|it| is_leaving(it) || it.seems_down(now))
     }
 
     fn note_distance(&mut self, index: usize) {

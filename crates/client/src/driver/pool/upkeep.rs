@@ -32,7 +32,7 @@ impl Pool {
         self.pass_over_refusers(now);
         let is_probing = self.settle(&is_awaited, now);
         let wanted = self.wanted(now);
-        if self.is_being_left() {
+        if self.is_being_left(now) {
             self.replace_leavers(&wanted, now);
         } else if self.may_dial_spare(now) {
             self.warm_up(&wanted, now);
@@ -57,11 +57,13 @@ impl Pool {
         let is_wanted =
             |link: &Link| !link.outdated && wanted.contains(&link.connection.incarnation);
         let sound = |link: &Link| link.health == Health::Sound;
-        let warm = self
-            .links
-            .iter()
-            .filter(|link| is_wanted(link) && sound(link))
-            .count();
+        let warm = (self.links.iter()).filter(|link| is_wanted(link) && sound(link));
+        let (warm, warm_heard) = (warm.clone().count(), warm.map(|link| link.heard).max());
+        // A spare may have died unnoticed, so it must answer before a departing node is left for it.
+        let awaits_relief = |link: &Link| {
+            link.health == Health::Leaving && link.is_home() && warm_heard <= Some(link.since)
+        };
+        let is_relief_in_doubt = self.links.iter().any(awaits_relief);
         // One departing node is enough to be going on with. More would leave no room to look further.
         let leaving = self
             .links
@@ -77,7 +79,7 @@ impl Pool {
                 link.health == Health::Leaving && stopgap.is_some_and(|(_, id)| id != link.id);
             let is_refuge = refuge.is_some_and(|node| link.is_current_to(node));
             let done = match link.outdated || link.health == Health::Leaving {
-                true => warm > 0 || is_surplus,
+                true => warm > 0 && !awaits_relief(link) || is_surplus,
                 false => warm >= wanted.len().clamp(1, WARM_LINKS) && now - link.used > LINGER,
             };
             // A young link is pinged again, since a distance measured in a rush of dials is too long.
@@ -102,6 +104,7 @@ impl Pool {
             } else if !is_kept && done && !is_awaited(link.id) {
                 link.retire();
             } else if now - link.pinged.max(link.since) > PROBATION && unsure && !is_paced
+                || is_relief_in_doubt && is_wanted(link) && sound(link) && !is_paced
                 || is_quiet
             {
                 link.ping(epoch, &mut self.credit, now);
