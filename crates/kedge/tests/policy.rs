@@ -247,6 +247,41 @@ fn apps_with_three_roles(count: usize) -> String {
     String::from_iter((0..count).flat_map(|app| ["api", "batch", "deploy"].map(|it| role(app, it))))
 }
 
+/// The clock ticks that a server's first thread, which runs its protocol, has used outside the kernel; and those of all its threads.
+fn cpu_ticks(pid: u32) -> [u64; 2] {
+    [format!("{pid}/task/{pid}"), pid.to_string()].map(|task| {
+        let stat = fs::read_to_string(format!("/proc/{task}/stat")).unwrap();
+        let utime = stat.rsplit_once(") ").unwrap().1.split(' ').nth(11);
+        utime.unwrap().parse().unwrap()
+    })
+}
+
+/// By CPU time, since on a busy machine a wait would show nothing.
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+fn a_large_policy_is_not_planned_on_the_thread_that_answers_quorum_checks() {
+    let office = Office::with_threshold(2);
+    let proposal = office.propose(&apps_with_three_roles(12_000));
+    let ticks = || {
+        Vec::from_iter(
+            office
+                .0
+                .manifest
+                .registry
+                .iter()
+                .map(|it| cpu_ticks(it.pid)),
+        )
+    };
+    let before = ticks();
+    office.sign(&proposal).ok();
+    let spent = |(old, new): ([u64; 2], [u64; 2])| [0, 1].map(|it| new[it] - old[it]);
+    let spent = Vec::from_iter(before.into_iter().zip(ticks()).map(spent));
+    assert!(
+        spent.iter().any(|[first, all]| 3 * first < 2 * all),
+        "{spent:?}"
+    );
+}
+
 #[test]
 fn two_admins_see_and_apply_five_thousand_apps_with_three_roles_each() {
     let office = Office::with_threshold(2);
