@@ -41,7 +41,8 @@ pub struct Lane {
     host: String,
     /// For a new connection before each request.
     redial: Option<Dial>,
-    stamps: bool,
+    /// Adds the headers that differ between requests.
+    mark: fn(&mut HeaderMap),
 }
 
 /// `dial` is given a client's number.
@@ -54,7 +55,9 @@ pub fn measure(
     cpu_s: impl Fn() -> f64,
 ) -> Result<Figures> {
     let (protocol, redials) = match work {
-        Work::Http(protocol) | Work::Stamped(protocol) => (protocol, false),
+        Work::Http(protocol) | Work::Stamped(protocol) | Work::Traced(protocol) => {
+            (protocol, false)
+        }
         Work::Connect => (Protocol::Http1, true),
         _ => bail!("{work:?} is no work for an HTTP client"),
     };
@@ -65,12 +68,22 @@ pub fn measure(
         connections.push(first);
         let lane = |connection| Lane {
             redial: redials.then(|| dial.clone()),
-            stamps: matches!(work, Work::Stamped(_)),
+            mark: match work {
+                Work::Stamped(_) => stamp,
+                Work::Traced(_) => trace,
+                _ => |_| (),
+            },
             ..Lane::new(script, connection, &dial.address)
         };
         Ok(connections.into_iter().map(lane).collect())
     };
     loops.measure(shape.clients, connect, cpu_s)
+}
+
+fn trace(headers: &mut HeaderMap) {
+    let (trace, span): (u128, u64) = rand::random();
+    let parent = format!("00-{trace:032x}-{span:016x}-01").try_into();
+    headers.insert("traceparent", parent.expect("it is printable"));
 }
 
 impl Script {
@@ -115,7 +128,7 @@ impl Lane {
             connection,
             host: host.into(),
             redial: None,
-            stamps: false,
+            mark: |_| (),
         }
     }
 }
@@ -131,9 +144,7 @@ impl loops::Lane for Lane {
         *request.method_mut() = Method::POST;
         *request.uri_mut() = self.script.target.clone();
         *request.headers_mut() = self.script.headers.clone();
-        if self.stamps {
-            stamp(request.headers_mut());
-        }
+        (self.mark)(request.headers_mut());
         ensure!(
             self.connection.ready().await,
             "the server closed a connection"

@@ -44,7 +44,7 @@ impl System for Bench {
             Work::Bench(operation) => Bench::measure(self, loops, operation, shape),
             Work::Agent => agent(self, loops, shape),
             Work::Command => command(self, loops, shape),
-            Work::Http(_) | Work::Stamped(_) | Work::Connect => {
+            Work::Http(_) | Work::Stamped(_) | Work::Traced(_) | Work::Connect => {
                 let access = &self.cluster.access;
                 let dial = |client: usize, protocol| {
                     let instance = self.cluster.instance(APP, client as u32, 0)?;

@@ -24,6 +24,8 @@ pub enum Work {
     Http(Protocol),
     /// The same with `Kedge-Time`.
     Stamped(Protocol),
+    /// Or with a `traceparent` of its own on each.
+    Traced(Protocol),
     /// A full handshake, then one derive.
     Connect,
     /// As in `kedge-lab bench`. For etcd and NATS, the same in their own protocols.
@@ -62,6 +64,8 @@ const HTTP1_FLOOD: Row = row("http1_16k", HTTP1.work, 16_384, 1);
 const HTTP2: Row = row("http2", Work::Http(Protocol::Http2), 24, 64);
 const HTTP1_STAMPED: Row = row("http1_stamped", Work::Stamped(Protocol::Http1), 256, 1);
 const HTTP2_STAMPED: Row = row("http2_stamped", Work::Stamped(Protocol::Http2), 24, 64);
+const HTTP1_TRACED: Row = row("http1_traced", Work::Traced(Protocol::Http1), 256, 1);
+const HTTP2_TRACED: Row = row("http2_traced", Work::Traced(Protocol::Http2), 24, 64);
 const CONNECT: Row = row("connect", Work::Connect, 256, 1);
 const DERIVE: Row = usual("derive", Operation::Derive);
 const GET: Row = usual("get", Operation::Get);
@@ -93,6 +97,8 @@ pub const SYSTEMS: &[(Kind, &[Row])] = &[
             HTTP2,
             HTTP1_STAMPED,
             HTTP2_STAMPED,
+            HTTP1_TRACED,
+            HTTP2_TRACED,
             DERIVE,
             row("derive_flood", DERIVE.work, 240, 256),
             usual("batch", Operation::Batch),
