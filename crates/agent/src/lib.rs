@@ -162,15 +162,9 @@ impl Agent {
                 .as_ref()
                 .is_none_or(|it| it.uri.path().starts_with("/v1/derive"));
             let is_head = parts.as_ref().is_some_and(|it| it.method == Method::HEAD);
-            let response = match parts {
+            let mut response = match parts {
                 Some(parts) => {
-                    let id = trace::id_of(&parts.headers);
-                    let answer = self.answer(&parts, id.clone(), caller, token, place);
-                    let mut response = Box::pin(answer).await;
-                    if let Some(id) = id {
-                        trace::annotate(&mut response, &id, Default::default(), began.elapsed());
-                    }
-                    response
+                    Box::pin(self.answer(&parts, head.id.clone(), caller, token, place)).await
                 }
                 None => {
                     place.keep();
@@ -178,6 +172,9 @@ impl Agent {
                     answer.unwrap_or_else(|error| render::error(&error))
                 }
             };
+            if let Some(id) = &head.id {
+                trace::annotate(&mut response, id, Default::default(), began.elapsed());
+            }
             answers::count(response.status().as_u16(), is_derive, began);
             head.keeps_alive &= !*self.stopped.borrow();
             if !caller.answer(&head, response, is_head).await? {

@@ -10,6 +10,7 @@ use hyper::{
     header::{CONTENT_LENGTH, HeaderValue},
     http::{request, response},
 };
+use kedge_core::trace::RequestId;
 
 use crate::{listen::MAX_HEAD_BYTES, stamp, trace};
 
@@ -21,9 +22,10 @@ pub const CONTINUE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 pub const LAST_CHUNK: &[u8] = b"0\r\n\r\n";
 
 pub struct Head {
-    /// `None` for a derive with no id, of whose headers only the stamp matters.
+    /// `None` for a derive, of whose headers only the stamp and the id matter.
     pub parts: Option<Box<request::Parts>>,
     pub stamp: Option<u32>,
+    pub id: Option<RequestId>,
     pub body: Framing,
     pub is_1_0: bool,
     pub keeps_alive: bool,
@@ -101,8 +103,6 @@ impl Head {
             } else if name.eq_ignore_ascii_case(stamp::HEADER) {
                 let earlier = std::mem::replace(&mut stamp, stamp::parse(value));
                 needs_parts |= earlier.is_some() || stamp.is_none();
-            } else {
-                needs_parts |= trace::is_header(name);
             }
         }
         (hosts == 1 || (hosts == 0 && is_1_0)).then_some(())?;
@@ -129,6 +129,7 @@ impl Head {
         Some(Self {
             parts,
             stamp,
+            id: trace::id_among(request.headers),
             body,
             is_1_0,
             keeps_alive: !closes && (keeps || !is_1_0),

@@ -2,32 +2,71 @@
 
 use std::time::Duration;
 
-use hyper::{HeaderMap, header::HeaderName};
+use hyper::{
+    HeaderMap,
+    header::{HeaderName, HeaderValue},
+};
 use kedge_core::trace::{RequestId, Spent};
 
 use crate::Response;
 
 static REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
 static TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
+static SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");
+/// Three phases and the total.
+const USUAL_TIMING_BYTES: usize = 80;
 
-pub(crate) fn is_header(name: &str) -> bool {
-    REQUEST_ID == name || TRACEPARENT == name
+pub fn id_of(headers: &HeaderMap) -> Option<RequestId> {
+    id_by(|name| Some(headers.get(name)?.as_bytes()))
+}
+
+pub(crate) fn id_among(headers: &[httparse::Header<'_>]) -> Option<RequestId> {
+    id_by(|name| Some(headers.iter().find(|it| name == it.name)?.value))
 }
 
 /// A value that is no [`RequestId`] is passed over, since a proxy may have added it.
-pub fn id_of(headers: &HeaderMap) -> Option<RequestId> {
-    let id = |name| headers.get(name)?.to_str().ok()?.parse().ok();
+fn id_by<'a>(first_value: impl Fn(&HeaderName) -> Option<&'a [u8]>) -> Option<RequestId> {
+    let id = |name| str::from_utf8(first_value(name)?).ok()?.parse().ok();
     id(&REQUEST_ID).or_else(|| id(&TRACEPARENT))
 }
 
 pub fn annotate(response: &mut Response, id: &RequestId, spent: Spent, total: Duration) {
     let all = spent.phases().chain([("total", total.as_secs_f64() * 1e3)]);
-    let timing = Vec::from_iter(all.map(|(name, ms)| format!("{name};dur={ms:.3}"))).join(", ");
-    for (name, text) in [
-        (REQUEST_ID.as_str(), id.as_str()),
-        ("server-timing", &timing),
-    ] {
-        let value = text.parse().expect("it is printable");
+    let (mut timing, mut digits) = (
+        String::with_capacity(USUAL_TIMING_BYTES),
+        itoa::Buffer::new(),
+    );
+    for (name, ms) in all {
+        // Formatting these as floats would cost more than a key does.
+        let (us, comma) = (
+            (ms * 1e3).round() as u64,
+            if timing.is_empty() { "" } else { ", " },
+        );
+        timing.extend([comma, name, ";dur=", digits.format(us / 1000), "."]);
+        timing.push_str(&digits.format(1000 + us % 1000)[1..]);
+    }
+    for (name, text) in [(&REQUEST_ID, id.as_str()), (&SERVER_TIMING, &timing)] {
+        let mut value = HeaderValue::from_str(text).expect("it is printable");
+        // So HTTP/2 keeps it out of its table of headers, where it would only push out those that do repeat.
+        value.set_sensitive(true);
         response.headers_mut().insert(name, value);
     }
+}
+
+#[test]
+fn times_have_three_decimals() {
+    use kedge_core::trace::Phase;
+    let (mut response, mut spent) = (crate::render::deleted(1), Spent::default());
+    spent.add(Phase::Queue, Duration::from_micros(21));
+    spent.add(Phase::Quorum, Duration::from_micros(65_001));
+    annotate(
+        &mut response,
+        &"a".parse().unwrap(),
+        spent,
+        Duration::from_secs(2),
+    );
+    assert_eq!(
+        response.headers()[&SERVER_TIMING],
+        "queue;dur=0.021, quorum;dur=65.001, total;dur=2000.000"
+    );
 }

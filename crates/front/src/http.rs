@@ -39,13 +39,9 @@ pub struct Exchange<'a> {
     pub is_head: bool,
     /// Whether the client waits for `100 Continue`.
     is_held_back: bool,
-    /// `None` for a derive with no id. Thousands wait for each round, and must still be in the cache when it comes.
-    route: Option<Box<Routed>>,
-}
-
-struct Routed {
-    route: Result<Route, Rejection>,
-    id: Option<RequestId>,
+    /// `None` for a derive. Thousands wait for each round, and must still be in the cache when it comes.
+    route: Option<Box<Result<Route, Rejection>>>,
+    pub id: Option<RequestId>,
 }
 
 /// The part of an answer that a request of its kind always gets.
@@ -65,18 +61,17 @@ impl<'a> Exchange<'a> {
             Ok(stamp) => (Route::parse(head), stamp),
             Err(error) => (Err(Rejection::Error(error)), None),
         };
-        let mut exchange = Self::of_derive(client, stamp);
-        let id = trace::id_of(&head.headers);
-        if id.is_some() || !matches!(route, Ok(Route::Derive)) {
+        let mut exchange = Self::of_derive(client, stamp, trace::id_of(&head.headers));
+        if !matches!(route, Ok(Route::Derive)) {
             exchange.call = exchange.call.dated(stamp::date_ms(&head.headers));
             exchange.is_head = head.method == Method::HEAD;
             exchange.is_held_back = head.headers.contains_key(hyper::header::EXPECT);
-            exchange.route = Some(Box::new(Routed { route, id }));
+            exchange.route = Some(Box::new(route));
         }
         exchange
     }
 
-    pub fn of_derive(client: &'a Arc<Client>, stamp: Option<u32>) -> Self {
+    pub fn of_derive(client: &'a Arc<Client>, stamp: Option<u32>, id: Option<RequestId>) -> Self {
         client.touch();
         Self {
             client,
@@ -84,6 +79,7 @@ impl<'a> Exchange<'a> {
             is_head: false,
             is_held_back: false,
             route: None,
+            id,
         }
     }
 
@@ -96,18 +92,27 @@ impl<'a> Exchange<'a> {
     }
 
     pub async fn respond(mut self, body: &mut impl RequestBody) -> Response {
-        let Some(route) = self.route.take() else {
-            let waiting = self.wait_for(Op::Derive);
-            return waiting.count(self.derive(body).await);
-        };
-        let response = match route.id {
-            Some(id) => Box::pin(self.respond_traced(id, route.route, body)).await,
-            None => Box::pin(self.respond_to(route.route, body)).await,
+        let response = match (self.route.take(), self.id.take()) {
+            (None, None) => self.respond_to_derive(body).await,
+            (None, Some(id)) => {
+                self.traced(id, Box::pin(self.respond_to_derive(body)))
+                    .await
+            }
+            (Some(route), None) => Box::pin(self.respond_to(*route, body)).await,
+            (Some(route), Some(id)) => {
+                self.traced(id, Box::pin(self.respond_to(*route, body)))
+                    .await
+            }
         };
         match self.is_head {
             true => render::without_body(response),
             false => response,
         }
+    }
+
+    async fn respond_to_derive(&self, body: &mut impl RequestBody) -> Response {
+        let waiting = self.wait_for(Op::Derive);
+        waiting.count(self.derive(body).await)
     }
 
     async fn derive(&self, body: &mut impl RequestBody) -> Result<Response, Error> {
@@ -160,14 +165,8 @@ impl<'a> Exchange<'a> {
         }
     }
 
-    async fn respond_traced(
-        &self,
-        id: RequestId,
-        route: Result<Route, Rejection>,
-        body: &mut impl RequestBody,
-    ) -> Response {
-        let responding = Box::pin(self.respond_to(route, body));
-        let (mut response, spent) = kedge_service::traced(id.clone(), responding).await;
+    async fn traced(&self, id: RequestId, responding: impl Future<Output = Response>) -> Response {
+        let (mut response, spent) = kedge_service::traced(vec![Some(id.clone())], responding).await;
         trace::annotate(&mut response, &id, spent, self.call.arrived.elapsed());
         response
     }

@@ -23,7 +23,7 @@ async fn run(connection: &mut Connection<Box<Stream>>, client: &Arc<Client>) -> 
     {
         let exchange = match head.parts.take() {
             Some(parts) => Exchange::new(client, &parts),
-            None => Exchange::of_derive(client, head.stamp),
+            None => Exchange::of_derive(client, head.stamp, head.id.take()),
         };
         let is_head = exchange.is_head;
         let response = exchange.respond(connection).await;

@@ -25,9 +25,14 @@ use hyper::{
     header::{CONTENT_LENGTH, DATE, EXPECT, HeaderValue},
     http::request::Parts,
 };
-use kedge_api::{Body, DeriveJson, MAX_DERIVE_BODY_BYTES, Response, http1, listen, render, stamp};
-use kedge_core::error::Error;
-use kedge_service::{Answer, Call, Client, Op, Order, Request, turns};
+use kedge_api::{
+    Body, DeriveJson, MAX_DERIVE_BODY_BYTES, Response, http1, listen, render, stamp, trace,
+};
+use kedge_core::{
+    error::Error,
+    trace::{RequestId, Spent},
+};
+use kedge_service::{Answer, Call, Client, Op, Order, Request, traced, turns};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep, timeout},
@@ -66,10 +71,12 @@ struct Received {
 #[derive(Default)]
 struct Arrived {
     /// With the length of each one's body.
-    senders: Vec<(SendResponse<Unsent>, usize)>,
+    senders: Vec<(Sender, usize)>,
     bodies: Vec<u8>,
     stamp: Option<u32>,
 }
+
+type Sender = (SendResponse<Unsent>, Option<RequestId>);
 
 pub async fn serve(stream: Box<Stream>, client: Arc<Client>) {
     let handshake = h2::server::Builder::new()
@@ -113,7 +120,7 @@ pub async fn serve(stream: Box<Stream>, client: Arc<Client>) {
                         true => exchange.stamp(),
                         false => stamp::of_both(arrived.stamp, exchange.stamp()),
                     };
-                    arrived.senders.push((sender, body.len()));
+                    arrived.senders.push(((sender, exchange.id), body.len()));
                     arrived.bodies.extend_from_slice(&body);
                 }
                 None => streams.push(respond(&client, &unread, exchange, body, sender)),
@@ -151,14 +158,14 @@ async fn derive_all(
     }: Arrived,
     call: Call,
 ) {
-    let answer = |sender: &mut _, answer: Result<Response, Error>| {
+    let answer = |(sender, id): &mut Sender, spent, answer: Result<Response, Error>| {
         client.count(Op::Derive, call, answer.as_ref().err().map(|it| it.code));
-        let _ = send(
-            client,
-            unread,
-            sender,
-            answer.unwrap_or_else(|it| crate::http::failure(client, Op::Derive, &it)),
-        );
+        let mut response =
+            answer.unwrap_or_else(|it| crate::http::failure(client, Op::Derive, &it));
+        if let Some(id) = id {
+            trace::annotate(&mut response, id, spent, call.arrived.elapsed());
+        }
+        let _ = send(client, unread, sender, response);
     };
     let (count, mut rest) = (senders.len(), &bodies[..]);
     let held = client.hold(count * STREAM_BYTES + 2 * bodies.len());
@@ -171,25 +178,28 @@ async fn derive_all(
                 asked.push(request);
                 waiting.push(sender);
             }
-            Err(error) => answer(&mut sender, Err(error)),
+            Err(error) => answer(&mut sender, Spent::default(), Err(error)),
         }
     }
     if asked.is_empty() {
         return;
     }
     let requests: Vec<_> = asked.iter().map(DeriveJson::request).collect();
-    let (keys, places) = match client
-        .answer(Request::DeriveEach(&requests), call)
-        .await
-        .result
-    {
+    let ids = waiting.iter().map(|(_, id)| id.clone()).collect();
+    let answering = Box::pin(client.answer(Request::DeriveEach(&requests), call));
+    let (answered, spent) = traced(ids, answering).await;
+    let (keys, places) = match answered.result {
         Ok(Answer::EachKey(keys, places)) => (keys, places),
         Ok(_) => unreachable!("an answer is of its request's kind"),
         Err(error) => (Vec::new(), vec![Err(error); asked.len()]),
     };
     let each = waiting.into_iter().zip(&asked).zip(places);
     for (sent, ((mut sender, request), place)) in (1..).zip(each) {
-        answer(&mut sender, place.map(|it| render::key(request, &keys[it])));
+        answer(
+            &mut sender,
+            spent,
+            place.map(|it| render::key(request, &keys[it])),
+        );
         if sent % ANSWERS_BETWEEN_PAUSES == 0 {
             turns::pause().await;
         }

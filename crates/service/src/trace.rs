@@ -8,22 +8,40 @@ use tokio::time::Instant;
 use crate::turns::Step;
 
 tokio::task_local! {
-    /// Only a request with an id has one.
-    static TRACE: (RequestId, Cell<Spent>);
+    /// With a place for each of the requests that wait as one. A lone request has it only if it has an id.
+    static TRACE: (Vec<Option<RequestId>>, Cell<Spent>);
 }
 
 thread_local! {
     static PHASE: Cell<Phase> = const { Cell::new(Phase::Work) };
 }
 
-/// Gives this id to the audit records of the request that `work` makes, and says where its time went.
-pub fn traced<T>(id: RequestId, work: impl Future<Output = T>) -> impl Future<Output = (T, Spent)> {
+/// Gives these ids to the records of the requests that `work` makes, and says where their time went.
+pub fn traced<T>(
+    ids: Vec<Option<RequestId>>,
+    work: impl Future<Output = T>,
+) -> impl Future<Output = (T, Spent)> {
     let work = async { (work.await, TRACE.with(|it| it.1.get())) };
-    TRACE.scope((id, Cell::default()), work)
+    TRACE.scope((ids, Cell::default()), work)
 }
 
 pub(crate) fn request_id() -> Option<RequestId> {
-    TRACE.try_with(|it| it.0.clone()).ok()
+    id_at(0)
+}
+
+/// Those of all the running requests that have one.
+pub(crate) fn request_ids() -> Vec<RequestId> {
+    let ids = TRACE.try_with(|it| it.0.iter().flatten().cloned().collect());
+    ids.unwrap_or_default()
+}
+
+/// Runs `record` as the request in this place alone.
+pub(crate) fn single_out(place: usize, record: impl FnOnce()) {
+    TRACE.sync_scope((vec![id_at(place)], Cell::default()), record);
+}
+
+fn id_at(place: usize) -> Option<RequestId> {
+    TRACE.try_with(|it| it.0.get(place)?.clone()).ok()?
 }
 
 /// The running request's time counts as this phase, until it enters another.

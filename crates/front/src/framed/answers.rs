@@ -562,8 +562,8 @@ impl<'a> Answers<'a> {
 
     fn wait_for(&mut self, done: impl Future<Output = Done> + Send + 'a) {
         match self.request_id.take() {
-            Some(id) => (self.pending).push(Box::pin(service::traced(id, done).map(|it| it.0))),
             None => self.pending.push(Box::pin(done)),
+            id => (self.pending).push(Box::pin(service::traced(vec![id], done).map(|it| it.0))),
         }
     }
 

@@ -75,6 +75,13 @@ impl<'a> Timed<'a> {
 
     #[cold]
     fn log(&self, kind: &str, result: Option<Result<(), Code>>) {
+        match &trace::request_ids()[..] {
+            [] => self.log_one(kind, result, None),
+            ids => (ids.iter()).for_each(|id| self.log_one(kind, result, Some(id.as_str()))),
+        }
+    }
+
+    fn log_one(&self, kind: &str, result: Option<Result<(), Code>>, id: Option<&str>) {
         let Client {
             lane, caller, app, ..
         } = self.client;
@@ -85,7 +92,7 @@ impl<'a> Timed<'a> {
             time_ms: lane.service.gate.time_ms(),
             app: caller.app.clone(),
             instance: caller.instance[..caller.instance.floor_char_boundary(INSTANCE_BYTES)].into(),
-            request_id: trace::request_id().map(|it| it.as_str().into()),
+            request_id: id.map(Into::into),
             kind: kind.into(),
             result,
             spent: self.watch.spent,

@@ -11,7 +11,7 @@ use kedge_core::{
 };
 
 use super::{Client, Request};
-use crate::account::Rate;
+use crate::{account::Rate, trace};
 
 // So that a new kind of request does not compile until it has a record.
 #[deny(
@@ -28,9 +28,9 @@ impl Client {
             Request::Ping | Request::Status => self.denied("status", "", error),
             Request::Lease(_) => self.denied("lease", "", error),
             Request::Derive(asked @ [_]) | Request::DeriveEach(asked) => {
-                asked
-                    .iter()
-                    .for_each(|it| self.denied("derive", it.path, error));
+                for (place, it) in asked.iter().enumerate() {
+                    trace::single_out(place, || self.denied("derive", it.path, error));
+                }
             }
             Request::Derive(batch) => self.denied("batch", self.first_denied(batch), error),
             Request::Get { name, .. } => self.denied_get(name),

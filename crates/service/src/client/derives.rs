@@ -17,6 +17,7 @@ use super::{Answer, Client, Request};
 use crate::{
     call::Call,
     ticket::Need,
+    trace,
     turns::{self, Step},
 };
 
@@ -133,7 +134,9 @@ impl Client {
             let derived = keys.derive(request, &mut out);
             match &derived {
                 Ok(()) => _ = self.derived.fetch_add(1, Relaxed),
-                Err(error) => self.record_denial(&Request::Derive(slice::from_ref(request)), error),
+                Err(error) => trace::single_out(places.len(), || {
+                    self.record_denial(&Request::Derive(slice::from_ref(request)), error)
+                }),
             }
             places.push(derived.map(|()| start..out.len()));
         }
