@@ -61,12 +61,12 @@ impl Tempo {
     /// Adds under 1 ms to a median derive, and under a tenth to a read or a write across regions. See
     /// journal/a-fleets-request.md.
     const BUSY: Self = Self {
-        glances: 28,
+        glances: 36,
         reads: 4,
-        writes: 2,
+        writes: 3,
     };
     const FULL: Self = Self {
-        glances: Self::QUIET.glances,
+        glances: 2 * Self::BUSY.glances,
         ..Self::BUSY
     };
 }
@@ -254,11 +254,11 @@ mod tests {
     }
 
     #[test]
-    fn a_slow_beat_coincides_with_every_quicker_one_at_any_tempo() {
+    fn every_beat_comes_with_a_glance_and_with_the_bar_at_any_tempo() {
         let now = Duration::new(1_800_000_000, 123_456_789);
         for tempo in [Tempo::QUIET, Tempo::BUSY, Tempo::FULL] {
-            let nested = [1, tempo.writes, tempo.reads, tempo.glances];
-            for pair in nested.windows(2) {
+            let nested = [tempo.writes, tempo.reads].map(|beats| [1, beats, tempo.glances]);
+            for pair in nested.iter().flat_map(|it| it.windows(2)) {
                 let just_after = now + phase(now, pair[0]).1 + Duration::from_nanos(100);
                 assert!(phase(just_after, pair[1]).0 < Duration::from_micros(1));
             }
