@@ -13,8 +13,10 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _},
+    net::TcpStream,
     task::JoinSet,
 };
+use tokio_rustls::client::TlsStream;
 
 use crate::{
     common::{Cluster, Run as _, settings::reconfigure, wait_until},
@@ -36,11 +38,11 @@ impl Body for Endless {
     }
 }
 
-fn over_http_2<B>(cluster: &Cluster) -> SendRequest<B>
+pub fn over_http_2<B>(stream: TlsStream<TcpStream>) -> SendRequest<B>
 where
     B: Body<Data = Bytes, Error = Infallible> + Send + Unpin + 'static,
 {
-    let stream = TokioIo::new(plain::raw(cluster, HTTP_2));
+    let stream = TokioIo::new(stream);
     block_on(async {
         let (sender, connection) = http2::handshake(TokioExecutor::new(), stream)
             .await
@@ -54,7 +56,7 @@ where
 fn an_endless_body_over_http_2_gets_its_error() {
     let cluster = Cluster::start();
     let request = Request::put("https://kedge/v1/secrets/a").body(Endless);
-    let mut sender = over_http_2(&cluster);
+    let mut sender = over_http_2(plain::raw(&cluster, HTTP_2));
     let (status, body) = block_on(async {
         let response = sender.send_request(request.unwrap()).await.unwrap();
         (
@@ -72,7 +74,10 @@ fn an_endless_body_over_http_2_gets_its_error() {
 #[test]
 fn derives_that_arrive_together_over_http_2_each_get_their_own_answer() {
     let cluster = Cluster::start();
-    let (sender, mut alone) = (over_http_2(&cluster), Plain::new(&cluster, "demo", 0));
+    let (sender, mut alone) = (
+        over_http_2(plain::raw(&cluster, HTTP_2)),
+        Plain::new(&cluster, "demo", 0),
+    );
     let ask = |number: usize| {
         let body = match number % 4 {
             0 => json!({"path": ""}),

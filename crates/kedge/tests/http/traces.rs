@@ -7,12 +7,16 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
+use http_body_util::Full;
 use serde_json::{Value, json};
+use tokio::task::JoinSet;
 
+use super::framing::over_http_2;
 use crate::{
     audit::audit,
     common::{Cluster, Run, Running, archive, old::Old, wait_for, wait_until},
-    plain::{Answer, HTTP_1, HTTP_2, Plain},
+    plain::{self, Answer, HTTP_1, HTTP_2, Plain},
 };
 
 const TRACE_ID: &str = "4bf92f3577b34da6a3ce929d0e0e4736";
@@ -101,6 +105,42 @@ fn an_id_comes_back_in_the_answer_and_is_in_its_own_records_alone() {
 }
 
 #[test]
+fn derives_that_wait_together_each_keep_their_own_id() {
+    let cluster = Cluster::start();
+    (cluster.admin(&["app", "role", "demo", "job", "--derive", "open/"])).ok();
+    (cluster.admin(&["app", "issue", "demo", "--role", "job", "--out", "job.toml"])).ok();
+    let config = plain::tls_config(&cluster, Some(&cluster.path("job.pem")), HTTP_2);
+    let sender = over_http_2(plain::handshake(plain::address(&cluster, 0), config).unwrap());
+    let id_of = |number: usize| (!number.is_multiple_of(3)).then(|| format!("id-{number}"));
+    let ask = |number: usize| {
+        let (path, status) = [("open/k", 200), ("shut", 403)][number % 2];
+        let mut request = hyper::Request::post("https://kedge/v1/derive");
+        if let Some(id) = id_of(number) {
+            request = request.header("x-request-id", id);
+        }
+        let body = Full::new(Bytes::from(json!({"path": path}).to_string()));
+        let response = sender.clone().send_request(request.body(body).unwrap());
+        async move {
+            let response = response.await.unwrap();
+            let header = |name| Some(response.headers().get(name)?.to_str().unwrap());
+            assert_eq!(
+                (response.status().as_u16(), header("x-request-id")),
+                (status, id_of(number).as_deref())
+            );
+            assert_eq!(
+                header("server-timing").map(|it| it.contains("quorum")),
+                id_of(number).map(|_| true)
+            );
+        }
+    };
+    plain::block_on(async { JoinSet::from_iter((0..60).map(ask)).join_all().await });
+    let denial = |number| json!(["denied", "forbidden", id_of(number)]);
+    let mut denials = Vec::from_iter((1..60).step_by(2).map(denial));
+    denials.sort_by_key(Value::to_string);
+    assert_eq!(records(&cluster, ["--name", "shut"], 30), json!(denials));
+}
+
+#[test]
 fn the_command_and_the_agent_pass_an_id_on() {
     let cluster = Cluster::start();
     (cluster
@@ -117,6 +157,13 @@ fn the_command_and_the_agent_pass_an_id_on() {
     let mut agent = Plain::through(&socket);
     let answer = agent.ask("GET", "/v1/secrets/a", &[("X-Request-Id", "page")], "");
     assert!(answer.headers["x-request-id"] == "page" && timing(&answer)["total"] > 0.0);
+    let derived = agent.ask(
+        "POST",
+        "/v1/derive",
+        &[("X-Request-Id", "key")],
+        r#"{"path": "k"}"#,
+    );
+    assert!(derived.status == 200 && derived.headers["x-request-id"] == "key");
     let vault = crate::common::Curl::through(&socket);
     vault
         .request("GET", "/v1/secret/data/a", &["X-Request-Id: vault"], b"")
