@@ -1,7 +1,7 @@
 //! Batches for a crowd. Its clients ask one request at a time, so alone each would wake the thread, each
 //! that needs the registry would wake that too, and each write would be a block. They wait for a *beat* instead.
 //!
-//! Beats divide the wall clock into equal parts. So nodes whose clocks agree share the registry's rounds and
+//! Beats go by the wall clock. So nodes whose clocks agree share the registry's rounds and
 //! blocks, and a thread wakes once for the beats that coincide.
 //!
 //! Invariant: a beat comes whatever clock the process is shown, since the kernel counts down to it.
@@ -33,7 +33,7 @@ use crate::framed::Answers;
 /// With fewer, and unless the thread is busy, only renewals wait, which no caller notices.
 const THRONG: usize = 3000;
 
-/// Renewals leave once in a *bar*, and every other beat's period divides it.
+/// Renewals leave once in a *bar*, which begins with a beat of every kind.
 const BAR: Duration = RENEWAL_BEAT;
 /// Callers' datagrams a second from which a thread is busy. Renewals and pings don't count, so that a lone request
 /// among idle clients keeps the short beats.
@@ -61,12 +61,12 @@ impl Tempo {
     /// Adds under 1 ms to a median derive, and under a tenth to a read or a write across regions. See
     /// journal/a-fleets-request.md.
     const BUSY: Self = Self {
-        glances: 36,
+        glances: 28,
         reads: 4,
         writes: 3,
     };
     const FULL: Self = Self {
-        glances: 2 * Self::BUSY.glances,
+        glances: Self::QUIET.glances,
         ..Self::BUSY
     };
 }
@@ -90,6 +90,7 @@ struct Load {
 
 pub struct Beat {
     in_a_bar: AtomicU32,
+    glances_in_a_bar: AtomicU32,
     wanted: Notify,
     struck: Notify,
 }
@@ -131,9 +132,14 @@ impl Beats {
     fn count(&self, is_callers: bool) -> Tempo {
         let mut load = self.load.lock();
         if let Some(tempo) = load.count(is_callers, Step::current().began) {
-            self.glance.in_a_bar.store(tempo.glances, Relaxed);
-            self.reads.in_a_bar.store(tempo.reads, Relaxed);
-            self.writes.in_a_bar.store(tempo.writes, Relaxed);
+            for (beat, in_a_bar) in [
+                (&self.glance, tempo.glances),
+                (&self.reads, tempo.reads),
+                (&self.writes, tempo.writes),
+            ] {
+                beat.in_a_bar.store(in_a_bar, Relaxed);
+                beat.glances_in_a_bar.store(tempo.glances, Relaxed);
+            }
         }
         load.tempo
     }
@@ -180,6 +186,7 @@ impl Beat {
         let timer = AsyncFd::new(timerfd_create(TimerfdClockId::Monotonic, flags)?)?;
         let beat = Arc::new(Self {
             in_a_bar: in_a_bar.into(),
+            glances_in_a_bar: in_a_bar.into(),
             wanted: Notify::new(),
             struck: Notify::new(),
         });
@@ -197,7 +204,11 @@ impl Beat {
 
     fn phase(&self) -> (Duration, Duration) {
         let now = UNIX_EPOCH.elapsed().unwrap_or_default();
-        phase(now, self.in_a_bar.load(Relaxed))
+        phase(
+            now,
+            self.in_a_bar.load(Relaxed),
+            self.glances_in_a_bar.load(Relaxed),
+        )
     }
 
     async fn keep(self: Arc<Self>, timer: AsyncFd<OwnedFd>) {
@@ -220,11 +231,14 @@ impl Beat {
 }
 
 /// The time since the last beat, and until the next. That is never zero, which would turn a timer off.
-fn phase(now: Duration, in_a_bar: u32) -> (Duration, Duration) {
+/// Each beat comes with a glance, so their gaps may differ by one of those.
+fn phase(now: Duration, in_a_bar: u32, glances: u32) -> (Duration, Duration) {
     let (bar_ns, now_ns) = (BAR.as_nanos() as u64, now.as_nanos() as u64);
-    let period_ns = bar_ns.div_ceil(in_a_bar.into());
-    let since_ns = now_ns % bar_ns % period_ns;
-    [since_ns, period_ns - since_ns]
+    let (beats, glances) = (u64::from(in_a_bar), u64::from(glances));
+    let (glance_ns, now_ns) = (bar_ns.div_ceil(glances), now_ns % bar_ns);
+    let last = now_ns / glance_ns * beats / glances;
+    let time_ns = |beat: u64| (beat * glances).div_ceil(beats) * glance_ns;
+    [now_ns - time_ns(last), time_ns(last + 1) - now_ns]
         .map(Duration::from_nanos)
         .into()
 }
@@ -255,12 +269,22 @@ mod tests {
 
     #[test]
     fn every_beat_comes_with_a_glance_and_with_the_bar_at_any_tempo() {
-        let now = Duration::new(1_800_000_000, 123_456_789);
-        for tempo in [Tempo::QUIET, Tempo::BUSY, Tempo::FULL] {
-            let nested = [tempo.writes, tempo.reads].map(|beats| [1, beats, tempo.glances]);
-            for pair in nested.iter().flat_map(|it| it.windows(2)) {
-                let just_after = now + phase(now, pair[0]).1 + Duration::from_nanos(100);
-                assert!(phase(just_after, pair[1]).0 < Duration::from_micros(1));
+        let bar = Duration::from_secs(1_800_000_000);
+        for Tempo {
+            glances,
+            reads,
+            writes,
+        } in [Tempo::QUIET, Tempo::BUSY, Tempo::FULL]
+        {
+            for in_a_bar in [glances, reads, writes] {
+                let mut now = bar;
+                for _ in 0..in_a_bar {
+                    let gap = phase(now, in_a_bar, glances).1;
+                    assert!(gap.abs_diff(BAR / in_a_bar) < BAR / glances);
+                    now += gap;
+                    assert!(phase(now, glances, glances).0 < Duration::from_micros(1));
+                }
+                assert!(now > bar && phase(now, 1, 1).0 < Duration::from_micros(1));
             }
         }
     }
