@@ -134,7 +134,7 @@ fn derives_that_wait_together_each_keep_their_own_id() {
         }
     };
     plain::block_on(async { JoinSet::from_iter((0..60).map(ask)).join_all().await });
-    let denial = |number| json!(["denied", "forbidden", id_of(number)]);
+    let denial = |number| json!(["derive", "forbidden", id_of(number)]);
     let mut denials = Vec::from_iter((1..60).step_by(2).map(denial));
     denials.sort_by_key(Value::to_string);
     assert_eq!(records(&cluster, ["--name", "shut"], 30), json!(denials));
