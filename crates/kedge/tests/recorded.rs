@@ -1,7 +1,7 @@
 //! A cluster that has used every stored feature of its release gives the same answers in every later one.
 //!
 //! `recorded/` has an archive for each: a `kedge dev` folder after a power cut, a chain of backups,
-//! and the release's own answers to some questions. Their keys protect nothing.
+//! from 0.5.0 a drill, and the release's own answers to some questions. Their keys protect nothing.
 
 mod common;
 #[path = "recorded/features.rs"]
@@ -16,7 +16,7 @@ mod recorder;
 use std::{fs, process::Command};
 
 use common::{Cluster, KEDGE, Run, archive, wait_until};
-use questions::{Asker, Known, archive_of};
+use questions::{Asker, Known, archive_of, run_the_drill};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -94,4 +94,25 @@ fn the_backups_of_0_4_0_restore() {
 #[test]
 fn the_backups_of_0_5_0_restore() {
     backups_restore("0.5.0");
+}
+
+#[test]
+fn the_drill_of_0_5_0_opens_and_is_still_a_drill() {
+    let cluster = Cluster::start();
+    let (unpack, files) = (["--no-same-owner", "-xzf"], ["known.json", "drill"]);
+    archive::tar(&cluster, &unpack, &archive_of("0.5.0"), &files);
+    // Another run may have its address.
+    let old = Known::read(&cluster).drill_ip.unwrap();
+    let moved = format!("s/{old}/{}/g", common::own_ip());
+    let edit = ["-name", "*.toml", "-exec", "sed", "-i", &moved, "{}", "+"];
+    Command::new("find")
+        .arg(cluster.path("drill"))
+        .args(edit)
+        .run()
+        .ok();
+    let _servers = run_the_drill(&cluster);
+    let status = common::kedge(cluster.path("drill/admin.toml"))
+        .arg("status")
+        .run();
+    assert!(status.text().contains("restored as a drill"));
 }

@@ -6,9 +6,9 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use serde_json::{Value, json};
 
 use crate::{
-    common::{Run, Running, wait_until},
-    questions::Question,
-    recorder::{OTHER, Recorder},
+    common::{Run, Running, own_address, own_ip, wait_until},
+    questions::{Question, run_the_drill},
+    recorder::{ADMIN, OTHER, Recorder},
 };
 
 impl Recorder {
@@ -28,6 +28,40 @@ impl Recorder {
         }
         self.asker.run(OTHER, "put kept", b"for a month").ok();
         self.asker.run(OTHER, "delete kept", b"").ok();
+    }
+
+    pub fn drop_a_member(&self) {
+        self.admin("platform delegate --cap 1 --out issuer");
+        let issue = format!(
+            "platform issue --region a --address {} --out dropped",
+            own_address()
+        );
+        self.asker.run("issuer/issuer.toml", &issue, b"").ok();
+        let node = Running::serve("node", &self.cluster.path("dropped"));
+        let list = || self.asker.run(ADMIN, "--json node list", b"").json();
+        wait_until("a fourth member", || {
+            let nodes = self.cluster.status()["nodes"].take();
+            (nodes.as_array().unwrap().iter())
+                .filter(|it| it["state"] == "member")
+                .count()
+                == 4
+        });
+        drop(node);
+        wait_until("its drop", || list()["dropped"][0].is_string());
+    }
+
+    /// Returns its address.
+    pub fn hold_a_drill(&self) -> String {
+        let (backups, ip) = ("backups/full backups/more", own_ip());
+        self.admin(&format!(
+            "backup share {backups} --key backups/c.key --out c.share"
+        ));
+        self.admin(&format!(
+            "restore {backups} --share backups/a.share --share c.share --drill --out drill \
+             --min-nodes 1 --authority {ip}:7400 --registry a={ip}:7410 --node a={ip}:7443"
+        ));
+        drop(run_the_drill(&self.cluster));
+        ip
     }
 
     pub fn write_several(&mut self) {

@@ -9,12 +9,28 @@ use std::{
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::common::{Cluster, Curl, Ran, Run, Running, wait_until};
+use crate::common::{Cluster, Curl, Ran, Run, Running, kedge, wait_until};
 
 pub const DEMO: &str = "dev/apps/demo.toml";
+const CHECKER: &str = "drill/checker.toml";
 
 pub fn archive_of(release: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/recorded/{release}.tar.gz"))
+}
+
+/// Returns once it serves the backups' last write.
+pub fn run_the_drill(cluster: &Cluster) -> [Running; 3] {
+    let servers = ["authority", "registry", "node"]
+        .map(|role| Running::serve(role, &cluster.path(&format!("drill/{role}-0"))));
+    let (admin, checker) = (cluster.path("drill/admin.toml"), cluster.path(CHECKER));
+    if !checker.exists() {
+        let issue = ["app", "issue", "demo", "--lifetime", "10y", "--out"];
+        kedge(admin).args(issue).arg(&checker).run().ok();
+    }
+    wait_until("the drill to serve", || {
+        kedge(&checker).args(["get", "last"]).run().text() == "write"
+    });
+    servers
 }
 
 /// `known.json`
@@ -28,6 +44,8 @@ pub struct Known {
     pub records: Vec<(Question, Value)>,
     pub last_version: u64,
     pub last_generation: u64,
+    /// Where the cluster in `drill/` ran.
+    pub drill_ip: Option<String>,
 }
 
 impl Known {

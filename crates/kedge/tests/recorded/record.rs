@@ -1,6 +1,10 @@
 //! Makes a release's archive. `KEDGE_TO_RECORD` names another executable than this build's.
 
-use std::{env, fs, path::PathBuf, process::Command};
+use std::{
+    env, fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -10,6 +14,16 @@ use crate::{
     questions::{Asker, DEMO, Known, Question, archive_of},
     recorder::{ADMIN, OTHER, Recorder, command},
 };
+
+fn keep_a_copy(folder: &Path) {
+    let folders = [folder, &folder.with_extension("old")];
+    Command::new("cp").arg("-a").args(folders).run().ok();
+}
+
+fn go_back(folder: &Path) {
+    fs::remove_dir_all(folder).unwrap();
+    fs::rename(folder.with_extension("old"), folder).unwrap();
+}
 
 impl Recorder {
     fn servers(&self) -> Vec<Server> {
@@ -190,28 +204,51 @@ impl Recorder {
     fn lose_a_write(&mut self) {
         let nodes = self.cluster.manifest.nodes[..3].to_vec();
         self.cut_the_power();
-        for node in &nodes {
-            let folders = [&node.data, &node.data.with_extension("old")];
-            Command::new("cp").arg("-a").args(folders).run().ok();
-        }
+        nodes.iter().for_each(|it| keep_a_copy(&it.data));
         self.start();
         self.await_safe();
         // Too large for the registry to carry.
         self.demo("put given-up", &"x".repeat(8000));
         self.cut_the_power();
-        for node in &nodes {
-            fs::remove_dir_all(&node.data).unwrap();
-            fs::rename(node.data.with_extension("old"), &node.data).unwrap();
-        }
+        nodes.iter().for_each(|it| go_back(&it.data));
         self.start();
         wait_until("a plain recovery to refuse", || {
             (self.asker.run(ADMIN, "recover", b"").stderr).contains("accept-loss")
         });
-        let stopped = self.asker.run(ADMIN, "recover --accept-loss", b"");
+        self.accept_the_loss("recover --accept-loss");
+    }
+
+    /// The third node is off while all others go back, and write something else.
+    fn keep_one_of_two_histories(&mut self) {
+        let mut others = self.servers();
+        let third = others.pop().unwrap();
+        let folders = Vec::from_iter(others.iter().map(|it| it.data.parent().unwrap()));
+        self.cut_the_power();
+        folders.iter().for_each(|it| keep_a_copy(it));
+        self.start();
+        self.await_safe();
+        self.demo("put forked", "in the history that goes");
+        self.cut_the_power();
+        folders.iter().for_each(|it| go_back(it));
+        others.iter().for_each(|it| self.cluster.restart(it));
+        let curl = self.cluster.curl("demo", 0);
+        wait_until("a second history", || {
+            curl.put("forked", "kept").status == 200
+        });
+        self.cluster.restart(&third);
+        wait_until("the objection", || curl.get("forked").status == 503);
+        let kept = &self.cluster.manifest.nodes[0].id;
+        self.accept_the_loss(&format!("recover --accept-loss --keep {kept}"));
+        assert_eq!(self.demo("get forked", ""), "kept");
+        self.will_ask("get forked", "");
+    }
+
+    fn accept_the_loss(&self, recover: &str) {
+        let stopped = self.asker.run(ADMIN, recover, b"");
         stopped.fails(1, "--lose ");
         let shown = stopped.stderr.split_once("--lose ").unwrap().1;
         let loss = shown.split('`').next().unwrap();
-        self.admin(&format!("recover --accept-loss --lose {loss}"));
+        self.admin(&format!("{recover} --lose {loss}"));
         self.await_safe();
     }
 
@@ -261,6 +298,8 @@ fn record_this_release() {
     it.rotate();
     it.change_admins();
     it.lose_a_write();
+    it.keep_one_of_two_histories();
+    it.drop_a_member();
     it.admin("backup --out backups/full");
     it.restore_a_key("backups/full");
     let last_generation = it.rotate();
@@ -268,6 +307,7 @@ fn record_this_release() {
     let last_version = it.demo("put last", "write").parse().unwrap();
     it.admin("backup --out backups/more --after backups/full");
     it.admin("backup share backups/full backups/more --key backups/a.key --out backups/a.share");
+    let drill_ip = Some(it.hold_a_drill());
 
     let mut data = std::mem::take(&mut it.data);
     data.push(command(OTHER, "derive db", ""));
@@ -279,6 +319,7 @@ fn record_this_release() {
     ];
     let trails = Vec::from_iter((0..4).map(|n| format!("dev/cluster/node-{n}/data"))).join(" ");
     let records = [
+        "node list",
         "app list",
         "app role demo",
         "app role filed",
@@ -295,7 +336,10 @@ fn record_this_release() {
         records: it.answers(records.map(|line| command(ADMIN, line, ""))),
         last_version,
         last_generation,
+        drill_ip,
     };
+    let nodes = &mut known.records[0].1["printed"][0];
+    *nodes = json!({"dropped": nodes["dropped"]});
     // The rest of that answer counts the trails, which grow.
     let found = &mut known.records.last_mut().unwrap().1["printed"][0];
     assert!(found["found"][1].is_object(), "{found}");
@@ -305,7 +349,7 @@ fn record_this_release() {
     it.cut_the_power();
     it.cluster.dev.stop(Signal::TERM);
     let kept = "known.json backups dev/dev.toml dev/cluster dev/apps second.toml dismissed.toml \
-                auditor.toml job.toml narrow.toml narrow.pem revoked.toml revoked.pem";
+                auditor.toml job.toml narrow.toml narrow.pem revoked.toml revoked.pem drill";
     let kept = Vec::from_iter(kept.split(' '));
     tar(&it.cluster, &["-czf"], &archive, &kept);
 }
