@@ -18,6 +18,7 @@ With an empty registry, a plain `recover` dropped the writes and showed no loss.
 | A restoration on probation or during the recovery | The voting view obeys its signers, and has not already passed that order |
 
 By the first two, a server's revocation also no longer carries over from a dropped history that had undone it. Otherwise `--keep` of the restored node revoked it again.
+I first took any witness's view for that. A model reader saw that a broken node could then forge its restoration, and keep its revocation from carrying over (`a_nodes_own_word_…`).
 
 **Rejected.**
 - Going by the adopted view alone. Who has a say decides what is adopted, so the two could chase each other, as in [adoptions without end](adoptions-without-end.md).

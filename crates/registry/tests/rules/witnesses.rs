@@ -185,11 +185,27 @@ fn a_node_has_a_say_once_it_is_restored_during_the_recovery() {
     assert_eq!(world.stamp().head, written.head());
 }
 
+/// A later view than the present one, as that node could sign with the first root.
+fn forged_restoration(world: &World, node: usize) -> kedge_core::view::SignedView {
+    use kedge_core::{
+        policy::{Moment, PolicyChange, Standing, Subject},
+        view::{Change, SignedView, View},
+    };
+    let (mut view, id) = (View::clone(&world.view()), world.nodes[node].id());
+    let (at, revoked) = (Moment::of(u64::MAX), false);
+    let restore = PolicyChange::Standing(Subject::Node(id), Standing { at, revoked });
+    view.apply(Change::Policy(restore));
+    view.epoch += 1000;
+    let seal = (world.keys.root.signing_key()).sign(&world.keys.trust.cluster(), view.seal());
+    let view = view.into();
+    SignedView { view, seal }
+}
+
 #[test]
 fn former_admins_on_old_disks_give_no_say_to_a_node_that_their_heirs_revoked() {
     let mut world = World::serving(3);
     let (logs, former) = (disks(&world), world.keys.admins.clone());
-    let mut view = kedge_core::view::View::clone(&world.view());
+    let forged = forged_restoration(&world, 2);
     replace_admins(&mut world);
     let node = Revocation::Node(world.nodes[2].id());
     world.must(Action::Revoke(node.clone()));
@@ -199,10 +215,7 @@ fn former_admins_on_old_disks_give_no_say_to_a_node_that_their_heirs_revoked() {
     restart_from(&mut world, logs);
     world.must(Action::Revoke(node.clone()));
     world.must(Action::Restore(node));
-    view.epoch += 1000;
-    let seal = (world.keys.root.signing_key()).sign(&world.keys.trust.cluster(), view.seal());
-    let view = view.into();
-    world.nodes[2].view = Some(kedge_core::view::SignedView { view, seal });
+    world.nodes[2].view = Some(forged);
     let order = world.recovery(|_| {});
     world.submit(&order, 3);
     (0..3).for_each(|node| drop(world.reboot(node)));
@@ -223,6 +236,21 @@ fn a_node_can_be_kept_although_the_other_history_has_revoked_and_restored_it() {
     keep(&mut world, 2);
     assert_eq!(world.stamp().head, tips[0].head());
     assert!(!world.view().policy.banned_platforms.contains(&id));
+}
+
+#[test]
+fn a_nodes_own_word_does_not_keep_its_revocation_from_carrying_over() {
+    let (mut world, _) = forked(20, 30);
+    let id = world.nodes[1].id();
+    world.must(Action::Revoke(Revocation::Node(id)));
+    world.run(1000);
+    world.nodes[1].view = Some(forged_restoration(&world, 1));
+    (0..3).for_each(|node| drop(world.reboot(node)));
+    restart_from(&mut world, vec![Vec::new(); 5]);
+    let order = world.recovery(|it| it.accept_empty = true);
+    world.submit(&order, 3);
+    keep(&mut world, 2);
+    assert!(world.view().policy.banned_platforms.contains(&id));
 }
 
 #[test]

@@ -60,7 +60,7 @@ impl Review<'_> {
         let (own, mut rest) = (&self.recovery.own_view, view.clone());
         (Arc::make_mut(&mut rest.policy).standings.edit()).retain(|it, _| {
             !matches!(it, Subject::Node(_) | Subject::Issuer(_))
-                || !is_undone(it, view, own, &self.panel.views)
+                || !is_undone(it, view, own, &self.panel.trusted)
         });
         rest
     }

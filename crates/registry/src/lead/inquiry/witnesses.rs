@@ -1,7 +1,6 @@
 //! What the fenced nodes have said, and which of them have a say.
 
 use std::{
-    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
@@ -68,6 +67,8 @@ pub(super) struct Panel<'a> {
     pub strangers: Vec<(&'a Witness, Option<&'a View>)>,
     /// Of the nodes that are revoked. Only their changes of admins count, since those prove themselves.
     pub revoked_views: Vec<&'a View>,
+    /// Of the nodes that no view has revoked. Only these can tell of a restoration.
+    pub trusted: Vec<&'a Shown>,
 }
 
 impl Witnesses {
@@ -161,7 +162,8 @@ impl Witnesses {
 
     /// `own` is the registry's view from before the recovery, and `keep` the node that the admins have named.
     pub fn panel<'a>(&'a self, state: &State, own: &'a View, keep: Option<NodeId>) -> Panel<'a> {
-        let mut witnesses = self.unrevoked(state, own);
+        let trusted = self.trusted_views([&state.view, own]);
+        let mut witnesses = self.unrevoked(state, own, &trusted);
         let view_of = |it: &Witness| it.view.map(|hash| &*self.views[&hash].view);
         let revoked = self
             .all
@@ -192,6 +194,7 @@ impl Witnesses {
             judge,
             strangers,
             revoked_views,
+            trusted,
         }
     }
 
@@ -200,20 +203,28 @@ impl Witnesses {
         self.views.values().filter(is_backed).collect()
     }
 
+    fn trusted_views(&self, registrys: [&View; 2]) -> Vec<&Shown> {
+        let all = || self.views.values().map(|it| &*it.view).chain(registrys);
+        // † Or broken nodes could restore themselves, or each other.
+        let is_unsuspected = |node| !all().any(|it| is_revoked(it, node));
+        Vec::from_iter((self.views.values()).filter(|it| it.by.iter().any(is_unsuspected)))
+    }
+
     /// † A revoked node's enclave may be broken, and may have a root that signs views. The registry
     /// may have forgotten its revocation, so the word of most other nodes counts too.
-    fn unrevoked(&self, state: &State, own: &View) -> BTreeMap<NodeId, &Witness> {
+    fn unrevoked(
+        &self,
+        state: &State,
+        own: &View,
+        trusted: &[&Shown],
+    ) -> BTreeMap<NodeId, &Witness> {
         let mut votes = BTreeMap::<_, usize>::new();
         for hash in self.all.values().filter_map(|it| it.view) {
             *votes.entry(hash).or_default() += 1;
         }
-        // † Or broken nodes could restore themselves, or each other.
-        let is_unsuspected = |node| !self.views.values().any(|it| is_revoked(&it.view, node));
-        let trusted = (self.views.values()).filter(|it| it.by.iter().any(is_unsuspected));
-        let trusted = LazyCell::new(|| Vec::from_iter(trusted));
         // † A view that is older than the restoration must not silence the node, which may have the last writes.
         let stands = |subject: &Subject, view: &View| {
-            !is_undone(subject, view, own, &trusted) && !state.has_restored(subject, view)
+            !is_undone(subject, view, own, trusted) && !state.has_restored(subject, view)
         };
         let has_say = |node: &NodeId| {
             let changes = |view: &View| view.policy.successions.len();
