@@ -2,6 +2,7 @@
 //!
 //! A node writes under a view's keys before it may save that view. So it notes this much
 //! first. If the registry then forgets those keys, the node objects, and a recovery takes them from the note.
+//! It also takes an era's blocks before it may save a view of that era, so the note says which founding they are of.
 
 use std::sync::Arc;
 
@@ -23,7 +24,7 @@ const MAX_FORGOTTEN_GENERATIONS: u32 = 1024;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Keying {
-    /// The view that they are from.
+    /// The view that they are from, or the node's first of a later era.
     pub given_at: Mark,
     pub generation: u32,
     pub guards: Vec<Guard>,
@@ -50,6 +51,16 @@ impl Keying {
             keying.given_at = view.place(Mark::of_epoch(it.after.era, it.after.epoch));
         }
         keying
+    }
+
+    /// Adds the founding to a mark of this disk's, if the node's view [could not](View::place).
+    pub fn place(&self, seen: Mark) -> Mark {
+        // † Any other era may have begun with a later founding, whose nodes must object.
+        let noted = (self.given_at.founding).filter(|_| seen.era == self.given_at.era);
+        Mark {
+            founding: seen.founding.or(noted),
+            ..seen
+        }
     }
 
     /// Whether every view leads to these keys.

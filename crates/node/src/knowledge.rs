@@ -295,8 +295,9 @@ impl Knowledge {
         !self.is_rolled_back()
     }
 
-    fn place(&self, seen: Mark) -> Mark {
-        self.newest_view().map_or(seen, |own| own.view.place(seen))
+    fn place(&self, seen: Mark, known: &Known) -> Mark {
+        let seen = self.newest_view().map_or(seen, |own| own.view.place(seen));
+        known.keying.as_ref().map_or(seen, |it| it.place(seen))
     }
 
     fn marks(&self, known: &Known) -> impl Iterator<Item = Mark> + use<> {
@@ -305,7 +306,7 @@ impl Knowledge {
         let is_kept = |epoch: u64| !self.abandoned.contains(&epoch);
         let memory = Some(known.memory).filter(|it| is_kept(it.epoch));
         let stamps = [memory, known.log_end, known.store];
-        let stamps = stamps.map(|it| it.map(|it| self.place(it.mark())));
+        let stamps = stamps.map(|it| it.map(|it| self.place(it.mark(), known)));
         let stamps = stamps.into_iter().flatten();
         stamps
             .chain(known.view.filter(|it| is_kept(it.epoch)))

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kedge_core::{
     ids::Nonce,
+    keying::Keying,
     session::{DiskReport, Fenced, ToRegistry},
 };
 
@@ -63,8 +64,10 @@ impl Node {
         self.enrolment.ask_again();
         let saved = self.knowledge.signed_view();
         let noted = self.enrolment.key_note.get();
-        let keying =
-            (noted.filter(|it| !saved.is_some_and(|saved| it.is_in(&saved.view)))).cloned();
+        let tells_more = |it: &&Keying| {
+            saved.is_none_or(|saved| !it.is_in(&saved.view) || it.given_at.era > saved.view.era)
+        };
+        let keying = noted.filter(tells_more).cloned();
         let key_generation = self.enrolment.key_generation();
         let disk = match self.disk.ledger() {
             // † Without all its keys, a full disk seems older than it is, or empty.

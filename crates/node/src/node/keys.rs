@@ -19,6 +19,12 @@ impl Node {
             return true;
         }
         let keying = Keying::at(&view, stored);
+        // Blocks that have not been checked against this view may be of another founding.
+        let is_misdated = known.store.is_some()
+            && (self.disk.ledger()).is_some_and(|it| it.store.unread_files().is_empty())
+            && note.get().map_or(view.era > 0, |Keying { given_at, .. }| {
+                (given_at.era, given_at.founding) != (keying.given_at.era, keying.given_at.founding)
+            });
         match note.get() {
             Some(noted) if !noted.is_in(&view) => {
                 // † Only a recovery gives keys up, and only a check of this very note shows that one has.
@@ -30,6 +36,8 @@ impl Node {
                 }
                 return false;
             }
+            // † Or it could not tell that a later founding has given up this era's blocks.
+            _ if is_misdated => note.set(keying, &mut self.cx),
             Some(noted) if noted.covers(&keying) => {}
             _ if keying.is_first() => {}
             _ => note.set(keying, &mut self.cx),

@@ -267,7 +267,9 @@ impl Witness {
         let saved = own.map(|it| (it.mark(), &it.policy.successions[..]));
         let noted = (self.keying.as_ref()).map(|it| (it.given_at, &it.successions[..]));
         let applied = self.applied().map(Mark::of_block);
-        let applied = applied.map(|seen| (own.map_or(seen, |it| it.place(seen)), &[][..]));
+        let applied = applied.map(|seen| own.map_or(seen, |it| it.place(seen)));
+        let by_note = |seen| self.keying.as_ref().map_or(seen, |it| it.place(seen));
+        let applied = applied.map(|seen| (by_note(seen), &[][..]));
         let mut marks = [saved, noted, applied].into_iter().flatten();
         marks.any(|(seen, line)| judge.is_stranger(&self.node, &seen, line))
     }

@@ -115,15 +115,13 @@ impl Forks {
         Ok(())
     }
 
-    /// A known issue: without its view, a node can tell only by its era that a founding is later than its own.
+    /// A known issue: without its view and its note, a node can tell only by its era that a founding is later than its own.
     fn cannot_date_its_founding(&self, machine: MachineId, view: &View) -> bool {
         let Memory {
-            has_lost: [has_no_view, _],
-            newest,
-            ..
+            has_lost, newest, ..
         } = &self.nodes[&machine];
         let own = newest.iter().map(|it| it.era).max();
-        *has_no_view && view.branches.foundings().all(|it| Some(it.era) <= own)
+        *has_lost == [true; 2] && view.branches.foundings().all(|it| Some(it.era) <= own)
     }
 }
 

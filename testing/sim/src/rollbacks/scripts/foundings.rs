@@ -26,6 +26,26 @@ impl Stage {
         self.goes_on()
     }
 
+    /// By admins whose folders have forgotten the last founding.
+    fn found_in_the_same_era(&mut self, letters: &str) -> Checked {
+        let era = self.status(0)?.unwrap().view.era;
+        self.office.teams[0] = Team::new(self.world.keys.admins.clone());
+        self.found_as(0, letters)?;
+        assert_eq!(self.status(0)?.unwrap().view.era, era);
+        Ok(())
+    }
+
+    fn lose_view_and_note(&mut self, node: usize, loses_note: bool) {
+        self.lose_view(node);
+        let machine = self.world.nodes().start + node;
+        let disk = &self.world.machines[machine].disk;
+        if loses_note {
+            disk.remove("keys").and_then(|()| disk.sync()).unwrap();
+        }
+        self.world.forks().node_is_damaged(machine, false);
+        (self.world.forks()).node_loses_files(machine, [true, loses_note]);
+    }
+
     fn refusal_of(&self, node: usize) -> Option<Refusal> {
         let host = &self.world.machines[self.world.nodes().start + node];
         self.world.processes[host.running[0]].refusal()
@@ -229,32 +249,105 @@ fn status_says_to_cancel_a_removal_once_only_those_who_leave_are_left() -> Check
 }
 
 /// Two foundings know nothing of each other, and begin the same era. A node of the first returns without its view.
-fn return_without_a_view() -> Checked<Stage> {
+fn return_without_a_view(has_note: bool) -> Checked<Stage> {
     let mut stage = cluster(3, 0)?;
     stage.found_as(0, "bbb oob")?;
-    stage.office.teams[0] = Team::new(stage.world.keys.admins.clone());
-    stage.found_as(0, "bbb boo")?;
-    stage.lose_view(2);
-    let machine = stage.world.nodes().end - 1;
-    stage.world.forks().node_is_damaged(machine, false);
-    stage.world.forks().node_loses_files(machine, [true, false]);
+    stage.found_in_the_same_era("bbb boo")?;
+    stage.lose_view_and_note(2, !has_note);
     stage.strike_as(0, "... .or");
     stage.pass(5 * SECOND)?;
     Ok(stage)
 }
 
+#[test]
+fn a_stranger_that_has_lost_its_view_stops_nothing() -> Checked {
+    let stage = return_without_a_view(true)?;
+    let refusals = [0, 2].map(|it| stage.refusal_of(it));
+    assert_eq!(refusals, [None, Some(Refusal::Stranger)]);
+    Ok(())
+}
+
+/// It takes the first founding's blocks on probation, where it may save no view.
+#[test]
+fn nor_does_one_whose_blocks_are_of_a_later_era_than_its_view() -> Checked {
+    let mut stage = cluster(5, 0)?;
+    stage.found_as(0, "rrr rrooo")?;
+    let write = stage.write()?;
+    stage.pass(SECOND)?;
+    stage.strike_as(0, "rrr .ooor");
+    stage.pass(5 * SECOND)?;
+    stage.found_in_the_same_era("bbb oobbo")?;
+    let machine = stage.world.nodes().end - 1;
+    assert!(stage.world.forks().has_applied(machine, write));
+    stage.strike_as(0, "... oo..r");
+    stage.pass(5 * SECOND)?;
+    let refusals = |stage: &Stage| [2, 4].map(|it| stage.refusal_of(it));
+    assert_eq!(refusals(&stage), [None, Some(Refusal::Stranger)]);
+
+    let status = stage.status(0)?.unwrap();
+    stage.recover(0, Recover::default(), &status);
+    for _ in 0..40 {
+        stage.pursue_recovery()?;
+        stage.pass(SECOND / 4)?;
+    }
+    let after = stage.status(0)?.unwrap();
+    assert_eq!(after.recovery, None, "it holds up a recovery");
+    assert!(after.view.era > status.view.era);
+    assert_eq!(refusals(&stage), [None, Some(Refusal::Stranger)]);
+    Ok(())
+}
+
+#[test]
+fn a_node_of_the_later_founding_objects_even_without_its_view() -> Checked {
+    let mut stage = cluster(3, 0)?;
+    stage.found_as(0, "bbb oob")?;
+    let first = stage.mark();
+    stage.found_in_the_same_era("bbb boo")?;
+    stage.strike_as(first, "bbb oob");
+    stage.lose_view_and_note(0, false);
+    stage.strike_as(0, "... ro.");
+    stage.pass(5 * SECOND)?;
+    let refusals = [0, 2].map(|it| stage.refusal_of(it).unwrap());
+    assert_eq!(refusals, [Refusal::RegistryRolledBack, Refusal::Disputed]);
+    Ok(())
+}
+
+/// Of three foundings, the node has the first one's note and the third one's blocks. The registry has the second.
+#[test]
+fn an_old_note_makes_no_stranger_of_a_later_foundings_node() -> Checked {
+    let mut stage = cluster(3, 0)?;
+    stage.found_as(0, "rrr ror")?;
+    let first = stage.mark();
+    let disk = stage.world.machines[stage.world.nodes().start].disk.clone();
+    let note = disk.contents()["keys"].clone();
+    stage.found_as(first, "rrr oor")?;
+    let second = stage.mark();
+    stage.found_as(first, "bbb boo")?;
+    stage.strike_as(second, "bbb oob");
+    stage.lose_view_and_note(0, false);
+    disk.plant("keys", note);
+    stage.strike_as(0, "... ro.");
+    stage.pass(5 * SECOND)?;
+    let refusals = [0, 2].map(|it| stage.refusal_of(it));
+    assert_eq!(
+        refusals,
+        [Refusal::RegistryRolledBack, Refusal::Disputed].map(Some)
+    );
+    Ok(())
+}
+
 /// A known issue: see docs/known-issues.md. Its blocks do not say which of the two foundings was the later.
 #[test]
 #[should_panic(expected = "it stops the cluster")]
-fn known_issue_a_stranger_that_has_lost_its_view_can_stop_the_cluster() {
-    let mut stage = return_without_a_view().unwrap();
+fn known_issue_a_stranger_that_has_lost_its_view_and_its_note_can_stop_the_cluster() {
+    let mut stage = return_without_a_view(false).unwrap();
     let status = stage.status(0).unwrap().unwrap();
     assert!(status.objectors.is_empty(), "it stops the cluster");
 }
 
 #[test]
 fn a_node_that_has_lost_its_view_objects_no_more_after_one_recovery() -> Checked {
-    let mut stage = return_without_a_view()?;
+    let mut stage = return_without_a_view(false)?;
     let before = stage.count(ANY);
     stage.demand_recovery()?;
     stage.strike_as(0, "rrr rrr");
