@@ -174,9 +174,10 @@ fn needs_the_next_ack(cx: &Context) -> bool {
 fn room_among_members(cx: &Context) -> usize {
     let members = cx.census.members();
     let storing = members.filter(|(_, it)| it.is_storing(cx.now)).count();
-    let (slots, members) = (cx.state().view.slots.len(), cx.census.members().count());
+    // The census lacks a revoked member, which has a slot and no process.
+    let members = cx.state().count(|slot| slot.state == SlotState::Member);
     let most_joiners = ((2 * storing).saturating_sub(members) / 2).max(1);
-    most_joiners.saturating_sub(slots - members)
+    most_joiners.saturating_sub(cx.state().view.slots.len() - members)
 }
 
 /// How many more slots leave those that store blocks a majority, also after the worst likely loss.

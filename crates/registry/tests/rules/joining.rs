@@ -7,7 +7,7 @@ use kedge_core::{
     status::Refusal,
     view::{SecretState, SlotState, Storers, View},
 };
-use kedge_registry::admin::Action;
+use kedge_registry::admin::{Action, Revocation};
 
 use crate::world::World;
 
@@ -84,6 +84,19 @@ fn a_crowd_that_has_held_up_anchors_comes_back_in_parts_that_cannot() {
         world.run(50);
     }
     assert_eq!((world.members(), times_held_up), (66, 1));
+}
+
+#[test]
+fn after_such_a_crowd_a_revoked_member_does_not_fill_the_window() {
+    let mut world = World::serving(3);
+    world.add_nodes(6);
+    world.script(3..9, |it| it.copy_ms = 600_000);
+    world.until(10_000, |it| it.view().slots.len() == 9);
+    world.script(3..9, |it| it.acks = false);
+    world.until(10_000, |it| it.view().slots.len() == 3);
+    world.must(Action::Revoke(Revocation::Node(world.nodes[0].id())));
+    world.script(3..9, |it| (it.acks, it.copy_ms) = (true, 500));
+    world.until(20_000, |it| (3..9).any(|node| it.is_member(node)));
 }
 
 #[test]
