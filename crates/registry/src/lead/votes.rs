@@ -69,8 +69,16 @@ impl Dissents {
         // Nor does a late vote.
         by_slot.retain(|slot, it| !self.is_wrong(*slot) && it.late_ms == 0);
         let sound = in_order(by_slot.values().map(|it| it.ms));
+        // A vote that leaps makes the others lapse. Their replicas have not fallen silent, so it is not the only sound one.
+        let is_awaited = |it: &Fellow| {
+            it.vote.is_none()
+                && it
+                    .wall
+                    .is_some_and(|(_, at)| cx.since(at) < VOTE_COUNTS_FOR)
+        };
+        let pace = (sound.first()).filter(|_| !cx.fellows.iter().any(|(_, it)| is_awaited(it)));
         Some(Votes {
-            reached_by_most: sound.first().map_or(low, |it| *it.clamp(&low, &high)),
+            reached_by_most: pace.map_or(low, |it| *it.clamp(&low, &high)),
             passed_by_few: sound.last().map_or(high, |it| *it.clamp(&low, &high)),
         })
     }

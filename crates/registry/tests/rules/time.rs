@@ -279,6 +279,23 @@ fn a_clock_that_is_behind_is_named_and_sets_no_pace_when_another_replica_stops()
     }
 }
 
+/// A leap makes the leader forget the sound replica's vote until its next one.
+#[test]
+fn beside_an_outvoted_clock_one_that_leaps_does_not_take_time_along() {
+    for other in [1, 2] {
+        let mut world = World::with_replicas(3).with_members(3);
+        let leader = world.leader().unwrap();
+        world.replicas[leader].shift = (0, -MINUTE);
+        world.run(4000);
+        world.replicas[(leader + other) % 3].shift = (5000, 5000);
+        for _ in 0..20 {
+            world.run(100);
+            assert!(lead(&world) <= 0, "{} ms ahead", lead(&world));
+        }
+        stays_at(&mut world, 0, 5);
+    }
+}
+
 #[test]
 fn a_follower_whose_clocks_swing_holds_up_no_other_replica() {
     let mut world = World::with_replicas(3).with_members(3);
