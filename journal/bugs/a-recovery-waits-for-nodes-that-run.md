@@ -33,7 +33,7 @@ It is inferred that the faults took each node's file `view`, since the trace doe
 
 **Wrong guess.** The first script damaged two nodes of one region, and passed. That is probably because with three regions a block must be stored in two, so those could not have gone on alone.
 
-Seed 3504 on 704daf46 is the same, with two corrupted disks among seven.
+Seed 3504 on 704daf46 is the same, with two corrupted disks among seven. In seed 22336 two nodes had their views and no data.
 
 **Can the wait go?** Both nodes have whole states, so the recovery could adopt the others' view, give the two their keys, and count them once they show their blocks. That would keep every write, but not every order.
 Take a second run, in which the issuer removes three of the others in the last anchor, and a revocation is then saved by these two and says "Done". If they store no further block, and the third member has saved nothing more, every disk is as in the seed once their views are gone.
@@ -41,6 +41,6 @@ An order that said "Done" may be undone only by an accepted loss, so no rule tha
 
 **Fix.** The recovery says "start" only of nodes that have not answered, and names only those. If all have, it says: "those run, and have none to show: bring back their disks, or run `kedge recover --accept-loss`".
 
-The simulated admin takes that step after 10 s, but only if the hosts have harmed the disk of each node that is named, and those are more than half of the minimum. The invariants still allow no loss.
+The simulated admin takes that step after 10 s, but only if the hosts have harmed each node that is named, its disk still lacks what the recovery asks for, and those are more than half of the minimum. `seeds` names each such run, and the invariants still allow no loss.
 
 **Tests.** The registry's `a_recovery_says_to_start_only_the_nodes_that_do_not_answer` has the words. The simulator's `a_recovery_asks_for_a_loss_only_if_the_nodes_without_a_view_could_have_gone_on_alone` runs the script.

@@ -7,6 +7,7 @@ use kedge_core::{
     trust::Endorsed,
     wire,
 };
+use kedge_node::has_foreign_view;
 use kedge_registry::admin::{
     Action, Answer, Call, Destruction, Logbook, Order, Reply, Request, Revocation, Session,
 };
@@ -34,6 +35,7 @@ pub(crate) struct Admin {
     /// By request id; `None` once decided.
     errands: Vec<Option<Errand>>,
     pub doubts_overruled: u64,
+    pub harmed_majorities: u64,
     /// By id, the answers to calls that were no errand's.
     pub answers: BTreeMap<u64, Answer>,
 }
@@ -56,6 +58,7 @@ impl Admin {
             logbook: Logbook::default(),
             errands: Vec::new(),
             doubts_overruled: 0,
+            harmed_majorities: 0,
             answers: BTreeMap::new(),
         }
     }
@@ -239,6 +242,7 @@ impl World {
                     && self.now >= *errand.doubted_since.get_or_insert(self.now) + DOUBT_FOR =>
             {
                 tracing::info!("the admin does without harmed disks: {why}");
+                self.admin.harmed_majorities += 1;
                 (recover.accept_loss, errand.order) = (true, None);
             }
             (Answer::WouldLose(loss), Action::Recover(recover)) => {
@@ -252,13 +256,27 @@ impl World {
         Ok(())
     }
 
-    /// Whether the hosts have harmed each node that a recovery waits for, and those are most of the smallest cluster.
+    /// Whether each node that a recovery waits for is harmed, and those are most of the smallest cluster.
     fn names_a_harmed_majority(&self, why: &str) -> bool {
-        let mut named =
-            (self.machines.iter()).filter(|it| why.contains(&format!("{:.8}", it.node)));
+        let is_named = |it: &MachineId| why.contains(&format!("{:.8}", self.machines[*it].node));
+        let mut named = self.nodes().filter(is_named);
+        let lacks_it = |machine: MachineId| match why.contains("shown their view") {
+            true => self.lacks_its_view(machine),
+            false => !self.has_whole_state(machine, &self.machines[machine].disk),
+        };
         why.contains(HARMED_DOUBT)
             && 2 * named.clone().count() > self.layout.min_nodes.into()
-            && named.all(|it| it.tampered_at.is_some())
+            && named.all(|it| self.machines[it].tampered_at.is_some() && lacks_it(it))
+    }
+
+    fn lacks_its_view(&self, machine: MachineId) -> bool {
+        let host = &self.machines[machine];
+        let mut keys = host
+            .running
+            .iter()
+            .map(|it| &self.processes[*it].sealing_key);
+        host.disk.contents().get("view").is_none_or(Vec::is_empty)
+            || keys.any(|key| has_foreign_view(&*host.disk, key).is_ok_and(|it| it))
     }
 
     fn are_only_revoked_members_silent(&self) -> bool {

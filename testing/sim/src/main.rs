@@ -117,6 +117,12 @@ fn seeds(run: fn(u64) -> Report, seeds: std::ops::Range<u64>, threads: usize) ->
             say(format!("seed {}: the admin overruled a doubt", report.seed));
             doubted += 1;
         }
+        if report.counts.get("harmed majorities") > Some(&0) {
+            say(format!(
+                "seed {}: the admin did without harmed disks",
+                report.seed
+            ));
+        }
         for (name, count) in report.counts {
             *counts.entry(name).or_default() += count;
         }

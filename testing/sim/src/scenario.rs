@@ -92,6 +92,10 @@ fn run_as(seed: u64, has_batches: bool) -> Report {
     );
     counts.insert("blocks".to_owned(), world.oracle.history.head.height);
     counts.insert("doubts overruled".to_owned(), world.admin.doubts_overruled);
+    counts.insert(
+        "harmed majorities".to_owned(),
+        world.admin.harmed_majorities,
+    );
     counts.insert("library results".to_owned(), world.clients.library_results);
     counts.insert(
         "datagram requests".to_owned(),
