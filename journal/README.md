@@ -248,6 +248,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A recovery said to start nodes that already ran](bugs/a-recovery-waits-for-nodes-that-run.md)
 - [A node's new boot was marked as silent](bugs/a-new-boot-was-taken-for-silent.md)
 - [`status` advised a removal that the registry must refuse](bugs/only-leavers-were-left.md)
+- [A node had an era's blocks, and nothing to say which founding began it](bugs/blocks-without-their-founding.md)
+- [A revoked member filled the join window](bugs/a-revoked-member-filled-the-window.md)
+- [One leaping clock took cluster time along, beside an outvoted one](bugs/a-leap-beside-an-outvoted-clock.md)
 - [A damaged folder took the place of a state to be set aside](bugs/a-state-was-not-set-aside-twice.md)
 - [The first node to report a load seemed starved](bugs/the-first-to-report-a-load-seemed-starved.md)
 - [A refused replacement certificate locked out a quiet client](bugs/a-refused-replacement-locks-a-client-out.md)
