@@ -101,7 +101,7 @@ async fn a_client_whose_own_nodes_refuse_settles_on_another_at_home() {
 
 #[tokio::test]
 async fn a_client_that_is_served_does_not_press_full_nodes_for_a_spare() {
-    let cluster = Cluster::start(&["a", "a", "a", "a", "a", "a"]).await;
+    let mut cluster = Cluster::start(&["a", "a", "a", "a", "a", "a"]).await;
     cluster.nodes[1..]
         .iter()
         .for_each(|node| node.set(Mood::Full));
@@ -121,6 +121,14 @@ async fn a_client_that_is_served_does_not_press_full_nodes_for_a_spare() {
     sleep(Duration::from_secs(19)).await;
     assert!((2..=4).contains(&refused()), "{}", refused());
     client.derive("path", "context", 16).await.unwrap();
+
+    // The pause after the fourth is 16 s at least, and a node that joins need not wait for it.
+    until("the fourth is turned away", async || refused() > 3).await;
+    let began = Instant::now();
+    cluster.nodes[1..].iter().for_each(|it| cluster.revoke(it));
+    let new = cluster.add("a").await;
+    until("it dials the new node", async || new.connections() > 0).await;
+    assert!(began.elapsed() < Duration::from_secs(14));
 }
 
 /// With a spare and a refuge, and eight more nodes that it could dial.

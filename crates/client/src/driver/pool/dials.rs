@@ -64,8 +64,8 @@ pub(super) struct Search {
     /// Since the last link was made.
     pub was_turned_away: bool,
     pub ignored: Option<Ignored>,
-    /// In a row, and when the next may be dialled.
-    spares_refused: (u8, Instant),
+    /// Abroad and at home: how many in a row, and when the next may be dialled.
+    spares_refused: [(u8, Instant); 2],
     /// When it last asked a replica for directions.
     pub queried: Option<Instant>,
 }
@@ -77,7 +77,7 @@ impl Search {
             misses: 0,
             was_turned_away: false,
             ignored: None,
-            spares_refused: (0, now),
+            spares_refused: [(0, now); 2],
             queried: None,
         }
     }
@@ -90,15 +90,6 @@ impl Search {
     pub fn missed(&mut self, now: Instant) {
         self.misses = self.misses.saturating_add(1);
         self.paused_until = now + self.pause();
-    }
-
-    /// Nobody waits for a spare, and its dial may take the place of a new client's only one.
-    fn put_off_spares(&mut self, now: Instant) {
-        let doublings = self.spares_refused.0.min(SPARES_PAUSE.1);
-        self.spares_refused = (
-            doublings + 1,
-            now + jittered(SPARES_PAUSE.0 * (1 << doublings)),
-        );
     }
 
     fn pause(&self) -> Duration {
@@ -143,7 +134,7 @@ impl Pool {
                     let is_full = matches!(miss, Miss::TurnedAway)
                         || is_silent && self.credit.is_in_a_crowd();
                     if dial.need == Need::Spare && is_full {
-                        self.search.put_off_spares(now);
+                        self.put_off_spares(dial.target, now);
                     }
                     match miss {
                         // Nodes that refuse will call back, so the client need not keep trying the dead.
@@ -161,6 +152,21 @@ impl Pool {
             }
         }
         self.dials.len() < before
+    }
+
+    fn spares_refused(&mut self, target: Option<(IncarnationId, usize)>) -> &mut (u8, Instant) {
+        let is_home = target.map(|(_, region)| region) == self.atlas.home();
+        &mut self.search.spares_refused[usize::from(is_home)]
+    }
+
+    /// Nobody waits for a spare, and its dial may take the place of a new client's only one.
+    fn put_off_spares(&mut self, target: Option<(IncarnationId, usize)>, now: Instant) {
+        let refused = self.spares_refused(target);
+        let doublings = refused.0.min(SPARES_PAUSE.1);
+        *refused = (
+            doublings + 1,
+            now + jittered(SPARES_PAUSE.0 * (1 << doublings)),
+        );
     }
 
     pub(super) fn do_all_refuse(&self) -> bool {
@@ -208,9 +214,12 @@ impl Pool {
         need: Need,
         now: Instant,
     ) {
+        let is_new = target.is_some_and(|(node, _)| self.atlas.has_just_joined(node, now));
+        if need == Need::Spare && !is_new && now < self.spares_refused(target).1 {
+            return;
+        }
         let ignored = &mut self.search.ignored;
         if ignored.as_ref().is_some_and(|it| !it.allows(now))
-            || need == Need::Spare && now < self.search.spares_refused.1
             || self.credit.spend(Claim::Dial(need), now).is_err()
         {
             return;
@@ -291,11 +300,11 @@ impl Pool {
         link.ping(epoch, &mut self.credit, now);
         self.links.push(link);
         self.rank_links();
+        if dial.need == Need::Spare {
+            *self.spares_refused(dial.target) = (0, now);
+        }
         let search = &mut self.search;
         search.was_turned_away = false;
-        if dial.need == Need::Spare {
-            search.spares_refused = (0, now);
-        }
         // If this node refuses at once, the next need not wait for a dial that has already ended.
         if self.dials.is_empty() || !self.atlas.is_blank() {
             search.paused_until = search.paused_until.min(now + search.pause());
