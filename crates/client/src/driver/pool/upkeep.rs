@@ -182,16 +182,18 @@ impl Pool {
         let later = || now + spread.mul_f32(random(|rng| rng.random()));
         if *self.warm_up_at.get_or_insert_with(later) <= now {
             self.warm_up_at = None;
-            self.dial_node(node, self.need_of(node), now);
+            self.dial_node(node, self.need_of(node, now), now);
         }
     }
 
     /// A node that the client would use at once is no spare: it has none as near, or has a new credential.
-    fn need_of(&self, node: IncarnationId) -> Need {
+    /// But much of a crowd lands abroad in a rush, and its way home would keep out those that have no node yet.
+    fn need_of(&self, node: IncarnationId, now: Instant) -> Need {
         let is_abroad = self.atlas.entry(node).map(|(_, region)| region) != self.atlas.home();
+        let can_wait = self.credit.is_in_a_crowd() && !self.atlas.has_just_joined(node, now);
         let serves = |link: &&Link| link.health <= Health::Slow && !link.outdated;
         let mut serving = self.links.iter().filter(serves);
-        match serving.any(|link| is_abroad || link.is_home()) {
+        match serving.any(|link| is_abroad || can_wait || link.is_home()) {
             true => Need::Spare,
             false => Need::Extra,
         }
