@@ -52,3 +52,9 @@ At 2.5 times the requests it kept 104%, and recovered within 2 s. One term ended
 ## A leak in the filter
 The kept counters showed 2,000 connections a second accepted in a jam, where the rule allows 200. That was [a bug](bugs/a-crowd-from-two-dozen-addresses.md), which needs callers from 16 to 100 addresses. The 24 load machines are such, and one machine's clients are not.
 The question for the machines: with that mended, what do the same three nodes keep, and what fills their tunnels then? Both builds run in turn on one set.
+
+**They kept 83,400 derives a second on time, where the old build kept 6,200.** A quarter to half of the packets were then ignored SYNs, and they grew again after the load fell. I take those for spares, which [now wait](bugs/spares-kept-new-clients-out.md).
+
+Two questions are left for the machines.
+1. The target's 90 load machines were in the leak's range too, so its filter has never worked. Does a filter that works keep out its new instances, or a lost region's refugees? Only the full size has those.
+2. Do the three nodes now recover, with a fleet that they can carry at rest? Three of those machines' size take a small cluster of their own.

@@ -26,6 +26,12 @@ On time in the 5 s after 6,000 clients had started. Two runs went side by side o
 The wait of 0.9 was not kept: `toll/plain-3x.toml` then ended a term in two runs of two, against none in two.
 `toll/arrivals-5x.toml` had 56 and 58% on time before, and 60% with all three.
 
+A second reader, a model, saw that the pause also kept clients from nodes that had just been added, and that a busy region abroad delayed a spare at home. Both are mended. The first has a test, which I did not see fail.
+
+## The way home
+When 8,000 start in one second, most land abroad. Their dials home were no spares, and TCP repeated them, so they outnumbered the clients that had no node yet. In a crowd they now count as spares.
+From 15 to 18 s after the start, 91.0, 97.8 and 93.7% were on time without that, and 96.2, 99.4 and 100% with it, in turn. The cost: such a client stays abroad for as long as its own region's nodes are busy. No test holds this rule.
+
 ## What is left
 On a core that is quite full, 0.4.0 still does better here, because it has no filter. Six nodes on one core wait for each other, and that looks like packets that take the core.
 A client of a busy node can be without a spare for up to 48 s after the node has room again. If its node fails then, it needs a handshake first.
