@@ -196,6 +196,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A node with only a claim held up a recovery for ever](bugs/a-claim-held-up-a-recovery.md)
 - [A client stayed with nodes that had been revoked or removed](bugs/a-client-stayed-with-revoked-nodes.md)
 - [A crowd from two dozen addresses passed the filter](bugs/a-crowd-from-two-dozen-addresses.md)
+- [A jump of the leader's clocks pauses writes, ten seconds later](bugs/a-jump-of-the-leaders-clocks.md)
 - [Spares kept new clients out](bugs/spares-kept-new-clients-out.md)
 - [A cold start gave up on each log before it had arrived](bugs/a-cold-start-gave-up-on-each-log.md)
 - [A dead process's late vote took the place of its successor's](bugs/a-dead-process-outvoted-its-successor.md)

@@ -162,3 +162,50 @@ every run. So `--busy` goes on past findings of lateness alone, and still fails 
 
 Twice a crowd of 24 or 50 nodes hardly served for the rest of its run, and P7's bytes for a write came out negative, since the writes had failed. In the one that I read, the replicas kept losing each other too.
 All links go through three Python proxies, so I take it that those starved, but I did not prove it. At a third of the load average, the same seed and executable gave flat figures.
+
+## The last check of 0.5.0
+
+A third model ran it, this time with six cores of its own for the timed runs.
+
+### The stall at 50 nodes
+It was the check's proxies. The kernel's count of how long each waited for a core shows it. In each run, 43 nodes joined 7 under load, on cd3d1b1c.
+
+| Cores | Each proxy waited for a core | Result |
+|---|---|---|
+| 3 for everything | 79 to 95% of the time | Every node served, but not `SAFE` in 90 s |
+| The same 3 for the servers and the recorder, and 3 others for the proxies | Never | `SAFE` in 12 s |
+| 5, and 1 for the proxies | 21 to 60% | `SAFE` in 16 s |
+
+Each proxy needs a third of a core, and gets only the share of one thread among hundreds. Every link then has a growing queue.
+The second run also freed half a core for the servers, so it does not show that they had enough in the first.
+
+### The soak
+[The hour](../docs/evidence/promises.md#an-hour-of-faults) had 22,787 late requests. Each is put down to the fault that was on, or had ended up to 5 s before.
+Release 0.1.0 had 99.86% on time with this seed, and 99.79% with another, on eight cores. These six were 74% busy on average. *Sent late* counts those that the load itself sent over 50 ms behind its schedule.
+
+| Fault | Late | Of the library | Sent late | Cause |
+|---|---|---|---|---|
+| Every server restarts, once | 7,364 | 5,184 | 4,811 | Twenty boots and every client's handshake fill the cores. Derives were on time again after 5 s |
+| The disks of three to seven nodes are emptied, swapped or rolled back | 5,015 | 2,879 | 3,622 | Their copies and repairs fill the cores, to 95 to 99% in the three worst |
+| A region is cut off, paused, restarted or otherwise harmed | 4,976 | 31 | 55 | Its plain clients time out, and go to another region, again and again |
+| Replicas | 2,777 | 75 | 11 | A plain derive waits for a quorum check, and so for an election or a farther quorum. 72 writes waited after [a clock's jump](bugs/a-jump-of-the-leaders-clocks.md) |
+| Other faults of nodes | 2,177 | 62 | 39 | A plain client gives a silent node 0.9 s, and then needs a handshake |
+| None | 478 | 32 | 1 | Not traced singly. A plain client's list has all 24 addresses that the hour uses, and after two dead ones it tries any region. 185 were in one region in the last six minutes, when five of its addresses were revoked |
+
+The causes in the last four rows are read from the lab's client and the pattern of the waits, and were not tested one by one.
+Writes paused for over a second twice: 2.19 s when every server restarted, and 2.42 s after that jump. An earlier run of the same seed, on a saturated machine, had a pause of 55 s while its own load was up to 60 s late.
+That did not recur, and I had none of its logs, so it stays untraced.
+
+### Tracing
+Ids, `Server-Timing`, `app slow` and `app usage` were right through 17 faults. A node that got 6,512 slow writes from 60 apps kept exactly 4,096.
+`audit unused` listed a secret that a node had given out just before it was killed, and exited with 0. An export does not say that a chain ended open. To doubt every such trail would make
+the command fail after any crash in 90 days, for a second's reads, so it is a known issue until the export can say when each was.
+
+Three false alarms were mine. The phases need not add up to `total`, since a request's last step is in none. A write with no id may be exported only as a copy.
+And a script that caused 17 faults with no copy of the trails between them lost records to its own rollbacks.
+
+### Members that change between the copy and the disaster
+The random disasters give no orders about nodes, so no old disk ever called a running node revoked. A mend for just that case had passed its tests in the registry and the simulator.
+On real processes its first run lost the restored node's writes: the old registry told the node at its boot that it was revoked, the node never asked again, and `recover` went on without it.
+[8e3e1240](bugs/old-disks-silenced-a-restored-node.md) mended that, and 15 such disasters then passed. If only that node remembers its restoration, old values are served, which is now a [limit](../docs/trust-model.md#limits).
+A lone node with the newest writes was heard rightly if it had been added, dropped or removed since the copy, in six runs of six.

@@ -331,3 +331,22 @@ fn a_lifetime_that_counts_from_long_ago_is_not_anchored() {
     anchor.lifetimes_from_ms = Some(world.unix_ms() - 1000);
     assert!(is_anchored(&mut world, sequencer, &anchor));
 }
+
+/// A known issue: see docs/known-issues.md. Once it stops doubting its clocks, the others' votes might be from before a pause.
+#[test]
+#[should_panic(expected = "writes wait 10100 ms after the jump")]
+fn known_issue_a_jump_of_the_leaders_clocks_pauses_writes() {
+    const HOUR_MS: u64 = 3_600_000;
+    for after_ms in [5000, 15_000, 10_100] {
+        let mut world = World::with_replicas(3).with_members(5);
+        let leader = world.leader().unwrap();
+        world.replicas[leader].shift = (HOUR_MS, HOUR_MS as i64);
+        world.run(after_ms);
+        let (sequencer, mut anchor) = next_anchor(&mut world);
+        anchor.lifetimes_from_ms = Some(world.unix_ms());
+        assert!(
+            is_anchored(&mut world, sequencer, &anchor),
+            "writes wait {after_ms} ms after the jump"
+        );
+    }
+}
