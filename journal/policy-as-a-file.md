@@ -53,4 +53,4 @@ Three runs of each build in turn, without link-time optimisation, on eight cores
 | A job, s | 1.4 to 1.7 | 0.8 to 1.2 | 1.0 to 1.7 |
 | Across regions: late plain derives, of 2,453 | 256, 297, 262 | 260, 7, 75 | 0, 0, 0 |
 
-A replica now stops for about 15 ms, and 2 more for each node that it tells. A key node stops for 12 to 39 ms.
+A replica now stops for about 15 ms, and 2 more for each node that it tells. A key node stops for 12 to 39 ms. With 15 nodes and a release build, nothing was late in one run, and the slowest derive took 135 ms.

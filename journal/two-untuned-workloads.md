@@ -100,7 +100,9 @@ A throwaway patch then printed a client's links whenever a derive had waited 110
 
 **A client left a stopping node for a dead spare.** That was the group in `us-east` at 24.5 to 24.8 s. One node had lost power 4 s before, and nothing had been asked of it as a spare, so it still counted as sound.
 When the client's other node began to stop, the client closed that session at once, although it would have answered for two more seconds. Now the client pings its spare, and keeps the departing node until the spare answers.
-If the spare stays silent, it dials a third node. That costs a ping from each client of a stopping node, and the stop takes about a quarter of a second longer. `a_departing_node_is_not_left_for_a_spare_that_has_died_unnoticed` holds it.
+If the spare stays silent, it dials a third node. That costs a ping from each client of a stopping node. `a_departing_node_is_not_left_for_a_spare_that_has_died_unnoticed` holds it.
+In the workload's first 28 s with 1,200 library clients, one run with those two faults had 3 late before, and three had none after. The stop took 2.8 s before, and 2.6 to 3.2 after.
+Three runs of the whole workload, with a development build's load, could not show the gain: that load lagged by 161 to 489 ms, and 344 to 6,411 were late.
 
 **A new client in Europe, just after the leader hangs.** It waits 110 ms and two handshakes for its lease, and then asks [the beacon](the-beacon.md), whose quorum now needs the west, 140 ms away. Its first key took 261 to 267 ms, and 146 once a new leader stood.
 
