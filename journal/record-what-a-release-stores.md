@@ -38,4 +38,8 @@ The recorder used only what 0.4.0 could store, so its archive of 0.5.0 would hav
 It makes keys of the new kinds, imports keys from files and from Vault, restores one, gives one a period, leases decrypts, and lets silent members be dropped. Through the agent it stores AWS's aliases, tags and stages.
 For an imported history, the other app's agent stands in for Vault, so that recording needs no other program.
 
-It lacks a `recover --keep`, a member that was really dropped, and a drill. 0.5.0's messages and registry commands are not recorded: only a later release that runs beside it needs them, and the hooks above can take them from its commit.
+It also serves two histories and keeps one with `recover --keep`, so a node has a state set aside. An issuer's node joins and is dropped. The backups are restored as a drill, which runs, and is archived beside the cluster.
+
+0.5.0's messages and commands came from the same two hooks, with a serializer that lists a value's features in place of RON. The hooked build ran 120 ordinary seeds, 60 of rollbacks, the recorder, and about 870 tests.
+The cover kept 850 messages and frames, and 279 commands at format 5. They have every order, and every command but `Shelved`.
+No run sent the peers' `Room`, the replicas' `Form` and `Volume`, the admins' `ActionsThrough`, `Insist`, `Receipt` and `MayCertify`, or the frames `Lease` and `Starved`. Some rare refusals and changes are missing too, and 34 fields appear only at their defaults.

@@ -18,7 +18,10 @@ fn written_again<'a, T: Serialize + Deserialize<'a>>(bytes: &'a [u8]) -> Option<
 
 #[test]
 fn each_message_of_an_earlier_release_keeps_its_bytes() {
-    let releases = [include_str!("releases/0.4.0.txt")];
+    let releases = [
+        include_str!("releases/0.4.0.txt"),
+        include_str!("releases/0.5.0.txt"),
+    ];
     for line in releases.into_iter().flat_map(str::lines) {
         let (kind, bytes) = line.split_once(' ').unwrap();
         let bytes = hex::decode(bytes).unwrap();
