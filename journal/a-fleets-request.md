@@ -71,6 +71,21 @@ With 80 ms between three regions, behind simulated network cards, one run each, 
 
 The gain is smaller there. A beat's writes reach the sequencer at different times from each region, and every block is carried, so it costs the registry two commits.
 
+## Three beats for writes
+
+With a beat of 32 ms, a median write across regions took 15% longer than 0.4.0's. Each option ran at least three times, in turn with that beat or with 0.4.0, on one of three machines.
+
+| Periods of glances, reads and writes, ms | Median write across regions, ms | A fleet's request in one region |
+|---|---|---|
+| 2.3, 16, 32 | 94 to 96 | |
+| 2.3, 16, 16 | 85 to 86 | 14% dearer |
+| 2.1, 13, 21 | 87 to 88 | 11% |
+| 1.8, 16, 21 (commit 0f617081) | 86, 86 and 93. A derive is 0.6 ms quicker in one region | 15%, 14% and none |
+| **2.3, 16, 21** | 86 to 87 | 2% at the median of six pairs. Two on a disturbed host had 14% and 170% |
+
+I first kept the rule that each period is a whole number of glances, which takes more glances, and those cost more than the blocks did. Now a beat for writes comes after 10, 9 and 9 glances.
+The price is the aim of half, which had been met with no margin.
+
 ## Blocks in a large cluster
 
 In the simulator, which has no beats, the median write of 60 nodes had crept from 74.25 ms to 74.75, its test's limit. The cause was not found. Of the 10 ms above the

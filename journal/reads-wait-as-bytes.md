@@ -45,4 +45,9 @@ In such a run, a watch at a node with no other requests hears up to 10 ms later.
 | Thousand reads a CPU-second | 60 (52–65) | 57 (46–60) | 62 (56–71) |
 | HMACs | 58 (52–77) | 75 (72–81) | 81 (72–88) |
 
-The write's gain lies within that noise. On a quieter host, [the release](figures-of-0.5.0.md) was still 6% behind 0.4.0 in reads, and 0.25 ms in a lone write, so neither cause is the whole of it.
+The write's gain lies within that noise. In [the release](figures-of-0.5.0.md) a lone write is level with 0.4.0's, and reads are 3 to 8% behind.
+
+## What is left
+In one pair of profiles a read took the client threads 6.5 µs, and 6.0 in 0.4.0. Decoding twice is about 0.15 of that, copying and growing buffers 0.1, and timing its phases about 0.05. None of Kedge's functions grew by more than 0.09.
+
+Polling a confirmed get once in place, so that it seldom joins the connection's other futures, gained 1.7% at the median of 12 pairs, and won 11. It came after the release's checks had begun, and was left out.

@@ -30,6 +30,17 @@ The log is in memory, and fetched like the trail. In the process's log it would 
 
 Each median is inside the earlier range, which could hide a cost of about 3%. The three parts were not timed apart.
 
+## A derive with an id
+A fleet that traces sends an id with every request, and a plain derive with one took the general way. Now HTTP/1.1 finds the id without building a map of headers, HTTP/2's derives wait as one whatever their ids,
+and `Server-Timing` is written from integers. The task-local value has a place for each request, so a denial still gets its own id. The parts were not timed apart.
+
+| Thousands a CPU-second, three runs in turn | No id | With one, before | After |
+|---|---|---|---|
+| HTTP/1.1 | 39, 34, 38 | 33, 28, 31 | 34, 30, 36 |
+| HTTP/2 | 125, 112, 123 | 63, 54, 67 | 93, 82, 93 |
+
+The rest was not profiled. Three more headers that never repeat must be coded. A library read with an id still waits as a future, and [not as bytes](reads-wait-as-bytes.md); that was not timed.
+
 ## Usage
 Nodes' reports to the registry name only the busiest app. Figures for 5,000 apps in each would load the registry all the time, for a command that is run now and then. So the command asks every node. The counts are added under the lock that an app's rate takes anyway.
 
