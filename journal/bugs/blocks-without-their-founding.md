@@ -27,10 +27,12 @@ That file already has its view's era and founding, and is synced before any bloc
 
 Two conditions keep a wrong date out:
 
-- The note is renewed only after the node's store has passed the check against the view, with no file unread. Otherwise the blocks may be another founding's.
+- The note is renewed only after the node's store has passed the check against the view. Before that, the blocks may be another founding's.
 - It dates only blocks of its own era. A note from 0.4.0 may be of any earlier one.
 
 A recovery dates a node's blocks the same way, so a node shows its note whenever that is of a later era than its view.
+
+**Wrong guess.** The first version also waited until the store had no file that it could not read. That list lasts as long as the process, so one such file brought the bug back. The node's saved view dates its blocks without that condition too, so it went.
 
 **Cost.** One more small file is synced at each node after a recovery, before its first block.
 

@@ -21,7 +21,6 @@ impl Node {
         let keying = Keying::at(&view, stored);
         // Blocks that have not been checked against this view may be of another founding.
         let is_misdated = known.store.is_some()
-            && (self.disk.ledger()).is_some_and(|it| it.store.unread_files().is_empty())
             && note.get().map_or(view.era > 0, |Keying { given_at, .. }| {
                 (given_at.era, given_at.founding) != (keying.given_at.era, keying.given_at.founding)
             });

@@ -3,7 +3,7 @@
 use kedge_core::{named::KeyChange, status::Refusal};
 use kedge_registry::admin::{Action, Recover};
 use kedge_server::overview::Overview;
-use kedge_store::Disk;
+use kedge_store::{Disk, is_store_file};
 
 use super::{ANY, cluster, ends_in};
 use crate::{
@@ -267,17 +267,34 @@ fn a_stranger_that_has_lost_its_view_stops_nothing() -> Checked {
     Ok(())
 }
 
-/// It takes the first founding's blocks on probation, where it may save no view.
 #[test]
 fn nor_does_one_whose_blocks_are_of_a_later_era_than_its_view() -> Checked {
+    return_with_later_blocks(false)
+}
+
+#[test]
+fn not_even_if_it_took_them_beside_a_file_that_it_could_not_read() -> Checked {
+    return_with_later_blocks(true)
+}
+
+/// It takes the first founding's blocks on probation, where it may save no view.
+fn return_with_later_blocks(has_foreign_file: bool) -> Checked {
     let mut stage = cluster(5, 0)?;
     stage.found_as(0, "rrr rrooo")?;
     let write = stage.write()?;
     stage.pass(SECOND)?;
+    let machine = stage.world.nodes().end - 1;
+    if has_foreign_file {
+        let mut files = stage.world.machines[machine - 1]
+            .disk
+            .contents()
+            .into_iter();
+        let (name, bytes) = files.find(|it| is_store_file(&it.0)).unwrap();
+        stage.world.machines[machine].disk.plant(&name, bytes);
+    }
     stage.strike_as(0, "rrr .ooor");
     stage.pass(5 * SECOND)?;
     stage.found_in_the_same_era("bbb oobbo")?;
-    let machine = stage.world.nodes().end - 1;
     assert!(stage.world.forks().has_applied(machine, write));
     stage.strike_as(0, "... oo..r");
     stage.pass(5 * SECOND)?;
