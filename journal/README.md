@@ -252,6 +252,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A node had an era's blocks, and nothing to say which founding began it](bugs/blocks-without-their-founding.md)
 - [A revoked member filled the join window](bugs/a-revoked-member-filled-the-window.md)
 - [One leaping clock took cluster time along, beside an outvoted one](bugs/a-leap-beside-an-outvoted-clock.md)
+- [The oracle missed a loss that the admins had accepted](bugs/the-oracle-missed-an-accepted-loss.md)
 - [A damaged folder took the place of a state to be set aside](bugs/a-state-was-not-set-aside-twice.md)
 - [The first node to report a load seemed starved](bugs/the-first-to-report-a-load-seemed-starved.md)
 - [A refused replacement certificate locked out a quiet client](bugs/a-refused-replacement-locks-a-client-out.md)

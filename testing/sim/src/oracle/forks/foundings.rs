@@ -52,6 +52,9 @@ impl Forks {
                 Fact::Write(_) => it.version > weighed.sure_version,
                 Fact::Order(effect) => !effect.is_in(view),
             };
+            if !self.foundings.contains_key(&weighed.founding) {
+                self.recoveries.end_the_forgotten();
+            }
             self.foundings
                 .entry(weighed.founding)
                 .or_insert_with(|| Founding {

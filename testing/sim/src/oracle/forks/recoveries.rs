@@ -68,6 +68,13 @@ impl Recoveries {
         }
     }
 
+    /// For a founding whose end nobody saw. It excuses only what was seen before its order was signed.
+    pub fn end_the_forgotten(&mut self) {
+        let order = self.forgotten_views.as_ref().map(|it| &self.orders[&it.0]);
+        let signed_at = order.filter(|it| it.terms.accept_loss).map(|it| it.at);
+        self.loss_accepted_at = self.loss_accepted_at.max(signed_at);
+    }
+
     fn first_began(&self, attempt: Nonce) -> Option<Duration> {
         let times = self.began.iter().filter(|it| it.0.1 == attempt);
         times.map(|it| *it.1).min()
