@@ -55,7 +55,7 @@ pub(super) struct Inquiry {
     chance: Nonce,
     began_at: Duration,
     /// An epoch whose view has all the revocations of so many others, and the keys of so many notes. Merging large views is slow.
-    merged: Cell<(u64, usize, u64, bool)>,
+    merged: Cell<(u64, usize, u64, bool, bool)>,
 }
 
 /// One look at all that is known.

@@ -4,7 +4,7 @@ use kedge_core::{log::Header, session::TermEnd, status::Refusal};
 use kedge_registry::admin::*;
 
 use crate::{
-    branches::{forked, write_up_to},
+    branches::{forked, go_back, snapshot, write_up_to},
     foundings::keep,
     orders::replace_admins,
     recovery::{at_rest, await_done, disks, highest_tip, restart_from, stays_pending},
@@ -251,6 +251,41 @@ fn a_nodes_own_word_does_not_keep_its_revocation_from_carrying_over() {
     world.submit(&order, 3);
     keep(&mut world, 2);
     assert!(world.view().policy.banned_platforms.contains(&id));
+}
+
+#[test]
+fn a_node_without_a_view_gets_later_keys_although_it_comes_after_the_adoption() {
+    let mut world = World::serving(3);
+    world.stop_nodes([2]);
+    world.script(0..3, |it| it.opens = false);
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "has not yet shown its data");
+    world.nodes[2].view = None;
+    world.reboot(2);
+    world.submit(&order, 10);
+    assert_eq!(world.view().key_generation, 8);
+}
+
+#[test]
+fn a_revoked_release_does_not_keep_a_key_that_a_recovery_on_old_disks_gave_it() {
+    let mut world = World::serving(5);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    world.must(Action::Revoke(Revocation::Release(Default::default())));
+    world.run(1000);
+    go_back(&mut world, &old, 0..4);
+    world.stop_nodes(0..4);
+    let order = world.recovery(|_| {});
+    world.submit(&order, 3);
+    world.nodes[0].view = None;
+    (0..4).for_each(|node| drop(world.reboot(node)));
+    await_done(&mut world, &order);
+    write_up_to(&mut world, 10);
+    let given = world.view().key_generation;
+
+    world.reboot(4);
+    keep(&mut world, 1);
+    assert!(given > 1 && world.view().key_generation > given);
 }
 
 #[test]

@@ -479,9 +479,9 @@ fn write_under_new_keys(stage: &mut Stage, changes: usize) -> Checked<usize> {
 }
 
 /// The third node loses these files, while all others go back to before its keys.
-fn lose_what_leads_to_the_keys(files: &[&str]) -> Checked {
+fn lose_what_leads_to_the_keys(files: &[&str], changes: usize) -> Checked {
     let mut stage = cluster(3, 0)?;
-    let write = write_under_new_keys(&mut stage, PAST_THE_TRIED_KEYS)?;
+    let write = write_under_new_keys(&mut stage, changes)?;
     let machine = stage.world.nodes().end - 1;
     let disk = stage.world.machines[machine].disk.clone();
     files.iter().for_each(|it| disk.remove(it).unwrap());
@@ -501,9 +501,14 @@ fn lose_what_leads_to_the_keys(files: &[&str]) -> Checked {
 #[test]
 fn either_file_leads_to_keys_that_the_registry_has_forgotten() -> Checked {
     ["view", "keys"]
-        .map(|it| lose_what_leads_to_the_keys(&[it]))
+        .map(|it| lose_what_leads_to_the_keys(&[it], PAST_THE_TRIED_KEYS))
         .into_iter()
         .collect()
+}
+
+#[test]
+fn a_node_whose_older_files_object_gets_its_later_keys_too() -> Checked {
+    lose_what_leads_to_the_keys(&["view", "keys"], 1)
 }
 
 #[test]
@@ -527,7 +532,7 @@ fn a_recovery_opens_a_disk_whose_keys_every_server_has_forgotten() -> Checked {
 #[test]
 #[should_panic(expected = "the last write is gone")]
 fn known_issue_a_disk_that_has_lost_its_view_and_its_keys_passes_for_an_empty_one() {
-    lose_what_leads_to_the_keys(&["view", "keys"]).unwrap();
+    lose_what_leads_to_the_keys(&["view", "keys"], PAST_THE_TRIED_KEYS).unwrap();
 }
 
 #[test]

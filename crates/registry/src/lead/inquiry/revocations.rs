@@ -15,6 +15,14 @@ use crate::state::keep_foreign_revocations;
 /// Each revocation of a release, and each dismissal of an admin or an auditor, makes one.
 const TRIED_GENERATIONS: u32 = 8;
 
+/// Whether it has revoked a release, or dismissed a key, that `other` has not.
+fn shuts_out_more(view: &View, other: &View) -> bool {
+    let (own, other) = (&view.policy, &other.policy);
+    let mut releases = own.releases.keys().map(|it| Subject::Release(*it));
+    releases.any(|it| own.is_revoked(&it) && !other.is_revoked(&it))
+        || !own.custody.dismissed.is_subset(&other.custody.dismissed)
+}
+
 impl Review<'_> {
     pub(super) fn with_revocations(&self, view: &View, choice: &Choice) -> View {
         let state = self.cx.state();
@@ -47,8 +55,17 @@ impl Review<'_> {
     }
 
     /// † A node without a view may have its last writes under keys that every server has forgotten.
+    fn lacks_a_view(&self) -> bool {
+        self.panel.witnesses.values().any(|it| it.view.is_none())
+    }
+
     fn with_later_keys(&self, mut view: View, choice: &Choice) -> View {
-        if self.panel.witnesses.values().any(|it| it.view.is_none()) {
+        let others = (self.panel.views.iter().map(|it| &it.view)).chain([&self.recovery.own_view]);
+        // † Two histories count the same keys, so each has given its last to some whom the other shuts out.
+        let open = others.filter(|it| shuts_out_more(&view, it));
+        let unused = open.map(|it| it.key_generation.saturating_add(1)).max();
+        view.key_generation = view.key_generation.max(unused.unwrap_or(0));
+        if self.lacks_a_view() {
             let last = choice.view.key_generation + TRIED_GENERATIONS;
             view.key_generation = view.key_generation.max(last);
         }
@@ -93,6 +110,7 @@ impl Review<'_> {
             self.panel.views.len(),
             self.inquiry.witnesses.keyings,
             choice.is_settled,
+            self.lacks_a_view(),
         );
         if self.inquiry.merged.get() != seen && self.with_revocations(view, choice) != *view {
             return true;

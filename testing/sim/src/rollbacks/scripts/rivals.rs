@@ -113,11 +113,17 @@ fn go_back_to_a_revocation(letters: &str) -> Checked {
     let write = stage.write()?;
     stage.pass(SECOND)?;
     stage.strike_as(revoked, letters);
-    stage.pass(5 * SECOND)?;
+    stage.pass(2 * SECOND)?;
+    stage.start(machine - 1);
+    stage.pass(3 * SECOND)?;
     if stage.problems()?.contains("kedge recover") {
-        // So that the admins don't restore it themselves.
-        stage.world.forks().outcasts.insert(machine);
-        stage.recover_anyway()?;
+        // These admins neither restore nor restart it.
+        let status = stage.status(0)?.unwrap();
+        stage.recover(0, Recover::default(), &status);
+        for _ in 0..15 {
+            stage.pursue_recovery()?;
+            stage.pass(SECOND)?;
+        }
         assert_eq!(stage.count(ANY), 1);
     }
     stage.reads_back(write)
@@ -125,8 +131,8 @@ fn go_back_to_a_revocation(letters: &str) -> Checked {
 
 #[test]
 fn a_recovery_hears_a_node_that_old_disks_have_called_revoked() -> Checked {
-    go_back_to_a_revocation("bbb bbbbbrr")?;
-    go_back_to_a_revocation("bbb bbbbbr.")
+    go_back_to_a_revocation("bbb bbbbbor")?;
+    go_back_to_a_revocation("bbb bbbbbo.")
 }
 
 /// A limit: see docs/trust-model.md.
