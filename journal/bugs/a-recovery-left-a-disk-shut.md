@@ -20,6 +20,11 @@ That holds at an unattended start. But disk keys go by a counter, and a recovery
 | Seal the note into each store file, under the platform's key | The node could object at an unattended start too. But it is a new layout of the store, for one more copy that the same damage can take |
 
 **What stays.** Such a node still can't object outside a recovery. Nor does a guess find a forgotten guard, which a change of admins or replicas makes, or more than eight generations.
+A node that has saved a new view under the old registry gets no guess. The last option above would end all of these, so they are a known issue, and no longer a limit.
+
+**Two gaps in the fix,** which a model reader found. A node that first answered after the adoption changed nothing that the cached merge depended on, so it got no keys.
+And the eight keys go also to a release whose revocation was forgotten. A later recovery that learnt of it took the higher of the two counters, and left that release the live key.
+An adoption now goes past the last key of each view that lacks one of its revoked releases or dismissed keys. Both have tests in `registry/tests/rules/witnesses.rs`.
 
 **Cost.** A recovery beside an empty disk or a new node changes every disk's key once, as a revocation of a release does. Each later admission then has eight more keys, of 32 bytes each. No change of format.
 

@@ -17,7 +17,8 @@ The registry decides, as before, whether it has a say or gets keys. A host could
 - Keeping its keys meanwhile. Most revocations are true.
 
 **What stays.** If no other server remembers the restoration, the node can't stop the cluster. It shows only a view, which a broken node with the first root could forge, and a revocation must hold against that.
-It could also keep the admins' signed order. That would be a new stored thing, and would not prove it either, since a signed order need never have been carried out.
+It could also keep the admins' signed order. That would be a new stored thing, and a signed order need never have been carried out. A receipt from the admins might do, so this is a known issue, and no proven limit.
+The oracle of the random disasters still excuses a process that was told of its revocation. My first test passed without the fix, since its admin or the sixth node came too soon. The mutation showed that.
 
 **Cost.** A revoked process that nobody stops pings the replicas, registers every 0.4 s, and stays in `status` as a note.
 

@@ -110,6 +110,16 @@ fn the_drill_of_0_5_0_opens_and_is_still_a_drill() {
         .args(edit)
         .run()
         .ok();
+    // It allows only the executable that recorded it.
+    let allow = ["release", "allow", KEDGE, "--offline", "--json"];
+    let allowed = common::kedge(cluster.path("drill/admin.toml"))
+        .args(allow)
+        .run()
+        .json();
+    let file = std::path::Path::new(allowed["file"].as_str().unwrap());
+    for releases in ["drill/registry-0/releases", "drill/node-0/releases"] {
+        fs::copy(file, cluster.path(releases).join(file.file_name().unwrap())).unwrap();
+    }
     let _servers = run_the_drill(&cluster);
     let status = common::kedge(cluster.path("drill/admin.toml"))
         .arg("status")

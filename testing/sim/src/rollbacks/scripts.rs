@@ -528,7 +528,7 @@ fn a_recovery_opens_a_disk_whose_keys_every_server_has_forgotten() -> Checked {
     stage.reads_back(write)
 }
 
-/// A limit: see docs/trust-model.md. Its node can read nothing that a registry could check.
+/// See docs/known-issues.md. Its node can read nothing that a registry could check.
 #[test]
 #[should_panic(expected = "the last write is gone")]
 fn known_issue_a_disk_that_has_lost_its_view_and_its_keys_passes_for_an_empty_one() {

@@ -135,7 +135,7 @@ fn a_recovery_hears_a_node_that_old_disks_have_called_revoked() -> Checked {
     go_back_to_a_revocation("bbb bbbbbo.")
 }
 
-/// A limit: see docs/trust-model.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the last write is gone")]
 fn known_issue_a_node_that_alone_remembers_its_restoration_is_not_heard() {
