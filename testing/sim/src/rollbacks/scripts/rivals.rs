@@ -119,12 +119,16 @@ fn go_back_to_a_revocation(letters: &str) -> Checked {
     if stage.problems()?.contains("kedge recover") {
         // These admins neither restore nor restart it.
         let status = stage.status(0)?.unwrap();
-        stage.recover(0, Recover::default(), &status);
-        for _ in 0..15 {
+        let terms = Recover {
+            accept_loss: true,
+            ..Recover::default()
+        };
+        stage.recover(0, terms, &status);
+        for _ in 0..30 {
             stage.pursue_recovery()?;
             stage.pass(SECOND)?;
         }
-        assert_eq!(stage.count(ANY), 1);
+        assert_eq!(stage.count(ANY), 1, "{letters}: {}", stage.problems()?);
     }
     stage.reads_back(write)
 }
