@@ -17,12 +17,15 @@ With an empty registry, a plain `recover` dropped the writes and showed no loss.
 | Another node's view | The same, and a majority has stored a block under it, and no view has that node revoked |
 | A restoration on probation or during the recovery | The voting view obeys its signers, and has not already passed that order |
 
+Descent alone was too narrow. Once the old disks have served, their new branch has the revocation too, and no view with the restoration descends from it.
+So for a node's say, the first two sources also count if their restoration is the later order, and the voting view obeys their admins.
+
 By the first two, a server's revocation also no longer carries over from a dropped history that had undone it. Otherwise `--keep` of the restored node revoked it again.
 I first took any witness's view for that. A model reader saw that a broken node could then forge its restoration, and keep its revocation from carrying over (`a_nodes_own_word_…`).
 
 **Rejected.**
 - Going by the adopted view alone. Who has a say decides what is adopted, so the two could chase each other, as in [adoptions without end](adoptions-without-end.md).
-- Comparing the two orders' times. A broken node can sign any time, and cluster time stands still during a recovery.
+- Comparing only the two orders' times. A broken node can sign any time, and cluster time stands still during a recovery.
 
 **What stays.** If only the node itself remembers its restoration, it looks like a broken node with a forged view. The recovery then ends with it revoked, and `status` says so. `kedge node restore` gives it its say.
 

@@ -8,6 +8,7 @@ use std::{
 
 use kedge_core::{
     branches::Mark,
+    foundings::sets,
     ids::{Hash, IncarnationId, NodeId},
     keying::Keying,
     log::Header,
@@ -224,7 +225,7 @@ impl Witnesses {
         }
         // † A view that is older than the restoration must not silence the node, which may have the last writes.
         let stands = |subject: &Subject, view: &View| {
-            !is_undone(subject, view, own, trusted) && !state.has_restored(subject, view)
+            !is_restored_since(subject, view, own, trusted) && !state.has_restored(subject, view)
         };
         let has_say = |node: &NodeId| {
             let changes = |view: &View| view.policy.successions.len();
@@ -307,6 +308,15 @@ fn revocations_of(view: &View, node: &NodeId) -> impl Iterator<Item = Subject> {
             .filter(|it| issuers.contains(it))
             .map(Subject::Issuer),
     )
+}
+
+/// As [`is_undone`], or its admins or their heirs did so later in another history. Old disks carry a revocation into a new branch.
+fn is_restored_since(subject: &Subject, view: &View, own: &View, shown: &[&Shown]) -> bool {
+    let proven = shown.iter().filter(|it| it.is_proven).map(|it| &*it.view);
+    let obeyed = (proven.chain([own])).filter(|it| view.policy.obeys(sets(&it.policy.successions)));
+    let mut words = obeyed.filter_map(|it| it.policy.standings.get(subject));
+    is_undone(subject, view, own, shown)
+        || words.any(|it| !it.revoked && Some(it) > view.policy.standings.get(subject))
 }
 
 /// Whether the history of `view` has since restored the subject, by the registry's `own` view or one that was `shown`.
