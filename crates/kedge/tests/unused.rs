@@ -74,9 +74,11 @@ fn known_issue_a_killed_nodes_last_reads_raise_no_doubt() {
     let mut cluster = Cluster::start();
     cluster.curl("demo", 0).put("name", "value").ok();
     let node = cluster.manifest.nodes[0].clone();
-    wait_for("the write's record", || {
+    // A write may be exported as a copy, which does not show how far the trail reaches.
+    cluster.curl("demo", 0).get("missing");
+    wait_for("the read's record", || {
         Some(cluster.admin(&["audit", "export"]).ok())
-            .filter(|it| it.contains(r#""from_block":false"#))
+            .filter(|it| it.contains(r#""name":"missing""#))
     });
     cluster.kill(&node);
     cluster.restart(&node);
@@ -88,5 +90,6 @@ fn known_issue_a_killed_nodes_last_reads_raise_no_doubt() {
         .feed(format!("{first}\n{trail}").as_bytes())
         .json();
     assert_eq!(unused["unused"][0]["name"], "name");
+    assert_ne!(unused["to"], first["time"]);
     assert!(unused["whole"] == false, "it calls the trail whole");
 }
