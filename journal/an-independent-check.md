@@ -147,7 +147,20 @@ It found four things, none a wrong key or value.
 ## Disasters, and the check of 0.5.0
 
 Another model added drops, borrowed reads, writes of several secrets, leased decrypts and old volumes, and random disasters on real processes.
-[The results](../docs/evidence/witness.md#results-for-050) have no wrong answer.
+Its runs had no wrong answer, and every long one was late, at a load average of 70 to 380.
+
+| Commit | Run | Requests | Besides lateness |
+|---|---|---|---|
+| 97bbead8 | All 61 faults, in custody; 50 nodes | 356,300 | At 50 nodes the service kept stopping, so P7 and the read-back failed, and the audit trail was not checked |
+| 97bbead8 | 114 disasters, 54 with `--accept-loss` | 466,393 | Two of 17 seeds ended early, when a handshake timed out |
+| 97bbead8 | The roll from 0.4.0, twice | 8,447 and 10,301 through agents | 579 failed while the recorder itself stalled for up to 9 s, and one replica was not ready in time. Then none failed |
+| 207324f9 | 38 faults in one region, during an upgrade; 24 disasters | 214,904; 124,010 | |
+| 6bc86ebe with 2c915951 | 52 of 60 faults, in five runs | 140,690 | Three runs ended at a 503, before their read-back and audit check |
+| The same | 18 disasters, 14 with `--accept-loss` | 95,914 | |
+| The same | The roll from 0.4.0 | 6,760 through agents | None failed |
+| The same | Crowds to 24 nodes, twice | | The first failed as at 50. In the second, P7 held, and 97% of writes passed during a join, against 99% |
+| The same | Five of the other 8 faults | 13,399 | |
+| The same | `./test`'s 15 faults, with the last three, and crowds to 24. A quieter machine, and no `--busy` | 71,427 | Every check passed, and nothing was late |
 
 The linearizability checker needs one history, and a disaster may rightly make two. So there each put has a name of its own, a 404 is a loss, and the judge asks
 only whether that loss was allowed. It goes by what the hosts and the admin did, and by the one version that `recover` shows.
@@ -209,3 +222,9 @@ The random disasters give no orders about nodes, so no old disk ever called a ru
 On real processes its first run lost the restored node's writes: the old registry told the node at its boot that it was revoked, the node never asked again, and `recover` went on without it.
 [8e3e1240](bugs/old-disks-silenced-a-restored-node.md) mended that, and 15 such disasters then passed. If only that node remembers its restoration, old values are served, which is now a [limit](../docs/trust-model.md#limits).
 A lone node with the newest writes was heard rightly if it had been added, dropped or removed since the copy, in six runs of six.
+
+### Left open
+- **A removed node came back, once.** With `--seed 5401 --part 1 4 --rate 200 --custody`, a removal waited for its four lost nodes. The check started them, saw them leave the view, and killed them, all within 1.2 s.
+  One was then a silent member, so `status` never said `SAFE`, and another was a joiner. They seem to have joined again in that moment. Service went on, and no answer was wrong.
+- **Twelve of 8,267 derives in volleys failed the check of their `Server-Timing`,** in one run on a busy machine. Their figures were not kept, and eight more rounds had none.
+  A request counts from when its connection's task was woken, which can be before a later request of the volley was sent. So `total` may exceed the client's wait. That is read from the code, and was not shown.
