@@ -8,4 +8,11 @@
 
 **Fix.** When an unknown founding shows in a view, and the recovery that the oracle lost sight of had `--accept-loss`, the loss counts as accepted at the time of that order's signing. What a client saw after that is still required.
 
-**Test.** Only the seed. No script has been written for it.
+## A write that became a fact afterwards
+
+Seed 2019 on the same commit said: "a node drops a write". That write had been applied only by nodes that were off during a founding, and no client had seen it. So the oracle did not list it among what the founding gave up.
+A second founding went back to those nodes' data, and a client read it. Then every server went back to just after the first founding. The node set its state aside and followed, as that founding allows, and no server had any trace of the second.
+
+The oracle now notes such writes with each founding, and lets a node leave them behind for it. The node must still keep a copy, and the checks of answers are as they were.
+
+**Tests.** Only the two seeds. No script has been written for either.

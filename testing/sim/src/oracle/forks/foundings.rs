@@ -21,6 +21,8 @@ pub(super) struct Founding {
     pub absent: BTreeSet<MachineId>,
     /// What it had the right to give up, and has not been seen to keep.
     pub gave_up: BTreeSet<Fact>,
+    /// Absent nodes' writes that no client had seen by then. Another history may make facts of them.
+    pub unseen: BTreeSet<Fact>,
 }
 
 /// The leader's state, when the oracle last looked.
@@ -43,6 +45,24 @@ impl Forks {
 
     pub(super) fn has_given_up(&self, founding: u64, fact: &Fact) -> bool {
         (self.foundings.get(&founding)).is_some_and(|it| it.gave_up.contains(fact))
+    }
+
+    pub(super) fn lets_a_node_drop(&self, founding: u64, fact: &Fact) -> bool {
+        self.has_given_up(founding, fact)
+            || (self.foundings.get(&founding)).is_some_and(|it| it.unseen.contains(fact))
+    }
+
+    /// The writes that are no facts yet, and that only these nodes have applied.
+    pub(super) fn unseen_only_at(&self, absent: &BTreeSet<MachineId>) -> BTreeSet<Fact> {
+        let writes = absent.iter().flat_map(|it| self.nodes[it].writes.keys());
+        let is_unseen = |fact: &Fact| {
+            let mut holders = self.nodes.iter().filter(|it| it.1.has(fact));
+            !self.facts.contains_key(fact) && holders.all(|it| absent.contains(it.0))
+        };
+        writes
+            .map(|it| Fact::Write(*it))
+            .filter(is_unseen)
+            .collect()
     }
 
     /// A founding may be stored just as a disaster takes its leader, and show only afterwards.

@@ -74,8 +74,10 @@ impl World {
         let gave_up = forks.keep_what_is_known(view, order, &hearing)?;
         if order.terms.accept_loss {
             tracing::info!("it may have given up {} facts", gave_up.len());
+            let absent = nodes.filter(|it| !hearing.ran.contains(it)).collect();
             let founding = Founding {
-                absent: nodes.filter(|it| !hearing.ran.contains(it)).collect(),
+                unseen: forks.unseen_only_at(&absent),
+                absent,
                 heard,
                 gave_up,
             };
