@@ -15,4 +15,9 @@ A second founding went back to those nodes' data, and a client read it. Then eve
 
 The oracle now notes such writes with each founding, and lets a node leave them behind for it. The node must still keep a copy, and the checks of answers are as they were.
 
-**Tests.** Only the two seeds. No script has been written for either.
+## A step that the simulated admins did not take
+
+Seed 18150 said: "a recovery does not end". Former admins had signed it, and one damaged node knew their heirs. `status` named the heirs' keys, and said to have them sign.
+The simulated admins did that only after they had gone on with one sound node alone, and here no node was fit for that. They now do it in that case too.
+
+**Tests.** Only the three seeds. No script has been written for them.

@@ -215,7 +215,8 @@ impl Stage {
                 .last_status
                 .contains(&format!("{:.8}", it.admins.keys[0].public()))
         };
-        if let Some(team) = self.office.teams.iter().position(is_named)
+        let named = self.office.teams.iter().position(is_named);
+        if let Some(team) = named
             && !incident.sidelined.is_empty()
         {
             self.hand_the_cluster_to(team);
@@ -230,6 +231,11 @@ impl Stage {
         let side =
             |machine: &MachineId| Some((*machine, self.world.admins_on_sound_disk(*machine)?));
         let Some((kept, line)) = nodes.iter().find_map(side) else {
+            // No node can go on alone, so those whom the status names sign.
+            if let Some(team) = named.filter(|it| *it != self.office.present) {
+                self.hand_the_cluster_to(team);
+                return Ok(());
+            }
             return self.stop_the_named_rival(&nodes);
         };
         tracing::info!("the admins of machine {kept} go on without the others");
