@@ -58,3 +58,13 @@ The question for the machines: with that mended, what do the same three nodes ke
 Two questions are left for the machines.
 1. The target's 90 load machines were in the leak's range too, so its filter has never worked. Does a filter that works keep out its new instances, or a lost region's refugees? Only the full size has those.
 2. Do the three nodes now recover, with a fleet that they can carry at rest? Three of those machines' size take a small cluster of their own.
+
+Both ran once, at 82257b7c. [Scale](../docs/evidence/scale.md) has the figures.
+
+1. **It keeps out neither.** 99.975% were on time, and 99.9998% outside the cut. The gain over 99.960% can't be credited to the code: these hosts let the load keep its pace. The one node that I looked at took 150 to 250 connections a second, so its filter probably never closed.
+   Of the 35,753 late requests, 18,263 were settled clients' from 8 to 11 s into the cut, and 7,734 in a second wave from 16 to 19 s, which I did not trace. That node's tunnel then carried 125,000 packets a second, about its limit, with half of its cores idle.
+   Nearly all refugees go to the nearest region, which doubles its load. Untried: spreading them over both, and moving before the leases end.
+2. **They keep their peak, and recover as fast as they can shake hands.** SYNs fell to a twentieth of the packets within 15 s. These hosts were quick ones again, so only the first pair above compares builds.
+   On hosts about as quick, bea8a032 had kept 23,000 derives a second, against 149,000 now.
+
+The large cluster stood idle for three and a half minutes after its run.

@@ -353,6 +353,23 @@ mod tests {
         assert_eq!(progress.turned_away / 2000, 4);
     }
 
+    /// See docs/known-issues.md. Six busy nodes on one core wait about so long.
+    #[test]
+    #[should_panic(expected = "new clients are ignored")]
+    fn known_issue_a_shared_core_keeps_new_clients_out_although_nothing_queues() {
+        let shared = Progress {
+            core_wait: 0.8,
+            is_idle: true,
+            ..Progress::default()
+        };
+        let two = |tick| vec![2 * tick, 2 * tick + 1];
+        let let_in = crowd_at(&mut Admission::new(1), shared, two);
+        assert!(
+            let_in.iter().all(|it| it.len() == 2),
+            "new clients are ignored"
+        );
+    }
+
     #[test]
     fn a_starved_machine_without_a_crowd_refuses_nobody() {
         let mut admission = Admission::new(1);
