@@ -225,6 +225,6 @@ A lone node with the newest writes was heard rightly if it had been added, dropp
 
 ### Left open
 - **A removed node came back, once.** With `--seed 5401 --part 1 4 --rate 200 --custody`, a removal waited for its four lost nodes. The check started them, saw them leave the view, and killed them, all within 1.2 s.
-  One was then a silent member, so `status` never said `SAFE`, and another was a joiner. They seem to have joined again in that moment. Service went on, and no answer was wrong.
+  One was then a silent member, so `status` never said `SAFE`, and another was a joiner. They seem to have joined again in that moment, as a removed node does after a restart, so the check's fault has a race. Service went on, and no answer was wrong.
 - **Twelve of 8,267 derives in volleys failed the check of their `Server-Timing`,** in one run on a busy machine. Their figures were not kept, and eight more rounds had none.
   A request counts from when its connection's task was woken, which can be before a later request of the volley was sent. So `total` may exceed the client's wait. That is read from the code, and was not shown.
