@@ -289,6 +289,33 @@ fn a_revoked_release_does_not_keep_a_key_that_a_recovery_on_old_disks_gave_it() 
 }
 
 #[test]
+fn nor_one_that_an_earlier_adoption_of_the_same_recovery_gave_it() {
+    let mut world = World::serving(5);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    world.must(Action::Revoke(Revocation::Release(Default::default())));
+    world.run(1000);
+    go_back(&mut world, &old, 0..4);
+    write_up_to(&mut world, 20);
+    world.stop_nodes(0..4);
+    world.script(0..4, |it| it.opens = false);
+    let kept = world.nodes[1].id();
+    let order = world.recovery(|it| (it.accept_loss, it.keep) = (true, Some(kept)));
+    world.submit(&order, 3);
+    world.nodes[0].view = None;
+    (0..4).for_each(|node| drop(world.reboot(node)));
+    world.submit(&order, 30);
+    let given = world.view().key_generation;
+
+    world.reboot(4);
+    world.submit(&order, 10);
+    let release = kedge_core::policy::Subject::Release(Default::default());
+    assert!(given > 1, "{given}");
+    assert!(world.view().policy.is_revoked(&release));
+    assert!(world.view().key_generation > given, "{given}");
+}
+
+#[test]
 fn members_with_empty_disks_answer_but_never_vouch() {
     // The second has got the secret again, and has begun a store.
     for tip in [None, Some(Header::genesis())] {

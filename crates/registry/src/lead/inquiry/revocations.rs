@@ -61,6 +61,8 @@ impl Review<'_> {
 
     fn with_later_keys(&self, mut view: View, choice: &Choice) -> View {
         let others = (self.panel.views.iter().map(|it| &it.view)).chain([&self.recovery.own_view]);
+        let state = self.cx.state();
+        let others = others.chain(state.descent.has_adopted.then_some(&state.view));
         // † Two histories count the same keys, so each has given its last to some whom the other shuts out.
         let open = others.filter(|it| shuts_out_more(&view, it));
         let unused = open.map(|it| it.key_generation.saturating_add(1)).max();
