@@ -50,4 +50,4 @@ The write's gain lies within that noise. In [the release](figures-of-0.5.0.md) a
 ## What is left
 In one pair of profiles a read took the client threads 6.5 µs, and 6.0 in 0.4.0. Decoding twice is about 0.15 of that, copying and growing buffers 0.1, and timing its phases about 0.05. None of Kedge's functions grew by more than 0.09.
 
-Polling a confirmed get once in place, so that it seldom joins the connection's other futures, gained 1.7% at the median of 12 pairs, and won 11. It came after the release's checks had begun, and was left out.
+Polling a confirmed get once in place, so that it seldom joins the connection's other futures, gained 1.7% at the median of 12 pairs, and won 11. It came after the release's checks had begun, and was left out. It is commit 923612d8.

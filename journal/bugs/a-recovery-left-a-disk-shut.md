@@ -14,7 +14,7 @@ That holds at an unattended start. But disk keys go by a counter, and a recovery
 
 | Other option | Why not |
 |---|---|
-| The node reports files that no key opens, and the recovery then needs `--accept-loss` | I built this first. It took two new fields, and saved no write. Ordinary seed 194 then waited for ever: one host had given its node a peer's disk just before a power cut |
+| The node reports files that no key opens, and the recovery then needs `--accept-loss` | I built this first, as commit 942719ad. It took two new fields, and saved no write. Ordinary seed 194 then waited for ever: one host had given its node a peer's disk just before a power cut |
 | Raise the generation only for a node that reports such files | It spares a rare change of keys, for those two fields, and would not work at format 4 |
 | Raise it outside a recovery too | One host could then change every disk's keys without end |
 | Seal the note into each store file, under the platform's key | The node could object at an unattended start too. But it is a new layout of the store, for one more copy that the same damage can take |

@@ -32,6 +32,9 @@ A second reader, a model, saw that the pause also kept clients from nodes that h
 When 8,000 start in one second, most land abroad. Their dials home were no spares, and TCP repeated them, so they outnumbered the clients that had no node yet. In a crowd they now count as spares.
 From 15 to 18 s after the start, 91.0, 97.8 and 93.7% were on time without that, and 96.2, 99.4 and 100% with it, in turn. The cost: such a client stays abroad for as long as its own region's nodes are busy. No test holds this rule.
 
+With all of this, `collapse-cpu` passed at 9f661d51, in its one run: a capacity of 28,000 a second, 174% of it at twice that, and the sudden fleet all on time.
+Before the last change it had failed once, on a far busier machine: 84.9% for the sudden fleet, and 3 s after the stall.
+
 ## What is left
 On a core that is quite full, 0.4.0 still does better here, because it has no filter. Six nodes on one core wait for each other, and that looks like packets that take the core.
 A client of a busy node can be without a spare for up to 48 s after the node has room again. If its node fails then, it needs a handshake first.
