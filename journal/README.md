@@ -485,6 +485,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [`restore --app` took another cluster's file, and left lifetimes](bugs/restore-app.md)
 - [`restore --app` could never pass a name that a share had taken](bugs/restore-stopped-at-a-shadowed-name.md)
 - [`ca restore` brought back renewals that had been turned off](bugs/restored-ca-renews-again.md)
+- [The oracle forgot a restoration that was made during a recovery](bugs/oracle-forgot-a-restoration.md)
 - [A node that was restored during a recovery did not come back](bugs/restored-during-a-recovery.md)
 - [A restored node had no say in a recovery](bugs/a-restored-node-had-no-say.md)
 - [Old disks silenced a restored node for good](bugs/old-disks-silenced-a-restored-node.md)

@@ -105,6 +105,18 @@ impl Forks {
         }
     }
 
+    /// A recovery's own epochs belong to no branch. What its admins restored in them counts from its end, if they stay.
+    fn keep_restorations(&mut self, fenced: &View, resumed: &View) {
+        let line = Line::in_office(resumed);
+        let kept = self.may_return.iter().filter(|&&(node, epoch)| {
+            (fenced.epoch..resumed.epoch).contains(&epoch)
+                && line == Line::in_office(fenced)
+                && self.restored.contains(&(node, line.clone()))
+        });
+        let kept = Vec::from_iter(kept.map(|it| (it.0, resumed.epoch)));
+        self.may_return.extend(kept);
+    }
+
     pub fn count(&mut self, what: &str) {
         *self.counts.entry(what.to_owned()).or_default() += 1;
     }

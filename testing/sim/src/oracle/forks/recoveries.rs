@@ -235,6 +235,7 @@ impl World {
         if order.terms.keep.is_some() {
             self.forks().count("histories named by the admins");
         }
+        self.forks().keep_restorations(&fence.views[0], &view);
         self.judge_recovery(&view, &order, &fence)
     }
 }

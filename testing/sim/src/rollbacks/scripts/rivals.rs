@@ -79,6 +79,32 @@ fn a_recovery_does_not_ask_for_admins_whom_the_registry_would_refuse() -> Checke
 }
 
 #[test]
+fn a_member_that_admins_restored_during_a_recovery_returns_under_their_heirs() -> Checked {
+    ends_in(ANY, 1, 5, |stage| {
+        let machine = stage.world.nodes().start;
+        let node = stage.world.machines[machine].node;
+        assert!(stage.order(0, Action::Revoke(Revocation::Node(node)))?);
+        stage.pass(2 * SECOND)?;
+        // The recovery waits a moment for the second.
+        stage.strike_as(0, "... oo...");
+        let status = stage.status(0)?.unwrap();
+        stage.recover(0, Recover::default(), &status);
+        stage.pursue_recovery()?;
+        stage.pass(2 * SECOND)?;
+        assert!(stage.order(0, Action::Restore(Revocation::Node(node)))?);
+        assert!(stage.status(0)?.unwrap().recovery.is_some());
+        stage.start(machine + 1);
+        stage.pass(5 * SECOND)?;
+        stage.replace_admins()?;
+        stage.pass(SECOND)?;
+        stage.start(machine);
+        stage.pass(3 * SECOND)?;
+        assert!(stage.status(1)?.unwrap().view.seat_of_node(&node).is_some());
+        Ok(())
+    })
+}
+
+#[test]
 fn a_member_that_admins_restored_while_in_office_returns_under_their_heirs() -> Checked {
     ends_in(ANY, 0, 4, |stage| {
         let machine = stage.world.nodes().start;
