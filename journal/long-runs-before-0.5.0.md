@@ -14,7 +14,7 @@ Three long runs of the simulator each found new failures. Every mend of the prot
 | | 28553 | [A leap beside an outvoted clock](bugs/a-leap-beside-an-outvoted-clock.md) | Kedge's |
 | | 31145 | [A revoked member filled the window](bugs/a-revoked-member-filled-the-window.md) | Kedge's |
 | 20,000 disasters, bd814e2e | 1285, 2019 | [An accepted loss was missed](bugs/the-oracle-missed-an-accepted-loss.md) | The oracle's |
-| | 5322 | A restoration during a recovery was misdated | The oracle's |
+| | 5322 | [A restoration was misdated](bugs/oracle-forgot-a-restoration.md) | The oracle's |
 | | 18150 | The heirs did not sign when `status` named them | The simulated admins' |
 
 I had expected the oracle to be at fault in the two losses, as it had been in half of the earlier failures. It was right both times.
