@@ -160,6 +160,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What the simulator found](what-the-simulator-found.md)
 - [Rounds of rollbacks in the simulator](rounds-of-rollbacks.md)
 - [The long runs before 0.4.0](long-runs-before-0.4.0.md)
+- [Long runs before 0.5.0](long-runs-before-0.5.0.md)
 - [What the models found](what-the-models-found.md)
 - [Which checks can fail](which-checks-can-fail.md)
 - [An independent check](an-independent-check.md)

@@ -27,3 +27,4 @@ The last was in the mend of the one before: a second adoption in the same recove
 - A reader's case, not reproduced: one history restores a node, and after a rollback another revokes it at an earlier cluster time. If the registry then returns to the first, the node has a say in the recovery.
 - The oracle still excuses a process that was told that it is revoked. Its excuse for 1285 does not match the founding to the order.
 - Seeds 1285, 2019 and 18150 have no scripted test.
+- `go_back_to_a_revocation` now lets the old disks serve first, so it has two histories and needs `--accept-loss`. No script has its first form any more, in which all start at once and a plain `recover` hears the node.
