@@ -270,7 +270,7 @@ fn it_takes_the_admins_threshold_and_no_file_that_a_host_can_write() {
     assert!(cluster.admin(&["status"]).text().contains(HELD));
     sign(proposed).ok();
     cluster.await_safe();
-    assert_eq!(cluster.status()["format"], 5);
+    assert_eq!(cluster.status()["format"], Format::NEWEST.0);
     facts.check(&cluster);
 }
 

@@ -47,8 +47,10 @@ fn the_cluster_of_every_release_opens_whole() {
         // `kedge dev` raises the format only where it must migrate, since that ends the way back.
         let format = if archive.ends_with("0.4.0.tar.gz") {
             4
-        } else {
+        } else if archive.ends_with("0.5.0.tar.gz") {
             5
+        } else {
+            6
         };
         assert_eq!(cluster.status()["format"], format);
         let known: Value =

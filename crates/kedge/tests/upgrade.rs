@@ -1,4 +1,4 @@
-//! The rolling upgrade from the real release 0.4.0, under load from that release's own clients.
+//! The rolling upgrade from the real releases 0.4.0 and 0.5.0, under load from their own clients.
 
 mod common;
 
@@ -120,6 +120,12 @@ fn restart_as(cluster: &mut Cluster, index: usize, executable: &Path) -> Server 
 
 #[test]
 fn a_cluster_rolls_from_the_last_release_and_back_and_then_raises_its_format() {
+    let old = Old::of_format(5);
+    roll_back_and_forth_and_raise(&old, Cluster::of_release(&old.executable));
+}
+
+#[test]
+fn so_does_a_cluster_of_the_release_before_it() {
     let old = Old::of_format(4);
     roll_back_and_forth_and_raise(&old, Cluster::of_release(&old.executable));
 }
@@ -183,7 +189,7 @@ fn roll_back_and_forth_and_raise(old: &Old, mut cluster: Cluster) -> Cluster {
         let refused = wait_for("the replicas to ask the authority again", || {
             Some(raise(cluster)).filter(|it| !it.stderr.contains("the authority at"))
         });
-        refused.fails(1, "not known to read format 5");
+        refused.fails(1, "not known to read format 6");
         roll(cluster, &[4], new);
         assert_eq!(cluster.status()["format"], old.format);
         let names_risks = |cluster: &Cluster| {
@@ -194,12 +200,12 @@ fn roll_back_and_forth_and_raise(old: &Old, mut cluster: Cluster) -> Cluster {
         wait_for("the raise", || {
             (raise(cluster).code == Some(0)).then_some(())
         });
-        assert_eq!(cluster.status()["format"], 5);
+        assert_eq!(cluster.status()["format"], 6);
         assert!(!names_risks(cluster));
         await_progress();
         facts.check(cluster);
 
-        let saying = "format version 5 is not known";
+        let saying = "format version 6 is not known";
         for index in [0, 1] {
             await_log(&restart_as(cluster, index, &old.executable), saying);
             await_progress();
@@ -219,9 +225,17 @@ fn roll_back_and_forth_and_raise(old: &Old, mut cluster: Cluster) -> Cluster {
 
 #[test]
 fn the_last_releases_clients_work_with_a_new_cluster() {
-    let old = &Old::of_format(4);
+    clients_work_with_a_new_cluster(&Old::of_format(5));
+}
+
+#[test]
+fn so_do_the_clients_of_the_release_before_it() {
+    clients_work_with_a_new_cluster(&Old::of_format(4));
+}
+
+fn clients_work_with_a_new_cluster(old: &Old) {
     let mut cluster = Cluster::start();
-    assert_eq!(cluster.status()["format"], 5);
+    assert_eq!(cluster.status()["format"], 6);
     under_load(old, &mut cluster, |cluster, _| {
         let derive = |mut kedge: Command| kedge.args(["derive", "db/main"]).run().ok();
         let profile = &cluster.manifest.apps["demo"].profile;

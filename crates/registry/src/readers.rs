@@ -14,8 +14,8 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct Readers {
     releases: BTreeMap<Hash, Format>,
-    /// The addresses of the authorities that answer, and don't read the newest format.
-    old_authorities: BTreeSet<String>,
+    /// By address, the oldest format that an authority which answers does not read.
+    old_authorities: BTreeMap<String, Format>,
 }
 
 impl Readers {
@@ -42,10 +42,10 @@ impl Action {
 }
 
 impl Registry {
-    pub fn note_authority_release(&mut self, address: &str, is_old: bool) {
+    pub fn note_authority_release(&mut self, address: &str, unread: Option<Format>) {
         let old = &mut self.readers.old_authorities;
         old.remove(address);
-        old.extend(is_old.then(|| address.into()));
+        old.extend(unread.map(|format| (address.into(), format)));
     }
 
     /// Checks an order that raises the format, and notes in it the releases that read that format.
@@ -53,12 +53,8 @@ impl Registry {
         let Action::RaiseFormat(format) = signed.order.action else {
             return Ok(());
         };
-        if let Some(address) = self
-            .readers
-            .old_authorities
-            .first()
-            .filter(|_| format >= Format::NEWEST)
-        {
+        let mut old = self.readers.old_authorities.iter();
+        if let Some((address, _)) = old.find(|&(_, &unread)| format >= unread) {
             return Err(format!(
                 "the authority at {address} can't read format {format}: upgrade it first"
             ));

@@ -174,11 +174,11 @@ impl Driver {
             Input::Authority {
                 address,
                 attests,
-                is_old,
+                unread,
             } => {
-                self.registry.note_authority_release(&address, is_old);
+                self.registry.note_authority_release(&address, unread);
                 // It can't check what later admins certify.
-                let attests = attests && !(is_old && self.registry.view().format >= Format::NEWEST);
+                let attests = attests && unread.is_none_or(|it| it > self.registry.view().format);
                 self.registry.tried_authority(address, attests)
             }
             Input::Shelved(name, file) => self.registry.shelved(name, file),
@@ -322,7 +322,8 @@ pub(super) async fn keep_links(network: Network, own: u8, addresses: Vec<String>
 
 /// Only booting servers need an authority, so nothing else would notice that it is gone.
 pub(super) async fn watch_authority(
-    [question, probe]: [Question; 2],
+    question: Question,
+    probes: Vec<(Format, Question)>,
     address: String,
     inputs: mpsc::Sender<Input>,
 ) {
@@ -335,13 +336,19 @@ pub(super) async fn watch_authority(
         }
         attested = failure.is_none();
         let (address, attests) = (address.clone(), attested);
-        let probed = || tokio::time::timeout(PATIENCE, probe.clone().ask(address.clone()));
-        let is_old = attests && matches!(probed().await, Ok(Ok(_)));
+        let mut unread = None;
+        for (format, probe) in probes.iter().filter(|_| attests) {
+            let probed = tokio::time::timeout(PATIENCE, probe.clone().ask(address.clone()));
+            if matches!(probed.await, Ok(Ok(_))) {
+                unread = Some(*format);
+                break;
+            }
+        }
         let _ = inputs
             .send(Input::Authority {
                 address,
                 attests,
-                is_old,
+                unread,
             })
             .await;
         tokio::time::sleep(AUTHORITY_CHECK).await;

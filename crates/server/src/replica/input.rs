@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use bytes::Bytes;
 use kedge_core::{
+    format::Format,
     ids::{Hash, IncarnationId},
     login::Publication,
     session::{Registration, ToRegistry},
@@ -36,8 +37,8 @@ pub(super) enum Input {
     Authority {
         address: String,
         attests: bool,
-        /// It does not read this release's newest format.
-        is_old: bool,
+        /// The oldest of this release's formats that it does not read.
+        unread: Option<Format>,
     },
     Bearing(oneshot::Sender<Bearing>),
     Publish(Box<Publication>),
