@@ -217,7 +217,7 @@ impl Registry {
         // † A recovery may have resumed from a block that only one disk has.
         let state = self.group.machine();
         let is_era_stored =
-            (state.stored_version).is_some_and(|it| it >> ERA_SHIFT == state.view.era.into());
+            (state.stored_version).is_some_and(|it| it >> ERA_SHIFT == u64::from(state.view.era));
         let (census, outputs) = (&self.census, &mut self.outputs);
         self.nodes.stuck.retain(|from, id| {
             let Some(seat) = census.seated.get(from).map(|it| it.seat) else {
