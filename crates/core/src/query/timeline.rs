@@ -111,7 +111,8 @@ impl Turn {
                     _ => {
                         let untold = end_s.map_or(End::Never, |_| End::Unknown);
                         let end = former.map_or(untold, |it| known(it.expires_ms));
-                        return Self::of_put(&newest, older.next().map(Shown::of).or(hidden), end);
+                        let before = hidden.or(replaced(older.next(), &newest).map(Shown::of));
+                        return Self::of_put(&newest, before, end);
                     }
                 };
                 let before = Some(before);
@@ -161,6 +162,12 @@ impl Turn {
     }
 }
 
+/// The revision that was the newest until `new` came, if that is the one beside it.
+fn replaced<'a>(beside: Option<&'a Revision>, new: &Revision) -> Option<&'a Revision> {
+    // † A stage can keep an older revision in its place, and an import can bring one along.
+    beside.filter(|it| it.number + 1 == new.number && it.version < new.version)
+}
+
 impl Shown {
     /// Whether both are known to be one value.
     pub fn is_same_value(self, other: Self) -> bool {
@@ -198,4 +205,29 @@ fn dates_are_in_doubt_where_cluster_time_was_set_or_is_behind() {
     let (far, near) = ([(800, 9_000_000)], [(800, 1100)]);
     assert!(is_sure(900, &far, 1000) && !is_sure(700, &far, 1000) && !is_sure(900, &near, 1000));
     assert!(is_sure(900, &[], 950) && !is_sure(990, &[], 950) && !is_sure(700, &[], 800));
+}
+
+#[test]
+fn a_put_does_not_take_any_neighbour_for_what_it_replaced() {
+    use crate::log::{Key, Record};
+    let revision = |number, version, deleted_s| Revision {
+        number,
+        deleted_s,
+        ..Revision::plain(ValueRef {
+            version,
+            len: 0,
+            hash: [1; 16],
+        })
+    };
+    let before = |number, version| {
+        let record = Record {
+            version: 30,
+            revisions: [revision(number, version, Some(5)), revision(3, 30, None)].into(),
+            ..Record::empty(Key::secret(Default::default(), "db"))
+        };
+        let value = Default::default();
+        Turn::of(&Entry::Whole(&Effect::Put { record, value }), None, 9).before
+    };
+    assert_eq!(before(2, 20), Some(Shown::Nothing));
+    assert_eq!([before(1, 10), before(2, 30)], [None, None]);
 }

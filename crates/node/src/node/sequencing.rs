@@ -117,7 +117,7 @@ impl Node {
                 receipts_since: self.receipts.since(),
                 large_batch_bytes: self.tuning.large_batch_bytes,
                 time_ms: stamp.time_ms,
-                now: self.knowledge.time.now(stamp.time_ms, self.cx.now),
+                now: (self.knowledge.time).now(stamp.time_ms, self.cx.now, self.cx.unix_ms),
             };
             let inbox = self.stop.is_none().then_some(&mut self.inbox);
             let Some(spread) = sequencer.next_spread(inbox, &facts, &mut self.cx) else {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kedge_core::clock::{MAX_TIME_GAP_MS, Span};
 
-/// Cluster time moves in steps, by votes that have travelled. With this, nothing is dated before it was sent.
+/// Cluster time moves in steps, by votes that have travelled. So a reckoning can be this far out, either way.
 const USUAL_LAG_MS: u64 = 750;
 const VOTES_AGE_MS: u64 = 250;
 /// Beyond this, a host's clock says too little about how much time has passed.
@@ -21,8 +21,8 @@ pub(crate) struct Reckoning {
 
 #[derive(Clone, Copy)]
 struct Reading {
-    /// The earliest that it was, when the answer came.
-    earliest_ms: u64,
+    /// About what it was, when the answer came.
+    reckoned_ms: u64,
     at: Duration,
     asked_at: Duration,
     span: Option<Span>,
@@ -45,10 +45,10 @@ impl Reckoning {
         let at = at + self.slept;
         let said_ms = span.map_or(time_ms + USUAL_LAG_MS, |it| it.earliest_ms + VOTES_AGE_MS);
         // The registry may have said so at any moment of the round. The last reading tells which.
-        let expected_ms = self.reading.map_or(u64::MAX, |it| it.earliest_ms(at));
-        let earliest_ms = expected_ms.clamp(said_ms, said_ms + elapsed_ms(asked_at, at));
+        let expected_ms = self.reading.map_or(u64::MAX, |it| it.reckoned_ms(at));
+        let reckoned_ms = expected_ms.clamp(said_ms, said_ms + elapsed_ms(asked_at, at));
         self.reading = Some(Reading {
-            earliest_ms,
+            reckoned_ms,
             at,
             asked_at,
             span,
@@ -61,21 +61,36 @@ impl Reckoning {
     }
 
     /// † `None` after an outage, until the registry has vouched for the time again.
-    pub fn now(&self, time_ms: u64, now: Duration) -> Option<Span> {
+    pub fn now(&self, time_ms: u64, now: Duration, hosts_ms: u64) -> Option<Span> {
         let now = now + self.slept;
         let reading = self.reading.filter(|it| now < it.asked_at + COUNTS_FOR)?;
-        let earliest_ms = reading.earliest_ms(now).max(time_ms);
-        let latest_ms = (self.doubt(time_ms)).map_or(0, |it| it.latest_ms + VOTES_AGE_MS);
+        let reckoned_ms = reading.reckoned_ms(now).max(time_ms);
+        let (earliest_ms, latest_ms) = match self.doubt(time_ms) {
+            Some(span) => {
+                let age_ms = VOTES_AGE_MS + elapsed_ms(reading.at, now);
+                (reckoned_ms, span.latest_ms + age_ms)
+            }
+            None => (refined_ms(reckoned_ms, hosts_ms).max(time_ms), reckoned_ms),
+        };
         Some(Span {
             earliest_ms,
-            latest_ms: earliest_ms.max(latest_ms + elapsed_ms(reading.at, now)),
+            latest_ms: earliest_ms.max(latest_ms),
         })
     }
 }
 
 impl Reading {
-    fn earliest_ms(&self, now: Duration) -> u64 {
-        self.earliest_ms + elapsed_ms(self.at, now)
+    fn reckoned_ms(&self, now: Duration) -> u64 {
+        self.reckoned_ms + elapsed_ms(self.at, now)
+    }
+}
+
+/// The host's clock only picks among the times that the reckoning allows.
+fn refined_ms(reckoned_ms: u64, hosts_ms: u64) -> u64 {
+    // † A write that is dated after its answer is undone by a rollback to a time when it could be read.
+    match hosts_ms.abs_diff(reckoned_ms) <= USUAL_LAG_MS {
+        true => hosts_ms,
+        false => reckoned_ms.saturating_sub(USUAL_LAG_MS),
     }
 }
 

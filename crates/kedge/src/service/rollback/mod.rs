@@ -140,11 +140,7 @@ impl Asker<'_> {
         let unlisted = changes.keys().filter(|it| !histories.contains_key(*it));
         let mut unlisted = self.histories(Vec::from_iter(unlisted.cloned())).await?;
         histories.append(&mut unlisted);
-        let mut judge = Judge {
-            time_s,
-            latest_s: now_s().saturating_add(CLOCK_SLACK_S),
-            sees_all: true,
-        };
+        let mut judge = judge(time_s);
         // A node may have started while the time was set back, or since it was ahead.
         let is_missed = |(name, it)| judge.is_missed(it, changes.get(name));
         if plan.blind.is_none() && histories.iter().any(is_missed) {
@@ -228,7 +224,7 @@ impl Asker<'_> {
         after_s: u32,
         needs_all: bool,
     ) -> Result<BTreeMap<String, Since>, Error> {
-        let mut changes = BTreeMap::new();
+        let (mut changes, judge) = (BTreeMap::new(), judge(after_s));
         let mut period = Period {
             prefix: prefix.into(),
             after_s,
@@ -243,7 +239,7 @@ impl Asker<'_> {
             };
             for (change, turn) in page.changes {
                 let earlier = changes.remove(&change.name);
-                let since = Since::then(earlier, (change.version, turn), after_s);
+                let since = judge.since(earlier, (change.version, turn));
                 changes.extend(since.map(|it| (change.name, it)));
             }
             period.after = page.next;
@@ -507,6 +503,14 @@ impl Plan {
             "shows_all_erased": self.blind.is_none(),
         });
         Report { text, json, exit }
+    }
+}
+
+fn judge(time_s: u32) -> Judge {
+    Judge {
+        time_s,
+        latest_s: now_s().saturating_add(CLOCK_SLACK_S),
+        sees_all: true,
     }
 }
 

@@ -47,6 +47,8 @@ pub struct Since {
     /// With its version.
     last: (u64, Turn),
     was_erased: bool,
+    /// The first version at which an erasure or an expiry may have taken its versions.
+    cut: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -60,13 +62,18 @@ pub struct Judge {
 }
 
 impl Since {
-    /// `None` if this change is not after the time. Then none before it is, whatever its date says.
-    pub fn then(earlier: Option<Self>, last: (u64, Turn), time_s: u32) -> Option<Self> {
-        (last.1.time_s > time_s).then(|| Self {
-            first: earlier.map_or(last.1, |it| it.first),
-            first_version: earlier.map_or(last.0, |it| it.first_version),
-            last,
-            was_erased: last.1.erases || earlier.is_some_and(|it| it.was_erased),
+    /// Whether its last change left it unseen, with a lifetime that ends by this time.
+    fn has_ended_by(&self, time_s: u32) -> bool {
+        let Turn { after, end, .. } = self.last.1;
+        after == Shown::Nothing && matches!(end, End::At(end_s) if end_s <= time_s)
+    }
+
+    /// Whether this is still the history that the first change was made to.
+    fn has_kept(&self, history: &History, latest_s: u32) -> bool {
+        let ended = self.has_ended_by(latest_s).then_some(self.last.0 + 1);
+        // † An expiry leaves the versions of a deleted secret of that name, and no gap in the numbers shows it.
+        (self.cut.or(ended)).is_none_or(|cut| {
+            (history.revisions.iter()).any(|it| (self.first_version..cut).contains(&it.version))
         })
     }
 
@@ -79,6 +86,25 @@ impl Since {
 }
 
 impl Judge {
+    /// Adds a change. `None` if it is not after the time. Then none before it is, whatever its date says.
+    pub fn since(&self, earlier: Option<Since>, last: (u64, Turn)) -> Option<Since> {
+        let (version, turn) = last;
+        let was_erased = earlier.is_some_and(|it| it.was_erased);
+        let cut = earlier.and_then(|it| it.cut.or(it.has_ended_by(turn.time_s).then_some(version)));
+        // But a new secret can be imported with its old dates, and those don't undo an erasure.
+        let may_be_new = |it: Since| {
+            (it.was_erased || it.has_ended_by(self.latest_s)) && it.first.time_s <= self.latest_s
+        };
+        let is_backdated = turn.time_s <= self.time_s;
+        (!is_backdated || earlier.is_some_and(may_be_new)).then(|| Since {
+            first: earlier.map_or(turn, |it| it.first),
+            first_version: earlier.map_or(version, |it| it.first_version),
+            last,
+            was_erased: was_erased || turn.erases || is_backdated,
+            cut: cut.or((turn.erases || is_backdated).then_some(version)),
+        })
+    }
+
     /// `None` if it is as it was. The history is empty if there is none.
     pub fn step(&self, history: &History, since: Option<&Since>) -> Option<Step> {
         let then = (history.revisions.iter()).rposition(|it| it.created_s <= self.time_s);
@@ -100,13 +126,7 @@ impl Judge {
         let is_dropped = next.is_some_and(|it| it.number > then.map_or(0, |it| it.number) + 1);
         let then = then.filter(|_| !is_dropped);
         match self.sees_all {
-            // A read may have given a later version, which has expired since.
-            true => by_changes(
-                history,
-                then.filter(|it| it.deleted_s.is_none_or(|at| at > self.time_s)),
-                is_dropped,
-                since?,
-            ),
+            true => self.by_changes(history, (then, next), is_dropped, since?),
             false => self.by_history(history, then, is_dropped, since),
         }
     }
@@ -171,23 +191,31 @@ impl Judge {
         }
         restore(history, then)
     }
-}
 
-fn by_changes(
-    history: &History,
-    then: Option<&Kept>,
-    is_dropped: bool,
-    since: &Since,
-) -> Option<Step> {
-    match then {
-        _ if since.first.before == Some(Shown::Nothing) => hide(history),
-        // A value that can be read is compared byte for byte instead.
-        _ if since.is_back(history) && !then.is_some_and(is_live) => None,
-        _ if since.was_erased || history.revisions.is_empty() => Some(Step::Lost(Loss::Erased)),
-        Some(then) => restore(history, then),
-        None if is_dropped => Some(Step::Lost(Loss::NoLongerKept)),
-        // It has expired, and was made again.
-        None => Some(Step::Lost(Loss::Erased)),
+    /// `then` and `next` are the kept versions on either side of the time.
+    fn by_changes(
+        &self,
+        history: &History,
+        (then, next): (Option<&Kept>, Option<&Kept>),
+        is_dropped: bool,
+        since: &Since,
+    ) -> Option<Step> {
+        let has_kept = since.has_kept(history, self.latest_s);
+        let then = then.filter(|it| has_kept && it.deleted_s.is_none_or(|at| at > self.time_s));
+        // An import of a version without its value does not tell what came before.
+        let is_first = |it: &Kept| it.is_destroyed && it.version == since.first_version;
+        match then {
+            _ if since.first.before == Some(Shown::Nothing) => hide(history),
+            // A value that can be read is compared byte for byte instead.
+            _ if since.is_back(history) && !then.is_some_and(is_live) => None,
+            Some(then) => restore(history, then),
+            None if !has_kept => Some(Step::Lost(Loss::Erased)),
+            None if is_dropped => Some(Step::Lost(Loss::NoLongerKept)),
+            None if since.first.after == Shown::Nothing && next.is_some_and(is_first) => {
+                hide(history)
+            }
+            None => Some(Step::Lost(Loss::Erased)),
+        }
     }
 }
 
@@ -235,84 +263,5 @@ impl Loss {
     }
 }
 
-#[test]
-fn it_does_not_guess_at_a_version_whose_date_is_wrong_or_missing() {
-    let step = |dates: &[(u32, Option<u32>)]| {
-        let kept = |(number, &(created_s, deleted_s))| Kept {
-            number,
-            created_s,
-            deleted_s,
-            ..Kept::default()
-        };
-        let history = History {
-            revisions: (1..).zip(dates).map(kept).collect(),
-            ..History::default()
-        };
-        let judge = Judge {
-            time_s: 50,
-            latest_s: 100,
-            sees_all: false,
-        };
-        judge.step(&history, None)
-    };
-    let (misdated, hidden) = (Step::Lost(Loss::Misdated), Step::Lost(Loss::PerhapsHidden));
-    assert_eq!(step(&[(10, None), (900, None)]), Some(misdated));
-    assert_eq!(step(&[(10, None), (90, None), (60, None)]), Some(misdated));
-    assert_eq!(
-        step(&[(900, None), (40, None), (60, None)]),
-        Some(Step::Restore(2))
-    );
-    assert_eq!(step(&[(0, Some(60))]), Some(hidden));
-}
-
-#[test]
-fn a_version_that_is_dated_after_the_time_must_be_among_the_changes() {
-    let kept = |(version, created_s)| Kept {
-        version,
-        number: version,
-        created_s,
-        ..Kept::default()
-    };
-    let history = History {
-        revisions: [(1, 10), (2, 60), (3, 70)].map(kept).into(),
-        ..History::default()
-    };
-    let turn = Turn {
-        time_s: 70,
-        before: None,
-        after: Shown::Value(0),
-        end: End::Never,
-        erases: false,
-    };
-    let judge = Judge {
-        time_s: 50,
-        latest_s: 100,
-        sees_all: true,
-    };
-    let is_missed =
-        |first| judge.is_missed(&history, Since::then(None, (first, turn), 50).as_ref());
-    assert_eq!([2, 3].map(is_missed), [false, true]);
-}
-
-#[test]
-fn a_version_is_not_restored_if_a_dropped_one_may_have_replaced_it_by_then() {
-    let step = |numbers: [u64; 2]| {
-        let kept = |(number, created_s)| Kept {
-            number,
-            created_s,
-            ..Kept::default()
-        };
-        let history = History {
-            revisions: std::iter::zip(numbers, [10, 60]).map(kept).collect(),
-            ..History::default()
-        };
-        let judge = Judge {
-            time_s: 50,
-            latest_s: 100,
-            sees_all: false,
-        };
-        judge.step(&history, None)
-    };
-    assert_eq!(step([1, 2]), Some(Step::Restore(1)));
-    assert_eq!(step([1, 3]), Some(Step::Lost(Loss::NoLongerKept)));
-}
+#[cfg(test)]
+mod tests;

@@ -145,13 +145,13 @@ impl Batch {
     }
 }
 
-/// For a new value with a lifetime on either side, and for a write that leaves nothing of a hidden secret.
+/// For a new value with a lifetime on either side, and for a write that replaces or erases a hidden secret.
 fn former(old: &Record, effect: &Effect) -> Option<Former> {
     let was_shown = old.current().is_some();
     let is_needed = match effect.record() {
         Some(new) => {
             let has_lifetime = old.expires_ms.or(new.expires_ms).is_some();
-            new.brought().is_some() && (has_lifetime || (!was_shown && new.revisions.len() == 1))
+            new.brought().is_some() && (has_lifetime || !was_shown)
         }
         None => !was_shown,
     };
