@@ -56,9 +56,52 @@ def test_each_side_opens_the_others_ciphertexts(there, here, kind, derived):
             here.decrypt(text, **extra)
 
     here.rotate()
+    newest = here.read()["latest_version"]
+    assert newest > 1004
     for old, data, extra in sealed:
         new = here.ask("rewrap", ciphertext=old, **extra)["ciphertext"]
-        assert (new[:9], here.decrypt(new, **extra)) == ("vault:v5:", data)
+        assert new.startswith(f"vault:v{newest}:")
+        assert here.decrypt(new, **extra) == data
+
+
+def test_a_field_that_vault_passes_over_changes_no_proof(there, here):
+    there.create(type="ecdsa-p256")
+    there.rotate()
+    here.ask("restore", backup=there.backup())
+    message, refused = {"input": b64(b"pay 5")}, set()
+    for section, proof in ("hmac", "hmac"), ("sign", "signature"):
+        for older, newer in (512, 0), (0, 512), (512, 384), (256, 0), (0, 256):
+            hashes = {"algorithm": older, "hash_algorithm": newer}
+            asked = message | {k: f"sha2-{v}" for k, v in hashes.items() if v}
+            try:
+                made = [it.ask(section, **asked)[proof] for it in (there, here)]
+            except InvalidRequest as refusal:
+                assert "passes over" in str(refusal)
+                refused.add((section, older, newer))
+                continue
+            checks = [asked | {proof: it} for it in made]
+            verdicts = [by.ask("verify", **it) for by in (there, here) for it in checks]
+            assert verdicts == [{"valid": True}] * 4
+        batch = here.ask(section, batch_input=[message | {"key_version": "1"}])
+        assert "`key_version`" in batch["batch_results"][0]["error"]
+    assert refused == {("hmac", 0, 512), ("hmac", 512, 384), ("sign", 512, 0)}
+    asked = message | {"algorithm": "sha2-512"}
+    with pytest.raises(InvalidRequest, match="`algorithm`"):
+        here.ask("verify", signature=there.ask("sign", **asked)["signature"], **asked)
+
+
+def test_an_import_says_what_stays_retired(there, here, keys):
+    there.create()
+    sealed = there.encrypt(b"4242")
+    there.rotate()
+    for least, code in (2, 0), (1, 4):
+        there.ask("keys", "/config", min_decryption_version=least)
+        backup = there.backup().encode()
+        said = keys("import", "--vault-backup=-", feed=backup, code=code)
+    assert "retire --below 1" in said
+    keys("retire", "--below=1")
+    keys("import", "--vault-backup=-", feed=backup)
+    assert here.decrypt(sealed) == b"4242"
 
 
 @pytest.mark.parametrize("kind", ["ed25519", "ecdsa-p256", "hmac", "aes256-gcm96"])

@@ -239,7 +239,7 @@ pub fn describe_use(op: KeyOp, result: Result<Used, Error>) -> Result<Value, Err
     })
 }
 
-pub fn describe_key(name: &str, KeyInfo { state, versions }: &KeyInfo) -> Value {
+pub fn describe_key(name: &str, info @ KeyInfo { state, versions }: &KeyInfo) -> Value {
     let describe = |it: &KeyVersion| {
         let public_key = it.public_key.as_ref().map(|it| STANDARD.encode(it));
         json!({"version": it.number, "created": it.created_s, "retired": it.is_retired, "imported": it.is_imported, "public_key": public_key})
@@ -249,6 +249,7 @@ pub fn describe_key(name: &str, KeyInfo { state, versions }: &KeyInfo) -> Value 
         "kind": state.kind,
         "state": match (state.doomed_from_s, state.is_disabled) {
             (Some(_), _) => "to_be_destroyed",
+            _ if info.is_unfinished() => "unfinished",
             (_, true) => "disabled",
             _ => "enabled",
         },
@@ -261,7 +262,10 @@ pub fn describe_key(name: &str, KeyInfo { state, versions }: &KeyInfo) -> Value 
 }
 
 /// RFC 7517. A key that can't be used has none, so that nobody goes on trusting it.
-pub fn jwks(name: &str, KeyInfo { state, versions }: &KeyInfo) -> Result<Value, Error> {
+pub fn jwks(name: &str, info @ KeyInfo { state, versions }: &KeyInfo) -> Result<Value, Error> {
+    if state.check_usable().is_ok() {
+        info.check_finished()?;
+    }
     let kind = state.kind;
     if !kind.signs() && !kind.is_rsa() {
         return Err(invalid(format!("a key of kind {kind} has no public keys")));

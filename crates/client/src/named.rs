@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use kedge_core::{
+    format::Format,
     frames::Page,
     named::{KeyChange, KeyImport, KeyInfo, KeyOp, KeyState, KeyUse, KeyUses, Used},
     query::{Found, Query},
 };
 
-use crate::{Action, Client, Condition, Error, Write};
+use crate::{Action, Client, Code, Condition, Error, Write};
 
 impl Client {
     /// Returns the number of the key's newest version. This client's later uses see the change.
@@ -16,10 +17,43 @@ impl Client {
     }
 
     /// Makes a key from material that exists elsewhere, or adds the versions that the key lacks.
-    /// Up to eight versions are one atomic write. If a longer import fails part way, repeat it.
+    /// Up to eight versions are one atomic write. A longer import that fails part way leaves the key
+    /// [unfinished](KeyInfo::is_unfinished) until it is repeated.
     pub async fn import_key(&self, name: &str, import: &KeyImport) -> Result<u32, Error> {
         import.check()?;
         self.needs_format_5("an import").await?;
+        let before = self.key_if_any(name).await?;
+        let newest = self.write_parts(name, import).await?;
+        let last = import.versions.last().expect("it was checked");
+        if last.is_retired {
+            return Ok(newest);
+        }
+        let unread = |it: Error| it.in_doubt("the key is imported, and reading it back got");
+        let now = self.key(name).await.map_err(unread)?;
+        let is_retired = |key: &KeyInfo, it| key.version(it).is_some_and(|it| it.is_retired);
+        let live = import.versions.iter().filter(|it| !it.is_retired);
+        let live = Vec::from_iter(live.map(|it| it.number));
+        // A source that lacks the newest version is too old to say which are in use.
+        if last.number < newest || !live.iter().any(|it| is_retired(&now, *it)) {
+            now.check_finished()?;
+            return Ok(newest);
+        }
+        let below = live[0];
+        // A sequencer of release 0.5.0 leaves each write's last version retired.
+        let was_retired = before.is_some_and(|mut it| {
+            it.versions.pop();
+            is_retired(&it, below)
+        });
+        if self.format() == Some(Format::V5) && !was_retired {
+            return self.change_key(name, KeyChange::Retire(below)).await;
+        }
+        let why = format!(
+            "the key has all these versions, but some that the source uses are retired here; `kedge keys retire --below {below}` brings them back"
+        );
+        Err(Error::new(Code::VersionMismatch, why))
+    }
+
+    async fn write_parts(&self, name: &str, import: &KeyImport) -> Result<u32, Error> {
         let mut newest = 0;
         for part in import.parts() {
             let written = self.write_key(name, Action::ImportKey(part.into())).await;
@@ -43,6 +77,13 @@ impl Client {
 
     pub async fn key(&self, name: &str) -> Result<KeyInfo, Error> {
         self.describe(Query::Key(name.into())).await
+    }
+
+    pub async fn key_if_any(&self, name: &str) -> Result<Option<KeyInfo>, Error> {
+        match self.key(name).await {
+            Err(error) if error.code == Code::NotFound => Ok(None),
+            found => found.map(Some),
+        }
     }
 
     /// Unlike [`Self::key`], it takes no longer for a key with many versions.

@@ -130,13 +130,14 @@ impl Generations {
         // † An earlier era, or another restore, may have given the next number to a seed that is lost here.
         let past = last.max(self.floor(era as u32));
         let newest = key.revisions.last().and_then(|it| it.value);
-        // † An imported number has not leapt, and a lost history may have imported and rotated the same key.
-        let newest = newest.filter(|it| !crate::named::was_imported(*it));
+        let leapt = past + u64::from(leaps::seed_leap(chance));
         let after = match self.leaps.version {
+            // † The key may have gone on where it came from: in Vault, or here after its backup.
+            _ if newest.is_some_and(crate::named::was_imported) => leapt,
             0 => past,
             // † A history that the disks have lost may have rotated this key, or made one of its name.
             start if newest.is_some_and(|it| it.version > start) => last,
-            _ => past + u64::from(leaps::seed_leap(chance)),
+            _ => leapt,
         };
         u32::try_from(after + 1).ok().filter(|it| *it < NEWEST)
     }

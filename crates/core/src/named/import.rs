@@ -1,14 +1,14 @@
 //! A key from elsewhere, on its way into the cluster.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Kind, ciphertext::invalid, material::Material};
-use crate::{error::Error, revise::MAX_KEPT};
+use crate::{error::Error, generations::NEWEST, revise::MAX_KEPT};
 
 /// Each version is an effect that repeats the key's whole record, so more would make large blocks.
 const VERSIONS_IN_A_WRITE: usize = 8;
-/// The rest is room for later rotations to leap in.
-const MAX_NUMBER: u32 = 1 << 30;
 
 /// It makes the key, or adds versions to it. It never replaces one.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +24,7 @@ pub struct ImportedVersion {
     pub number: u32,
     /// In Unix seconds. Without it, the version has the time of the import.
     pub created_s: Option<u32>,
+    /// On a write's last version, it leaves the key [unfinished](super::KeyInfo::is_unfinished).
     pub is_retired: bool,
     pub material: Material,
 }
@@ -59,10 +60,27 @@ impl KeyImport {
     pub fn parts(&self) -> impl Iterator<Item = Self> {
         let count = self.versions.len();
         let starts = (0..count.saturating_sub(1).max(1)).step_by(VERSIONS_IN_A_WRITE - 1);
-        starts.map(move |start| Self {
-            versions: self.versions[start..count.min(start + VERSIONS_IN_A_WRITE)].into(),
-            allows_deletion: self.allows_deletion,
+        starts.map(move |start| match start + VERSIONS_IN_A_WRITE {
+            // † Or an interrupted import would pass for the whole key.
+            end if end < count => self.only(start..end).unfinished(),
+            _ => self.only(start..count),
         })
+    }
+
+    /// With the versions at these places.
+    pub fn only(&self, places: Range<usize>) -> Self {
+        Self {
+            versions: self.versions[places].into(),
+            allows_deletion: self.allows_deletion,
+        }
+    }
+
+    /// The same, but the key stays [unfinished](super::KeyInfo::is_unfinished) until its last version is imported again.
+    pub fn unfinished(mut self) -> Self {
+        if let Some(last) = self.versions.last_mut() {
+            last.is_retired = true;
+        }
+        self
     }
 
     pub fn kind(&self) -> Kind {
@@ -76,8 +94,8 @@ impl KeyImport {
         }
         let mut before = 0;
         for version in &self.versions {
-            if !(before + 1..=MAX_NUMBER).contains(&version.number) {
-                return Err(invalid("an import's versions rise, from 1 to 2^30"));
+            if !(before + 1..NEWEST).contains(&version.number) {
+                return Err(invalid("an import's versions rise, from 1 to 2^32 - 2"));
             } else if version.material.scheme.algorithm.kind() != self.kind() {
                 return Err(invalid("a key's versions are all of one kind"));
             }

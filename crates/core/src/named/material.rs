@@ -78,6 +78,12 @@ impl Material {
         }
     }
 
+    /// What this version stored before its backup, if that was a bare seed.
+    pub fn seed(&self) -> Option<&[u8]> {
+        let same = Self::new(Algorithm::Seed(self.scheme.algorithm.kind()), &self.key);
+        (*self == same).then_some(&self.key[..])
+    }
+
     fn of_signer(kind: Kind, signer: &Signer) -> Self {
         Self {
             public_key: Some(signer.public_key()),

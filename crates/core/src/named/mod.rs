@@ -33,6 +33,9 @@ use crate::{
 };
 
 pub const DEFAULT_WAIT_SECONDS: u32 = 7 * 24 * 60 * 60;
+/// See [`KeyInfo::is_unfinished`].
+pub const UNFINISHED: &str =
+    "this key's import or restore is unfinished; wait for it, or repeat it if it was interrupted";
 /// A secret of the largest size, encrypted.
 pub const MAX_DATA_BYTES: usize = limits::MAX_VALUE_BYTES + ciphertext::OVERHEAD;
 
@@ -87,7 +90,10 @@ pub enum KeyRefusal {
         "the wait before this key's destruction is not over, by the cluster's clock or by yours"
     )]
     TooEarly,
-    #[error("the newest version can't be retired; rotate first")]
+    /// Also for a change to the versions of an [unfinished](KeyInfo::is_unfinished) key.
+    #[error(
+        "the newest version can't be retired; rotate first, or if this key's import or restore is unfinished, repeat that"
+    )]
     Newest,
     #[error(
         "a key has at most 1,000 versions; retire the oldest, and rotate once the app's least wait for a destruction has passed"
@@ -100,7 +106,7 @@ pub enum KeyRefusal {
     OutOfNumbers,
     /// Only an import gets it.
     #[error(
-        "a key with this name exists, and it is another key or has been rotated here; an import replaces nothing, so choose another name"
+        "a key with this name exists, and it is another key or its newest version was made here; an import replaces nothing, so choose another name"
     )]
     Differs,
     /// With the app's least wait. From format 5, and an error to clients too.
@@ -253,6 +259,25 @@ impl KeyState {
 }
 
 impl KeyInfo {
+    /// Whether an import has more to write. It then leaves the newest version retired, which nothing else
+    /// does, so that no release encrypts or signs with it.
+    pub fn is_unfinished(&self) -> bool {
+        self.versions.last().is_some_and(|it| it.is_retired)
+    }
+
+    /// For an answer that rests on all of the key's versions, or on which is the newest.
+    pub fn check_finished(&self) -> Result<(), Error> {
+        match self.is_unfinished() {
+            true => Err(Error::new(Code::Invalid, UNFINISHED)),
+            false => Ok(()),
+        }
+    }
+
+    pub fn version(&self, number: u32) -> Option<&KeyVersion> {
+        let place = self.versions.binary_search_by_key(&number, |it| it.number);
+        self.versions.get(place.ok()?)
+    }
+
     pub fn next_rotation_s(&self) -> Option<u32> {
         self.state.next_rotation_s(self.versions.last()?.created_s)
     }

@@ -266,6 +266,7 @@ async fn use_key(client: &Client, asked: KeyUse, json: bool) -> Result<()> {
 
 fn print_public(info: &KeyInfo, version: Option<u32>, json: bool) -> Result<()> {
     info.state.check_usable()?;
+    info.check_finished()?;
     let found = (info.versions.iter()).rfind(|it| version.is_none_or(|number| number == it.number));
     let found = found.and_then(|it| Some((it.number, it.public_key.as_ref()?)));
     let (version, public) = found.ok_or_else(|| {
@@ -307,6 +308,7 @@ fn show(name: &str, info: &KeyInfo, json: bool) -> Result<()> {
             "to be destroyed: `kedge keys destroy --confirm` erases it from {} on",
             time(from)
         ),
+        _ if info.is_unfinished() => "unfinished: repeat its import or restore".into(),
         (_, true) => "disabled".into(),
         _ => "enabled".into(),
     };

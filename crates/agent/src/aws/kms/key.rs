@@ -4,6 +4,7 @@ use bytes::Bytes;
 use kedge_client::{
     Action, Code, Condition, KeyChange, KeyInfo, KeyOp, KeyState, KeyUse, Used, Write,
 };
+use kedge_core::named::UNFINISHED;
 
 use super::{
     ids::KeyId,
@@ -108,6 +109,7 @@ impl<'a> Key<'a> {
             Err(second) => return Err(second.into()),
         }
         Err(match (error.code, op) {
+            _ if error.message == UNFINISHED => unfinished(),
             (Code::Invalid, KeyOp::Decrypt | KeyOp::Rewrap) => bad_ciphertext(&error.message),
             _ => error.into(),
         })
@@ -116,7 +118,8 @@ impl<'a> Key<'a> {
     /// Fails unless the key can be used for this algorithm.
     pub async fn fitting(&self, algorithm: &str) -> Result<KeyInfo, Failure> {
         let info = self.info().await?;
-        check_fit(info.state, algorithm).map(|()| info)
+        check_fit(info.state, algorithm)?;
+        check_finished(&info).map(|()| info)
     }
 
     /// AWS's signatures, MACs and RSA ciphertexts name no version, since it rotates no such key.
@@ -162,6 +165,14 @@ pub(super) fn check_not_doomed(state: KeyState) -> Result<(), Failure> {
         )),
         None => Ok(()),
     }
+}
+
+pub(super) fn check_finished(info: &KeyInfo) -> Result<(), Failure> {
+    info.check_finished().map_err(|_| unfinished())
+}
+
+fn unfinished() -> Failure {
+    Failure::new("KMSInvalidStateException", UNFINISHED)
 }
 
 pub(super) fn check_enabled(state: KeyState) -> Result<(), Failure> {

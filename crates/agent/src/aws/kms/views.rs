@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use super::{
     ids::{ALIAS, KeyId},
-    key::{Key, check_enabled, id_in},
+    key::{Key, check_enabled, check_finished, id_in},
     notes::{self, Alias, KeyNote, TAGS},
     specs,
 };
@@ -28,17 +28,18 @@ pub(super) async fn describe(call: &Call<'_>, input: Input) -> Answer {
 }
 
 pub(super) async fn metadata(call: &Call<'_>, key: &Key<'_>) -> Answer {
-    let (KeyInfo { state, versions }, labels) =
-        tokio::try_join!(key.info(), notes::read(call, &key.id.name))?;
+    let (info, labels) = tokio::try_join!(key.info(), notes::read(call, &key.id.name))?;
+    let KeyInfo { state, versions } = &info;
     let described = json!({
         "AWSAccountId": key.id.scope.account,
         "KeyId": key.id.id(),
         "Arn": key.id.arn(),
         "CreationDate": versions.first().map(|it| it.created_s),
         "Description": Labels::of(&labels).note::<KeyNote>().description,
-        "Enabled": state.check_usable().is_ok(),
+        "Enabled": state.check_usable().is_ok() && !info.is_unfinished(),
         "KeyState": match (state.doomed_from_s, state.is_disabled) {
             (Some(_), _) => "PendingDeletion",
+            _ if info.is_unfinished() => "PendingImport",
             (None, true) => "Disabled",
             (None, false) => "Enabled",
         },
@@ -52,8 +53,10 @@ pub(super) async fn metadata(call: &Call<'_>, key: &Key<'_>) -> Answer {
 
 pub(super) async fn public_key(call: &Call<'_>, input: Input) -> Answer {
     let key = Key::to_use(call, input).await?;
-    let KeyInfo { state, versions } = key.info().await?;
-    check_enabled(state)?;
+    let info = key.info().await?;
+    check_enabled(info.state)?;
+    check_finished(&info)?;
+    let KeyInfo { state, versions } = info;
     let public = versions.last().and_then(|it| it.public_key.as_ref());
     let public =
         public.ok_or_else(|| Failure::Unsupported("GetPublicKey for a symmetric key".into()))?;

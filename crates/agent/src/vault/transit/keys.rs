@@ -91,16 +91,12 @@ pub(super) async fn restore(keys: Keys<'_>, name: &str, mut fields: Fields) -> A
         name => name,
     };
     let name = &format!("{}{name}", keys.folder);
-    if is_forced != Some(true) {
-        match keys.client.key(name).await {
-            Err(error) if error.code == Code::NotFound => {}
-            Err(error) => return Err(error.into()),
-            Ok(_) => {
-                return Err(invalid(
-                    "this key already exists; `force` adds the versions that it lacks",
-                ));
-            }
-        }
+    if is_forced != Some(true)
+        && (keys.client.key_if_any(name).await?).is_some_and(|it| !it.is_unfinished())
+    {
+        return Err(invalid(
+            "this key already exists; `force` adds the versions that it lacks",
+        ));
     }
     (keys.client.import_key(name, &import).await).map_err(refused)?;
     Ok(answer::done())
@@ -195,10 +191,12 @@ pub(super) async fn read(keys: Keys<'_>, name: &str) -> Answer {
     show(&name[keys.folder.len()..], keys.client.key(name).await?)
 }
 
-fn show(name: &str, KeyInfo { state, versions }: KeyInfo) -> Answer {
-    if state.doomed_from_s.is_some() {
+fn show(name: &str, info: KeyInfo) -> Answer {
+    if info.state.doomed_from_s.is_some() {
         return Err(missing());
     }
+    info.check_finished()?;
+    let KeyInfo { state, versions } = info;
     let live = versions.iter().filter(|it| !it.is_retired);
     let keys = BTreeMap::from_iter(live.map(|it| (it.number, describe(state.kind, it))));
     let encrypts = state.kind.encrypts();

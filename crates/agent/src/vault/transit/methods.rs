@@ -7,6 +7,8 @@ use crate::vault::{
     fields::Fields,
 };
 
+const USUAL_HASH: &str = "sha2-256";
+
 #[derive(Clone, Copy)]
 pub(super) struct Choice {
     hash: Sha,
@@ -16,14 +18,13 @@ pub(super) struct Choice {
 }
 
 impl Choice {
-    pub fn parse(in_path: Option<&str>, fields: &mut Fields) -> Result<Self, Failure> {
-        let named = [fields.text("hash_algorithm")?, fields.text("algorithm")?];
-        let hash = match in_path.or(named.iter().find_map(Option::as_deref)) {
-            Some("sha1") => Sha::Sha1,
-            Some("sha2-224") => Sha::Sha224,
-            Some("sha2-256") | None => Sha::Sha256,
-            Some("sha2-384") => Sha::Sha384,
-            Some("sha2-512") => Sha::Sha512,
+    pub fn parse(op: KeyOp, in_path: Option<&str>, fields: &mut Fields) -> Result<Self, Failure> {
+        let hash = match &hash_name(op, in_path, fields)?[..] {
+            "sha1" => Sha::Sha1,
+            "sha2-224" => Sha::Sha224,
+            USUAL_HASH => Sha::Sha256,
+            "sha2-384" => Sha::Sha384,
+            "sha2-512" => Sha::Sha512,
             _ => return Err(unsupported("hashes other than SHA-1 and SHA-2")),
         };
         let salt = fields.take("salt_length");
@@ -70,6 +71,36 @@ impl Choice {
     pub fn other_paddings(self) -> &'static [Padding] {
         self.others
     }
+}
+
+/// Vault has two fields for it, and each endpoint passes over those that are not its own.
+/// If such a field names another hash, its sender's stored proofs may be of either.
+fn hash_name(op: KeyOp, in_path: Option<&str>, fields: &mut Fields) -> Result<String, Failure> {
+    const FIELDS: [&str; 2] = ["hash_algorithm", "algorithm"];
+    let named = [fields.text(FIELDS[0])?, fields.text(FIELDS[1])?];
+    let [newer, older] = [named[0].as_deref(), named[1].as_deref()];
+    if let Some(hash) = in_path {
+        return Ok(hash.into());
+    }
+    let heeded = match op {
+        KeyOp::Hmac => older,
+        KeyOp::Sign | KeyOp::Verify => newer,
+        KeyOp::CheckHmac => newer.or(older),
+        // With a wrong hash it only fails, and Kedge's own interface encrypts with any.
+        KeyOp::Decrypt => newer.or(older),
+        _ => None,
+    };
+    let hash = heeded.unwrap_or(USUAL_HASH);
+    match newer.or(older).is_none_or(|it| it == hash) {
+        true => Ok(hash.into()),
+        false => Err(passed_over(FIELDS[usize::from(newer.is_none())])),
+    }
+}
+
+pub(super) fn passed_over(field: &str) -> Failure {
+    invalid(format!(
+        "Vault passes over `{field}` in this place; leave it out to get what Vault gives"
+    ))
 }
 
 pub(super) fn check_scheme(fields: &mut Fields) -> Result<(), Failure> {

@@ -10,7 +10,7 @@ use kedge_client::{Client, Code, Error, KeyChange, KeyOp, KeyUse, Kind, Padding,
 use kedge_core::named::{from_vaults, to_vaults, with_context};
 use serde_json::{Value, json};
 
-use super::methods::{Choice, check_scheme};
+use super::methods::{Choice, check_scheme, passed_over};
 use crate::asn1::{from_asn1, to_asn1};
 use crate::vault::{
     answer::{self, Answer, Failure, invalid, refused, unsupported},
@@ -42,18 +42,21 @@ pub(super) async fn run(
     mut fields: Fields,
     shows_data_key: bool,
 ) -> Answer {
-    let mut options = Options::parse(&mut fields, hash, shows_data_key)?;
-    let partial = fields.number("partial_failure_response_code")?;
     let batch = fields.list("batch_input")?;
+    let given = batch.as_deref().unwrap_or(std::slice::from_ref(&fields));
+    let op = match op {
+        KeyOp::Verify if !given.iter().any(has_signature) => KeyOp::CheckHmac,
+        op => op,
+    };
+    let mut options = Options::parse(op, &mut fields, hash, shows_data_key)?;
+    let partial = fields.number("partial_failure_response_code")?;
     let is_batch = batch.is_some();
     if is_batch {
         fields.refuse_rest(&[&HARMLESS[..], &REPLACED_BY_BATCH].concat())?;
     }
     let mut items = batch.unwrap_or(vec![fields]);
-    let signs =
-        op == KeyOp::Sign || (op == KeyOp::Verify && items.iter().any(|it| it.has("signature")));
     // Only the key's kind says how a signature is written.
-    if signs {
+    if matches!(op, KeyOp::Sign | KeyOp::Verify) {
         options.kind = client.key_state(key).await.map_err(refused)?.kind;
     }
 
@@ -160,6 +163,7 @@ async fn retry_mismatches(
 
 impl Options {
     fn parse(
+        op: KeyOp,
         fields: &mut Fields,
         hash: Option<&str>,
         shows_data_key: bool,
@@ -182,7 +186,7 @@ impl Options {
             version: version(fields)?.unwrap_or(0),
             is_jws,
             kind: Kind::default(),
-            choice: Choice::parse(hash, fields)?,
+            choice: Choice::parse(op, hash, fields)?,
             is_prehashed: fields.flag("prehashed")? == Some(true),
             shows_data_key,
         })
@@ -195,6 +199,9 @@ impl Options {
 
     fn read(self, op: KeyOp, key: &str, item: &mut Fields) -> Result<KeyUse, Failure> {
         let version = version(item)?.unwrap_or(self.version);
+        if matches!(op, KeyOp::Hmac | KeyOp::Sign) && version != self.version {
+            return Err(passed_over("key_version"));
+        }
         if item.text("nonce")?.is_some() {
             return Err(unsupported("`nonce`; each message gets a random one"));
         }
@@ -277,6 +284,10 @@ impl Options {
             KeyOp::Verify | KeyOp::VerifyDigest | KeyOp::CheckHmac => json!({"valid": true}),
         })
     }
+}
+
+fn has_signature(item: &Fields) -> bool {
+    !matches!(item.clone().text("signature"), Ok(None))
 }
 
 fn version(fields: &mut Fields) -> Result<Option<u32>, Failure> {

@@ -1,6 +1,6 @@
 //! One named key, imported again as a client would import it.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Args;
 use kedge_client::{Action, Client, Code, Condition, Error, KeyChange, Profile, Write, patiently};
@@ -66,8 +66,7 @@ impl OneKey {
                 };
             }
             let written = patiently(|| saved.write(client, name)).await;
-            written.with_context(|| format!("cannot restore the key as {name:?}"))?;
-            Ok(false)
+            written.with_context(|| format!("cannot restore the key as {name:?}"))
         })?;
         let ((backup, backup_json), versions) = (describe(label), saved.import.versions.len());
         let verb = match dry_run {
@@ -75,9 +74,10 @@ impl OneKey {
                 "Nothing was written. A key has that name. If it is the same key and is not to be destroyed, or with another name for --as, a real run would restore"
             }
             true => "Nothing was written. A real run would restore",
+            false if is_taken => "It was there already, and keeps its settings. Restored",
             false => "Restored",
         };
-        let state = if saved.state.is_disabled {
+        let state = if saved.state.is_disabled && !is_taken {
             ", disabled as it was"
         } else {
             ""
@@ -94,6 +94,10 @@ impl OneKey {
 
 impl SavedKey {
     fn of(record: &Record, values: &[Bytes]) -> Result<Self> {
+        ensure!(
+            (record.revisions.last()).is_some_and(|it| it.deleted_s.is_none()),
+            "this key's import was unfinished at the time of the backup; try another one"
+        );
         let state = KeyState::of(record);
         let stored =
             |value: Option<ValueRef>| values.get(record.values().position(|it| Some(it) == value)?);
@@ -121,16 +125,34 @@ impl SavedKey {
         })
     }
 
-    /// Each step can be repeated.
-    async fn write(&self, client: &Client, name: &str) -> Result<(), Error> {
-        client.import_key(name, &self.import).await?;
+    /// It can be repeated. Returns whether the key was there.
+    async fn write(&self, client: &Client, name: &str) -> Result<bool, Error> {
+        let (mut import, found) = (self.import.clone(), client.key_if_any(name).await?);
+        let Some(key) = found.filter(|it| !it.is_unfinished()) else {
+            self.prepare(client, name).await?;
+            return client.import_key(name, &import).await.map(|_| false);
+        };
+        // What has been done to the key since is newer than the backup.
+        for it in &mut import.versions {
+            it.is_retired = key.version(it.number).is_some_and(|it| it.is_retired);
+        }
+        client.import_key(name, &import).await.map(|_| true)
+    }
+
+    /// All but the write that finishes the key, so that a finished one has its settings.
+    async fn prepare(&self, client: &Client, name: &str) -> Result<(), Error> {
+        if self.state.is_disabled {
+            // With only this it opens nothing.
+            let first = self.import.only(0..1).unfinished();
+            client.import_key(name, &first).await?;
+            client.change_key(name, KeyChange::Disable).await?;
+        }
+        let all = self.import.clone().unfinished();
+        client.import_key(name, &all).await?;
         if let period_s @ 1.. = self.state.rotation_period_s {
             client
                 .change_key(name, KeyChange::RotateEvery(period_s))
                 .await?;
-        }
-        if self.state.is_disabled {
-            client.change_key(name, KeyChange::Disable).await?;
         }
         if let Some(labels) = self.labels.clone()
             && let Found::History(Some(now)) = client.query(Query::KeyLabels(name.into())).await?

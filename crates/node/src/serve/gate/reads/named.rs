@@ -2,8 +2,10 @@
 
 use kedge_core::{
     error::{Code, Error},
-    log::{ERA_SHIFT, Key},
-    named::{KeyInfo, KeyRefusal, KeyState, KeyUse, KeyVersion, Seed, Unlocked, was_imported},
+    log::{ERA_SHIFT, Key, Record},
+    named::{
+        KeyInfo, KeyRefusal, KeyState, KeyUse, KeyVersion, Seed, UNFINISHED, Unlocked, was_imported,
+    },
     policy::{Caller, Right},
     revise::MAX_KEPT,
 };
@@ -131,16 +133,7 @@ impl Judge<'_> {
         let newest = record.revisions.last().map_or(0, |it| it.number);
         let find = |version: u32| {
             let number = if version == 0 { newest } else { version.into() };
-            seed(&seeds, number).ok_or_else(|| {
-                let oldest = record.revisions.first().map_or(0, |it| it.number);
- let is_listed = record.revisions.iter().any(|it| it.number == number);
- let was_dropped = number < oldest && record.revisions.len() == MAX_KEPT as usize;
- let why = match !is_listed && !was_dropped {
-                    true => format!("this key has no version {number}; is this another key's, or was it lost in a restore or a recovery?"),
-                    false => format!("version {number} of this key is retired"),
-                };
-                Error::new(Code::Invalid, why)
-            })
+            seed(&seeds, number).ok_or_else(|| lacks(&record, number))
         };
         let [opening, making] = versions.map(|it| it.map(find).transpose());
         Ok(Unlocked {
@@ -148,6 +141,23 @@ impl Judge<'_> {
             seeds: [opening?, making?],
         })
     }
+}
+
+/// Why this version can't be used.
+fn lacks(Record { revisions, .. }: &Record<()>, number: u64) -> Error {
+    let oldest = revisions.first().map_or(0, |it| it.number);
+    let is_listed = revisions.iter().any(|it| it.number == number);
+    let was_dropped = number < oldest && revisions.len() == MAX_KEPT as usize;
+    let why = if revisions.last().is_some_and(|it| it.deleted_s.is_some()) {
+        UNFINISHED.into()
+    } else if is_listed || was_dropped {
+        format!("version {number} of this key is retired")
+    } else {
+        format!(
+            "this key has no version {number}; is this another key's, or was it lost in a restore or a recovery?"
+        )
+    };
+    Error::new(Code::Invalid, why)
 }
 
 fn seed(seeds: &[(u64, bytes::Bytes)], number: u64) -> Option<Seed> {

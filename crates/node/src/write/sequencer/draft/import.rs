@@ -27,6 +27,7 @@ impl Draft {
             // An alias has the name.
             Some(old) if old.revisions.is_empty() => Err(KeyRefusal::Exists),
             Some(old) if KeyState::of(&old).doomed_from_s.is_some() => Err(KeyRefusal::Doomed),
+            Some(old) if KeyState::of(&old).kind != import.kind() => Err(KeyRefusal::Differs),
             Some(old) => Ok(old),
             None => Ok(new_record(key, import)),
         };
@@ -56,7 +57,7 @@ impl Draft {
     ) -> Result<Vec<(Record, Bytes)>, KeyRefusal> {
         let (now_s, mut steps, mut before) = (self.lifetimes.now_s(), Vec::new(), None);
         record.version = self.header.version + 1;
-        for given in &import.versions {
+        for (place, given) in import.versions.iter().enumerate() {
             let (number, stored) = (u64::from(given.number), wire::encode(&given.material));
             let value = ValueRef {
                 version: record.version,
@@ -65,13 +66,23 @@ impl Draft {
             };
             let deleted_s = given.is_retired.then_some(retired_s);
             let revisions = &mut record.revisions;
-            let follows_newest = before.replace(number) == revisions.last().map(|it| it.number);
-            // The whole hash is kept, since a short one could be matched by trying.
-            let is_same = |it: &Revision| it.value.is_some_and(|it| it.hash == value.hash);
+            // By the whole hash, which only an import keeps. A short one could be matched by trying.
+            let newest = (revisions.last()).map(|it| (it.number, it.value.map(|it| it.hash)));
+            let follows_newest = before.replace((number, Some(value.hash))) == newest;
+            let seed = (given.material.seed()).map(|it| self.digest_key.value_hash(it));
+            let is_same = |it: &Revision| {
+                let mut hashes = seed.into_iter().chain([value.hash]);
+                (it.value).is_some_and(|it| hashes.any(|hash| it.has_hash(hash)))
+            };
             match revisions.binary_search_by_key(&number, |it| it.number) {
                 // † An import that succeeds has left each of its numbers with its own material.
                 Ok(at) if is_same(&revisions[at]) => {
-                    revisions[at].deleted_s = revisions[at].deleted_s.or(deleted_s);
+                    if at + 1 == revisions.len() && !given.is_retired {
+                        // It was retired only to show that more was to come.
+                        revisions[at].deleted_s = None;
+                    } else if place + 1 < import.versions.len() {
+                        revisions[at].deleted_s = revisions[at].deleted_s.or(deleted_s);
+                    }
                 }
                 // † Or whoever may manage a key could give it a version whose material they know.
                 Err(_) if follows_newest => {

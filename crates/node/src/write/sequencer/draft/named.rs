@@ -120,6 +120,10 @@ fn edit(
     let is_before = |end_s: u32| times.iter().any(|now_s| *now_s < end_s);
     let mut state = KeyState::of(record);
     let newest = record.revisions.last().map(|it| it.number);
+    let is_unfinished = record
+        .revisions
+        .last()
+        .is_some_and(|it| it.deleted_s.is_some());
     match (change, newest, state.doomed_from_s) {
         // An alias has the name.
         (KeyChange::Create(_), None, _) if record.details.is_some() => {
@@ -137,6 +141,10 @@ fn edit(
         (KeyChange::Disable, ..) => state.is_disabled = true,
         (_, _, Some(_)) => return Err(KeyRefusal::Doomed),
         (KeyChange::Create(_), ..) => return Err(KeyRefusal::Exists),
+        // † Either would make a part of an imported key pass for the whole.
+        (KeyChange::Rotate | KeyChange::Retire(_), ..) if is_unfinished => {
+            return Err(KeyRefusal::Newest);
+        }
         (KeyChange::RotateEvery(1..), ..) if state.kind.is_generated() => {
             return Err(KeyRefusal::NoPeriod);
         }

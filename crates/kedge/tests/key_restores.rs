@@ -1,0 +1,124 @@
+//! A named key's import and restore, when they are interrupted, raced or repeated.
+
+mod common;
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+};
+
+use common::{Cluster, Ran, Run};
+use kedge_client::{
+    Action, Algorithm, Client, Condition, ImportedVersion, KeyImport, Kind, Material, Profile,
+    Write,
+};
+use tokio::runtime::Runtime;
+
+fn library(runtime: &Runtime, cluster: &Cluster) -> Client {
+    let _inside = runtime.enter();
+    Client::from_profile(&Profile::load(&cluster.manifest.apps["demo"].profile).unwrap()).unwrap()
+}
+
+fn keys(cluster: &Cluster, line: &str, input: &str) -> Ran {
+    (cluster.kedge("demo").arg("keys").args(line.split(' '))).feed(input.as_bytes())
+}
+
+fn back_up(cluster: &Cluster) {
+    let file = cluster.path("backup");
+    (cluster.admin(&["backup", "--out", file.to_str().unwrap()])).ok();
+}
+
+fn restore_as(cluster: &Cluster, name: &str) -> Ran {
+    let file = cluster.path("backup");
+    let options = ["--app", "demo", "--key", "k", "--as", name];
+    cluster.admin(&[&["restore", file.to_str().unwrap()], &options[..]].concat())
+}
+
+#[test]
+fn a_half_imported_key_neither_signs_nor_calls_a_signature_false() {
+    let (cluster, runtime) = (Cluster::start(), Runtime::new().unwrap());
+    let client = library(&runtime, &cluster);
+    let version = |number: u8| ImportedVersion {
+        number: number.into(),
+        created_s: None,
+        is_retired: false,
+        material: Material::new(Algorithm::Seed(Kind::Ed25519), &[number; 32]),
+    };
+    let import = KeyImport {
+        versions: (1..=20).map(version).collect(),
+        allows_deletion: false,
+    };
+    let import_as = |name| runtime.block_on(client.import_key(name, &import)).unwrap();
+    import_as("whole");
+    let verify = format!("verify k {}", keys(&cluster, "sign whole", "m").ok().trim());
+    let first = Action::ImportKey(import.parts().next().unwrap().into());
+    (runtime.block_on(client.write(Write::new("k", first, Condition::Always)))).unwrap();
+
+    for line in ["sign k", "hmac k", "public k", "jwks k", &verify] {
+        keys(&cluster, line, "m").fails(1, "unfinished");
+    }
+    back_up(&cluster);
+    restore_as(&cluster, "copy").fails(1, "unfinished");
+    import_as("k");
+    keys(&cluster, &verify, "m").ok();
+    assert!(!keys(&cluster, "show k", "").ok().contains("retired"));
+}
+
+#[test]
+fn a_restore_leaves_a_key_that_is_there_as_it_is() {
+    let cluster = Cluster::start();
+    keys(&cluster, "create k", "").ok();
+    for line in [
+        "rotate k",
+        "rotate k --every 90d",
+        "retire k --below 2",
+        "disable k",
+    ] {
+        keys(&cluster, line, "").ok();
+    }
+    back_up(&cluster);
+    restore_as(&cluster, "copy").ok();
+    for name in ["copy", "k"] {
+        let run = |line| keys(&cluster, &format!("{line} {name}"), "").ok();
+        let shown = run("show");
+        assert!(
+            ["disabled", "90d", "retired"]
+                .iter()
+                .all(|it| shown.contains(it))
+        );
+        for line in ["enable", "retire --below 1", "rotate --every 0"] {
+            run(line);
+        }
+        let before = run("show");
+        restore_as(&cluster, name).ok();
+        assert_eq!(run("show"), before);
+    }
+}
+
+#[test]
+fn a_disabled_key_opens_nothing_during_its_restore() {
+    let (cluster, runtime) = (Cluster::start(), Runtime::new().unwrap());
+    let client = library(&runtime, &cluster);
+    keys(&cluster, "create k", "").ok();
+    let sealed = runtime.block_on(client.encrypt("k", "4242", "")).unwrap();
+    // So that its restore takes ten writes.
+    for _ in 0..70 {
+        keys(&cluster, "rotate k", "").ok();
+    }
+    keys(&cluster, "disable k", "").ok();
+    back_up(&cluster);
+    let open = || runtime.block_on(client.decrypt("copy", sealed.clone(), ""));
+    let is_over = AtomicBool::new(false);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) {
+                assert!(open().is_err());
+            }
+        });
+        let restored = restore_as(&cluster, "copy");
+        is_over.store(true, Relaxed);
+        restored.ok();
+    });
+    keys(&cluster, "enable copy", "").ok();
+    assert_eq!(open().unwrap(), "4242");
+}
