@@ -353,4 +353,4 @@ def test_a_pending_value_is_never_the_previous_one(manager, direct, folder):
     manager.create_secret(Name=folder, SecretString="former")
     put(manager, folder, "current")
     put(manager, folder, "never current", "AWSPENDING")
-    assert direct.get(folder, "previous").value == b"current"
+    assert direct.get(folder, "previous").value == b"former"

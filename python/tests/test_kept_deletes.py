@@ -57,3 +57,21 @@ def test_awss_forced_delete_does_too(aws_settings, folder, roll_back):
     assert manager.get_secret_value(SecretId=folder)["SecretString"] == "bad"
     roll_back()
     assert manager.get_secret_value(SecretId=folder)["SecretString"] == "good"
+
+
+@pytest.mark.parametrize("maker", ["aws", "vault"])
+def test_a_secret_that_is_made_again_with_no_value_is_new(
+    aws_settings, agent, folder, roll_back, maker
+):
+    manager = connect("secretsmanager")
+    manager.create_secret(Name=folder, SecretString="leaked")
+    manager.delete_secret(SecretId=folder, ForceDeleteWithoutRecovery=True)
+    if maker == "aws":
+        manager.create_secret(Name=folder)
+    else:
+        agent.secrets.kv.v2.update_metadata(folder, max_versions=5)
+    assert "DeletedDate" not in manager.describe_secret(SecretId=folder)
+    manager.restore_secret(SecretId=folder)
+    assert agent.secrets.kv.v2.read_secret_metadata(folder)["data"]["versions"] == {}
+    made = manager.put_secret_value(SecretId=folder, SecretString="new")["VersionId"]
+    assert manager.get_secret_value(SecretId=folder)["VersionId"] == made

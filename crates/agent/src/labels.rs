@@ -7,12 +7,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use kedge_client::History;
+use kedge_core::stages::NOTE;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
 use crate::marks;
-
-const NOTE: &str = "";
 
 pub type Tags = BTreeMap<String, String>;
 

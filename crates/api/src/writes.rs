@@ -66,6 +66,7 @@ impl Entry {
             value,
             ttl_seconds: self.ttl,
             condition,
+            restore: None,
         })
     }
 }

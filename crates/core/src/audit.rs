@@ -98,10 +98,11 @@ impl Verb {
             Action::Batch(parts) => (None, &parts[..]),
             action => (Some((Self::of(action), &*write.name)), &[][..]),
         };
-        own.into_iter().chain(parts.iter().map(|it| match it.value {
-            Some(_) => (Self::Put, &*it.name),
-            None => (Self::Delete, &*it.name),
-        }))
+        own.into_iter()
+            .chain(parts.iter().map(|it| match it.removes() {
+                true => (Self::Delete, &*it.name),
+                false => (Self::Put, &*it.name),
+            }))
     }
 
     pub fn right(self) -> Right {

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | Keys | [`derive`](mod@derive), [`genesis`], [`generations`], [`named`], [`crypto`] |
 //! | Who may take part | [`trust`], [`attest`], [`custody`], [`policy`], [`view`], [`seats`], [`dropping`] |
-//! | The data | [`write`](mod@write), [`revise`], [`query`], [`log`], [`carry`] |
+//! | The data | [`write`](mod@write), [`revise`], [`stages`], [`query`], [`log`], [`carry`] |
 //! | A node and the registry | [`session`], [`status`], [`audit`] |
 //! | A client and a node | [`frames`], [`lease`], [`beacon`], [`limits`], [`error`] |
 //! | Names, time and encoding | [`ids`], [`clock`], [`timing`], [`wire`], [`format`](mod@format), [`frozen`] |
@@ -45,6 +45,7 @@ pub mod revise;
 pub mod roots;
 pub mod seats;
 pub mod session;
+pub mod stages;
 pub mod status;
 pub mod timing;
 mod tls;

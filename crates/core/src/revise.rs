@@ -14,6 +14,8 @@ pub const KEPT_BY_PUT: u32 = 2;
 pub const KEPT_BY_REVISE: u32 = 10;
 /// Each write of a secret carries about 35 bytes for each revision that is kept.
 pub const MAX_KEPT: u32 = 1000;
+/// No revision's number or version is higher.
+pub const MAX_NUMBER: u64 = u64::MAX >> 1;
 
 /// Labels this short are never refused. At format 4 they hold the agent's mark, in place of [`Revise::NoteKind`].
 pub const FREE_LABEL_BYTES: usize = 5;
@@ -34,6 +36,9 @@ pub fn copied_from(copy: &str) -> Option<(&str, u64)> {
 
 /// Revisions are named by their numbers. A number that is not kept is passed over, and a write
 /// that changes nothing is done with version 0.
+///
+/// A number also names the copies that [AWS's stages](crate::stages) have made of its value. One that names a copy of the
+/// newest revision fails as a condition does, unless the newest is named too. So do labels that would erase the stages.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Revise {
     /// `follows` must be the newest revision's number, even if that is deleted, or 0 if there is none.
@@ -73,6 +78,7 @@ pub enum Revise {
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
     /// Each becomes a revision, in this order. No read finds any but the last as the current value.
+    /// If the last two are the current value, its lifetime stays, and so does the previous value.
     pub values: Vec<Bytes>,
     pub labels: Bytes,
     /// The numbers of revisions that this write does not drop, however few the secret keeps.
@@ -102,6 +108,7 @@ pub struct CopiedRevision {
 }
 
 impl Copied {
+    /// Also the `deleted_s` of the values that an unfinished import has brought. Its last write undeletes them.
     pub const UNFINISHED: u32 = 0;
     /// Vault's usual history is then one write.
     pub const MAX_VALUES: usize = KEPT_BY_REVISE as usize;
@@ -187,6 +194,20 @@ impl Revise {
         };
         matches!(self, Self::Configure { change, labels: Some(labels), unchanged_since: Some(_) }
             if *change == SettingsChange::default() && is_free(labels))
+    }
+
+    /// With these numbers, a delete hides every revision, and an undelete undoes that. Each fails if the
+    /// [`History::version`](crate::query::History::version) is another. A sequencer of release 0.5.0 finds only the newest.
+    pub fn whole(newest: u64, unchanged_since: u64) -> Vec<u64> {
+        vec![newest, !unchanged_since]
+    }
+
+    /// The reverse of [`Self::whole`].
+    pub fn whole_since(&self) -> Option<u64> {
+        match *self.numbers() {
+            [_, last] if last > MAX_NUMBER => Some(!last),
+            _ => None,
+        }
     }
 
     pub fn numbers(&self) -> &[u64] {

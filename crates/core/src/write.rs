@@ -5,13 +5,14 @@ mod condition;
 
 use std::fmt;
 
-pub use batch::{Part, Versions, fitting, of_part, which_part};
+pub use batch::{Part, Restore, To, Versions, fitting, of_part, which_part};
 use bytes::Bytes;
 pub use condition::Condition;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     error::{Code, Error},
+    format::Format,
     ids::Nonce,
     limits,
     named::{KeyChange, KeyImport, KeyRefusal},
@@ -53,16 +54,29 @@ pub enum Action {
 }
 
 impl Part {
-    /// The same as a write of its own.
+    /// The same as a write of its own, or for a restore the nearest to that.
     pub fn alone(&self) -> Write {
         let ttl_seconds = self.ttl_seconds;
         let put = |value| Action::Put { value, ttl_seconds };
-        let action = self.value.clone().map_or(Action::Delete, put);
+        let action = match self.restore.as_ref().map(|it| it.to) {
+            Some(To::Kept(number)) => Action::Revise(Revise::Undelete(vec![number])),
+            Some(To::Hidden) => Action::Revise(Revise::Delete(None)),
+            Some(To::Given) | None => self.value.clone().map_or(Action::Delete, put),
+        };
         Write::new(&self.name, action, self.condition)
     }
 }
 
 impl Action {
+    /// The oldest served format at which it may be sent.
+    pub fn format(&self) -> Format {
+        match self {
+            Self::Batch(parts) if parts.iter().any(|it| it.restore.is_some()) => Format::V6,
+            _ if self.needs_format_5() => Format::V5,
+            _ => Format::OLDEST,
+        }
+    }
+
     /// Release 0.4.0 can't decode it.
     pub fn needs_format_5(&self) -> bool {
         matches!(
@@ -280,6 +294,8 @@ pub enum Outcome {
         place: u8,
         current: Option<u64>,
     },
+    /// Format 6's, for a batch that is too large with the kept values that it restores.
+    TooLarge,
 }
 
 impl Outcome {
@@ -328,6 +344,10 @@ impl Outcome {
                     "whether this secret's lifetime has ended",
                 ));
             }
+            Self::TooLarge => (
+                Code::TooLarge,
+                "one write restores at most 1 MiB of values; split it",
+            ),
             Self::NotFound => (Code::NotFound, "no secret has this name"),
             Self::QuotaExceeded => (
                 Code::QuotaExceeded,

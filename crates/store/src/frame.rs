@@ -245,6 +245,6 @@ mod tests {
         let places = Vec::from_iter((1..=1002).map(|offset| Place { segment: 1, offset }));
         let runs = Vec::from_iter(by_key(&values, &places).map(|(_, copies)| copies));
         assert_eq!(Vec::from_iter(runs.iter().map(|it| it.len())), [1000, 2]);
-        assert!((runs.iter().flatten()).all(|it| it.value.version == it.place.offset.into()));
+        assert!((runs.iter().flatten()).all(|it| it.value.version == u64::from(it.place.offset)));
     }
 }

@@ -281,6 +281,15 @@ impl Reader {
         None
     }
 
+    /// For the sequencer: one of the record's values, if it still has that, even if no client may read it.
+    pub fn stored(&self, key: &Key, value: ValueRef) -> Result<Option<Bytes>, ReadError> {
+        let (key, state) = (pack(key), self.verified()?);
+        let placed = state.index.get(&key).and_then(|it| it.placed(value));
+        let located = placed.map(|it| state.locate(it));
+        drop(state);
+        located.map(|it| Ok(self.value(&key, &it)?.0)).transpose()
+    }
+
     pub fn history(&self, key: &Key, values: Values) -> Result<Option<History>, ReadError> {
         let (key, state) = (pack(key), self.verified()?);
         let entry = state.index.get(&key).map(|entry| self.as_seen(entry));
@@ -292,7 +301,13 @@ impl Reader {
         let Some(entry) = entry.filter(is_shown) else {
             return Ok(None);
         };
-        let record = remains.as_ref().unwrap_or(&entry.held);
+        // † Or a new secret would pass for the deleted one, and AWS's restore would serve that one's value.
+        let is_blank = values != Values::Writers && entry.held.has_only_inherited();
+        let shown = remains.or(is_blank.then(|| Record {
+            revisions: Default::default(),
+            ..entry.held.clone()
+        }));
+        let record = shown.as_ref().unwrap_or(&entry.held);
         let details = record.details.as_deref();
         let locate = |value: ValueRef| Some(state.locate(entry.placed(value)?));
         let labels = details.and_then(|details| locate(details.labels?));

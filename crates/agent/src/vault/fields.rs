@@ -109,7 +109,10 @@ impl Fields {
         })?;
         let why = r#"no version number provided; send {"versions": [7]}"#;
         let versions = versions.filter(|versions| !versions.is_empty());
-        versions.ok_or_else(|| invalid(why))
+        let mut versions: Vec<u64> = versions.ok_or_else(|| invalid(why))?;
+        // No version has such a number, and to the nodes it means something else.
+        versions.retain(|it| *it <= kedge_core::revise::MAX_NUMBER);
+        Ok(versions)
     }
 
     /// Seconds, or a time such as `20m`. `None` if it is missing, `null`, empty or zero.

@@ -173,8 +173,13 @@ async fn write(
     };
     fields.refuse_rest(&[])?;
     plain::remember(backend, name, &revise).await?;
-    backend.revise(name, revise).await?;
-    Ok(answer::done())
+    match backend.revise(name, revise).await {
+        Err(error) if error.code == kedge_client::Code::VersionMismatch => Err(invalid(
+            "one of these versions is a copy of the newest, which a rotation through AWS's interface made; \
+            nothing was changed, so name the newest too, or leave the copy out",
+        )),
+        revised => Ok(revised.map(|_| answer::done())?),
+    }
 }
 
 fn unknown() -> Failure {

@@ -86,7 +86,7 @@ impl<'a> Puts<'a> {
         for put in &mut walk {
             sums.add(put);
         }
-        (walk.0.is_empty() && count == sums.count.into() && sums.is_stepped())
+        (walk.0.is_empty() && count == u64::from(sums.count) && sums.is_stepped())
             .then_some(Self { steps, sums })
     }
 

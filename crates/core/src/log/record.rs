@@ -199,13 +199,21 @@ impl<K> Record<K> {
     /// The newest revision, if a read would give it. Without one the secret does not exist.
     pub fn current(&self) -> Option<&Revision> {
         let newest = self.revisions.last()?;
-        (newest.is_live() && !self.expired).then_some(newest)
+        (newest.is_live() && !self.is_gone()).then_some(newest)
     }
 
     /// The revision before the current one, if a read would give both.
     pub fn previous(&self) -> Option<&Revision> {
-        let before = self.current().and(self.revisions.iter().nth_back(1));
-        before.filter(|revision| revision.is_live())
+        let (current, before) = (self.current()?, self.revisions.iter().nth_back(1)?);
+        // One that a stage has kept may never have been current. Format 1's numbers have gaps anyway.
+        let is_next = before.number + 1 == current.number || before.created_s == 0;
+        (is_next && before.is_live()).then_some(before)
+    }
+
+    /// That of the revision with this number, even if it is deleted.
+    pub fn value(&self, number: u64) -> Option<ValueRef> {
+        let at = self.revisions.binary_search_by_key(&number, |it| it.number);
+        self.revisions[at.ok()?].value
     }
 
     /// The kept revision that a put or an undelete gave this version, even if it is deleted since.
@@ -215,9 +223,17 @@ impl<K> Record<K> {
         kept.rfind(|it| it.version == version || was_put_at(it))
     }
 
-    /// See [`Details::binned_s`]. Only a list of its writers shows such a secret, and only an undelete finds it.
+    /// See [`Details::binned_s`]. Only a list of its writers shows such a secret, and no read finds any of its values.
     pub fn binned_s(&self) -> Option<u32> {
         self.details.as_ref()?.binned_s
+    }
+
+    /// Whether it took a binned secret's name, and has had no value of its own yet.
+    pub fn has_only_inherited(&self) -> bool {
+        let inherited = self.details.as_ref().and_then(|it| it.inherited);
+        inherited.is_some_and(|(newest, _)| {
+            (self.revisions.iter().rev()).all(|it| it.number <= newest && !it.is_live())
+        })
     }
 
     /// Of an expired record: the binned secret whose name it took, which its lifetime does not end.
@@ -227,7 +243,10 @@ impl<K> Record<K> {
     {
         let (newest, binned_s) = self.details.as_ref()?.inherited.filter(|_| self.expired)?;
         let inherited = self.revisions.iter().filter(|it| it.number <= newest);
-        let revisions = Revisions::from_iter(inherited.copied());
+        let revisions = Revisions::from_iter(inherited.map(|it| Revision {
+            deleted_s: it.deleted_s.or(Some(binned_s)),
+            ..*it
+        }));
         let details = Details {
             binned_s: Some(binned_s),
             created_s: revisions.first()?.created_s,
@@ -313,6 +332,14 @@ impl ValueRef {
             16
         };
         self.hash[..kept] == whole[..kept]
+    }
+
+    /// The same for the same secret, and for two that differ once in 2^32.
+    pub fn content(self) -> (usize, [u8; Self::SHORT_HASH_BYTES]) {
+        (
+            self.secret_len(),
+            *self.hash.first_chunk().expect("it is longer"),
+        )
     }
 
     #[inline]

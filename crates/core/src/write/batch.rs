@@ -8,17 +8,43 @@ use serde::{Deserialize, Serialize};
 use super::condition::Condition;
 use crate::{
     error::{Code, Error},
-    limits::{MAX_ANSWER_BYTES, MAX_PARTS},
+    format::since_6,
+    limits::{MAX_ANSWER_BYTES, MAX_PARTS, check_value_len},
 };
 
 /// One of a [batch](Action::Batch).
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
     pub name: String,
-    /// `None` deletes the secret, if there is one.
+    /// `None` deletes the secret, if there is one and nothing is restored.
     pub value: Option<Bytes>,
     pub ttl_seconds: Option<u32>,
     pub condition: Condition,
+    #[serde(with = "since_6")]
+    pub restore: Option<Box<Restore>>,
+}
+
+/// Puts a secret back as it was. Its condition also fails if the value is gone, or the lifetime has ended.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restore {
+    pub to: To,
+    /// The [`History::version`](crate::query::History::version) in a list of its writers, or 0 if it has none.
+    pub unchanged_since: u64,
+    /// When its lifetime is to end. [`To::Hidden`] leaves that as it is.
+    pub expires_ms: Option<u64>,
+    /// `None` keeps them.
+    pub labels: Option<Bytes>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum To {
+    /// The revision with this number, even if it or its secret is deleted. It is undeleted, with the earlier ones
+    /// that went only with the whole secret. Unless that makes it current, it is also stored anew.
+    Kept(u64),
+    /// The part's value.
+    Given,
+    /// Hides the current value, if there is one.
+    Hidden,
 }
 
 impl Part {
@@ -35,15 +61,33 @@ impl Part {
             value: None,
             ttl_seconds: None,
             condition: Condition::Always,
+            restore: None,
         }
+    }
+
+    /// It needs format 6.
+    pub fn restore(name: &str, restore: Restore) -> Self {
+        Self {
+            restore: Some(restore.into()),
+            ..Self::delete(name)
+        }
+    }
+
+    pub fn removes(&self) -> bool {
+        self.value.is_none() && self.restore.as_ref().is_none_or(|it| it.to == To::Hidden)
     }
 
     pub fn only_if(self, condition: Condition) -> Self {
         Self { condition, ..self }
     }
 
-    pub(super) fn value_len(&self) -> usize {
-        self.value.as_ref().map_or(0, Bytes::len)
+    /// With its labels.
+    pub fn value_len(&self) -> usize {
+        self.value.iter().chain(self.labels()).map(Bytes::len).sum()
+    }
+
+    fn labels(&self) -> Option<&Bytes> {
+        self.restore.as_ref()?.labels.as_ref()
     }
 }
 
@@ -87,8 +131,12 @@ pub(super) fn check(
             invalid("an earlier write has this name; give each secret once")
         } else if part.value.is_none() && part.ttl_seconds.is_some() {
             invalid("a delete takes no lifetime")
+        } else if part.restore.as_ref().is_some_and(|it| {
+            part.ttl_seconds.is_some() || part.value.is_some() != (it.to == To::Given)
+        }) {
+            invalid("a restore takes no `ttl_seconds`, and a value just if it is to `To::Given`")
         } else {
-            check_one(part)
+            check_value_len(part.labels().map_or(0, Bytes::len)).and(check_one(part))
         };
         checked.map_err(|error| of_part(place, error))
     })

@@ -24,7 +24,6 @@ use kedge_core::{
     crypto::SecretKey,
     derive::{DeriveRequest, Deriver},
     error::{Code, Error},
-    format::Format,
     generations::NEWEST,
     ids::{AppId, AppName, NodeId},
     lease::{Lease, Roster},
@@ -422,8 +421,10 @@ impl Gate {
     pub fn take_write(&self, write: Write) -> Result<TakenWrite, Error> {
         let standing = self.standing();
         let (keys, view) = standing.writing()?;
-        if write.action.needs_format_5() && view.format < Format::V5 {
-            let why = "this write needs format 5; try again, or run `kedge format raise`";
+        let format = write.action.format();
+        if view.format < format {
+            let why =
+                format!("this write needs format {format}; try again, or run `kedge format raise`");
             return Err(Error::new(Code::Unavailable, why));
         }
         TakenWrite::new(write, &keys.digest_key)

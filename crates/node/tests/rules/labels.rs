@@ -43,7 +43,6 @@ fn values(scene: &mut Scene) -> Vec<Bytes> {
     revisions.into_iter().filter_map(|it| it.value).collect()
 }
 
-/// The scene gives all labels the hash of "value".
 fn amend(values: &[&'static str], spared: &[u64], unchanged_since: u64) -> Write {
     let amendment = Amendment {
         values: values.iter().copied().map(Bytes::from).collect(),

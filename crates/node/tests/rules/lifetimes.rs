@@ -1,6 +1,10 @@
 //! Lifetimes and idempotency keys, under a cluster time that hosts control.
 
+mod bin;
+mod restores;
 mod safeguards;
+mod secret;
+mod stages;
 mod vetoes;
 
 use std::sync::Arc;
@@ -72,7 +76,7 @@ impl Scene {
                 id: WriteId::new(birth, self.clock_ms, &mut self.rng),
                 hashed: Arc::new(HashedWrite {
                     request_hash: hash(&kedge_core::wire::encode(&write)),
-                    value_hash: hash(b"value"),
+                    value_hash: hash(write.action.value().map_or(&[], |it| it)),
                     generated: None,
                     write,
                 }),

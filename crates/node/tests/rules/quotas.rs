@@ -197,6 +197,23 @@ fn other_secrets_old_versions_get_no_put_refused_and_current_values_still_do() {
 }
 
 #[test]
+fn old_versions_get_no_put_refused_under_a_lowered_quota() {
+    let mut script = Script::sequencing();
+    let put = |name, len| Write::new(name, Action::put(vec![0; len]), Condition::Always);
+    for (bytes, puts) in [
+        (1 << 20, vec![put("a", 10_000); 10]),
+        (20_000, vec![put("b", 10)]),
+    ] {
+        let quota = Quota {
+            bytes,
+            ..Quota::of_new_app()
+        };
+        script.change_policy(PolicyChange::App(caller().app, quota));
+        assert!(!decide(&mut script, caller(), puts).contains(&Outcome::QuotaExceeded));
+    }
+}
+
+#[test]
 fn previous_values_count_in_an_apps_share_of_the_disks() {
     let mut script = Script::sequencing();
     let put = |name, len| Write::new(name, Action::put(vec![0; len]), Condition::Always);

@@ -161,7 +161,7 @@ impl Shrinkage {
             Self::Node(_) | Self::Issuer(_) => {
                 (view.slots.values()).all(|it| !self.removes(it) || view.is_banned(it))
             }
-            Self::Minimum(count) => count == view.policy.min_nodes.into(),
+            Self::Minimum(count) => count == usize::from(view.policy.min_nodes),
             Self::DropFloor(count) => Some(count) == view.drop_floor(),
         }
     }

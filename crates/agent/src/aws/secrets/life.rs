@@ -1,4 +1,4 @@
-//! Deleting and restoring. A delete hides the newest value, as Vault's does, so no interface reads it.
+//! Deleting and restoring. A delete hides every value, so no interface reads one.
 
 use kedge_client::{Action, Revise, Values};
 use serde_json::json;
@@ -58,13 +58,19 @@ pub(super) async fn restore(call: &Call<'_>, input: Input) -> Answer {
 }
 
 fn set_deleted(mut secret: Secret, deleted_s: Option<u32>) -> Result<Option<Action>, Failure> {
-    if secret.deleted_s() == deleted_s {
-        return Ok(None);
-    }
-    secret.note.deleted_s = deleted_s;
-    Ok(Some(match (secret.newest(), deleted_s) {
-        (Some(_), Some(_)) => Action::Revise(Revise::Delete(None)),
-        (Some(newest), None) => Action::Revise(Revise::Undelete(vec![newest.number])),
-        (None, _) => secret.into_action()?,
-    }))
+    let history = &secret.history;
+    let whole = (history.revisions.last()).map(|it| Revise::whole(it.number, history.version));
+    Ok(match (whole, deleted_s) {
+        (whole @ Some(_), Some(_)) if secret.has_live_value() => {
+            Some(Action::Revise(Revise::Delete(whole)))
+        }
+        _ if secret.deleted_s().is_some() == deleted_s.is_some() => None,
+        (Some(whole), None) if secret.newest().is_some() || secret.deletion_s().is_some() => {
+            Some(Action::Revise(Revise::Undelete(whole)))
+        }
+        _ => {
+            secret.note.deleted_s = deleted_s;
+            Some(secret.into_action()?)
+        }
+    })
 }

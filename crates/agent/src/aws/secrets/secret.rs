@@ -7,15 +7,13 @@
 use bytes::Bytes;
 use kedge_client::{Action, History, Kept, Revise};
 use kedge_core::revise::Amendment;
-use serde::{Deserialize, Serialize};
+pub use kedge_core::stages::{CURRENT, Note, Version};
 
 use crate::{
     aws::{arn::uuid, failure::Failure, tags::Form},
     labels::Labels,
 };
 
-pub(super) const CURRENT: &str = "AWSCURRENT";
-const PREVIOUS: &str = "AWSPREVIOUS";
 pub(super) const TAGS: Form = Form {
     key: "Key",
     value: "Value",
@@ -33,37 +31,17 @@ pub struct Secret {
     added: Vec<Bytes>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Note {
-    pub description: String,
-    /// The token of its `CreateSecret`, by which a retry is known.
-    pub creation: Option<String>,
-    /// For a secret that had no value to hide.
-    pub deleted_s: Option<u32>,
-    /// The last revision that this note knows of. Later ones came through other interfaces.
-    newest: u64,
-    /// Oldest first.
-    versions: Vec<Version>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Version {
-    pub id: String,
-    /// Of its revision.
-    pub number: u64,
-    /// A copy has a date of its own, so this is the first revision's, once that is known.
-    pub created_s: Option<u32>,
-    /// Other values are text if they are UTF-8.
-    pub is_binary: bool,
-    pub stages: Vec<String>,
-}
-
 impl Secret {
     pub fn of(history: History) -> Self {
         let labels = Labels::of(&history);
         let mut note: Note = labels.note();
-        let known = note.newest;
+        let mut known = note.newest;
+        // An undelete can make a version current that came from a deleted secret of this name.
+        if let Some(newest) = history.revisions.last().filter(|it| is_live(it))
+            && note.versions.iter().all(|it| it.number != newest.number)
+        {
+            known = known.min(newest.number.saturating_sub(1));
+        }
         for revision in history.revisions.iter().filter(|it| it.number > known) {
             let id = uuid(revision.version.into());
             note.push(&id, revision.number, false);
@@ -71,6 +49,8 @@ impl Secret {
             note.deleted_s = None;
         }
         note.newest = history.revisions.last().map_or(0, |it| it.number);
+        let newest = history.revisions.last().map(|it| it.version);
+        note.deletion.take_if(|it| Some(it.version) != newest);
         note.versions.retain_mut(|version| {
             let kept = revision(&history, version).filter(|it| !it.is_destroyed);
             version.created_s = version.created_s.or(kept.map(|it| it.created_s));
@@ -86,7 +66,18 @@ impl Secret {
 
     /// A secret is deleted while its newest value is hidden, whichever interface hid it.
     pub fn deleted_s(&self) -> Option<u32> {
-        self.newest().map_or(self.note.deleted_s, |it| it.deleted_s)
+        let hidden_s = self.newest().map_or(self.note.deleted_s, |it| it.deleted_s);
+        self.deletion_s().or(hidden_s)
+    }
+
+    /// That of a delete of the whole secret, which outlasts the destruction of its newest value.
+    pub fn deletion_s(&self) -> Option<u32> {
+        let newest = self.history.revisions.last()?;
+        Some(self.note.deletion_at(newest.version)?.time_s)
+    }
+
+    pub fn has_live_value(&self) -> bool {
+        self.history.revisions.iter().any(is_live)
     }
 
     /// The newest revision, unless it has been destroyed.
@@ -190,39 +181,8 @@ impl Secret {
     }
 }
 
-impl Note {
-    /// Takes the stage from whichever version has it. For `AWSCURRENT`, use [`Secret::make_current`].
-    pub fn attach(&mut self, stage: &str, id: &str) {
-        let former = self.versions.iter().find(|it| it.has(stage) && it.id != id);
-        if let Some(former) = former.filter(|_| stage == CURRENT) {
-            self.attach(PREVIOUS, &former.id.clone());
-        }
-        self.detach(stage);
-        let version = self.versions.iter_mut().filter(|it| it.id == id);
-        version.for_each(|it| it.stages.push(stage.into()));
-    }
-
-    pub fn detach(&mut self, stage: &str) {
-        for version in &mut self.versions {
-            version.stages.retain(|it| it != stage);
-        }
-    }
-
-    fn push(&mut self, id: &str, number: u64, is_binary: bool) {
-        self.versions.push(Version {
-            id: id.into(),
-            number,
-            created_s: None,
-            is_binary,
-            stages: Vec::new(),
-        });
-    }
-}
-
-impl Version {
-    pub fn has(&self, stage: &str) -> bool {
-        self.stages.iter().any(|it| it == stage)
-    }
+fn is_live(revision: &Kept) -> bool {
+    revision.deleted_s.is_none() && !revision.is_destroyed
 }
 
 fn revision<'a>(history: &'a History, version: &Version) -> Option<&'a Kept> {

@@ -1,7 +1,9 @@
 //! Reading and changing the secret that a request names.
 
+use std::sync::Mutex;
+
 use bytes::Bytes;
-use kedge_client::{Action, History, Kept, Values};
+use kedge_client::{Action, Error, History, Kept, Values};
 
 use super::{
     names::SecretId,
@@ -60,31 +62,66 @@ pub(super) async fn edit<T>(
     values: Values,
     decide: impl Fn(Option<Secret>) -> Result<(Option<Action>, T), Failure>,
 ) -> Result<T, Failure> {
+    let read = || call.backend.client.history(&id.stored, values);
+    edit_by(call, id, read, decide).await
+}
+
+/// Like [`edit`], for a write that may bring the first value. If the secret has had none, `decide` also gets the history from
+/// which to start, which numbers its versions after those of a deleted secret that the app still keeps.
+pub(super) async fn edit_or_begin<T>(
+    call: &Call<'_>,
+    id: &SecretId,
+    values: Values,
+    decide: impl Fn(Option<Secret>, Option<Secret>) -> Result<(Option<Action>, T), Failure>,
+) -> Result<T, Failure> {
+    let (client, start) = (&call.backend.client, Mutex::new(None));
+    let read = || async {
+        for _ in 0..PATCH_ATTEMPTS {
+            let found = client.history(&id.stored, values).await?;
+            if found.as_ref().is_some_and(|it| !it.revisions.is_empty()) {
+                return Ok(found);
+            }
+            let kept = client.history(&id.stored, Values::Writers).await?;
+            let version = |history: &Option<History>| history.as_ref().map(|it| it.version);
+            let is_of_one_moment = version(&found) == version(&kept)
+                || (found.is_none() && client.history(&id.stored, values).await?.is_none());
+            if is_of_one_moment {
+                let blank = blank(found.clone(), kept.unwrap_or_default());
+                *start.lock().expect("no holder panics") = Some(Secret::of(blank));
+                return Ok(found);
+            }
+        }
+        Err(editing::contended())
+    };
+    let take_start = || start.lock().expect("no holder panics").take();
+    edit_by(call, id, read, |it| decide(it, take_start())).await
+}
+
+async fn edit_by<T, F: Future<Output = Result<Option<History>, Error>>>(
+    call: &Call<'_>,
+    id: &SecretId,
+    read: impl Fn() -> F,
+    decide: impl Fn(Option<Secret>) -> Result<(Option<Action>, T), Failure>,
+) -> Result<T, Failure> {
     call.needs_format_5("changing secrets through AWS's protocol")
         .await?;
-    let read = || call.backend.client.history(&id.stored, values);
     editing::edit(call.backend, &id.stored, read, |it| {
         decide(it.map(Secret::of))
     })
     .await
 }
 
-/// The history from which a new secret starts. It numbers its versions after those of a deleted one that its app still keeps.
-pub(super) async fn blank(call: &Call<'_>, id: &SecretId) -> Result<History, Failure> {
-    let kept = call.backend.client.history(&id.stored, Values::Writers);
-    let History {
-        version, revisions, ..
-    } = kept.await?.unwrap_or_default();
-    let newest = revisions.last().map(|it| Kept {
+fn blank(found: Option<History>, kept: History) -> History {
+    let newest = kept.revisions.last().map(|it| Kept {
         number: it.number,
         is_destroyed: true,
         ..Kept::default()
     });
-    Ok(History {
-        version,
+    History {
+        version: kept.version,
         revisions: Vec::from_iter(newest),
-        ..History::default()
-    })
+        ..found.unwrap_or_default()
+    }
 }
 
 /// It exists, and is not deleted.

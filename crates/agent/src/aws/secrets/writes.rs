@@ -1,7 +1,7 @@
 //! Making and changing secrets. Each request is one write.
 
 use bytes::Bytes;
-use kedge_client::{History, Values};
+use kedge_client::Values;
 use kedge_core::limits::MAX_VALUE_BYTES;
 use serde_json::json;
 
@@ -196,12 +196,8 @@ impl Change {
             true => Values::Newest,
             false => Values::None,
         };
-        let blank = match self.is_creation {
-            true => store::blank(call, id).await?,
-            false => History::default(),
-        };
-        let added = store::edit(call, id, values, |secret| {
-            match self.apply(secret, &blank)? {
+        let added = store::edit_or_begin(call, id, values, |secret, start| {
+            match self.apply(secret, start)? {
                 Some(secret) => {
                     let version = secret.version(&self.token).cloned();
                     Ok((Some(secret.into_action()?), version))
@@ -225,9 +221,14 @@ impl Change {
     }
 
     /// `None` if its token has been used, so that nothing is to change.
-    fn apply(&self, secret: Option<Secret>, blank: &History) -> Result<Option<Secret>, Failure> {
-        let is_new = self.is_creation && secret.is_none();
-        let mut secret = live(secret.or_else(|| is_new.then(|| Secret::of(blank.clone()))))?;
+    fn apply(
+        &self,
+        found: Option<Secret>,
+        start: Option<Secret>,
+    ) -> Result<Option<Secret>, Failure> {
+        let (is_new, is_first) = (self.is_creation && found.is_none(), start.is_some());
+        let found = (!is_new).then(|| live(found)).transpose()?;
+        let mut secret = live(start.or(found))?;
         let is_repeat = match self.value {
             Some(_) => secret.has_used(&self.token),
             None => self.is_creation && secret.note.creation.as_ref() == Some(&self.token),
@@ -240,6 +241,14 @@ impl Change {
             return Err(exists("a secret with this name exists already"));
         }
         if let Some((value, is_binary)) = self.value.clone() {
+            let has_current = secret.staged(CURRENT).is_some();
+            // It would be the newest, so every other interface would serve it.
+            if !is_first && !has_current && !self.stages.iter().any(|it| it == CURRENT) {
+                return Err(Failure::new(
+                    "InvalidRequestException",
+                    "this secret's current version was destroyed; give it an AWSCURRENT first",
+                ));
+            }
             secret.add(&self.token, value, is_binary, &self.stages);
         }
         if let Some(description) = self.description.clone() {

@@ -5,6 +5,7 @@ mod append;
 mod bin;
 mod decided;
 mod forgotten;
+mod hiding;
 mod import;
 mod lifetimes;
 mod mounts;
@@ -13,12 +14,13 @@ mod overlay;
 mod parts;
 mod purge;
 mod reservations;
+mod restores;
 mod revisions;
 mod rotation;
 mod schedule;
 mod secrets;
 
-use std::{collections::VecDeque, ops::Range};
+use std::ops::Range;
 
 use bytes::Bytes;
 use decided::{Decided, WriteKey};
@@ -78,8 +80,6 @@ pub(super) struct Draft {
     overlay: Overlay,
     /// Only saves an allocation for each put.
     room: Vec<u8>,
-    /// The unapplied values of idempotency records, by version.
-    answers: VecDeque<(u64, Bytes)>,
     pub recall: Recall,
     reservations: Reservations,
     usage: HashMap<AppId, Usage>,
@@ -130,7 +130,6 @@ impl Draft {
             bytes: 0,
             overlay: Overlay::default(),
             room: Vec::new(),
-            answers: VecDeque::new(),
             recall: Recall::default(),
             reservations: Reservations::default(),
             usage: HashMap::new(),
@@ -226,11 +225,6 @@ impl Draft {
 
     pub fn on_applied(&mut self, block: &Block) {
         self.overlay.on_applied(block.header().version);
-        while self
-            .answers
-            .pop_front_if(|(version, _)| *version <= block.header().version)
-            .is_some()
-        {}
     }
 
     pub fn forget(&mut self, receipt: &Receipt) {
@@ -271,11 +265,12 @@ impl Draft {
         let old = self.record(&key, facts);
         if let Some(record) = &old {
             // Its answer is lost, so this may be a repeat. Left undecided, it would count against the term.
-            if record.current().is_none() || facts.store.has_lost(&key) {
+            let answer = record.current().and_then(|it| it.value);
+            let Some(answer) = answer.filter(|_| !facts.store.has_lost(&key)) else {
                 return Some(Outcome::IdTooOld);
-            }
+            };
             let (first_request, outcome): ([u8; 16], _) =
-                wire::decode(&self.answer(record, facts)?).ok()?;
+                wire::decode(&self.stored(&key, answer, facts)??).ok()?;
             if job.hashed.repeats(first_request, &self.digest_key) {
                 return Some(outcome);
             }
@@ -314,8 +309,7 @@ impl Draft {
         }
         let answer = Bytes::from(wire::encode(&(request, outcome)));
         let hashed = (answer.clone(), self.digest_key.value_hash(&answer));
-        let version = self.put_key(key, old, hashed, expires_ms, facts);
-        self.answers.push_back((version, answer));
+        self.put_key(key, old, hashed, expires_ms, facts);
         Some(outcome)
     }
 
@@ -375,14 +369,10 @@ impl Draft {
         }
     }
 
-    fn answer(&mut self, record: &Record, facts: &Facts<'_>) -> Option<Bytes> {
-        match self
-            .answers
-            .binary_search_by_key(&record.version, |(version, _)| *version)
-        {
-            Ok(index) => Some(self.answers[index].1.clone()),
-            Err(_) => self.recall.answer(record, facts.store.reader()),
-        }
+    /// One of a record's values. `None` if the write in hand must wait for it, and `Some(None)` if it is lost.
+    fn stored(&mut self, key: &Key, value: ValueRef, facts: &Facts<'_>) -> Option<Option<Bytes>> {
+        let unapplied = self.overlay.value(value.version).map(Some);
+        unapplied.or_else(|| self.recall.value(key, value, facts.store))
     }
 
     fn usage(&mut self, app: AppId, facts: &Facts<'_>) -> &mut Usage {

@@ -1,66 +1,75 @@
-//! The first answers of repeated writes, when they are on disk and not in its cache.
+//! Stored values on which a decision rests: a repeated write's first answer, a secret's labels, or a value to restore.
 //!
-//! The protocol's thread must not wait for them, so the repeat waits while a job reads its answer.
+//! The protocol's thread must not wait for the disk, so the write waits while a job reads what is not cached.
 
 use std::collections::HashMap;
 
 use bytes::Bytes;
-use kedge_core::log::{Key, Record};
-use kedge_store::{ReadError, Reader, Which};
+use kedge_core::log::{Key, ValueRef};
+use kedge_store::{ReadError, Reader, Store};
 
 use crate::message::Forwarded;
 
-/// Of one app's repeats, so that a job is short for the others. The rest are sent again.
-const MAX_WAITING: usize = 16;
-const MAX_RECALLED: usize = 4096;
+/// Of one app's values, so that a job is short for the others. Its further writes are sent again.
+const MAX_WANTED: usize = 256;
+const MAX_RECALLED_BYTES: usize = 16 << 20;
+/// What each takes besides its own bytes.
+const ENTRY_BYTES: usize = 1024;
+
+/// `None` if it is lost.
+type Stored = Option<Bytes>;
 
 #[derive(Default)]
 pub(crate) struct Recall {
     /// By version.
-    recalled: HashMap<u64, Bytes>,
-    /// The answer that the write being decided lacks.
-    lacked: Option<(Key, u64)>,
-    waiting: Vec<Repeat>,
+    recalled: HashMap<u64, Stored>,
+    bytes: usize,
+    /// What the write being decided lacks.
+    lacked: Vec<(Key, ValueRef)>,
+    waiting: Vec<Waiting>,
     is_reading: bool,
 }
 
 pub(crate) struct RecallJob {
     reader: Reader,
-    repeats: Vec<Repeat>,
+    waiting: Vec<Waiting>,
 }
 
-pub(crate) struct Recalled(Vec<(Repeat, Bytes)>);
+#[derive(Default)]
+pub(crate) struct Recalled {
+    values: Vec<(u64, Stored)>,
+    writes: Vec<Forwarded>,
+}
 
-struct Repeat {
-    key: Key,
-    version: u64,
+struct Waiting {
+    wanted: Vec<(Key, ValueRef)>,
     write: Forwarded,
 }
 
 impl Recall {
-    pub fn answer(&mut self, record: &Record, reader: Reader) -> Option<Bytes> {
-        if let Some(answer) = self.recalled.get(&record.version) {
-            return Some(answer.clone());
+    /// `None` if the write in hand must wait for it.
+    pub fn value(&mut self, key: &Key, value: ValueRef, store: &Store) -> Option<Stored> {
+        // A lost value can come back with a disk.
+        let holds = |it: &&Stored| it.is_some() || store.has_lost_values();
+        if let Some(stored) = self.recalled.get(&value.version).filter(holds) {
+            return Some(stored.clone());
         }
-        let found = reader.cached_only().get(&record.key, Which::Current);
+        let found = store.reader().cached_only().stored(key, value);
         if found == Err(ReadError::NotCached) {
-            self.lacked = Some((record.key.clone(), record.version));
+            self.lacked.push((key.clone(), value));
         }
-        Some(found.ok()??.1)
+        found.ok()?.map(Some)
     }
 
-    /// Keeps a write that was left undecided, if that was for lack of its answer.
+    /// Keeps a write that was left undecided, if that was for lack of values.
     pub fn keep(&mut self, write: Forwarded) {
-        let Some((key, version)) = self.lacked.take() else {
+        let wanted = std::mem::take(&mut self.lacked);
+        let Some((Key { app, .. }, _)) = wanted.first() else {
             return;
         };
-        let of_its_app = self.waiting.iter().filter(|it| it.key.app == key.app);
-        if of_its_app.count() < MAX_WAITING {
-            self.waiting.push(Repeat {
-                key,
-                version,
-                write,
-            });
+        let all = self.waiting.iter().flat_map(|it| &it.wanted);
+        if all.filter(|(key, _)| key.app == *app).count() < MAX_WANTED {
+            self.waiting.push(Waiting { wanted, write });
         }
     }
 
@@ -68,30 +77,39 @@ impl Recall {
         if self.waiting.is_empty() || std::mem::replace(&mut self.is_reading, true) {
             return None;
         }
-        let (reader, repeats) = (reader(), std::mem::take(&mut self.waiting));
-        Some(RecallJob { reader, repeats })
+        let (reader, waiting) = (reader(), std::mem::take(&mut self.waiting));
+        Some(RecallJob { reader, waiting })
     }
 
     /// Returns the writes that can now be decided.
-    pub fn on_recalled(&mut self, Recalled(answers): Recalled) -> Vec<Forwarded> {
+    pub fn on_recalled(&mut self, Recalled { values, writes }: Recalled) -> Vec<Forwarded> {
         self.is_reading = false;
-        if self.recalled.len() >= MAX_RECALLED {
-            self.recalled.clear();
+        if self.bytes >= MAX_RECALLED_BYTES {
+            (self.recalled, self.bytes) = Default::default();
         }
-        let note = |(repeat, answer): (Repeat, Bytes)| {
-            self.recalled.insert(repeat.version, answer);
-            repeat.write
-        };
-        answers.into_iter().map(note).collect()
+        for (version, stored) in values {
+            self.bytes += ENTRY_BYTES + stored.as_ref().map_or(0, Bytes::len);
+            self.recalled.insert(version, stored);
+        }
+        writes
     }
 }
 
 impl RecallJob {
     pub fn run(self) -> Recalled {
-        let read = |repeat: Repeat| {
-            let (version, answer) = self.reader.get(&repeat.key, Which::Current).ok()??;
-            (version == repeat.version).then_some((repeat, answer))
-        };
-        Recalled(self.repeats.into_iter().filter_map(read).collect())
+        let mut recalled = Recalled::default();
+        for Waiting { wanted, write } in self.waiting {
+            let read = |(key, value): &(Key, ValueRef)| match self.reader.stored(key, *value) {
+                // If a later write has dropped it, this one no longer needs it.
+                Ok(found) => Ok(found.map(|it| (value.version, Some(it)))),
+                Err(ReadError::Lost) => Ok(Some((value.version, None))),
+                Err(error) => Err(error),
+            };
+            if let Ok(values) = wanted.iter().map(read).collect::<Result<Vec<_>, _>>() {
+                recalled.values.extend(values.into_iter().flatten());
+                recalled.writes.push(write);
+            }
+        }
+        recalled
     }
 }

@@ -129,14 +129,16 @@ fn a_kept_secret_is_gone_to_reads_and_writes_until_it_is_undeleted() {
         assert!(!scene.gives(Which::Current) && !scene.gives(first));
         assert!(!scene.has_history(Values::All) && scene.has_history(Values::Writers));
         assert_eq!(scene.write(always(Action::Delete)), Outcome::NotFound);
-        for revise in [Revise::Purge, Revise::Destroy(vec![1, 2])] {
+        for revise in [Revise::Purge, Revise::Delete(Some(vec![1, 2]))] {
             assert_eq!(scene.done(always(Action::Revise(revise))), 0);
         }
         scene.forward([always(Action::Revise(Revise::Undelete(vec![2])))]);
         assert_eq!(changes(&scene.run()), [("db", true)]);
         scene.set_clocks(START + 2 * DAY);
         scene.done(put("other", None));
-        assert!(scene.gives(Which::Current) && scene.gives(first));
+        assert!(scene.gives(Which::Current) && !scene.gives(first));
+        scene.done(always(Action::Revise(Revise::Undelete(vec![1]))));
+        assert!(scene.gives(first));
     }
 }
 

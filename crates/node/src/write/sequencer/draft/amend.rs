@@ -2,10 +2,12 @@
 
 use bytes::Bytes;
 use kedge_core::{
+    format::Format,
     ids::AppId,
     log::{Effect, Key, Record, Revision, ValueRef},
     policy::Quota,
     revise::{Amendment, Copied, MAX_KEPT},
+    stages::Note,
     write::Outcome,
 };
 
@@ -15,67 +17,118 @@ use super::{
 };
 use crate::message::ClientWrite;
 
+/// What an amendment stores, in the order of their versions. An effect brings one.
+type Brought = Vec<(ValueRef, Bytes)>;
+
 impl Draft {
-    /// An effect brings one value, so each value takes one, and the labels the last.
+    /// `labels` are the old record's. `None` if it can't be decided yet.
     pub(super) fn amend(
         &mut self,
-        (key, old): (Key, Option<Record>),
+        (key, old, labels): (Key, Option<Record>, &[u8]),
         quota: Quota,
         amendment: &Amendment,
         job: &ClientWrite,
         facts: &Facts<'_>,
-    ) -> Outcome {
+    ) -> Option<Outcome> {
         // Its labels name revisions by number, so its writer must know of a binned secret's too.
         let remains = old.as_ref().and_then(Record::remains);
-        let seen = old.as_ref().filter(|it| !it.expired).or(remains.as_ref());
+        let seen = bin::kept(old.as_ref(), remains.as_ref());
         let current = seen.and_then(Record::current).map(|it| it.version);
-        let mismatch = Outcome::VersionMismatch { current };
+        let mismatch = Some(Outcome::VersionMismatch { current });
         if seen.map_or(0, |it| it.version) != amendment.unchanged_since {
             return mismatch;
         }
-        let settings = self.settings(key.app, facts);
-        let heir = bin::heir(&job.hashed.write.action, seen, self.lifetimes.now_s());
-        let mut edit = Edit {
-            record: heir
-                .or_else(|| seen.cloned())
-                .unwrap_or_else(|| Record::empty(key)),
-            now_s: self.lifetimes.now_s(),
-            usual: quota.versions,
-        };
-        edit.record.version = self.header.version + 1;
-        if let Some(copied) = &amendment.copied {
-            let is_taken = |number: u32| u64::from(number) <= edit.newest_number();
-            if copied
-                .revisions
-                .first()
-                .is_some_and(|it| is_taken(it.number))
-            {
-                return mismatch;
+        let record = bin::heir(seen, self.lifetimes.now_s()).or_else(|| seen.cloned());
+        let (start, version) = (
+            record.unwrap_or(Record::empty(key)),
+            self.header.version + 1,
+        );
+        let mut edit = self.edit(start.clone(), version, labels, quota);
+        let mut brought = match &amendment.copied {
+            Some(copied) => {
+                let first = copied.revisions.first();
+                if first.is_some_and(|it| u64::from(it.number) <= edit.newest_number()) {
+                    return mismatch;
+                }
+                self.copy(&mut edit, copied, &amendment.values, job)
             }
-            let steps = self.copy(edit, copied, &amendment.values, job);
-            return self.store_all(quota, old, steps, facts);
+            None => self.add_all(&mut edit, amendment, job, facts)?,
+        };
+        let is_in_step = match Note::of(&amendment.labels) {
+            Some(note) => {
+                amendment.copied.is_some()
+                    || brought.is_empty()
+                    || note.newest == edit.newest_number()
+            }
+            None => edit.note == Note::default(),
+        };
+        // † Or AWS's versions and stages would be erased, or name other values.
+        if !is_in_step {
+            return mismatch;
         }
-        let mut steps = Vec::new();
-        for bytes in &amendment.values {
-            let (value, bytes) = self.brought(edit.record.version, bytes, job);
-            edit.add_sparing(value, settings, &amendment.spared);
-            edit.record.expires_ms = None;
-            steps.push((edit.record.clone(), bytes));
+        let labels = self.labels_at(version, &amendment.labels);
+        edit.configure(Default::default()).labels = labels;
+        brought.splice(..0, labels.map(|it| (it, amendment.labels.clone())));
+        let is_shown = edit.record.current().is_some();
+        if !is_shown && edit.record.version > version {
+            // A watch would take an effect that has the newest revision's version for a delete.
             edit.record.version += 1;
         }
-        edit.configure(Default::default());
-        steps.push(labelled(edit.record, job));
-        self.store_all(quota, old, steps, facts)
+        edit.mark_change(old.as_ref());
+        let steps = steps(start, brought, edit.record);
+        Some(self.store_all(quota, old, steps, facts))
     }
 
-    /// The same steps for revisions that bring their own numbers and dates.
+    /// `None` if it must wait for the previous value.
+    fn add_all(
+        &mut self,
+        edit: &mut Edit,
+        amendment: &Amendment,
+        job: &ClientWrite,
+        facts: &Facts<'_>,
+    ) -> Option<Brought> {
+        let content = edit
+            .record
+            .current()
+            .and_then(|it| it.value)
+            .map(ValueRef::content);
+        let is_current = |it: &Bytes| content == Some(self.hashed(0, it).content());
+        let mut values = Vec::from_iter(amendment.values.iter().cloned().map(Some));
+        // † A value that is only pending changes neither the current one's lifetime, nor the previous one.
+        if matches!(&amendment.values[..], [_, a, b] if a == b && is_current(b)) {
+            let previous = match edit.record.previous().and_then(|it| it.value) {
+                Some(previous) => self.stored(&edit.record.key, previous, facts)?,
+                None => None,
+            };
+            // Across a gap, release 0.5.0 would give the pending value as the previous one.
+            if previous.is_some() || facts.format >= Format::V6 {
+                values[1] = previous;
+            }
+        } else if !values.is_empty() {
+            edit.record.expires_ms = None;
+        }
+        edit.spared.clone_from(&amendment.spared);
+        let settings = self.settings(edit.record.key.app, facts);
+        let mut brought = Brought::new();
+        for (number, bytes) in (edit.newest_number() + 1..).zip(values) {
+            let Some(bytes) = bytes else { continue };
+            edit.record.version += 1;
+            let (value, bytes) = self.brought(edit.record.version, &bytes, job);
+            edit.add(value, settings);
+            edit.record.revisions.last_mut()?.number = number;
+            brought.push((value, bytes));
+        }
+        Some(brought)
+    }
+
+    /// The same for revisions that bring their own numbers and dates.
     fn copy(
         &self,
-        mut edit: Edit,
+        edit: &mut Edit,
         copied: &Copied,
         values: &[Bytes],
         job: &ClientWrite,
-    ) -> Vec<(Record, Bytes)> {
+    ) -> Brought {
         // † Or a writer could date a bad value before the time to which its app is rolled back.
         let is_new = match &edit.record.details {
             Some(details) => details.updated_s == Copied::UNFINISHED && details.created_s > 0,
@@ -86,40 +139,39 @@ impl Draft {
         let details = edit.configure(Default::default());
         (details.settings, details.updated_s) = (copied.settings, date(copied.updated_s));
         details.created_s = details.created_s.min(date(copied.created_s.max(1)));
-        edit.record.expires_ms = None;
-        let (mut record, mut values, mut steps) = (edit.record, values.iter(), Vec::new());
+        let inherited = details.inherited.map_or(0, |it| it.0);
+        let (record, mut values, mut brought) = (&mut edit.record, values.iter(), Brought::new());
+        // † Or an import that stops would leave a long-replaced value current.
+        let unfinished = Some(copied.updated_s).filter(|it| *it == Copied::UNFINISHED);
+        let own = record
+            .revisions
+            .iter_mut()
+            .filter(|it| it.number > inherited);
+        for revision in own.filter(|it| it.deleted_s == Some(Copied::UNFINISHED)) {
+            revision.deleted_s = unfinished;
+        }
         for given in &copied.revisions {
-            let bytes = if given.is_destroyed {
-                None
-            } else {
-                values.next()
-            };
-            let (value, bytes) = bytes
-                .map(|it| self.brought(record.version, it, job))
-                .unzip();
+            (record.version, record.expires_ms) = (record.version + 1, None);
+            let bytes = (!given.is_destroyed).then(|| values.next()).flatten();
+            let value = bytes.map(|it| self.brought(record.version, it, job));
             let before_s = record.revisions.last().map_or(1, |it| it.created_s);
             if record.revisions.len() >= MAX_KEPT as usize {
-                record.revisions.remove(0);
+                let is_free = |it: &Revision| !edit.spared.contains(&it.number);
+                record
+                    .revisions
+                    .remove(record.revisions.iter().position(is_free).unwrap_or(0));
             }
+            let deleted_s = given.deleted_s.map(|it| date(it.max(1)));
             record.revisions.push(Revision {
                 number: given.number.into(),
                 version: record.version,
-                value,
+                value: value.as_ref().map(|it| it.0),
                 created_s: date(given.created_s.max(before_s)),
-                deleted_s: given.deleted_s.map(date),
+                deleted_s: deleted_s.or(bytes.and(unfinished)),
             });
-            if let Some(bytes) = bytes {
-                steps.push((record.clone(), bytes));
-                record.version += 1;
-            }
+            brought.extend(value);
         }
-        steps.push(labelled(record, job));
-        steps
-    }
-
-    fn brought(&self, version: u64, bytes: &Bytes, job: &ClientWrite) -> (ValueRef, Bytes) {
-        let (len, hash) = (bytes.len() as u32, self.digest_key.value_hash(bytes));
-        ValueRef { version, len, hash }.written_by(bytes, &job.caller.instance)
+        brought
     }
 
     pub(super) fn label_key(
@@ -164,6 +216,12 @@ impl Draft {
             return Outcome::DisksFull;
         }
         for (record, value) in steps {
+            // Versions have no gaps, so one that a revision took without a value erases a name that none can have.
+            for version in self.header.version + 1..record.version {
+                let key = Key::secret(record.key.app, "");
+                self.bytes += REVISION_BYTES;
+                self.push(None, Effect::Erase { key, version }, facts);
+            }
             self.bytes += REVISION_BYTES * record.revisions.len();
             self.push(
                 old.replace(record.clone()),
@@ -174,6 +232,35 @@ impl Draft {
         let version = self.header.version;
         Outcome::Done { version }
     }
+}
+
+/// The records that lead from this one to `end`, each with what it brings. Until the last, the former newest revision
+/// stays on top and the new ones are hidden, so watchers learn of one change.
+fn steps(mut record: Record, brought: Brought, end: Record) -> Vec<(Record, Bytes)> {
+    let labels = end.details.as_ref().and_then(|it| it.labels);
+    let (mut steps, mut last) = (Vec::new(), Bytes::new());
+    for (value, bytes) in brought {
+        if value.version == end.version {
+            last = bytes;
+            break;
+        }
+        record.version = value.version;
+        let details = record.details.get_or_insert_default();
+        if Some(value) == labels {
+            details.labels = labels;
+        } else {
+            let hidden = Revision {
+                version: 0,
+                deleted_s: Some(Copied::UNFINISHED),
+                ..Revision::plain(value)
+            };
+            let below_top = record.revisions.len().saturating_sub(1);
+            record.revisions.insert(below_top, hidden);
+        }
+        steps.push((record.clone(), bytes));
+    }
+    steps.push((end, last));
+    steps
 }
 
 /// The record with the write's labels, and their bytes.

@@ -11,8 +11,7 @@ use kedge_core::{
 };
 
 use super::{
-    Draft, Facts,
-    revisions::{self, Edit},
+    Draft, Facts, revisions,
     secrets::{REVISION_BYTES, allows, spare},
 };
 use crate::message::ClientWrite;
@@ -75,12 +74,8 @@ impl Draft {
         // was not measured. Build with debug assertions after changing either path. See journal/a-put-on-the-bytes.md.
         if cfg!(debug_assertions) {
             let key = Key::secret(app, &write.name);
-            let mut edit = Edit {
-                record: self.record(&key, facts).unwrap_or(Record::empty(key)),
-                now_s: self.lifetimes.now_s(),
-                usual: quota.versions,
-            };
-            edit.record.version = value.version;
+            let old = self.record(&key, facts).unwrap_or(Record::empty(key));
+            let mut edit = self.edit(old, value.version, &[], quota);
             edit.put(value, settings);
             assert_eq!(edit.record, record.decode());
         }

@@ -47,6 +47,7 @@ pub(super) struct Lifetimes {
     leave: BTreeMap<AppId, Leave>,
     /// For each app, a writer's clock, cluster time and the log's version at one moment.
     marks: HashMap<AppId, (u64, u64, u64)>,
+    told_ms: HashMap<AppId, u64>,
     searches: BTreeMap<AppId, Search>,
     /// When each app's last search began, in cluster time.
     searched_ms: HashMap<AppId, u64>,
@@ -97,6 +98,7 @@ impl Lifetimes {
         let Some(clock_ms) = clock_ms else {
             return;
         };
+        self.told_ms.insert(app, clock_ms);
         // Most apps have nothing that could be erased, and each sweep would look at all that have written.
         let leave = match usage.idempotency_keys + usage.expired + usage.binned {
             0 => &mut Leave::default(),
@@ -144,9 +146,9 @@ impl Lifetimes {
         Some(())
     }
 
-    /// A time that one of the app's writers has told in this term.
+    /// The last time that one of the app's writers has told in this term.
     pub fn told_ms(&self, app: AppId) -> Option<u64> {
-        self.marks.get(&app).map(|(clock_ms, ..)| *clock_ms)
+        self.told_ms.get(&app).copied()
     }
 
     pub fn date_ms(&self) -> u64 {
@@ -162,6 +164,14 @@ impl Lifetimes {
         self.begin_wait();
         let latest_s = facts.now.map_or(0, |it| it.latest_ms / 1000);
         self.now_s().max(latest_s.try_into().unwrap_or(u32::MAX))
+    }
+
+    /// For a delete that is kept for a time.
+    pub fn date_deletion(&self, job: &ClientWrite, facts: &Facts<'_>) -> u32 {
+        let in_doubt = facts.now.filter(|it| it.is_wide()).map(|it| it.latest_ms);
+        // † Every server's clock may be behind, and the time for which it is kept would then be over too soon.
+        let latest_ms = job.id.latest_clock_ms().max(in_doubt).unwrap_or(0);
+        (self.now_s()).max((latest_ms / 1000).try_into().unwrap_or(u32::MAX))
     }
 
     /// Whether a lifetime or a wait would begin far in the future by one of the two clocks, since it counts from the later.
@@ -199,6 +209,23 @@ fn spare_keys(app: AppId, facts: &Facts<'_>) -> usize {
     // † Only its key stops a repeat that a host has held, unless it bears its first attempt's `Date`.
     let kept = facts.store.tuning().kept_keys;
     facts.store.usage(app).idempotency_keys.saturating_sub(kept) as usize
+}
+
+/// The date up to which the app's deleted secrets have been kept for long enough.
+fn binned_before_ms(quota: Quota, agreed_ms: u64, facts: &Facts<'_>) -> u64 {
+    if quota.keep_deleted_s == 0 {
+        return u64::MAX;
+    }
+    let before_ms = agreed_ms.saturating_sub(1000 * u64::from(quota.keep_deleted_s) + SLACK_MS);
+    // A delete with no date of its own has cluster time's, so what a correction has added to that is no time kept.
+    let corrections = facts.policy.time_corrections.iter().rev();
+    corrections.fold(before_ms, |before_ms, &(from_s, to_s)| {
+        let [from_ms, to_ms] = [from_s, to_s].map(|it| 1000 * u64::from(it));
+        match before_ms < to_ms && to_ms <= facts.time_ms + HELD_BACK_MS {
+            true => before_ms.saturating_sub(to_ms.saturating_sub(from_ms)),
+            false => before_ms,
+        }
+    })
 }
 
 pub(super) fn writers_clock(job: &ClientWrite) -> Option<ClientClock> {
@@ -377,25 +404,23 @@ impl Draft {
                 Queue::IdempotencyKeys,
                 spare_keys(app, facts),
                 excess_keys(quota, usage),
-                leave.keys_ms,
+                leave.keys_ms.min(agreed_ms),
             ),
             (
                 Queue::Expired,
                 usize::MAX,
                 excess_secrets,
-                leave.clock_ms.saturating_sub(HELD_BACK_MS),
+                leave.clock_ms.saturating_sub(HELD_BACK_MS).min(agreed_ms),
             ),
             (
                 Queue::Binned,
                 usize::MAX,
                 0,
-                agreed_ms.saturating_sub(1000 * u64::from(quota.keep_deleted_s) + SLACK_MS),
+                binned_before_ms(quota, agreed_ms, facts),
             ),
         ] {
             let limit = most.min(limit - keys.len());
-            let mut due = facts
-                .store
-                .due(queue, app, vouched_ms.min(agreed_ms), limit);
+            let mut due = facts.store.due(queue, app, vouched_ms, limit);
             let excess = excess.min(limit as u64) as usize;
             if due.len() < excess {
                 due = facts.store.due(queue, app, agreed_ms, excess);
@@ -419,7 +444,11 @@ impl Draft {
             expired: !old.expired,
             ..old.clone()
         };
-        if let Some(newest) = record.revisions.last_mut().filter(|_| old.expired) {
+        if let Some(newest) = record
+            .revisions
+            .last_mut()
+            .filter(|it| old.expired && it.is_live())
+        {
             newest.version = record.version;
         }
         let (value, revisions) = (Bytes::new(), record.revisions.len());

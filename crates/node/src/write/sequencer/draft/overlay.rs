@@ -4,6 +4,7 @@
 
 use std::{collections::VecDeque, hash::BuildHasher, sync::Arc};
 
+use bytes::Bytes;
 use hashbrown::{DefaultHashBuilder, HashTable};
 use kedge_core::{
     ids::AppId,
@@ -54,6 +55,18 @@ impl Overlay {
         let hash = self.hasher.hash_one(key);
         let (_, version) = self.newest.find(hash, self.effects.is_for(key, hash))?;
         Some(self.effects.get(*version))
+    }
+
+    /// What the effect with this version brings, unless it is applied or left encoded.
+    pub fn value(&self, version: u64) -> Option<Bytes> {
+        let unapplied = self.all.front()?.1..=self.effects.last_version;
+        match unapplied
+            .contains(&version)
+            .then(|| self.effects.get(version))?
+        {
+            Entry::Whole(effect) => effect.secret(),
+            Entry::Puts(_) => None,
+        }
     }
 
     pub fn push(&mut self, effect: Effect) {

@@ -1,65 +1,156 @@
 //! Deciding a write of several secrets. Every part is planned before any takes effect, and all go in one block.
 
+use bytes::Bytes;
 use kedge_core::{
     ids::AppId,
-    log::{Key, Record},
+    limits::MAX_ANSWER_BYTES,
+    log::{Effect, Key, Record, ValueRef},
     policy::Quota,
-    write::{Action, Outcome, Part, Versions},
+    write::{Action, Outcome, Part, To, Versions, Write},
 };
 
-use super::{Draft, Facts, bin};
+use super::{Draft, Facts, bin, restores};
 use crate::message::ClientWrite;
 
+/// A part whose condition holds, and that has something to do.
+struct Change<'a> {
+    place: usize,
+    part: &'a Part,
+    write: Write,
+    key: Key,
+    old: Option<Record>,
+    /// A kept value that it stores anew.
+    copied: Option<ValueRef>,
+    /// What it stores.
+    value: Option<Bytes>,
+    /// The old record's.
+    labels: Bytes,
+}
+
 impl Draft {
-    /// An error is the outcome of a batch that does not apply.
+    /// `None` if it can't be decided yet.
     pub(super) fn write_parts(
         &mut self,
         (app, quota): (AppId, Quota),
         parts: &[Part],
         job: &ClientWrite,
         facts: &Facts<'_>,
-    ) -> Result<Versions, Outcome> {
+    ) -> Option<Outcome> {
         let (mut changes, mut expired) = (Vec::new(), Vec::new());
-        for (place, write) in parts.iter().map(Part::alone).enumerate() {
-            let key = Key::secret(app, &write.name);
-            let old = self.settle(&key, &write, job, facts);
-            let old = old.ok_or(Outcome::TimeInDoubt)?;
-            let seen = bin::seen_by(&write.action, old.as_ref());
-            let current = seen.and_then(Record::current).map(|it| it.version);
+        for (place, part) in parts.iter().enumerate() {
+            let (key, write) = (Key::secret(app, &part.name), part.alone());
+            let Some(old) = self.settle(&key, &write, job, facts) else {
+                return Some(Outcome::TimeInDoubt);
+            };
+            let remains = old.as_ref().and_then(Record::remains);
+            let kept = bin::kept(old.as_ref(), remains.as_ref());
+            let (restore, current) = (part.restore.as_deref(), current_version(old.as_ref()));
+            let is_possible = restore.is_none_or(|it| self.can_restore(it, kept, job));
             // † One failed condition stops every part.
-            if !write.condition.holds(current) {
+            if !write.condition.holds(current) || !is_possible {
                 let place = place as u8;
-                return Err(Outcome::BatchMismatch { place, current });
+                return Some(Outcome::BatchMismatch { place, current });
             }
-            match seen.is_none() && write.action == Action::Delete {
-                true => expired.extend(old.filter(|it| it.expired)),
-                false => changes.push((place, write, key, old)),
+            if write.action == Action::Delete && old.as_ref().is_none_or(Record::is_gone) {
+                expired.extend(old.filter(|it| it.expired));
+            } else if current.is_some() || restore.is_none_or(|it| it.to != To::Hidden) {
+                changes.push(Change {
+                    copied: restore.and_then(|it| restores::to_copy(it, kept)),
+                    value: part.value.clone(),
+                    labels: Bytes::new(),
+                    place,
+                    part,
+                    write,
+                    key,
+                    old,
+                });
             }
         }
-        let versions = Versions::following(self.header.version, changes.iter().map(|it| it.0));
+        let written = (self.read_for(&mut changes, facts)?)
+            .and_then(|()| self.store_parts((app, quota), changes, job, facts));
+        // It is told that these are gone, so no correction of the time may bring one back.
+        for record in expired.into_iter().filter(|_| written.is_ok()) {
+            self.erase(record, facts);
+        }
+        Some(written.map_or_else(|refusal| refusal, Outcome::BatchDone))
+    }
+
+    /// Fills in what the parts need of the stored values. It asks for all of those before it gives `None`.
+    fn read_for(
+        &mut self,
+        changes: &mut [Change<'_>],
+        facts: &Facts<'_>,
+    ) -> Option<Result<(), Outcome>> {
+        let len = |it: &Change<'_>| it.part.value_len() + it.copied.map_or(0, |it| it.secret_len());
+        if changes.iter().map(len).sum::<usize>() > MAX_ANSWER_BYTES {
+            return Some(Err(Outcome::TooLarge));
+        }
+        let read = |it: &Change<'_>| {
+            let labels = self.labels(it.old.as_ref(), &it.write.action, facts);
+            let copied = it.copied.map(|value| self.stored(&it.key, value, facts));
+            labels.zip(copied.unwrap_or(Some(it.value.clone())))
+        };
+        let found: Option<Vec<_>> = Vec::from_iter(changes.iter().map(read))
+            .into_iter()
+            .collect();
+        for (change, found) in changes.iter_mut().zip(found?) {
+            (change.labels, change.value) = found;
+            if change.copied.is_some() && change.value.is_none() {
+                let (place, current) = (change.place as u8, current_version(change.old.as_ref()));
+                return Some(Err(Outcome::BatchMismatch { place, current }));
+            }
+        }
+        Some(Ok(()))
+    }
+
+    /// An error is the outcome of a batch that does not apply.
+    fn store_parts(
+        &mut self,
+        (app, quota): (AppId, Quota),
+        mut changes: Vec<Change<'_>>,
+        job: &ClientWrite,
+        facts: &Facts<'_>,
+    ) -> Result<Versions, Outcome> {
+        let versions = Versions::following(self.header.version, changes.iter().map(|it| it.place));
 
         // Each part must fit beside those planned before it, and deletes make room.
-        changes.sort_by_key(|(_, write, ..)| !write.action.removes());
+        changes.sort_by_key(|it| !it.write.action.removes());
         let usage = *self.usage(app, facts);
-        let plans = changes.into_iter().map(|(place, write, key, old)| {
-            let hash = (write.action.value()).map_or([0; 16], |it| self.digest_key.value_hash(it));
-            let version = versions.of(place).expect("each change has one");
-            let target = (key, old.as_ref(), version);
-            let (effect, _) = self.plan(quota, target, (&write, hash), job, facts)?;
-            self.count(old.as_ref(), &effect, facts);
-            Ok((place, old, effect))
+        let plans = changes.into_iter().map(|it| {
+            let version = versions.of(it.place).expect("each change has one");
+            let (target, value) = ((it.key, it.old.as_ref(), version), it.value.as_ref());
+            let effect = if let Some(restore) = &it.part.restore {
+                self.plan_restore(quota, target, (restore, value, &it.labels), job, facts)?
+            } else {
+                let hash = value.map_or([0; 16], |it| self.digest_key.value_hash(it));
+                let plan = self.plan(quota, target, (&it.write, hash, &it.labels), job, facts);
+                plan?.0
+            };
+            self.count(it.old.as_ref(), &effect, facts);
+            Ok((it.place, it.part, it.old, effect))
         });
         let plans: Result<Vec<_>, Outcome> = plans.collect();
         *self.usage(app, facts) = usage;
-        let mut plans = plans?;
+        let (mut plans, mut relabelled) = (plans?, Vec::new());
 
         plans.sort_by_key(|it| it.0);
-        for (place, old, effect) in plans {
+        for (place, part, old, effect) in plans {
+            let labels = part.restore.as_ref().and_then(|it| it.labels.clone());
+            relabelled.extend(labels.and_then(|it| Some((effect.record()?.clone(), it))));
             let version = self.push(old, effect, facts);
             self.decisions.authors.push((job.clone(), place, version));
         }
-        // It is told that these are gone, so no correction of the time may bring one back.
-        expired.into_iter().for_each(|it| self.erase(it, facts));
+        // An effect brings one value, and the parts' own versions follow each other.
+        for (old, value) in relabelled {
+            let (mut record, version) = (old.clone(), self.header.version + 1);
+            record.version = version;
+            record.details.get_or_insert_default().labels = self.labels_at(version, &value);
+            self.push(Some(old), Effect::Put { record, value }, facts);
+        }
         Ok(versions)
     }
+}
+
+fn current_version(record: Option<&Record>) -> Option<u64> {
+    Some(record?.current()?.version)
 }

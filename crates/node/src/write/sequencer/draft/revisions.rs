@@ -2,7 +2,8 @@
 
 use kedge_core::{
     log::{Details, Record, Revision, Settings, ValueRef},
-    revise::{KEPT_BY_PUT, KEPT_BY_REVISE, MAX_KEPT, SettingsChange},
+    revise::{Amendment, Copied, KEPT_BY_PUT, KEPT_BY_REVISE, MAX_KEPT, SettingsChange},
+    stages::Note,
 };
 
 const MAX_SKEW_S: u32 = 4;
@@ -16,6 +17,10 @@ pub(super) struct Edit {
     pub now_s: u32,
     /// The app's [`Quota::versions`](kedge_core::policy::Quota::versions).
     pub usual: u32,
+    /// What its labels say.
+    pub note: Note,
+    /// The numbers of revisions that stay, on top of the number that is kept.
+    pub spared: Vec<u64>,
 }
 
 impl Edit {
@@ -29,16 +34,37 @@ impl Edit {
         self.count(value, self.kept(app));
     }
 
-    /// Like [`Self::add`], but the revisions with these numbers stay, on top of the number that is kept.
-    pub fn add_sparing(&mut self, value: ValueRef, app: Settings, spared: &[u64]) {
-        let before = self.record.revisions.clone();
-        self.details();
-        self.count(value, self.kept(app).min(MAX_KEPT - spared.len() as u32));
-        let oldest = self.record.revisions[0].number;
-        let is_spared = |it: &Revision| it.number < oldest && spared.contains(&it.number);
-        self.record
-            .revisions
-            .insert_many(0, before.into_iter().filter(is_spared));
+    /// Heeds the stages in the record's labels, which are these.
+    pub fn heed(&mut self, labels: &[u8]) {
+        self.note = Note::of(labels).unwrap_or_default();
+        // † A version that has a stage outlasts every writer's puts.
+        self.spared = self.note.staying().take(Amendment::MAX_SPARED).collect();
+    }
+
+    pub fn relabel(&mut self, labels: &[u8], stored: Option<ValueRef>) {
+        self.details().labels = stored;
+        self.heed(labels);
+    }
+
+    /// Call it last. To watchers and to conditions, a change in what a read gives is a delete or a put like any other.
+    pub fn mark_change(&mut self, old: Option<&Record>) {
+        let shown = |record: &Record| record.current()?.value;
+        // † Or a secret could come or go with no new version, and no watch would tell.
+        if old.and_then(shown) != shown(&self.record)
+            && let Some(newest) = self.record.revisions.last_mut()
+        {
+            newest.version = self.record.version;
+        }
+    }
+
+    /// Drops the oldest revision that a put need not keep. Says whether there was one.
+    pub fn drop_oldest(&mut self) -> bool {
+        let revisions = &mut self.record.revisions;
+        let older = &revisions[..revisions.len().saturating_sub(KEPT_BY_PUT as usize)];
+        let at = older
+            .iter()
+            .position(|it| !self.spared.contains(&it.number));
+        at.map(|at| revisions.remove(at)).is_some()
     }
 
     /// Whether it keeps the app's usual number, since no setting names one.
@@ -51,27 +77,25 @@ impl Edit {
         self.record.revisions.last().map_or(0, |it| it.number)
     }
 
-    /// Changes the revisions with these numbers that are not destroyed. Says whether any differs now.
-    pub fn change(&mut self, numbers: &[u64], change: impl Fn(&mut Revision)) -> bool {
-        let (existed, mut differs) = (self.record.current().is_some(), false);
+    /// Changes the revisions with these numbers that are not destroyed.
+    pub fn change(&mut self, numbers: &[u64], change: impl Fn(&mut Revision)) {
         let revisions = &mut self.record.revisions;
         for number in numbers {
             if let Ok(at) = revisions.binary_search_by_key(number, |it| it.number)
                 && revisions[at].value.is_some()
             {
-                let before = revisions[at];
                 change(&mut revisions[at]);
-                differs |= revisions[at] != before;
             }
         }
-        // To watchers and to conditions, this is a delete or a put like any other.
-        if existed != self.record.current().is_some()
-            && let Some(newest) = self.record.revisions.last_mut()
-        {
-            newest.version = self.record.version;
-        }
         self.details();
-        differs
+    }
+
+    pub fn hide(&mut self, numbers: &[u64]) {
+        let now_s = self.now_s;
+        self.change(numbers, |it| {
+            let deleted_s = it.deleted_s.filter(|it| *it != Copied::UNFINISHED);
+            it.deleted_s = deleted_s.or(Some(now_s));
+        });
     }
 
     pub fn configure(&mut self, change: SettingsChange) -> &mut Details {
@@ -112,8 +136,11 @@ impl Edit {
 
     fn push(&mut self, revision: Revision, kept: u32) {
         let revisions = &mut self.record.revisions;
+        let kept = (kept as usize).min(MAX_KEPT as usize - self.spared.len());
+        let dropped = revisions.drain(..(revisions.len() + 1).saturating_sub(kept));
         // Making room first keeps two revisions off the heap.
-        revisions.drain(..(revisions.len() + 1).saturating_sub(kept as usize));
+        let spared = Vec::from_iter(dropped.filter(|it| self.spared.contains(&it.number)));
+        revisions.insert_many(0, spared);
         revisions.push(revision);
     }
 

@@ -2,11 +2,12 @@
 
 use bytes::Bytes;
 use kedge_core::{
-    format::Format,
     ids::AppId,
+    limits::MAX_VALUE_BYTES,
     log::{Effect, Key, Record, Revision, Settings, ValueRef},
     policy::Quota,
-    revise::{Added, KEPT_BY_PUT, MAX_KEPT, Revise, copy_name},
+    revise::{Added, MAX_KEPT, Revise, copy_name},
+    stages::Note,
     status::DiskSpace,
     write::{Action, Outcome, Write},
 };
@@ -44,7 +45,7 @@ impl Draft {
             write, value_hash, ..
         } = &*job.hashed;
         // Its node knew of the raise before this sequencer did.
-        if write.action.needs_format_5() && facts.format < Format::V5 {
+        if facts.format < write.action.format() {
             return None;
         }
         let key = match write.action {
@@ -55,29 +56,27 @@ impl Draft {
             Action::ImportKey(ref import) => {
                 return Some(self.import_key((app, quota), &write.name, import, facts));
             }
-            Action::Batch(ref parts) => {
-                let written = self.write_parts((app, quota), parts, job, facts);
-                return Some(written.map_or_else(|refusal| refusal, Outcome::BatchDone));
-            }
+            Action::Batch(ref parts) => return self.write_parts((app, quota), parts, job, facts),
             Action::Revise(Revise::ConfigureApp(_)) => Key::settings(app),
             _ => Key::secret(app, &write.name),
         };
         let Some(old) = self.settle(&key, write, job, facts) else {
             return Some(Outcome::TimeInDoubt);
         };
-        let seen = bin::seen_by(&write.action, old.as_ref());
-        let current = seen.and_then(Record::current).map(|it| it.version);
+        let current = old.as_ref().and_then(Record::current).map(|it| it.version);
         if !write.condition.holds(current) {
             return Some(Outcome::VersionMismatch { current });
         }
+        let labels = self.labels(old.as_ref(), &write.action, facts)?;
         if let Action::Revise(Revise::Amend(amendment)) = &write.action {
-            return Some(self.amend((key, old), quota, amendment, job, facts));
+            return self.amend((key, old, &labels), quota, amendment, job, facts);
         }
         let target = (key, old.as_ref(), self.header.version + 1);
-        let (effect, outcome) = match self.plan(quota, target, (write, *value_hash), job, facts) {
-            Ok(plan) => plan,
-            Err(outcome) => return Some(outcome),
-        };
+        let (effect, outcome) =
+            match self.plan(quota, target, (write, *value_hash, &labels), job, facts) {
+                Ok(plan) => plan,
+                Err(outcome) => return Some(outcome),
+            };
         self.push(old, effect, facts);
         if let Action::Revise(Revise::Adopt { version, .. }) = write.action {
             let copy = Key::secret(app, &copy_name(&write.name, version));
@@ -86,18 +85,66 @@ impl Draft {
         Some(outcome)
     }
 
+    /// The record's labels, if this write has to heed them. `None` if it must wait for them.
+    pub(super) fn labels(
+        &mut self,
+        record: Option<&Record>,
+        action: &Action,
+        facts: &Facts<'_>,
+    ) -> Option<Bytes> {
+        let heeded =
+            record.filter(|_| !matches!(action, Action::Delete | Action::Revise(Revise::Purge)));
+        match heeded.and_then(|it| Some((&it.key, it.details.as_ref()?.labels?))) {
+            Some((key, labels)) => Some(self.stored(key, labels, facts)?.unwrap_or_default()),
+            None => Some(Bytes::new()),
+        }
+    }
+
+    /// `labels` are the record's, if it has any.
+    pub(super) fn edit(&self, record: Record, version: u64, labels: &[u8], quota: Quota) -> Edit {
+        let mut edit = Edit {
+            record: Record { version, ..record },
+            now_s: self.lifetimes.now_s(),
+            usual: quota.versions,
+            note: Note::default(),
+            spared: Vec::new(),
+        };
+        if (edit.record.details.as_ref()).is_some_and(|it| it.labels.is_some()) {
+            edit.heed(labels);
+        }
+        edit
+    }
+
+    /// A new revision's value, and the bytes to store.
+    pub(super) fn brought(
+        &self,
+        version: u64,
+        bytes: &[u8],
+        job: &ClientWrite,
+    ) -> (ValueRef, Bytes) {
+        (self.hashed(version, bytes)).written_by(bytes, &job.caller.instance)
+    }
+
+    pub(super) fn labels_at(&self, version: u64, labels: &[u8]) -> Option<ValueRef> {
+        (!labels.is_empty()).then(|| self.hashed(version, labels).shortened())
+    }
+
+    pub(super) fn hashed(&self, version: u64, bytes: &[u8]) -> ValueRef {
+        let (len, hash) = (bytes.len() as u32, self.digest_key.value_hash(bytes));
+        ValueRef { version, len, hash }
+    }
+
     /// The effect, at this version, of a write whose condition holds. An error is the outcome of one that has none.
     pub(super) fn plan(
         &mut self,
         quota: Quota,
         (key, old, version): (Key, Option<&Record>, u64),
-        (write, hash): (&Write, [u8; 16]),
+        (write, hash, labels): (&Write, [u8; 16], &[u8]),
         job: &ClientWrite,
         facts: &Facts<'_>,
     ) -> Result<(Effect, Outcome), Outcome> {
         let remains = old.and_then(Record::remains);
-        let found = remains.as_ref().or(old);
-        let (app, seen) = (key.app, bin::seen_by(&write.action, found));
+        let (app, seen) = (key.app, bin::seen_by(&write.action, old, remains.as_ref()));
         let bytes = write.action.value().cloned().unwrap_or_default();
         let value = ValueRef {
             version,
@@ -108,20 +155,18 @@ impl Draft {
             write.action,
             Action::Put { .. } | Action::Revise(Revise::Add { .. })
         );
-        let (stored, bytes) = match is_new {
+        let (stored, mut bytes) = match is_new {
             true => value.written_by(&bytes, &job.caller.instance),
             false => (value.shortened(), bytes),
         };
-        let mut edit = Edit {
-            record: match seen {
-                Some(seen) => seen.with_key(key),
-                None => bin::heir(&write.action, found, self.lifetimes.now_s())
-                    .unwrap_or_else(|| Record::empty(key)),
-            },
-            now_s: self.lifetimes.now_s(),
-            usual: quota.versions,
+        let record = match (seen, &write.action) {
+            (Some(seen), _) => seen.with_key(key),
+            (None, Action::Revise(Revise::Delete(_) | Revise::Undelete(_))) => Record::empty(key),
+            (None, _) => bin::heir(bin::kept(old, remains.as_ref()), self.lifetimes.now_s())
+                .unwrap_or_else(|| Record::empty(key)),
         };
-        edit.record.version = version;
+        let mut edit = self.edit(record, version, labels, quota);
+        let deletion = edit.note.deletion.clone();
         let mut verdict = match &write.action {
             // It also erases a history whose newest value Vault's delete has hidden.
             Action::Delete if seen.is_none() => Verdict::Leave(Outcome::NotFound),
@@ -142,26 +187,36 @@ impl Draft {
             Action::Put { ttl_seconds, .. } => {
                 edit.record.expires_ms =
                     ttl_seconds.map(|it| self.lifetimes.end_after(it.into(), job));
-                let settings = self.settings(app, facts);
-                edit.put(stored, settings);
-                if edit.keeps_as_room_allows(settings) {
-                    self.make_room(quota, old, &mut edit.record, facts);
-                }
+                self.put_within(quota, old, &mut edit, stored, facts);
                 Verdict::Store(Outcome::Done { version })
             }
             Action::Revise(revise) => self.revise(revise, &mut edit, seen, [value, stored], facts),
         };
         if matches!(verdict, Verdict::Erase) && quota.keep_deleted_s > 0 {
-            edit.bin();
+            edit.bin(self.lifetimes.date_deletion(job, facts));
             verdict = Verdict::Store(Outcome::Done { version });
         }
+        // A deletion ends by itself when the newest revision comes back.
+        let is_noted = edit.note.deletion != deletion && edit.record.current().is_none();
+        // If there is no room for it, a restore brings back only the newest version.
+        if is_noted
+            && let Some(noted) = edit
+                .note
+                .within(labels)
+                .filter(|it| it.len() <= MAX_VALUE_BYTES)
+        {
+            edit.relabel(&noted, self.labels_at(version, &noted));
+            bytes = noted;
+        }
+        edit.mark_change(old);
         let are_labels = |text: &[u8]| {
             let labels = seen.and_then(|it| it.details.as_ref()?.labels);
             labels.is_some_and(|it| it.has_hash(self.digest_key.value_hash(text)))
         };
         let (record, is_free) = (
             edit.record,
-            matches!(&write.action, Action::Revise(it) if matches!(it, Revise::Adopt { .. }) || it.is_mark(are_labels)),
+            is_noted
+                || matches!(&write.action, Action::Revise(it) if matches!(it, Revise::Adopt { .. }) || it.is_mark(are_labels)),
         );
         let fits = |draft: &mut Self, new: &Record| match write.action {
             Action::Put { .. } => draft.fits_beside_unasked(quota, old, new, facts),
@@ -201,8 +256,9 @@ impl Draft {
             Revise::Add { follows, .. } => {
                 let settings = self.settings(app, facts);
                 let own = edit.record.details.as_ref().map(|it| it.settings);
+                let has_own = !edit.record.has_only_inherited();
                 match follows {
-                    Some(number) if *number != old.map_or(0, |_| newest) => return mismatch,
+                    Some(number) if *number != if has_own { newest } else { 0 } => return mismatch,
                     None if settings.must_follow || own.is_some_and(|it| it.must_follow) => {
                         return Verdict::Leave(Outcome::MustFollow);
                     }
@@ -217,14 +273,16 @@ impl Draft {
                 };
                 return Verdict::Store(Outcome::Added { version, added });
             }
-            Revise::Delete(numbers) => {
-                let hide = |it: &mut Revision| it.deleted_s = it.deleted_s.or(Some(now_s));
-                edit.change(numbers.as_deref().unwrap_or(&[newest]), hide)
+            Revise::Delete(_) | Revise::Undelete(_) | Revise::Destroy(_) => {
+                let (since, deletion) = (revise.whole_since(), edit.note.deletion.clone());
+                let is_stale = since.is_some() && since != old.map(|it| it.version);
+                if is_stale || edit.turn(revise).is_none() {
+                    return mismatch;
+                }
+                old.is_some_and(|it| it.revisions != edit.record.revisions)
+                    || old.and_then(Record::binned_s) != edit.record.binned_s()
+                    || deletion != edit.note.deletion
             }
-            Revise::Undelete(numbers) => {
-                edit.unbin() | edit.change(numbers, |it| it.deleted_s = None)
-            }
-            Revise::Destroy(numbers) => edit.change(numbers, |it| it.value = None),
             Revise::Purge if old.is_some() => return Verdict::Erase,
             Revise::Purge => false,
             Revise::Configure {
@@ -232,9 +290,14 @@ impl Draft {
                 ..
             } if old.map(|old| old.version) != Some(*since) => return mismatch,
             Revise::Configure { change, labels, .. } => {
-                let details = edit.configure(*change);
+                edit.configure(*change);
                 if let Some(labels) = labels {
-                    details.labels = (!labels.is_empty()).then_some(value);
+                    let note = std::mem::take(&mut edit.note);
+                    edit.relabel(labels, (!labels.is_empty()).then_some(value));
+                    // † Its writer has not seen AWS's versions and stages, or does not know of them.
+                    if edit.note != note {
+                        return mismatch;
+                    }
                 }
                 true
             }
@@ -286,17 +349,20 @@ impl Draft {
 
     /// Versions that nobody has asked for leave a quarter of the quota to current values, and get no
     /// write refused. So when room is short a secret's history stops growing.
-    fn make_room(
+    pub(super) fn put_within(
         &mut self,
         quota: Quota,
         old: Option<&Record>,
-        new: &mut Record,
+        edit: &mut Edit,
+        value: ValueRef,
         facts: &Facts<'_>,
     ) {
-        while new.revisions.len() > KEPT_BY_PUT as usize
-            && !(self.fits(spare(quota), old, new, facts) && self.has_disk_for(old, new, facts))
-        {
-            new.revisions.remove(0);
+        let settings = self.settings(edit.record.key.app, facts);
+        edit.put(value, settings);
+        let mut has_room = |new: &Record| {
+            self.fits(spare(quota), old, new, facts) && self.has_disk_for(old, new, facts)
+        };
+        while edit.keeps_as_room_allows(settings) && !has_room(&edit.record) && edit.drop_oldest() {
         }
     }
 
@@ -321,7 +387,7 @@ impl Draft {
     ) -> bool {
         let is_unasked = quota.versions > 0 && self.settings(new.key.app, facts).keep == 0;
         let [before, after] = self.usages(old, new, facts).map(|usage| Usage {
-            bytes: usage.bytes - usage.unasked_bytes.min(spare(quota).bytes),
+            bytes: usage.bytes - usage.unasked_bytes,
             ..usage
         });
         (is_unasked && allows(quota, before, after)) || self.fits(quota, old, new, facts)
@@ -396,4 +462,6 @@ pub(super) fn spare(quota: Quota) -> Quota {
 pub(super) fn allows(quota: Quota, before: Usage, after: Usage) -> bool {
     after.secrets <= before.secrets.max(quota.secrets)
         && after.bytes <= before.bytes.max(quota.bytes)
+        // Puts don't count these, so current values must not turn into them without end.
+        && after.unasked_bytes <= before.unasked_bytes.max(quota.bytes)
 }

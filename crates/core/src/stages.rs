@@ -1,0 +1,121 @@
+//! What a secret's labels say of its versions and AWS's stages. Agents write this, and the sequencer heeds it.
+//!
+//! Labels are one JSON object of texts. No tag has an empty name, so that name holds the *note*, as JSON inside the text.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub const NOTE: &str = "";
+pub const CURRENT: &str = "AWSCURRENT";
+pub const PREVIOUS: &str = "AWSPREVIOUS";
+
+type Fields = BTreeMap<String, String>;
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Note {
+    pub description: String,
+    /// The token of its `CreateSecret`, by which a retry is known.
+    pub creation: Option<String>,
+    /// For a secret that had no value to hide.
+    pub deleted_s: Option<u32>,
+    /// The last revision that this note knows of. Later ones came through other interfaces.
+    pub newest: u64,
+    /// Oldest first. A known revision that holds none of them is a copy.
+    pub versions: Vec<Version>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deletion: Option<Deletion>,
+    /// The newest number that an import has brought.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub imported: Option<u64>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    pub id: String,
+    /// Of its revision.
+    pub number: u64,
+    /// A copy has a date of its own, so this is the first revision's, once that is known.
+    pub created_s: Option<u32>,
+    /// Other values are text if they are UTF-8.
+    pub is_binary: bool,
+    pub stages: Vec<String>,
+}
+
+/// What a [delete of the whole secret](crate::revise::Revise::whole) has done. The sequencer writes it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deletion {
+    /// It stands for as long as the newest revision has this version.
+    pub version: u64,
+    pub time_s: u32,
+    /// The revisions that it hid, and that nobody has deleted besides.
+    pub numbers: Vec<u64>,
+}
+
+impl Note {
+    pub fn of(labels: &[u8]) -> Option<Self> {
+        serde_json::from_str(fields(labels)?.get(NOTE)?).ok()
+    }
+
+    /// These labels with this note, unless they are no object of texts.
+    pub fn within(&self, labels: &[u8]) -> Option<Bytes> {
+        let mut fields = fields(labels)?;
+        fields.insert(NOTE.into(), serde_json::to_string(self).ok()?);
+        // Format 4 has left marks in the white space.
+        let mark = &labels[labels.trim_ascii_end().len()..];
+        Some([&serde_json::to_vec(&fields).ok()?, mark].concat().into())
+    }
+
+    /// For a secret whose newest revision has this version.
+    pub fn deletion_at(&self, version: u64) -> Option<&Deletion> {
+        self.deletion.as_ref().filter(|it| it.version == version)
+    }
+
+    /// The revisions that still have a stage after a put, which moves `AWSCURRENT` and `AWSPREVIOUS`.
+    pub fn staying(&self) -> impl Iterator<Item = u64> {
+        let stays = |it: &&Version| it.stages.iter().any(|it| it != CURRENT && it != PREVIOUS);
+        self.versions.iter().filter(stays).map(|it| it.number)
+    }
+
+    /// Takes the stage from whichever version has it. `AWSCURRENT` belongs on the newest revision's.
+    pub fn attach(&mut self, stage: &str, id: &str) {
+        let former = self.versions.iter().find(|it| it.has(stage) && it.id != id);
+        if let Some(former) = former.filter(|_| stage == CURRENT) {
+            self.attach(PREVIOUS, &former.id.clone());
+        }
+        self.detach(stage);
+        let version = self.versions.iter_mut().filter(|it| it.id == id);
+        version.for_each(|it| it.stages.push(stage.into()));
+    }
+
+    pub fn detach(&mut self, stage: &str) {
+        for version in &mut self.versions {
+            version.stages.retain(|it| it != stage);
+        }
+    }
+
+    pub fn push(&mut self, id: &str, number: u64, is_binary: bool) {
+        self.versions.push(Version {
+            id: id.into(),
+            number,
+            created_s: None,
+            is_binary,
+            stages: Vec::new(),
+        });
+    }
+}
+
+impl Version {
+    pub fn has(&self, stage: &str) -> bool {
+        self.stages.iter().any(|it| it == stage)
+    }
+}
+
+fn fields(labels: &[u8]) -> Option<Fields> {
+    match labels.trim_ascii() {
+        b"" | b"null" => Some(Fields::new()),
+        json => serde_json::from_slice(json).ok(),
+    }
+}

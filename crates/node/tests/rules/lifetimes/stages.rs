@@ -1,0 +1,112 @@
+//! AWS's stages, which the sequencer keeps for every writer.
+
+use super::{secret::*, *};
+
+fn rotating() -> Scene {
+    let mut scene = Scene::keeping_deletes();
+    scene.begin_rotation();
+    scene
+}
+
+fn configure(keep: Option<u32>, labels: Option<Bytes>) -> Revise {
+    let must_follow = None;
+    Revise::Configure {
+        change: SettingsChange { keep, must_follow },
+        labels,
+        unchanged_since: None,
+    }
+}
+
+#[test]
+fn a_delete_or_a_destroy_takes_a_versions_copies_along() {
+    let mut scene = rotating();
+    scene.script.disk.make_cold(|| ());
+    scene.revise(Revise::Delete(None));
+    scene.revise(Revise::Destroy(vec![1]));
+    let revisions = scene.history(Values::None).revisions;
+    let states = revisions
+        .iter()
+        .map(|it| (it.deleted_s.is_some(), it.is_destroyed));
+    let (hidden, gone) = ((true, false), (false, true));
+    assert_eq!(
+        Vec::from_iter(states),
+        [gone, hidden, (false, false), gone, hidden]
+    );
+}
+
+#[test]
+fn a_later_put_of_the_same_value_is_no_copy() {
+    let mut scene = rotating();
+    scene.put_all(&["current"]);
+    scene.revise(Revise::Destroy(vec![2]));
+    assert_eq!(scene.readable(), ["former", "pending", "former", "current"]);
+}
+
+#[test]
+fn naming_only_a_copy_of_the_newest_version_is_refused() {
+    let mut scene = rotating();
+    assert!(is_mismatch(scene.revise(Revise::Destroy(vec![1, 2]))));
+    assert_eq!(scene.readable().len(), 5);
+    scene.revise(Revise::Destroy(vec![2, 5]));
+    assert_eq!(scene.readable(), ["former", "pending", "former"]);
+}
+
+#[test]
+fn a_delete_of_the_whole_secret_hides_all_and_its_undoing_opens_nothing_else() {
+    let mut scene = Scene::keeping_deletes();
+    scene.put_all(&["before", "meanwhile", "kept", "current"]);
+    let whole = |scene: &mut Scene| Revise::whole(4, scene.history(Values::None).version);
+    scene.revise(Revise::Delete(Some(vec![1])));
+    let stale = whole(&mut scene);
+    scene.revise(Revise::Delete(Some(stale.clone())));
+    assert!(scene.readable().is_empty());
+    scene.revise(Revise::Delete(Some(vec![2])));
+    assert!(is_mismatch(scene.revise(Revise::Undelete(stale))));
+    let fresh = whole(&mut scene);
+    scene.revise(Revise::Undelete(fresh));
+    assert_eq!(scene.readable(), ["kept", "current"]);
+}
+
+#[test]
+fn a_staged_version_outlasts_every_writers_puts() {
+    let mut scene = rotating();
+    scene.revise(configure(Some(1), None));
+    scene.put_all(&["a", "b"]);
+    assert_eq!(scene.readable(), ["pending", "a", "b"]);
+    let (value, follows) = ("c".into(), None);
+    scene.revise(Revise::Add { value, follows });
+    assert_eq!(scene.readable(), ["pending", "c"]);
+    assert_eq!(scene.get(Which::Previous), None);
+}
+
+#[test]
+fn labels_that_would_erase_the_stages_are_refused() {
+    let (mut scene, tags) = (rotating(), Bytes::from(r#"{"owner":"payments"}"#));
+    let history = scene.history(Values::None);
+    assert!(is_mismatch(
+        scene.revise(configure(None, Some(tags.clone())))
+    ));
+    let amendment = Amendment {
+        labels: tags.clone(),
+        unchanged_since: history.version,
+        ..Amendment::default()
+    };
+    assert!(is_mismatch(scene.revise(Revise::Amend(amendment.into()))));
+    let with_note = Note::of(&history.labels).unwrap().within(&tags);
+    scene.revise(configure(None, with_note.clone()));
+    assert_eq!(Some(scene.history(Values::None).labels), with_note);
+}
+
+#[test]
+fn a_pending_put_is_one_change_and_leaves_the_lifetime_and_the_previous_value() {
+    for former in [&["former"][..], &[]] {
+        let mut scene = Scene::new();
+        scene.put_all(former);
+        scene.write(put("db", Some(60)));
+        let end_ms = scene.history(Values::Writers).expires_ms.unwrap();
+        let put = scene.pending_put("pending", "value");
+        assert_eq!(scene.told_of(put), [true]);
+        assert_eq!(scene.history(Values::Writers).expires_ms, Some(end_ms));
+        assert_eq!(Vec::from_iter(scene.get(Which::Previous)), former);
+    }
+}

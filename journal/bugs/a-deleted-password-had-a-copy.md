@@ -1,0 +1,26 @@
+# A deleted or destroyed password was read from a copy
+
+## Symptom
+After a rotation through Secrets Manager, `DeleteSecret` and Vault's `destroy` of the current version succeeded, and a read-only client still got that password by an earlier version.
+A model found it, as a tester, on 0.5.0.
+
+## Cause
+`AWSCURRENT` has to be the newest revision, so the agent copies values to the top. Only the agent's note in the labels told versions from copies, and the sequencer could not read it. `DeleteSecret` hid only the newest revision.
+
+## Fix
+The sequencer reads the labels, by the job that already fetched first answers for repeats. A revision that the note knows of, and that holds none of its versions, is a copy of the next version with the same
+length and keyed hash. A delete, an undelete or a destroy takes a version with its copies. One that names only a copy of the newest is refused, since a script that clears away old versions would otherwise destroy the current password.
+
+`DeleteSecret` hides every revision, and the sequencer notes which in the same effect, so that `RestoreSecret` opens no version that was deleted besides. The deletion also outlasts a `destroy` of the newest version, which used to end it.
+
+Three designs were weighed and not built:
+- Stages and copies as fields of the record. That needs format 6, and knows nothing of secrets that 0.5.0 stored, or that its agents write.
+- Copies that share one stored value. 0.5.0's store has never had a record with a value twice, and a copy would name the wrong writer.
+- Telling what `DeleteSecret` hid by its date. Another delete in the same second has the same one.
+
+## Cost
+No format. A write to a secret that has labels decrypts and parses them on the sequencer's thread, and waits for a job if they are not cached. That was not measured. Secrets without labels pay nothing.
+If the labels are lost on every node, copies are not known. Two of AWS's versions with the same bytes can be taken for each other's copies. Copies of what 0.5.0 has already destroyed stay until one of them is named.
+
+## Tests
+`node/tests/rules/lifetimes/stages.rs`, the first four, and `python/tests/test_one_secret.py`.

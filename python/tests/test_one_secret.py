@@ -1,0 +1,50 @@
+"""One secret through AWS's interface, Vault's and Kedge's own."""
+
+import pytest
+from aws import connect, refused
+from hvac.exceptions import InvalidRequest
+from test_aws_secrets import promote, put, text
+
+pytest_plugins = ["aws"]
+
+
+@pytest.fixture
+def manager(aws_settings):
+    return connect("secretsmanager")
+
+
+@pytest.fixture
+def rotated(manager, folder):
+    old = manager.create_secret(Name=folder, SecretString="old")["VersionId"]
+    promote(manager, folder, old, put(manager, folder, "new", "AWSPENDING"))
+    return folder
+
+
+def readable(direct, name):
+    shown = [it for it in direct.history(name) if it.state in ("current", "kept")]
+    return {direct.get(name, it.version).value for it in shown}
+
+
+def test_no_interface_reads_a_deleted_secret(manager, direct, agent, rotated):
+    manager.delete_secret(SecretId=rotated)
+    assert readable(direct, rotated) == set()
+    manager.restore_secret(SecretId=rotated)
+    assert readable(direct, rotated) == {b"old", b"new"}
+
+    manager.delete_secret(SecretId=rotated)
+    agent.secrets.kv.v2.destroy_secret_versions(rotated, [5])
+    assert "DeletedDate" in manager.describe_secret(SecretId=rotated)
+    manager.restore_secret(SecretId=rotated)
+    assert text(manager, rotated, VersionStage="AWSPREVIOUS") == "old"
+    assert readable(direct, rotated) == {b"old"}
+
+
+def test_a_destroyed_value_has_no_copy_and_no_pending_heir(
+    manager, direct, agent, rotated
+):
+    with pytest.raises(InvalidRequest, match="a copy of the newest"):
+        agent.secrets.kv.v2.destroy_secret_versions(rotated, [2])
+    agent.secrets.kv.v2.destroy_secret_versions(rotated, [5])
+    with refused("InvalidRequest", "was destroyed"):
+        put(manager, rotated, "untried", "AWSPENDING")
+    assert readable(direct, rotated) == {b"old"}
