@@ -38,7 +38,7 @@ pub(crate) fn is_meant(head: &Parts, mounts: &Mounts) -> bool {
     match path.split('/').next().unwrap_or_default() {
         "sys" | "auth" => true,
         // A mount may have the name of one of Kedge's own paths.
-        "derive" | "secrets" | "read" | "history" | "keys" | "jwks" | "use" | "watch"
+        "derive" | "secrets" | "read" | "write" | "history" | "keys" | "jwks" | "use" | "watch"
         | "status" => is_mounted && is_vaults_client(),
         _ => is_mounted || is_vaults_client(),
     }
