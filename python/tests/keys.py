@@ -76,3 +76,10 @@ def keys(cluster, folder):
         return (ran.stderr if code else ran.stdout).decode()
 
     return run
+
+
+def import_as(cluster, *names):
+    """One key under several names, as after `restore --key --as`."""
+    command = [KEDGE, "--profile", cluster["apps"]["demo"]["profile"], "keys", "import"]
+    for name in names:
+        run(*command, name, "--aes=-", "--encoding=raw", feed=b"k" * 32)

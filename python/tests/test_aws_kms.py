@@ -12,6 +12,7 @@ from conftest import PATIENCE, agent_for, wait_until
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.serialization import load_der_public_key
+from keys import import_as
 
 pytest_plugins = ["aws"]
 
@@ -326,3 +327,16 @@ def test_a_key_rotates_on_a_period(kms, direct):
     assert first["RotationType"] == "AUTOMATIC"
     kms.disable_key_rotation(**named)
     assert not kms.get_key_rotation_status(**named)["KeyRotationEnabled"]
+
+
+def test_a_key_under_a_new_name_opens_its_blobs(kms, cluster, folder):
+    new = f"{folder}-restored"
+    import_as(cluster, folder, new)
+    blob = {"CiphertextBlob": seal(kms, folder)}
+    assert kms.decrypt(KeyId=new, **blob)["Plaintext"] == b"4242"
+    for to in new, create(kms):
+        moved = kms.re_encrypt(SourceKeyId=new, DestinationKeyId=to, **blob)
+        opened = kms.decrypt(CiphertextBlob=moved["CiphertextBlob"])
+        assert (opened["KeyId"], opened["Plaintext"]) == (moved["KeyId"], b"4242")
+    with refused("IncorrectKey"):
+        kms.re_encrypt(SourceKeyId=to, DestinationKeyId=to, **blob)

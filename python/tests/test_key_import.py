@@ -18,7 +18,7 @@ from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.serialization import Encoding, PrivateFormat
-from hvac.exceptions import InvalidPath, InvalidRequest
+from hvac.exceptions import InvalidPath, InvalidRequest, VaultError
 from keys import Key, b64, run
 
 pytest_plugins = ["keys"]
@@ -88,6 +88,33 @@ def test_a_field_that_vault_passes_over_changes_no_proof(there, here):
     asked = message | {"algorithm": "sha2-512"}
     with pytest.raises(InvalidRequest, match="`algorithm`"):
         here.ask("verify", signature=there.ask("sign", **asked)["signature"], **asked)
+
+
+def test_a_large_ciphertext_from_elsewhere_opens_also_after_a_rewrap(keys, here):
+    key, nonce, data = os.urandom(32), os.urandom(12), os.urandom(1_000_000)
+    keys("import", "--aes=-", "--encoding=raw", feed=key)
+    here.rotate()
+    seal = lambda it: "vault:v1:" + b64(nonce + AESGCM(key).encrypt(nonce, it, None))
+    new = here.ask("rewrap", ciphertext=seal(data))["ciphertext"]
+    assert here.decrypt(seal(data)) == here.decrypt(new) == data
+    with pytest.raises(VaultError, match="1,000,000"):
+        here.ask("rewrap", ciphertext=seal(data + b"x"))
+
+
+def test_a_check_takes_a_missing_version_1_for_the_first_and_gives_no_false(
+    there, here
+):
+    there.create(type="ed25519")
+    message = {"input": b64(b"release")}
+    lost = there.ask("sign", **message)["signature"]
+    there.rotate()
+    there.ask("keys", "/config", min_decryption_version=2, min_encryption_version=2)
+    there.ask("keys", "/trim", min_available_version=2)
+    here.ask("restore", backup=there.backup())
+    assumed = here.ask("sign", **message)["signature"].replace("v2", "v1", 1)
+    assert here.ask("verify", signature=assumed, **message)["valid"]
+    with pytest.raises(InvalidRequest, match="no version 1"):
+        here.ask("verify", signature=lost, **message)
 
 
 def test_an_import_says_what_stays_retired(there, here, keys):

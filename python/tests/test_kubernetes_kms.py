@@ -12,7 +12,7 @@ from conftest import KEDGE, PATIENCE, ROOT, agent_for, running, wait_until
 from h2.config import H2Configuration
 from h2.connection import H2Connection
 from h2.events import DataReceived, TrailersReceived
-from keys import run
+from keys import import_as, run
 
 pytest_plugins = ["api_server"]
 
@@ -195,3 +195,16 @@ def test_a_mistyped_key_is_warned_of_at_the_start(cluster, tmp_path):
     log = tmp_path / "log"
     with log.open("w") as file, running(*command, stderr=file):
         wait_until(lambda: '"ectd": no key has this name' in log.read_text())
+
+
+def test_a_key_under_a_new_name_opens_what_names_its_old_one(
+    cluster, direct, tmp_path, folder
+):
+    import_as(cluster, folder)
+    direct.keys.create(f"{folder}-taken")
+    sealed = direct.keys.encrypt(folder, b"seed", b"kubernetes kms v2")
+    options = "--kubernetes-socket", tmp_path / "kms", "--kubernetes-key", folder
+    with agent_for(cluster, *options) as url:
+        for old in "gone", "taken":
+            asked = message(data=sealed, key_id=f"kedge:1:0:{folder}-{old}".encode())
+            assert call(url, "Decrypt", asked) == (0, message(data=b"seed"))

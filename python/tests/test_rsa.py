@@ -172,9 +172,14 @@ def test_a_key_from_vault_works_on_both_sides(there, here, kind):
         {"salt_length": "hash", "hash_algorithm": "sha2-512"},
         {"prehashed": True, "hash_algorithm": "sha2-384"},
     ]
+    unnamed_salts = [
+        (how | {"salt_length": salt}, how)
+        for salt in ("hash", 1, 20, 150)
+        for how in ({}, {"signature_algorithm": "pss", "hash_algorithm": "sha2-512"})
+    ]
     message, other = (b64(os.urandom(48)) for _ in range(2))
     for one, two in ((there, here), (here, there)):
-        for made, checked in [*zip(ways, ways), ({"salt_length": "hash"}, {})]:
+        for made, checked in [*zip(ways, ways), *unnamed_salts]:
             signed = one.ask("sign", input=message, key_version=1, **made)["signature"]
             batch = [{"input": it, "signature": signed} for it in (other, message)]
             results = two.ask("verify", batch_input=batch, **checked)["batch_results"]

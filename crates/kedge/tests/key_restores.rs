@@ -122,3 +122,27 @@ fn a_disabled_key_opens_nothing_during_its_restore() {
     keys(&cluster, "enable copy", "").ok();
     assert_eq!(open().unwrap(), "4242");
 }
+
+fn destroy(cluster: &Cluster) {
+    (cluster.admin(&["app", "quota", "demo", "--min-destroy-wait", "0s"])).ok();
+    keys(cluster, "destroy k --wait 0s", "").ok();
+    let confirm = || keys(cluster, "destroy k --confirm", "").text();
+    common::wait_until("the wait's end", || confirm().contains("Destroyed"));
+}
+
+#[test]
+fn a_new_key_takes_no_number_of_the_destroyed_one_whose_name_it_has() {
+    let cluster = Cluster::start();
+    let allow = |count| (cluster.admin(&["app", "quota", "demo", "--max-secrets", count])).ok();
+    keys(&cluster, "create other", "").ok();
+    keys(&cluster, "create k", "").ok();
+    let check = format!("check-hmac k {}", keys(&cluster, "hmac k", "m").ok().trim());
+    destroy(&cluster);
+    // An attempt that is refused must not make it forget.
+    allow("1");
+    keys(&cluster, "create k", "");
+    assert_eq!(keys(&cluster, "list", "").ok(), "other\n");
+    allow("9");
+    keys(&cluster, "create k", "").ok();
+    keys(&cluster, &check, "m").fails(1, "has no version 1");
+}

@@ -73,7 +73,7 @@ async fn route(
         match head.uri.path().strip_prefix("/v2.KeyManagementService/") {
             Some("Status") => grpc::body_of(&status(client, key).await?),
             Some("Encrypt") => grpc::body_of(&encrypt(client, key, grpc::parse(&body)?).await?),
-            Some("Decrypt") => grpc::body_of(&decrypt(client, grpc::parse(&body)?).await?),
+            Some("Decrypt") => grpc::body_of(&decrypt(client, key, grpc::parse(&body)?).await?),
             _ => return Ok(None),
         },
     ))
@@ -84,6 +84,7 @@ pub async fn status(client: &Client, key: &str) -> Result<StatusResponse, Error>
     let EncryptResponse { ciphertext, key_id } = encrypt(client, key, Plaintext::default()).await?;
     decrypt(
         client,
+        key,
         DecryptRequest {
             ciphertext,
             key_id: key_id.clone(),
@@ -114,9 +115,20 @@ async fn encrypt(client: &Client, key: &str, asked: Plaintext) -> Result<Encrypt
 }
 
 /// With the key that the id names, so the agent can be given another without losing anything.
-async fn decrypt(client: &Client, asked: DecryptRequest) -> Result<Plaintext, Error> {
+/// Failing that with its `own`, which may be the same key, restored under another name.
+async fn decrypt(client: &Client, own: &str, asked: DecryptRequest) -> Result<Plaintext, Error> {
     let why = "this key_id is not Kedge's; keep the provider that wrote it, under its own name";
     let key = key_id::parse(&asked.key_id).ok_or_else(|| Error::new(Code::Invalid, why))?;
-    let plaintext = client.decrypt(key, asked.ciphertext, ASSOCIATED).await?;
+    let open = |key| client.decrypt(key, asked.ciphertext.clone(), ASSOCIATED);
+    let plaintext = match open(key).await {
+        Err(first)
+            if key != own
+                && matches!(first.code, Code::Invalid | Code::NotFound | Code::Forbidden) =>
+        {
+            let second = open(own).await;
+            second.map_err(|it| if it.code == Code::Invalid { first } else { it })?
+        }
+        opened => opened?,
+    };
     Ok(Plaintext { plaintext })
 }

@@ -67,6 +67,11 @@ impl Key {
             ..Self::settings(self.app)
         }
     }
+
+    /// The reverse of [`Self::reservation`].
+    pub fn reserved_for(&self) -> Self {
+        Self::named(self.app, &self.name[1..])
+    }
 }
 
 impl fmt::Debug for Key {

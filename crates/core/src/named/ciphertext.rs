@@ -17,13 +17,21 @@ pub(super) const HEADER_BYTES: usize = 5 + SALT_BYTES;
 
 pub(super) const OVERHEAD: usize = HEADER_BYTES + Cipher::TAG_BYTES;
 
-/// The version of the key that a ciphertext names.
-pub fn version_of(ciphertext: &[u8]) -> Result<u32, Error> {
-    let least = match ciphertext.first() {
+fn overhead(ciphertext: &[u8]) -> usize {
+    match ciphertext.first() {
         Some(&LAYOUT) => OVERHEAD,
         Some(&IMPORTED_LAYOUT) => IMPORTED_OVERHEAD,
         _ => usize::MAX,
-    };
+    }
+}
+
+pub(super) fn plaintext_len(ciphertext: &[u8]) -> usize {
+    ciphertext.len().saturating_sub(overhead(ciphertext))
+}
+
+/// The version of the key that a ciphertext names.
+pub fn version_of(ciphertext: &[u8]) -> Result<u32, Error> {
+    let least = overhead(ciphertext);
     match ciphertext {
         [_, a, b, c, d, ..] if ciphertext.len() >= least && [*a, *b, *c, *d] != [0; 4] => {
             Ok(u32::from_be_bytes([*a, *b, *c, *d]))

@@ -62,6 +62,10 @@ impl From<Sha> for Method {
 }
 
 impl Sha {
+    pub fn of(self, message: &[u8]) -> Vec<u8> {
+        digest::digest(self.digest(), message).as_ref().into()
+    }
+
     pub(super) fn digest(self) -> &'static digest::Algorithm {
         self.hmac().digest_algorithm()
     }

@@ -36,8 +36,10 @@ pub const DEFAULT_WAIT_SECONDS: u32 = 7 * 24 * 60 * 60;
 /// See [`KeyInfo::is_unfinished`].
 pub const UNFINISHED: &str =
     "this key's import or restore is unfinished; wait for it, or repeat it if it was interrupted";
-/// A secret of the largest size, encrypted.
-pub const MAX_DATA_BYTES: usize = limits::MAX_VALUE_BYTES + ciphertext::OVERHEAD;
+/// Of a ciphertext that is opened. Other programs encrypt more at once than Kedge does, and this fits in one answer.
+const MAX_OPENED_BYTES: usize = 1_000_000;
+/// The largest ciphertext.
+pub const MAX_DATA_BYTES: usize = MAX_OPENED_BYTES + ciphertext::OVERHEAD;
 
 #[derive(
     Debug,
@@ -371,12 +373,13 @@ impl KeyUse {
         limits::check_name(&self.key)?;
         let invalid = |why| Err(Error::new(Code::Invalid, why));
         let opens = matches!(self.op, KeyOp::Decrypt | KeyOp::Rewrap);
-        let most = if opens {
-            MAX_DATA_BYTES
-        } else {
-            limits::MAX_VALUE_BYTES
-        };
-        if self.data.len() > most || self.extra.len() > limits::MAX_VALUE_BYTES {
+        // By the plaintext, so that what a rewrap gives opens too.
+        if opens && ciphertext::plaintext_len(&self.data) > MAX_OPENED_BYTES {
+            let why = "a key opens at most 1,000,000 bytes at once; decrypt this where it was made, and encrypt it with a data key";
+            return Err(Error::new(Code::TooLarge, why));
+        }
+        let given = if opens { 0 } else { self.data.len() };
+        if given.max(self.extra.len()) > limits::MAX_VALUE_BYTES {
             let why = "a key takes at most 65,536 bytes at once; for more, get a data key, or sign a hash";
             return Err(Error::new(Code::TooLarge, why));
         }

@@ -107,7 +107,7 @@ fn slots(operator: &Operator) -> impl Iterator<Item = u8> {
 }
 
 /// Of the replicas that answer.
-fn status_of_each(registry: &Registry, operator: &Operator) -> Vec<Status> {
+pub(super) fn status_of_each(registry: &Registry, operator: &Operator) -> Vec<Status> {
     let ask = |slot| registry.status_from(Some(slot)).ok();
     thread::scope(|scope| {
         let asked = Vec::from_iter(slots(operator).map(|slot| scope.spawn(move || ask(slot))));

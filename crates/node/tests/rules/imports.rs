@@ -109,3 +109,18 @@ fn nothing_but_its_last_part_finishes_a_key() {
         assert_eq!(change_key(&mut scene, "k", KeyChange::Retire(1)), Ok(20));
     }
 }
+
+#[test]
+fn a_key_whose_newest_version_is_dated_ahead_rotates_once() {
+    let (mut scene, mut key) = (Scene::new(), key_of(&[(1, 1)]));
+    key.versions[0].created_s = Some((scene.script.stamp.time_ms / 1000) as u32 + 86_400);
+    send(&mut scene, key).unwrap();
+    let numbers = [(); 3].map(|()| {
+        scene.run();
+        change_key(&mut scene, "k", KeyChange::RotateEvery(3600)).unwrap()
+    });
+    assert!(
+        numbers[0] == 1 && numbers[1] > 1 && numbers[2] == numbers[1],
+        "{numbers:?}"
+    );
+}

@@ -23,6 +23,8 @@ pub enum Queue {
     Binned,
     /// Named keys that rotate on a period.
     Rotations,
+    /// The same, but due while their newest version's date has not come: cluster time has been set back.
+    RotatedAhead,
 }
 
 /// A queue, an app, and a rank in that app's part of the queue.
@@ -39,7 +41,7 @@ impl Queue {
     /// The highest rank that is due at this time.
     fn rank(self, time_ms: u64) -> u64 {
         match self {
-            Self::Revivable => (u64::MAX - time_ms).saturating_sub(1),
+            Self::Revivable | Self::RotatedAhead => (u64::MAX - time_ms).saturating_sub(1),
             _ => time_ms,
         }
     }
@@ -54,22 +56,25 @@ fn ends_of(key: &[u8], entry: &Entry) -> impl Iterator<Item = End> + use<> {
             Some((Queue::Revivable, app, u64::MAX - at)),
         ],
     });
-    (ends.into_iter().flatten().flatten()).chain(end_in_details(key, entry))
+    (ends.into_iter().chain(ends_in_details(key, entry)))
+        .flatten()
+        .flatten()
 }
 
-fn end_in_details(key: &[u8], Entry { held, .. }: &Entry) -> Option<End> {
+fn ends_in_details(key: &[u8], Entry { held, .. }: &Entry) -> Option<[Option<End>; 2]> {
     let (details, (app, space)) = (held.details.as_ref()?, entry::owner(key));
-    let (queue, due_s) = match space {
+    let ms = |seconds: u32| 1000 * u64::from(seconds);
+    Some(match space {
         Space::Key => {
             let newest_s = held.revisions.last()?.created_s;
-            (
-                Queue::Rotations,
-                KeyState::of(held).next_rotation_s(newest_s)?,
-            )
+            let due_s = KeyState::of(held).next_rotation_s(newest_s)?;
+            [
+                Some((Queue::Rotations, app, ms(due_s))),
+                Some((Queue::RotatedAhead, app, u64::MAX - ms(newest_s))),
+            ]
         }
-        _ => (Queue::Binned, details.binned_s?),
-    };
-    Some((queue, app, 1000 * u64::from(due_s)))
+        _ => [Some((Queue::Binned, app, ms(details.binned_s?))), None],
+    })
 }
 
 impl Firsts {

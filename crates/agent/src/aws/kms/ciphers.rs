@@ -106,9 +106,9 @@ pub(super) async fn encrypt(call: &Call<'_>, mut input: Input) -> Answer {
 
 pub(super) async fn decrypt(call: &Call<'_>, mut input: Input) -> Answer {
     let cipher = Cipher::parse(&mut input, Cipher::USUAL)?;
-    let (key, sealed) = source(call, input, "KeyId", &cipher).await?;
+    let (key, sealed, doubt) = source(call, input, "KeyId", &cipher).await?;
     Ok(json!({
-        "Plaintext": base64(cipher.open(&key, sealed).await?),
+        "Plaintext": base64(doubt.settle(cipher.open(&key, sealed).await)?),
         "KeyId": key.id.arn(),
         "EncryptionAlgorithm": cipher.algorithm,
     }))
@@ -127,12 +127,12 @@ pub(super) async fn re_encrypt(call: &Call<'_>, mut input: Input) -> Answer {
         ],
     )?;
     let to = id_in(&mut input, "DestinationKeyId").required()?;
-    let (from, sealed) = source(call, input, "SourceKeyId", &old).await?;
+    let (from, sealed, doubt) = source(call, input, "SourceKeyId", &old).await?;
     let to = Key::find(call, &to).await?;
     let sealed = if from.id.name == to.id.name && old == new && !old.is_rsa() {
-        new.seal(&to, KeyOp::Rewrap, sealed).await?
+        doubt.settle(new.seal(&to, KeyOp::Rewrap, sealed).await)?
     } else {
-        let plaintext = old.open(&from, sealed).await?;
+        let plaintext = doubt.settle(old.open(&from, sealed).await)?;
         new.seal(&to, KeyOp::Encrypt, plaintext).await?
     };
     Ok(json!({
@@ -192,14 +192,14 @@ async fn source<'a>(
     mut input: Input,
     field: &'static str,
     cipher: &Cipher,
-) -> Result<(Key<'a>, Vec<u8>), Failure> {
+) -> Result<(Key<'a>, Vec<u8>, Doubt), Failure> {
     let blob = input.bytes("CiphertextBlob", 1..=6144).required()?;
     let expected = id_in(&mut input, field).optional()?;
     input.finish()?;
     if cipher.is_rsa() {
         let named =
             expected.ok_or_else(|| invalid(format!("an RSA key's blob needs a {field}")))?;
-        return Ok((Key::find(call, &named).await?, blob));
+        return Ok((Key::find(call, &named).await?, blob, Doubt(None)));
     }
     let why = "this is no CiphertextBlob of Kedge's, or it is damaged; one that AWS made opens only there";
     let (name, sealed) = blob::unwrap(&blob).ok_or_else(|| bad_ciphertext(why))?;
@@ -207,11 +207,26 @@ async fn source<'a>(
         Some(expected) => Key::find(call, &expected).await?,
         None => Key::named(call, name),
     };
-    match key.id.name == name {
-        true => Ok((key, sealed.into())),
-        false => Err(Failure::new(
-            "IncorrectKeyException",
-            format!("this blob was made with another key than {field} names"),
-        )),
+    let doubt = Doubt((key.id.name != name).then_some(field));
+    Ok((key, sealed.into(), doubt))
+}
+
+/// The field that gives another name than the blob does. A key may have been restored under a new one, so it is tried.
+struct Doubt(Option<&'static str>);
+
+impl Doubt {
+    fn settle<T>(self, opened: Result<T, Failure>) -> Result<T, Failure> {
+        match (opened, self.0) {
+            (
+                Err(Failure::Named("InvalidCiphertextException" | "InvalidKeyUsageException", _)),
+                Some(field),
+            ) => {
+                let why = format!(
+                    "this blob was made with another key than {field} names, or with another context"
+                );
+                Err(Failure::new("IncorrectKeyException", why))
+            }
+            (opened, _) => opened,
+        }
     }
 }

@@ -14,7 +14,8 @@ pub(super) struct Choice {
     hash: Sha,
     padding: Padding,
     /// What else a verification takes, since the request leaves it open.
-    others: &'static [Padding],
+    pub takes_pkcs1: bool,
+    pub takes_any_salt: bool,
 }
 
 impl Choice {
@@ -38,20 +39,18 @@ impl Choice {
                 })?))
             }
         };
-        let (padding, others): (_, &[_]) =
-            match (fields.text("signature_algorithm")?.as_deref(), pss) {
-                // cosign signs with PKCS#1 v1.5, and names no algorithm when it verifies.
-                (None, None) => (Padding::PssMax, &[Padding::Pss, Padding::Pkcs1]),
-                // Vault's `auto` verifies any salt. Signers use one of these two.
-                (Some("pss"), None) => (Padding::PssMax, &[Padding::Pss]),
-                (None | Some("pss"), Some(salted)) => (salted, &[]),
-                (Some("pkcs1v15"), _) => (Padding::Pkcs1, &[]),
-                _ => return Err(invalid("`signature_algorithm` is pss or pkcs1v15")),
-            };
+        let algorithm = fields.text("signature_algorithm")?;
+        let padding = match algorithm.as_deref() {
+            None | Some("pss") => pss.unwrap_or(Padding::PssMax),
+            Some("pkcs1v15") => Padding::Pkcs1,
+            _ => return Err(invalid("`signature_algorithm` is pss or pkcs1v15")),
+        };
         check_scheme(fields).map(|()| Self {
             hash,
             padding,
-            others,
+            // cosign signs with PKCS#1 v1.5, and names no algorithm when it verifies.
+            takes_pkcs1: algorithm.is_none() && pss.is_none(),
+            takes_any_salt: padding == Padding::PssMax,
         })
     }
 
@@ -66,10 +65,6 @@ impl Choice {
         };
         let hash = usual.filter(|it| *it != self.hash).map(|_| self.hash);
         Method { hash, padding }
-    }
-
-    pub fn other_paddings(self) -> &'static [Padding] {
-        self.others
     }
 }
 

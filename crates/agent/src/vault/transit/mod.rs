@@ -1,5 +1,6 @@
 //! Vault's transit engine. Its keys are Kedge's named keys.
 
+mod checks;
 mod keys;
 mod methods;
 mod tools;

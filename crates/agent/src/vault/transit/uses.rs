@@ -6,11 +6,14 @@ use base64::{
 };
 use hyper::StatusCode;
 use kedge_api::render;
-use kedge_client::{Client, Code, Error, KeyChange, KeyOp, KeyUse, Kind, Padding, Used};
+use kedge_client::{Client, Code, Error, KeyChange, KeyOp, KeyUse, Kind, Used};
 use kedge_core::named::{from_vaults, to_vaults, with_context};
 use serde_json::{Value, json};
 
-use super::methods::{Choice, check_scheme, passed_over};
+use super::{
+    checks,
+    methods::{Choice, check_scheme, passed_over},
+};
 use crate::asn1::{from_asn1, to_asn1};
 use crate::vault::{
     answer::{self, Answer, Failure, invalid, refused, unsupported},
@@ -72,10 +75,7 @@ pub(super) async fn run(
     };
     let asked = Vec::from_iter(items.iter_mut().map(read));
     let uses = Vec::from_iter(asked.iter().flatten().cloned());
-    let mut results = client.use_keys(uses.clone()).await?;
-    for padding in options.choice.other_paddings() {
-        retry_mismatches(client, *padding, &uses, &mut results).await?;
-    }
+    let mut results = checks::run(client, options.choice, &uses).await?;
     let is_missing =
         |it: &Result<Used, Error>| it.as_ref().is_err_and(|it| it.code == Code::NotFound);
     let fits_a_new_key = uses.iter().any(|it| it.version <= 1);
@@ -135,30 +135,6 @@ pub(super) async fn run(
         status,
         answer::data(&json!({"batch_results": answers})),
     ))
-}
-
-async fn retry_mismatches(
-    client: &Client,
-    padding: Padding,
-    uses: &[KeyUse],
-    results: &mut [Result<Used, Error>],
-) -> Result<(), Error> {
-    let again = uses.iter().zip(results).filter_map(|(asked, result)| {
-        result
-            .as_ref()
-            .err()
-            .filter(|it| it.code == Code::VersionMismatch)?;
-        let mut asked = asked.clone();
-        *asked.method.padding.as_mut()? = padding;
-        Some((asked, result))
-    });
-    let (uses, results): (Vec<_>, Vec<_>) = again.unzip();
-    if !uses.is_empty() {
-        for (result, new) in results.into_iter().zip(client.use_keys(uses).await?) {
-            *result = new;
-        }
-    }
-    Ok(())
 }
 
 impl Options {

@@ -66,9 +66,9 @@ impl Draft {
             }
         }
         let mut value = Bytes::new();
+        let fresh = |purpose| self.fresh.subkey(purpose, &wire::encode(&(&key, version)));
+        let (seed, chance) = (fresh("seed"), chance_of(&fresh("leap")));
         if matches!(change, KeyChange::Create(_) | KeyChange::Rotate) {
-            let fresh = |purpose| self.fresh.subkey(purpose, &wire::encode(&(&key, version)));
-            let (seed, chance) = (fresh("seed"), chance_of(&fresh("leap")));
             let kind = KeyState::of(&record).kind;
             value = match &job.hashed.generated {
                 _ if !kind.is_generated() => Bytes::copy_from_slice(seed.expose()),
@@ -97,6 +97,10 @@ impl Draft {
         record.version = version;
         if change == KeyChange::Confirm {
             self.delete(key, old, facts);
+            // † Or the next key of this name would call this one's signatures false.
+            if facts.format >= Format::V5 {
+                self.reserve_numbers_of(&record, chance, facts);
+            }
         } else if !self.fits_beside_unasked(quota, old.as_ref(), &record, facts) {
             return Some(Outcome::QuotaExceeded);
         } else if !self.has_disk_for(old.as_ref(), &record, facts) {

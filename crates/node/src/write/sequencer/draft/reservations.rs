@@ -2,12 +2,16 @@
 //!
 //! A failover drops the blocks that were not anchored, and a recovery from old disks may bring them back.
 //! The next sequencer never sees them, but it finds the reservation and skips the number.
+//! A destroyed key leaves one too, so that the next key of its name goes on from its numbers.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use hashbrown::HashMap;
-use kedge_core::log::{Effect, Key, Record, Revision, ValueRef};
+use kedge_core::{
+    generations::NEWEST,
+    log::{Effect, Key, Record, Revision, ValueRef},
+};
 
 use super::{Draft, Facts};
 use crate::message::{ClientWrite, Forwarded};
@@ -33,6 +37,8 @@ struct Open {
     /// The version of its first record.
     since: u64,
     waiting: usize,
+    /// Its record stays until the key has this number, since those below may have had seeds.
+    passed: u64,
 }
 
 fn newest_number(record: Option<&Record>) -> u64 {
@@ -45,14 +51,26 @@ impl Draft {
         let reservation = key.key.reservation();
         let reserved = match self.reservations.open.get(&reservation) {
             Some(open) if newest_number(Some(key)) < open.lowest.into() => {
-                return Some(open.lowest);
+                return Some(open.lowest).filter(|it| *it < NEWEST);
             }
             Some(_) => None,
             // † An earlier term may have given a seed to each number that it reserved.
             None => self.record(&reservation, facts),
         };
-        let (last, version) = (reserved.as_ref().unwrap_or(key), self.header.version + 1);
-        facts.policy.generations.next_version(last, version, chance)
+        let version = self.header.version + 1;
+        let after = |last| facts.policy.generations.next_version(last, version, chance);
+        Some(after(key)?.max(after(reserved.as_ref().unwrap_or(key))?))
+    }
+
+    /// For a key that has just been destroyed.
+    pub(super) fn reserve_numbers_of(&mut self, key: &Record, chance: u64, facts: &Facts<'_>) {
+        let next = self.next_number(key, chance, facts).unwrap_or(NEWEST);
+        let key = key.key.reservation();
+        if let Some(open) = self.reservations.open.get_mut(&key) {
+            (open.lowest, open.passed) = (next, next.into());
+        }
+        let reserved = newest_number(self.record(&key, facts).as_ref());
+        self.store_reservation(key, reserved.max(u64::from(next) - 1), facts);
     }
 
     /// Whether the number may get its seed now. If not, the write must wait for the reservation that this makes.
@@ -67,25 +85,31 @@ impl Draft {
         }) {
             return true;
         }
-        let (old, version) = (self.record(&key, facts), self.header.version + 1);
+        let reserved = newest_number(self.record(&key, facts).as_ref());
         self.reservations.open.entry(key.clone()).or_insert(Open {
             lowest: number,
-            since: version,
+            since: self.header.version + 1,
             waiting: 0,
+            passed: reserved,
         });
         self.reservations.made = Some(key.clone());
+        self.store_reservation(key, (reserved + 1).max(number.into()), facts);
+        false
+    }
+
+    fn store_reservation(&mut self, key: Key, number: u64, facts: &Facts<'_>) {
+        let (old, version) = (self.record(&key, facts), self.header.version + 1);
         let (len, hash) = (0, self.digest_key.value_hash(&[]));
         let mut record = Record {
             version,
             ..Record::empty(key)
         };
         record.revisions.push(Revision {
-            number: (newest_number(old.as_ref()) + 1).max(number.into()),
+            number,
             ..Revision::plain(ValueRef { version, len, hash })
         });
         let value = Bytes::new();
         self.push(old, Effect::Put { record, value }, facts);
-        false
     }
 
     /// Keeps a write that was left undecided, if it is known what it waits for.
@@ -122,6 +146,7 @@ impl Draft {
         let Some((_, key, waiter)) = self.reservations.waiting.pop_front() else {
             return;
         };
+        let named = key.reserved_for();
         match waiter {
             Waiter::Client(write) => self.take(write, facts),
             Waiter::Schedule(rotation) => self.take_scheduled(rotation, facts),
@@ -129,9 +154,11 @@ impl Draft {
         match self.reservations.open.get_mut(&key) {
             Some(open) if open.waiting > 1 => open.waiting -= 1,
             _ => {
-                self.reservations.open.remove(&key);
-                let old = self.record(&key, facts);
-                self.delete(key, old, facts);
+                let passed = (self.reservations.open.remove(&key)).map_or(0, |it| it.passed);
+                if newest_number(self.record(&named, facts).as_ref()) >= passed {
+                    let old = self.record(&key, facts);
+                    self.delete(key, old, facts);
+                }
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Rotating the named keys whose period has passed. The sequencer asks for each itself, and decides it as it would a client's.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use hashbrown::{HashMap, HashSet};
 use kedge_core::{
@@ -21,12 +21,14 @@ use crate::{HashedWrite, message::ClientWrite};
 const MAX_ROTATIONS: usize = 16;
 const MAX_APPS: usize = 500;
 const RETRY_AFTER_MS: u64 = 60_000;
+/// A version that is dated further ahead was made under a wrong clock. Cluster time wobbles by less.
+const AHEAD_MS: u64 = 60_000;
 /// For the audit trail. No client's name has a space.
 const INSTANCE: &str = "rotation schedule";
 
 #[derive(Default)]
 pub(super) struct Schedule {
-    next_app: AppId,
+    next_app: BTreeMap<Queue, AppId>,
     /// When each was refused, as for a full quota. They wait, so that the others get their turns.
     refused_ms: HashMap<Key, u64>,
 }
@@ -34,12 +36,23 @@ pub(super) struct Schedule {
 impl Draft {
     pub fn rotate_due(&mut self, facts: &Facts<'_>, rng: &mut impl CryptoRng) {
         (self.schedule.refused_ms).retain(|_, at| at.abs_diff(facts.time_ms) < RETRY_AFTER_MS);
-        let apps = self.apps_in_turn(facts);
+        self.rotate_queue((Queue::Rotations, facts.time_ms), facts, rng);
+        // † Nobody knows such a version's age, and its date may be years away.
+        self.rotate_queue((Queue::RotatedAhead, facts.time_ms + AHEAD_MS), facts, rng);
+    }
+
+    fn rotate_queue(
+        &mut self,
+        (queue, time_ms): (Queue, u64),
+        facts: &Facts<'_>,
+        rng: &mut impl CryptoRng,
+    ) {
+        let apps = self.apps_in_turn((queue, time_ms), facts);
         for &(app, name) in &apps {
             let share = MAX_ROTATIONS / apps.len();
             // Those that are under way stay due for a few sweeps.
             let limit = 8 * share + self.schedule.refused_ms.len();
-            let mut due = facts.store.due(Queue::Rotations, app, facts.time_ms, limit);
+            let mut due = facts.store.due(queue, app, time_ms, limit);
             due.retain(|key| {
                 let is_under_way = self.is_reserved(key) || self.overlay.get(key.parts()).is_some();
                 !is_under_way && !self.schedule.refused_ms.contains_key(key)
@@ -62,13 +75,13 @@ impl Draft {
     }
 
     /// Some of those that have a key to rotate.
-    fn apps_in_turn<'a>(&mut self, facts: &Facts<'a>) -> Vec<(AppId, &'a AppName)> {
-        let (due, next) = (facts.store).apps_due(
-            Queue::Rotations,
-            facts.time_ms,
-            self.schedule.next_app,
-            MAX_APPS,
-        );
+    fn apps_in_turn<'a>(
+        &mut self,
+        (queue, time_ms): (Queue, u64),
+        facts: &Facts<'a>,
+    ) -> Vec<(AppId, &'a AppName)> {
+        let next_app = self.schedule.next_app.entry(queue).or_default();
+        let (due, next) = facts.store.apps_due(queue, time_ms, *next_app, MAX_APPS);
         let due: HashSet<_> = due.into_iter().collect();
         let found = facts
             .policy
@@ -78,7 +91,7 @@ impl Draft {
         let active = found.take(due.len()).filter(|(_, app)| !app.revoked);
         let mut apps = Vec::from_iter(active.map(|(name, app)| (app.id, name)));
         apps.sort_unstable();
-        self.schedule.next_app = apps.get(MAX_ROTATIONS).map_or(next, |(app, _)| *app);
+        *next_app = apps.get(MAX_ROTATIONS).map_or(next, |(app, _)| *app);
         apps.truncate(MAX_ROTATIONS);
         apps
     }
@@ -92,10 +105,12 @@ impl Draft {
     ) -> Option<Outcome> {
         let app = (facts.policy.apps.get(&rotation.caller.app)).filter(|it| !it.revoked)?;
         let record = self.record(key, facts)?;
-        let due_s = KeyState::of(&record).next_rotation_s(record.revisions.last()?.created_s)?;
-        let now = facts
-            .now
-            .filter(|it| !it.is_wide() && it.earliest_ms >= 1000 * u64::from(due_s))?;
+        let newest_s = record.revisions.last()?.created_s;
+        let due_s = KeyState::of(&record).next_rotation_s(newest_s)?;
+        let now = facts.now.filter(|it| {
+            let is_misdated = it.latest_ms + AHEAD_MS < 1000 * u64::from(newest_s);
+            !it.is_wide() && (is_misdated || it.earliest_ms >= 1000 * u64::from(due_s))
+        })?;
         if self.header.version >= last_client_version(self.leap.start) {
             return Some(Outcome::OutOfVersions);
         }
