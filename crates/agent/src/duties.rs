@@ -3,11 +3,14 @@
 use std::{
     path::PathBuf,
     pin::pin,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use kedge_api::monitor::Monitor;
 use kedge_client::Client;
 use parking_lot::Mutex;
@@ -26,7 +29,7 @@ use tokio::{
 use crate::{
     answers,
     folders::{News, Rendering},
-    telling::Service,
+    telling::{Novelty, Service},
 };
 
 /// A fleet's pings must stay far fewer than its requests.
@@ -34,6 +37,8 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// Enough to fail over to another node.
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// How long a single render waits for another agent's turn to end.
+const TURN_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct Duties {
@@ -49,6 +54,7 @@ pub struct Duties {
 struct Health {
     /// Why the cluster does not serve the agent, and then why each folder is not current.
     troubles: Mutex<Vec<Option<String>>>,
+    is_service_behind: AtomicBool,
     served: Gauge,
     stale_folders: Gauge,
     renders: Counter,
@@ -59,9 +65,13 @@ struct Health {
 impl Duties {
     /// Renders each folder, and tells nobody.
     pub async fn render_once(&self, client: &Client) -> Result<()> {
+        let mut gaps = Vec::new();
         for rendering in &self.renderings {
-            rendering.render(client).await?;
+            let (installed, _) = rendering.render(client, Some(TURN_PATIENCE)).await?;
+            let gap = |why| format!("cannot render all of {:?}: {why}", rendering.folder);
+            gaps.extend(installed.left_out.map(gap));
         }
+        ensure!(gaps.is_empty(), gaps.join("; "));
         Ok(())
     }
 
@@ -89,21 +99,27 @@ impl Duties {
                 let (mut last, mut claim) = (None, None);
                 let mut hear = |news: News<'_>| match news {
                     News::Current => health.note(part, None),
+                    News::Partial(why) => health.note(part, stale(why.into())),
                     News::Late => health.note(part, stale("it waits for the cluster".into())),
                     News::Installed(it) => {
                         claim.clone_from(&it.claim);
                         health.renders.inc_by(it.is_new.into());
                         // Another renderer may have made these files, or an earlier agent.
-                        let is_change = match last.replace((it.digest, it.version.clone())) {
+                        let novelty = match last.replace((it.digest, it.version.clone())) {
                             Some((digest, version)) => {
                                 let was_anothers =
                                     it.found.as_ref().is_some_and(|it| *it != version);
-                                digest != it.digest || it.was_empty || was_anothers
+                                match digest != it.digest || it.was_empty || was_anothers {
+                                    true => Novelty::Change,
+                                    false => Novelty::Known,
+                                }
                             }
-                            None => it.untold().is_news_to(&service),
+                            None if !it.untold().is_news_to(&service) => Novelty::Known,
+                            None if it.untold().has_heard_of_any(&service) => Novelty::Change,
+                            None => Novelty::First,
                         };
                         if has_service {
-                            let _ = changed.send((it.untold(), is_change));
+                            let _ = changed.send((it.untold(), novelty));
                         }
                     }
                 };
@@ -114,7 +130,9 @@ impl Duties {
                 }
             });
         }
-        tasks.spawn(service.keep_told(news, move || _ = health.untold.inc()));
+        let untold = health.untold.clone();
+        let is_behind = move |it| health.is_service_behind.store(it, Relaxed);
+        tasks.spawn(service.keep_told(news, move || _ = untold.inc(), is_behind));
         tasks
     }
 }
@@ -191,6 +209,9 @@ impl Health {
             [Some(_), ..] => Err("the cluster does not serve this agent; its log says why".into()),
             all if all.iter().any(Option::is_some) => {
                 Err("a folder is not current; its log says why".into())
+            }
+            _ if health.is_service_behind.load(Relaxed) => {
+                Err("the service has not been told of a change; its log says why".into())
             }
             _ => Ok(()),
         })

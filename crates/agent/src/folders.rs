@@ -4,17 +4,20 @@ use std::{convert::Infallible, path::PathBuf, pin::pin, str::FromStr, time::Dura
 
 use anyhow::{Context, Result};
 use kedge_client::{Client, Code, Selection, patiently};
+use kedge_core::ids::Hash;
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use crate::volume::{Files, Installed, Volume};
+use crate::volume::{Condition, Files, Installed, Volume};
 
 /// So that a burst of writes is rendered once.
 const SETTLE: Duration = Duration::from_millis(200);
 /// A folder that has waited longer for a change is not current.
 const LATE: Duration = Duration::from_secs(3);
+/// After so many reads that other renderers have overtaken, it keeps the lock while it reads.
+const UNLOCKED_READS: usize = 2;
 
 /// The secrets under a prefix, each as a file named by the rest of its name.
 #[derive(Debug, Clone)]
@@ -27,6 +30,8 @@ pub(crate) enum News<'a> {
     Installed(&'a Installed),
     /// A watch now keeps it so.
     Current,
+    /// With why some secrets have no file.
+    Partial(&'a str),
     Late,
 }
 
@@ -49,19 +54,41 @@ impl FromStr for Rendering {
 }
 
 impl Rendering {
-    /// Also returns the version from which to watch.
-    pub(crate) async fn render(&self, client: &Client) -> Result<(Installed, u64)> {
+    /// Also returns the version from which to watch. `patience` bounds each wait for another renderer.
+    pub(crate) async fn render(
+        &self,
+        client: &Client,
+        patience: Option<Duration>,
+    ) -> Result<(Installed, u64)> {
         let cannot = || format!("cannot render {:?}", self.folder);
-        let Self { folder, prefix } = self.clone();
-        // Before the read, so that no other renderer's newer files are replaced by these.
-        let volume = spawn_blocking(move || Volume::lock(folder, &prefix)).await?;
-        let volume = volume.with_context(cannot)?;
-        let read = patiently(|| client.read(Selection::prefix(&self.prefix))).await?;
+        let lock = || {
+            let Self { folder, prefix } = self.clone();
+            spawn_blocking(move || Volume::lock(folder, &prefix, patience))
+        };
+        let read = || patiently(|| client.read(Selection::prefix(&self.prefix)));
+        let (mut volume, mut overtaken) = (lock().await?.with_context(cannot)?, 0);
+        let read = loop {
+            if overtaken == UNLOCKED_READS {
+                break read().await?;
+            }
+            // An agent that waits for the cluster, or is paused meanwhile, must not stop the others.
+            let before = volume.found.take();
+            drop(volume);
+            let read = read().await?;
+            volume = lock().await?.with_context(cannot)?;
+            // Files that have come since the read began may be newer than these.
+            if volume.found == before {
+                break read;
+            }
+            overtaken += 1;
+        };
+        let versions = Vec::from_iter(read.secrets.iter().map(|it| (&it.name, it.version)));
+        let source = Hash::of("kedge rendered versions", &versions);
         // `db/pass` gives `password`, as `db/` does.
         let start = self.prefix.rfind('/').map_or(0, |at| at + 1);
         let files = read.secrets.into_iter();
         let files = Files::from_iter(files.map(|it| (it.name[start..].into(), it.value)));
-        let installed = spawn_blocking(move || volume.install(files)).await?;
+        let installed = spawn_blocking(move || volume.install(files, source)).await?;
         Ok((installed.with_context(cannot)?, read.version))
     }
 
@@ -81,7 +108,7 @@ impl Rendering {
         // No change that the folder lacks has waited for longer than since then.
         let mut since = Instant::now();
         let mut app_changes = client.app_changes();
-        let (mut installed, mut version) = self.render(client).await?;
+        let (mut installed, mut version) = self.render(client, None).await?;
         tell(News::Installed(&installed));
         let (mut watch, mut is_due, mut is_repair) = (watch?, false, false);
         loop {
@@ -89,7 +116,7 @@ impl Rendering {
             // The watch misses an app that comes and goes during a render.
             is_due |= std::mem::replace(&mut app_changes, client.app_changes()) != app_changes;
             if is_due {
-                let (began, render) = (Instant::now(), self.render(client));
+                let (began, render) = (Instant::now(), self.render(client, None));
                 (installed, version) = unless_late(since, render, &mut tell).await?;
                 // Two renderers that put files back must not take each other's versions for changes.
                 if std::mem::take(&mut is_repair) {
@@ -98,7 +125,9 @@ impl Rendering {
                 tell(News::Installed(&installed));
                 since = began;
             }
-            if since.elapsed() < LATE {
+            if let Some(why) = &installed.left_out {
+                tell(News::Partial(why));
+            } else if since.elapsed() < LATE {
                 tell(News::Current);
             }
             let (next, is_fresh) = match timeout(Duration::ZERO, watch.next()).await {
@@ -118,9 +147,11 @@ impl Rendering {
             if is_due {
                 sleep(SETTLE).await;
             } else if installed.may_be_altered() {
-                let check = move || (!installed.is_intact(), installed);
-                (is_due, installed) = spawn_blocking(check).await?;
-                is_repair = is_due;
+                let condition;
+                (condition, installed) =
+                    spawn_blocking(move || (installed.condition(), installed)).await?;
+                is_due = condition != Condition::Intact;
+                is_repair = condition == Condition::LacksFiles;
             }
         }
     }

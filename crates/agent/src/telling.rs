@@ -34,6 +34,16 @@ pub(crate) struct Service {
     pub command: Option<String>,
 }
 
+/// What a version is to a service.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Novelty {
+    /// Also if a file was only put back, or a command that removes one would never rest.
+    Known,
+    /// The service may not run yet, and may be waiting for the agent to be ready.
+    First,
+    Change,
+}
+
 /// Ends all that a command has started, unless the command ended by itself.
 struct Group(Child);
 
@@ -48,21 +58,24 @@ impl Drop for Group {
 impl Service {
     /// The same after its agent's restart.
     pub fn name(&self) -> String {
-        let pid_file = self.signal.as_ref().map(|it| it.1.to_string_lossy());
-        format!(
-            "{:.16}",
-            Hash::of("kedge service", &(pid_file, &self.command))
-        )
+        let absolute = |path: &PathBuf| std::path::absolute(path).unwrap_or_else(|_| path.clone());
+        let pid_file = self.signal.as_ref().map(|it| absolute(&it.1));
+        let pid_file = pid_file.as_ref().map(|it| it.to_string_lossy());
+        // A command may name files by relative paths too.
+        let directory = absolute(&".".into());
+        let command = (self.command.as_ref()).map(|it| (it, directory.to_string_lossy()));
+        format!("{:.16}", Hash::of("kedge service", &(pid_file, command)))
     }
 
-    /// Each mark comes with whether it is a change. A file that was only put back is none, or a command that removes one would never rest.
+    /// After each try, `is_behind` hears whether the service is left with secrets that have been replaced.
     pub async fn keep_told(
         self,
-        mut news: mpsc::UnboundedReceiver<(Untold, bool)>,
+        mut news: mpsc::UnboundedReceiver<(Untold, Novelty)>,
         failed: impl Fn(),
+        is_behind: impl Fn(bool),
     ) {
         let (mut untold, mut pause, name) = (BTreeMap::new(), FIRST_PAUSE, self.name());
-        let (mut owes_signal, mut owes_command) = (false, false);
+        let (mut owes_signal, mut owes_command, mut owes_change) = (false, false, false);
         let has_failed = |result: Result<()>| {
             let warn = |error| {
                 failed();
@@ -77,7 +90,8 @@ impl Service {
                     if count == 0 {
                         return;
                     }
-                    if heard.iter().any(|it| it.1) {
+                    owes_change |= heard.iter().any(|it| it.1 == Novelty::Change);
+                    if heard.iter().any(|it| it.1 != Novelty::Known) {
                         (owes_signal, owes_command, pause) = (true, true, FIRST_PAUSE);
                     }
                     untold.extend(heard.into_iter().map(|(it, _)| (it.folder.clone(), it)));
@@ -96,7 +110,9 @@ impl Service {
                 std::mem::take(&mut untold)
                     .into_values()
                     .for_each(|it| it.told(&name));
+                owes_change = false;
             }
+            is_behind(owes_change);
         }
     }
 

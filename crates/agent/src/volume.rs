@@ -10,10 +10,10 @@ use std::{
     os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
     sync::Arc,
-    time::SystemTime,
+    time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use kedge_client::files;
 use kedge_core::ids::Hash;
@@ -31,14 +31,20 @@ const FILE_MODE: u32 = 0o640;
 const FOLDER_MODE: u32 = 0o750;
 /// The longest name of a file.
 const NAME_MAX: usize = 255;
+const BETWEEN_TRIES: Duration = Duration::from_millis(10);
 
 pub(crate) type Files = BTreeMap<String, Bytes>;
 
 /// Locked against every other renderer.
 pub(crate) struct Volume {
+    /// As it was given. A link in it may come to lead elsewhere.
+    path: PathBuf,
+    /// Where that led.
     folder: PathBuf,
     /// How the names of its prefix's versions end.
     ending: String,
+    /// The version that it has.
+    pub found: Option<String>,
     _lock: File,
 }
 
@@ -53,12 +59,24 @@ pub(crate) struct Installed {
     pub version: String,
     /// The one that it had before, perhaps from another renderer.
     pub found: Option<String>,
+    /// Why some secrets have no file.
+    pub left_out: Option<String>,
+    source: String,
     folder: PathBuf,
     names: Vec<String>,
     stamped: BTreeSet<PathBuf>,
     stamps: Stamps,
     /// A shared lock on the version, which tells other prefixes' renderers that it is in use.
     pub claim: Option<Arc<File>>,
+}
+
+/// What has become of an installed version.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Condition {
+    Intact,
+    LacksFiles,
+    /// The path leads to a render of other secrets, or of other versions of them.
+    Replaced,
 }
 
 /// Of the folder, its version and the folders in that, which change when a name in them does.
@@ -71,53 +89,55 @@ pub(crate) struct Untold {
 }
 
 impl Volume {
-    pub fn lock(folder: PathBuf, prefix: &str) -> Result<Self> {
-        make(&folder)?;
+    pub fn lock(path: PathBuf, prefix: &str, patience: Option<Duration>) -> Result<Self> {
+        make(&path)?;
+        let folder = path.canonicalize()?;
         let lock = File::open(&folder)?;
-        lock.lock()?;
+        match patience {
+            Some(patience) => lock_within(&lock, patience)?,
+            None => lock.lock()?,
+        }
         let ending = format!(
             "{OF_PREFIX}{:.16}",
             Hash::of("kedge rendered prefix", prefix)
         );
-        let version = fs::read_link(folder.join(CURRENT)).unwrap_or_default();
-        let version = version.to_string_lossy();
+        let found = version_in(&folder).ok();
         let is_kept = || {
             File::open(folder.join(CURRENT))
                 .is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)))
         };
         ensure!(
-            version.ends_with(&ending) || !is_kept(),
+            found.as_ref().is_some_and(|it| it.ends_with(&ending)) || !is_kept(),
             "a running agent keeps it for another prefix; give each its own folder"
         );
         Ok(Self {
+            path,
             folder,
             ending,
+            found,
             _lock: lock,
         })
     }
 
     /// If it fails, the folder shows all of the old or all of the new.
-    pub fn install(&self, files: Files) -> Result<Installed> {
-        check(&files)?;
-        let (folder, tops) = (&self.folder, tops(&files));
-        for top in &tops {
-            let is_free =
-                is_own_link(folder, top) || fs::symlink_metadata(folder.join(top)).is_err();
-            ensure!(
-                is_free,
-                "a file that is not Kedge's has a secret's name; give a folder of its own"
-            );
-        }
+    ///
+    /// `source` stands for the secrets' names and versions, and goes into the name of a new version.
+    pub fn install(&self, mut files: Files, source: Hash) -> Result<Installed> {
+        let (folder, source) = (&self.folder, format!("-{source:.16}{}", self.ending));
+        let left_out = leave_out_misfits(folder, &mut files);
+        let tops = tops(&files);
         let mut old = Files::new();
-        let holds = read_all(&folder.join(CURRENT), "", &mut old).is_ok() && old == files;
+        // Another prefix's version would keep its name, and this agent's claim on it would shut this agent out.
+        let is_own = self
+            .found
+            .as_ref()
+            .is_some_and(|it| it.ends_with(&self.ending));
+        let holds = read_all(&folder.join(CURRENT), "", &mut old).is_ok() && old == files && is_own;
         let (is_new, was_empty) = (!holds, !folder.join(CURRENT).exists());
-        let current =
-            || fs::read_link(folder.join(CURRENT)).map(|it| it.to_string_lossy().into_owned());
-        let found = current().ok();
         if is_new {
             // What a killed renderer left may have the room.
             self.remove_other_versions()?;
-            self.replace(&old, &files)?;
+            self.replace(&old, &files, &source)?;
         }
         link(folder, &files)?;
         self.remove_other_versions()?;
@@ -127,23 +147,24 @@ impl Volume {
                 fs::remove_file(folder.join(name))?;
             }
         }
-        let version = current()?;
-        let inner = (inner_folders(&files).into_iter()).map(|it| folder.join(CURRENT).join(it));
-        let stamped = inner
-            .chain([folder.clone(), folder.join(CURRENT)])
-            .collect();
+        let (version, data) = (version_in(folder)?, self.path.join(CURRENT));
+        let inner = inner_folders(&files).into_iter().map(|it| data.join(it));
+        let stamped = inner.chain([self.path.clone(), data.clone()]).collect();
         Ok(Installed {
             is_new,
             was_empty,
             digest: Hash::of("kedge rendered files", &files),
             version,
-            found,
-            stamps: stamps(&stamped),
+            found: self.found.clone(),
+            left_out,
+            source,
+            // The path may lead elsewhere by now, so the first look is a close one.
+            stamps: Stamps::new(),
             stamped,
             claim: (File::open(folder.join(CURRENT)).ok())
                 .filter(|it| it.try_lock_shared().is_ok())
                 .map(Arc::new),
-            folder: folder.clone(),
+            folder: self.path.clone(),
             names: files.into_keys().collect(),
         })
     }
@@ -159,10 +180,10 @@ impl Volume {
         Ok(())
     }
 
-    fn replace(&self, old: &Files, files: &Files) -> io::Result<()> {
+    fn replace(&self, old: &Files, files: &Files, source: &str) -> io::Result<()> {
         let (folder, version) = (
             &self.folder,
-            format!("{VERSION}{:016x}{}", rand::random::<u64>(), self.ending),
+            format!("{VERSION}{:016x}{source}", rand::random::<u64>()),
         );
         make(&folder.join(&version))?;
         let write = |(name, value): (&String, &Bytes)| {
@@ -202,14 +223,26 @@ impl Installed {
 
     /// Cheap enough for every second.
     pub fn may_be_altered(&self) -> bool {
-        stamps(&self.stamped) != self.stamps
+        stamps(&self.stamped) != self.stamps || self.is_replaced()
     }
 
-    /// Whether no file is gone. What else a service or its command does to them is their business.
-    pub fn is_intact(&mut self) -> bool {
+    /// What a service or its command does to the files, short of removing them, is their business.
+    pub fn condition(&mut self) -> Condition {
         self.stamps = stamps(&self.stamped);
         let mut names = self.names.iter().map(String::as_str).chain([CURRENT]);
-        names.all(|it| !matches!(self.folder.join(it).try_exists(), Ok(false)))
+        match names.all(|it| !matches!(self.folder.join(it).try_exists(), Ok(false))) {
+            _ if self.is_replaced() => Condition::Replaced,
+            true => Condition::Intact,
+            false => Condition::LacksFiles,
+        }
+    }
+
+    /// Another renderer's version of the same secrets is as good as this one.
+    fn is_replaced(&self) -> bool {
+        match version_in(&self.folder) {
+            Ok(version) => version != self.version && !version.ends_with(&self.source),
+            Err(error) => error.kind() != io::ErrorKind::NotFound,
+        }
     }
 }
 
@@ -217,6 +250,10 @@ impl Untold {
     /// Also if the service has no note at all, since it may have read an earlier version.
     pub fn is_news_to(&self, service: &str) -> bool {
         !self.note(service).exists()
+    }
+
+    pub fn has_heard_of_any(&self, service: &str) -> bool {
+        self.former_notes(service).next().is_some()
     }
 
     /// If the note can't be made, the service is only told once more.
@@ -237,6 +274,21 @@ impl Untold {
         let notes = entries.filter(move |it| it.file_name().to_string_lossy().starts_with(&start));
         notes.map(|it| it.path()).filter(move |it| *it != own)
     }
+}
+
+fn version_in(folder: &Path) -> io::Result<String> {
+    fs::read_link(folder.join(CURRENT)).map(|it| it.to_string_lossy().into_owned())
+}
+
+fn lock_within(folder: &File, patience: Duration) -> Result<()> {
+    let began = Instant::now();
+    while began.elapsed() < patience {
+        match folder.try_lock() {
+            Err(TryLockError::WouldBlock) => std::thread::sleep(BETWEEN_TRIES),
+            locked => return Ok(locked?),
+        }
+    }
+    bail!("another agent has kept it locked for {patience:?}; check whether that one is paused")
 }
 
 /// With its parents, and open to the group whatever the umask.
@@ -286,26 +338,40 @@ fn stamps(folders: &BTreeSet<PathBuf>) -> Stamps {
     folders.iter().map(stamp).collect()
 }
 
-/// Whoever may write secrets chooses these names. An error names none, since it is logged.
-fn check(files: &Files) -> Result<()> {
+/// Whoever may write secrets chooses their names, and one that can't be a file must not hold back the others.
+/// Returns why any were left out. That names none, since it is logged.
+fn leave_out_misfits(folder: &Path, files: &mut Files) -> Option<String> {
+    let (count, mut reasons) = (files.len(), BTreeSet::new());
+    files.retain(|name, _| misfit(folder, name).map(|it| reasons.insert(it)).is_none());
+    let mut clashing = Vec::new();
     for name in files.keys() {
-        // † No name may lead out of the folder, or onto its links.
-        let is_plain = |part: &str| !matches!(part, "" | ".") && !part.starts_with("..");
-        ensure!(
-            name.split('/').all(is_plain),
-            "a part of a secret's name starts with two dots"
-        );
-        ensure!(
-            name.split('/').all(|it| it.len() <= NAME_MAX),
-            "a part of a secret's name has over {NAME_MAX} bytes, so it can't be a file"
-        );
-        let mut folders = name.match_indices('/').map(|(at, _)| &name[..at]);
-        ensure!(
-            folders.all(|it| !files.contains_key(it)),
-            "one secret's name is another's folder, so they can't both be files"
-        );
+        let outer = name.match_indices('/').map(|(at, _)| &name[..at]);
+        for outer in outer.filter(|it| files.contains_key(*it)) {
+            // A service may be reading the one that is there.
+            let is_there = folder.join(CURRENT).join(outer).is_file();
+            clashing.push(if is_there { name } else { outer }.to_owned());
+            reasons.insert("one secret's name is another's folder");
+        }
     }
-    Ok(())
+    clashing.iter().for_each(|it| _ = files.remove(it));
+    let reasons = Vec::from_iter(reasons).join("; ");
+    let count = count - files.len();
+    (count > 0).then(|| format!("{count} of its secrets can't be files: {reasons}"))
+}
+
+fn misfit(folder: &Path, name: &str) -> Option<&'static str> {
+    // † No name may lead out of the folder, or onto its links.
+    let is_plain = |part: &str| !matches!(part, "" | ".") && !part.starts_with("..");
+    let top = name.split('/').next()?;
+    if !name.split('/').all(is_plain) {
+        Some("a part of a name starts with two dots")
+    } else if name.split('/').any(|it| it.len() > NAME_MAX) {
+        Some("a part of a name has over 255 bytes")
+    } else if !is_own_link(folder, top) && fs::symlink_metadata(folder.join(top)).is_ok() {
+        Some("a file that is not Kedge's has a secret's name, so give a folder of its own")
+    } else {
+        None
+    }
 }
 
 fn read_all(folder: &Path, prefix: &str, files: &mut Files) -> io::Result<()> {
@@ -325,7 +391,9 @@ mod tests {
     use super::*;
 
     fn install(folder: &Path, files: &Files) -> Result<bool> {
-        let installed = Volume::lock(folder.into(), "")?.install(files.clone())?;
+        let volume = Volume::lock(folder.into(), "", None)?;
+        let installed = volume.install(files.clone(), Hash::of("test", files))?;
+        ensure!(installed.left_out.is_none());
         installed.untold().told("service");
         Ok(installed.is_new)
     }
@@ -333,7 +401,7 @@ mod tests {
     #[test]
     fn a_folder_has_one_renderer_at_a_time() {
         let folder = tempfile::tempdir().unwrap();
-        let _held = Volume::lock(folder.path().into(), "").unwrap();
+        let _held = Volume::lock(folder.path().into(), "", None).unwrap();
         assert!(File::open(&folder).unwrap().try_lock().is_err());
     }
 
@@ -421,10 +489,9 @@ mod tests {
     }
 
     #[test]
-    fn names_that_cannot_be_files_change_nothing() {
+    fn names_that_cannot_be_files_hold_back_no_other() {
         let folder = tempfile::tempdir().unwrap();
         fs::write(folder.path().join("own"), "mine").unwrap();
-        install(folder.path(), &files(&[("a", "1")])).unwrap();
         for name in [
             "../out",
             "..x",
@@ -434,11 +501,16 @@ mod tests {
             "own",
             &"n".repeat(300),
         ] {
+            install(folder.path(), &files(&[("a", "1"), ("gone", "1")])).unwrap();
             assert!(
                 install(folder.path(), &files(&[("a", "2"), (name, "x")])).is_err(),
                 "{name}"
             );
-            assert_eq!(fs::read(folder.path().join("a")).unwrap(), b"1");
+            let mut rendered = Files::new();
+            read_all(&folder.path().join(CURRENT), "", &mut rendered).unwrap();
+            assert_eq!(rendered, files(&[("a", "2")]));
+            assert_eq!(fs::read(folder.path().join("own")).unwrap(), b"mine");
+            assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 5);
         }
     }
 }

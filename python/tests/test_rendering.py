@@ -1,0 +1,131 @@
+"""A rendered folder follows its secrets and its service is told, or the agent is not ready."""
+
+import fcntl
+import os
+import subprocess
+from contextlib import contextmanager, suppress
+from http.client import HTTPConnection
+
+import pytest
+from conftest import KEDGE, PATIENCE, reserved_port, running, wait_until
+
+
+def command(cluster, *options):
+    return [KEDGE, "--profile", cluster["apps"]["demo"]["profile"], "agent", *options]
+
+
+@contextmanager
+def agent_in(directory, cluster, *options):
+    """Gives whether it is ready."""
+    address = f"127.0.0.1:{reserved_port()}"
+
+    def is_ready():
+        connection = HTTPConnection(address)
+        with suppress(ConnectionError):
+            connection.request("GET", "/readyz")
+            with connection.getresponse() as answer:
+                return answer.status == 200
+
+    options = ["--socket", "socket", "--metrics", address, *options]
+    with running(*command(cluster, *options), cwd=directory):
+        yield is_ready
+
+
+def text(path):
+    with suppress(FileNotFoundError):
+        return path.read_text()
+
+
+@pytest.mark.parametrize("name", ["password", "added"])
+def test_an_earlier_render_that_comes_back_is_replaced_and_the_service_told(
+    cluster, direct, folder, tmp_path, name
+):
+    def deploy(release):
+        (tmp_path / release).mkdir(exist_ok=True)
+        (tmp_path / "next").symlink_to(release)
+        (tmp_path / "next").replace(tmp_path / "current")
+
+    def await_telling():
+        wait_until((tmp_path / "told").exists)
+        (tmp_path / "told").unlink()
+
+    direct.put(f"{folder}/password", "old")
+    deploy("first")
+    options = ["--render", f"{folder}/=current/db", "--on-change", "touch told"]
+    with agent_in(tmp_path, cluster, *options):
+        await_telling()
+        deploy("second")
+        await_telling()
+        direct.put(f"{folder}/{name}", "new")
+        await_telling()
+        deploy("first")
+        await_telling()
+        assert text(tmp_path / "first/db" / name) == "new"
+
+
+def test_a_name_that_cannot_be_a_file_holds_back_nothing_and_is_reported(
+    cluster, direct, folder, tmp_path
+):
+    for name in ("password", "token"):
+        direct.put(f"{folder}/{name}", "old")
+    render = ["--render", f"{folder}/={tmp_path}/db"]
+    with agent_in(tmp_path, cluster, *render) as is_ready:
+        wait_until(is_ready)
+        direct.put(f"{folder}/password/hint", "clashes")
+        direct.delete(f"{folder}/token")
+        direct.put(f"{folder}/password", "new")
+        wait_until(lambda: text(tmp_path / "db/password") == "new" and not is_ready())
+        assert text(tmp_path / "db/token") is None
+        once = subprocess.run(
+            command(cluster, *render, "--once"), capture_output=True, check=False
+        )
+        assert once.returncode == 1 and b"another's folder" in once.stderr
+        direct.delete(f"{folder}/password/hint")
+        wait_until(is_ready)
+
+
+def test_an_agent_is_not_ready_while_it_cannot_tell_of_a_change(
+    cluster, direct, folder, tmp_path
+):
+    options = ["--render", f"{folder}/=db", "--on-change", "test -e listens"]
+    with agent_in(tmp_path, cluster, *options) as is_ready:
+        # The service may be waiting for this before it starts.
+        wait_until(is_ready)
+        direct.put(f"{folder}/password", "new")
+        wait_until(lambda: not is_ready())
+        (tmp_path / "listens").touch()
+        wait_until(is_ready)
+
+
+def test_services_in_two_directories_are_each_told(cluster, direct, folder, tmp_path):
+    direct.put(f"{folder}/password", "value")
+    options = ["--render", f"{folder}/={tmp_path}/db", "--on-change", "touch told"]
+    for count, directory in enumerate([tmp_path / "web", tmp_path / "worker"], 1):
+        directory.mkdir()
+        with agent_in(directory, cluster, *options):
+            wait_until(
+                lambda count=count: len([*tmp_path.glob("db/..told-*")]) == count
+            )
+        assert (directory / "told").exists()
+
+
+def test_a_single_render_does_not_wait_for_ever_for_its_turn(cluster, folder, tmp_path):
+    lock = os.open(tmp_path, os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    line = command(cluster, "--render", f"{folder}/={tmp_path}", "--once")
+    once = subprocess.run(line, capture_output=True, timeout=PATIENCE, check=False)
+    os.close(lock)
+    assert once.returncode == 1 and b"locked" in once.stderr
+
+
+def test_a_folder_follows_a_new_prefix_that_had_the_same_files(
+    cluster, direct, folder, tmp_path
+):
+    for prefix in (f"{folder}/before/", f"{folder}/after/"):
+        direct.put(f"{prefix}password", "old")
+        with agent_in(tmp_path, cluster, "--render", f"{prefix}=db") as is_ready:
+            wait_until(is_ready)
+            subprocess.run(
+                command(cluster, "--render", f"{prefix}={tmp_path}/db", "--once"),
+                check=True,
+            )
