@@ -356,7 +356,7 @@ paths:
                 properties:
                   name: {type: string}
                   kind: {enum: [aes256, ed25519, p256, hmac, p384, rsa2048, rsa3072, rsa4096, oaep2048, oaep3072, oaep4096]}
-                  state: {enum: [enabled, disabled, to_be_destroyed]}
+                  state: {enum: [enabled, disabled, to_be_destroyed, unfinished]}
                   rotation_period: {type: [integer, "null"], description: In seconds}
                   next_rotation: {type: [integer, "null"], description: In Unix seconds}
                   destroy_from: {type: [integer, "null"]}
@@ -539,7 +539,7 @@ components:
       in: header
       description: >-
         Now, by the client's clock, such as `Fri, 15 Jan 2027 08:00:00 GMT`. A repeated write keeps its first attempt's.
-        If it is far from cluster time, an answer that depends on a lifetime becomes 503. One that can't be read is ignored
+        If it is far from cluster time, an answer that depends on a lifetime becomes 503. One that can't be read gets 400
       schema: {type: string}
     KedgeTime:
       name: Kedge-Time

@@ -15,9 +15,11 @@ def test_an_outage_brings_few_retries(tmp_path):
     class Refuser(BaseHTTPRequestHandler):
         def do_GET(self):
             asked.append(self.path)
+            refusal = b'{"code": "unavailable", "message": "down"}'
             self.send_response(503)
+            self.send_header("Content-Length", len(refusal))
             self.end_headers()
-            self.wfile.write(b'{"code": "unavailable", "message": "down"}')
+            self.wfile.write(refusal)
 
         def log_message(self, *_):
             pass

@@ -58,7 +58,7 @@ def two_nodes(scenario, attempts):
 
         def answer(self, status, body, **headers):
             self.send_response(status)
-            for header in headers.items():
+            for header in (headers | {"Content-Length": len(body)}).items():
                 self.send_header(*header)
             self.end_headers()
             self.wfile.write(body.encode())

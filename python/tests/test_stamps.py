@@ -16,12 +16,12 @@ def test_a_repeated_derive_tells_the_time_of_its_own_attempt(tmp_path):
             stamps.append(int(self.headers["Kedge-Time"]))
             is_first = len(stamps) == 1
             time.sleep(1.1 * is_first)
-            self.send_response(503 if is_first else 200)
-            self.end_headers()
             refusal = b'{"code": "unavailable", "message": "down"}'
-            self.wfile.write(
-                refusal if is_first else b'{"key": "AAAA", "generation": 0}'
-            )
+            body = refusal if is_first else b'{"key": "AAAA", "generation": 0}'
+            self.send_response(503 if is_first else 200)
+            self.send_header("Content-Length", len(body))
+            self.end_headers()
+            self.wfile.write(body)
 
         def log_message(self, *_):
             pass

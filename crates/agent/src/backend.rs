@@ -1,7 +1,6 @@
 //! The client, behind whichever caches were asked for.
 
 use std::{
-    borrow::Cow,
     collections::HashMap,
     sync::{Arc, Weak},
     time::Duration,
@@ -88,26 +87,23 @@ impl Backend {
         }
     }
 
-    /// For a request that may tell its caller's time, which then goes to the cluster in place of the agent's.
-    pub fn dated(&self, date_ms: Option<u64>) -> Cow<'_, Self> {
-        match date_ms {
-            None => Cow::Borrowed(self),
-            Some(_) => Cow::Owned(Self {
-                client: self.client.dated(date_ms),
-                date_ms,
-                ..self.clone()
-            }),
+    /// All of its steps are for one app: the one that it names, or that of its first.
+    pub fn for_request(&self, id: Option<RequestId>, app: Option<&str>) -> Self {
+        let mut backend = self.clone();
+        backend.client = self.client.for_one_app(app);
+        if let Some(id) = id {
+            backend.client = backend.client.with_request_id(id);
         }
+        backend
     }
 
-    pub fn with_request_id(&self, id: Option<RequestId>) -> Cow<'_, Self> {
-        id.map_or(Cow::Borrowed(self), |id| {
-            let client = self.client.with_request_id(id);
-            Cow::Owned(Self {
-                client,
-                ..self.clone()
-            })
-        })
+    /// For a request that may tell its caller's time, which then goes to the cluster in place of the agent's.
+    pub fn dated(self, date_ms: Option<u64>) -> Self {
+        Self {
+            client: self.client.dated(date_ms),
+            date_ms,
+            ..self
+        }
     }
 
     /// Only the agent's clock has had its veto over what is cached, so a caller with another time asks anew.

@@ -37,7 +37,7 @@ use std::{
 use futures_util::{StreamExt as _, stream};
 use hyper::{Method, http::request::Parts};
 use kedge_api::{
-    Connection, Response,
+    Connection, Response, app,
     http1::Headers,
     listen,
     places::{Place, Places},
@@ -193,7 +193,7 @@ impl Agent {
         token: Option<&Token>,
         place: &Place,
     ) -> Response {
-        let backend = self.backend.with_request_id(id);
+        let backend = self.backend.for_request(id, app::meant(&head.headers));
         if aws::is_meant(head) {
             return Box::pin(aws::answer(&backend, token, head, body, place)).await;
         }
@@ -201,11 +201,18 @@ impl Agent {
         if admitted.is_ok() {
             place.keep();
         }
-        let backend = backend.dated(stamp::date_ms(&head.headers));
+        // As at a node, a derive's date is not read, since it decides nothing.
+        let date_ms = match head.uri.path() {
+            "/v1/derive" => Ok(None),
+            _ => stamp::date_ms(&head.headers),
+        };
+        let backend = backend.dated(date_ms.clone().unwrap_or_default());
+        let admitted = admitted.and_then(|end_s| date_ms.map(|_| end_s));
         let response = match (admitted, vault::is_meant(head, &self.mounts)) {
             _ if vault::is_login(head) => Box::pin(vault::log_in(token, head, body)).await,
             (Ok(end_s), false) => {
-                native::answer(&backend, head, body, (&self.stopped, end_s)).await
+                let response = native::answer(&backend, head, body, (&self.stopped, end_s)).await;
+                (backend.client.only_app().into_iter()).fold(response, render::of_app)
             }
             (Err(error), false) => render::error(&error),
             (Err(error), true) if !vault::is_public(head) => vault::Failure::from(error).into(),

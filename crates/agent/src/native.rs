@@ -105,10 +105,6 @@ async fn follow(
         Route::Watch { prefix, after } => {
             let (chunks, stream) = mpsc::channel(1);
             let (watch, mut stopped) = (client.watch(&prefix, after).await?, stopped.clone());
-            let response = match (render::event_stream(stream), watch.app()) {
-                (response, Some(app)) => render::of_app(response, app),
-                (response, None) => response,
-            };
             tokio::spawn(async move {
                 tokio::select! {
                     _ = relay(watch, &chunks, end_s) => {}
@@ -116,7 +112,7 @@ async fn follow(
                     _ = stopped.changed() => {}
                 }
             });
-            response
+            render::event_stream(stream)
         }
         Route::Status => render::whole("application/json", client.status().await?.json),
     })

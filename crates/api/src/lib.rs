@@ -5,6 +5,7 @@
 //! with a [`BodyReader`], then parse it with [`parse_derive`], [`parse_batch`] or
 //! [`PendingWrite::with_value`]; answer with a function of [`render`]. [`listen`] runs connections.
 
+pub mod app;
 mod body;
 mod conditions;
 mod connection;

@@ -94,7 +94,7 @@ pub fn event_stream(chunks: mpsc::Receiver<Bytes>) -> Response {
 /// Says whose secrets a watch follows. Its version would be as good in any other app.
 pub fn of_app(mut response: Response, app: &str) -> Response {
     if let Ok(app) = HeaderValue::from_str(app) {
-        response.headers_mut().insert("kedge-app", app);
+        response.headers_mut().insert(crate::app::HEADER, app);
     }
     response
 }

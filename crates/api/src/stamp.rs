@@ -11,22 +11,33 @@ use crate::invalid;
 
 pub const HEADER: &str = "kedge-time";
 
-/// The request's `Date`, or else its `Kedge-Time`. One that can't be read tells no time.
-pub fn date_ms(headers: &HeaderMap) -> Option<u64> {
-    let date_ms = headers
-        .get(DATE)
-        .and_then(|it| parse_date(it.to_str().ok()?));
-    date_ms.or_else(|| Some(1000 * u64::from(of(headers).ok()??)))
+/// The request's `Date`, or else its `Kedge-Time`.
+pub fn date_ms(headers: &HeaderMap) -> Result<Option<u64>, Error> {
+    let (stamp, mut dates) = (of(headers)?, headers.get_all(DATE).iter());
+    let date = dates.next().map(|it| parse_date(it.to_str().ok()?));
+    let seconds = match (date, dates.next()) {
+        (None, _) => stamp,
+        (Some(date @ Some(_)), None) => date,
+        // To ignore it would silently cost its sender the veto.
+        _ => {
+            return Err(invalid(
+                "`Date` is one date with its time zone, such as `Fri, 15 Jan 2027 08:00:00 GMT`",
+            ));
+        }
+    };
+    Ok(seconds.map(|it| 1000 * u64::from(it)))
 }
 
-/// RFC 9110 encourages reading the dates of e-mail too. `date -R` and the formatters of Python and Java write them.
-/// RFC 3339 is no form of `Date`, but to ignore it would silently cost its sender the veto.
-fn parse_date(text: &str) -> Option<u64> {
+/// RFC 9110 encourages reading the dates of e-mail too. `date -R` and the formatters of Python and Java write them,
+/// and Go's calls the zone `UTC`.
+fn parse_date(text: &str) -> Option<u32> {
+    let text = &text.replace(" UTC", " GMT");
     let of_mail = || Some(OffsetDateTime::parse(text, &Rfc2822).ok()?.into());
     let of_iso = || Some(OffsetDateTime::parse(text, &Rfc3339).ok()?.into());
     let of_http = httpdate::parse_http_date(text).ok();
     let time = of_http.or_else(of_mail).or_else(of_iso)?;
-    Some(time.duration_since(std::time::UNIX_EPOCH).ok()?.as_millis() as u64)
+    let since_1970 = time.duration_since(std::time::UNIX_EPOCH).ok()?;
+    since_1970.as_secs().try_into().ok()
 }
 
 pub fn of(headers: &HeaderMap) -> Result<Option<u32>, Error> {

@@ -1,7 +1,7 @@
 //! The handle through which a program makes requests.
 
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{
         AtomicU64,
         Ordering::{Relaxed, SeqCst},
@@ -29,9 +29,10 @@ use crate::{
     Credential, Error, Key, Keys, Listing, Login, Notary, Profile, ProfileError, Secret, Status,
     Written,
     config::Config,
-    driver::{self, Answer, Command, Derive, Learnt, Operation},
+    driver::{self, Answer, Asker, Command, Derive, Learnt, Operation},
     pin,
     renewal::{self, Session},
+    surroundings::uptime,
 };
 
 /// Cheap to clone, and made to be shared. Its connections close when the last clone is dropped.
@@ -46,9 +47,7 @@ pub struct Client {
     /// How many of its writes are not known to have been refused.
     writes: Arc<AtomicU64>,
     learnt: Arc<Learnt>,
-    /// The time that its requests tell, in place of this machine's.
-    date_ms: Option<u64>,
-    request_id: Option<RequestId>,
+    pub(crate) asker: Asker,
 }
 
 impl Client {
@@ -86,8 +85,7 @@ impl Client {
         let _ = commands.try_send(Command::Share(learnt.clone()));
         Self {
             learnt,
-            date_ms: None,
-            request_id: None,
+            asker: Asker::default(),
             commands,
             session,
             changed_keys: Arc::default(),
@@ -115,7 +113,7 @@ impl Client {
         self.learnt.app_changes.load(SeqCst)
     }
 
-    /// The cluster's. It is known once a read has been answered.
+    /// The least that the cluster has: it may have been raised since the last lease. It is known once a read has been answered.
     #[doc(hidden)]
     pub fn format(&self) -> Option<Format> {
         *self.learnt.format.lock()
@@ -124,11 +122,16 @@ impl Client {
     /// Ask before sending what a node of release 0.4.0 can't read.
     #[doc(hidden)]
     pub async fn has_format_5(&self) -> Result<bool, Error> {
-        if self.format() < Some(Format::V5) {
-            // Any read tells the client the format.
-            self.settings().await?;
+        self.has_format(Format::V5).await
+    }
+
+    /// If not, the cluster lacked it at some moment during this call.
+    #[doc(hidden)]
+    pub async fn has_format(&self, format: Format) -> Result<bool, Error> {
+        if self.format() < Some(format) {
+            self.call(Operation::Format(uptime())).await?;
         }
-        Ok(self.format() >= Some(Format::V5))
+        Ok(self.format() >= Some(format))
     }
 
     pub(crate) async fn needs_format_5(&self, what: &str) -> Result<(), Error> {
@@ -142,18 +145,32 @@ impl Client {
     /// A clone for the requests of another program, which has told this Unix time.
     #[doc(hidden)]
     pub fn dated(&self, date_ms: Option<u64>) -> Self {
-        Self {
-            date_ms,
-            ..self.clone()
-        }
+        let mut clone = self.clone();
+        clone.asker.date_ms = date_ms;
+        clone
     }
 
     /// A clone whose requests have this id in the audit trail. Derives carry none.
     pub fn with_request_id(&self, id: RequestId) -> Self {
-        Self {
-            request_id: Some(id),
-            ..self.clone()
-        }
+        let mut clone = self.clone();
+        clone.asker.request_id = Some(id);
+        clone
+    }
+
+    /// A clone for a job of several requests. They are all for `app`, or else for that of the first answer,
+    /// and fail once a new certificate or mapping has made the client another.
+    #[doc(hidden)]
+    pub fn for_one_app(&self, app: Option<&str>) -> Self {
+        let mut clone = self.clone();
+        let only = || app.map_or_else(Arc::default, |it| Arc::new(OnceLock::from(Arc::from(it))));
+        clone.asker.app.get_or_insert_with(only);
+        clone
+    }
+
+    /// That of a clone [for one app](Self::for_one_app), once it is known.
+    #[doc(hidden)]
+    pub fn only_app(&self) -> Option<&str> {
+        self.asker.app()
     }
 
     /// A warning, for a program that shows no log.
@@ -301,9 +318,10 @@ impl Client {
 
     /// Every secret whose name starts with `prefix`. The pages are read at different moments.
     pub async fn list(&self, prefix: &str) -> Result<Listing, Error> {
-        let mut all = self.list_page(prefix, None, limits::MAX_PAGE).await?;
+        let client = self.for_one_app(None);
+        let mut all = client.list_page(prefix, None, limits::MAX_PAGE).await?;
         while let Some(after) = all.next.take() {
-            let page = || self.list_page(prefix, Some(&after), limits::MAX_LONG_PAGE);
+            let page = || client.list_page(prefix, Some(&after), limits::MAX_LONG_PAGE);
             let Listing { secrets, next, .. } = patiently(page).await?;
             all.secrets.extend(secrets);
             all.next = next;
@@ -391,13 +409,7 @@ impl Client {
             Box::pin(self.session.logged_in()).await?;
         }
         let (caller, answer) = oneshot::channel();
-        let call = Command::Call(
-            operation,
-            caller,
-            self.date_ms,
-            self.request_id.clone(),
-            Instant::now(),
-        );
+        let call = Command::Call(operation, caller, self.asker.clone(), Instant::now());
         let sent = self.commands.send(call).await;
         sent.map_err(|_| stopped(Code::Unavailable))?;
         let answer = answer.await.map_err(|_| stopped(if_lost))?;

@@ -23,8 +23,9 @@ impl Client {
     /// and still no [batch](Self::write_all) shows in part.
     pub async fn read(&self, selection: Selection) -> Result<Secrets, Error> {
         let mut pauses = PAUSES_MS.into_iter().map(Duration::from_millis);
+        let client = self.for_one_app(None);
         loop {
-            match self.read_once(&selection).await {
+            match client.read_once(&selection).await {
                 Err(error) if error.code == Code::TooOld => {
                     let gives_up = || Error::new(Code::Unavailable, error.message);
                     tokio::time::sleep(pauses.next().ok_or_else(gives_up)?).await;

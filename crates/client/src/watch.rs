@@ -46,7 +46,7 @@ impl Client {
 }
 
 impl Watch {
-    async fn start(client: Client, prefix: &str, after: Option<u64>) -> Result<Self, Error> {
+    async fn start(mut client: Client, prefix: &str, after: Option<u64>) -> Result<Self, Error> {
         let operation = Operation::Watch {
             prefix: prefix.into(),
             after,
@@ -54,6 +54,8 @@ impl Watch {
         let Answer::Watch(first, feed, app) = client.call(operation).await? else {
             unreachable!("the driver matches answers to operations")
         };
+        // It has its own way to end in another app.
+        client.asker.app = None;
         let start = after.unwrap_or_else(|| match first.changes.first() {
             Some(change) => change.version.saturating_sub(1),
             None => first.through,
@@ -76,12 +78,6 @@ impl Watch {
     /// Every change up to this version has been returned.
     pub fn version(&self) -> u64 {
         self.through
-    }
-
-    /// Whose secrets it follows.
-    #[doc(hidden)]
-    pub fn app(&self) -> Option<&str> {
-        self.app.as_deref()
     }
 
     /// How often it has been started at a node.

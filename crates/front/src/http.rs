@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hyper::{Method, header::RETRY_AFTER, http::request::Parts};
 use kedge_api::{
     Body, BodyReader, DeriveJson, KeyCall, KeyRoute, MAX_DERIVE_BODY_BYTES, Rejection, Response,
-    Route, render, stamp, trace,
+    Route, app, render, stamp, trace,
 };
 use kedge_core::{
     derive::DeriveRequest,
@@ -26,6 +26,8 @@ pub const SMALL_ANSWER_BYTES: usize = 4 << 10;
 const PARSED_AT_ONCE_BYTES: usize = 128 << 10;
 /// For each key of a batch while it is answered, besides the key's own bytes.
 const BATCH_ENTRY_BYTES: usize = 160;
+/// For each part in the answer to a write of several, besides its name, which JSON may make twice as long.
+const WRITTEN_ENTRY_BYTES: usize = 48;
 /// A caller who gives up sooner than a derive is due was not failed.
 const FAIR_WAIT: Duration = Duration::from_millis(250);
 
@@ -63,7 +65,12 @@ impl<'a> Exchange<'a> {
         };
         let mut exchange = Self::of_derive(client, stamp, trace::id_of(&head.headers));
         if !matches!(route, Ok(Route::Derive)) {
-            exchange.call = exchange.call.dated(stamp::date_ms(&head.headers));
+            let route = route.and_then(|route| {
+                let date_ms = stamp::date_ms(&head.headers).map_err(Rejection::Error)?;
+                exchange.call = exchange.call.dated(date_ms);
+                app::check(&head.headers, client.caller.app.as_str()).map_err(Rejection::Error)?;
+                Ok(route)
+            });
             exchange.is_head = head.method == Method::HEAD;
             exchange.is_held_back = head.headers.contains_key(hyper::header::EXPECT);
             exchange.route = Some(Box::new(route));
@@ -187,12 +194,15 @@ impl<'a> Exchange<'a> {
                 return render::rejection(&rejection);
             }
         };
-        let waiting = self.wait_for(op_of(&route));
+        let op = op_of(&route);
+        let waiting = self.wait_for(op);
         let answer = self.answer(route, body).await.and_then(|mut response| {
-            if let Body::Whole(bytes) = response.body_mut() {
+            // † A refusal would say that the write has not applied, so its answer got its memory before.
+            let may_refuse = !matches!(op, Op::Put | Op::Delete);
+            if let (Body::Whole(bytes), true) = (response.body_mut(), may_refuse) {
                 *bytes = until_sent(self.client, std::mem::take(bytes))?;
             }
-            Ok(response)
+            Ok(render::of_app(response, self.client.caller.app.as_str()))
         });
         waiting.count(answer)
     }
@@ -263,17 +273,25 @@ impl<'a> Exchange<'a> {
                     idempotency_key,
                     ..Write::batch(Vec::new())
                 };
-                let mut parts = Vec::new();
+                let (mut parts, mut room) = (Vec::new(), None);
                 let body = async {
                     let body = body.finish(call.deadline()).await?;
                     parts =
                         (self.convert(body.len(), move || kedge_api::parse_write(&body))).await?;
+                    let entries = parts
+                        .iter()
+                        .map(|it| WRITTEN_ENTRY_BYTES + 2 * it.name.len());
+                    room = Some(client.hold(entries.sum())?);
                     Ok(Action::Batch(parts.clone()))
                 };
                 let outcome = self.write(write, Some(Box::pin(body)), held).await?;
                 outcome.into_result()?;
                 let versions = outcome.parts().unwrap_or_default();
-                Ok(render::json(&kedge_api::describe_write(&parts, versions)))
+                let mut response = render::json(&kedge_api::describe_write(&parts, versions));
+                if let (Body::Whole(bytes), Some(room)) = (response.body_mut(), room) {
+                    *bytes = holding(room, std::mem::take(bytes));
+                }
+                Ok(response)
             }
             Route::Watch { ref prefix, after } => {
                 let answer = self.ask(Request::Watch { prefix, after }).await?;
@@ -281,10 +299,7 @@ impl<'a> Exchange<'a> {
                 let (chunks, stream) = mpsc::channel(1);
                 let events = send_events(client.clone(), watch, call, chunks);
                 client.spawn(events).detach();
-                Ok(render::of_app(
-                    render::event_stream(stream),
-                    client.caller.app.as_str(),
-                ))
+                Ok(render::event_stream(stream))
             }
             Route::Status => {
                 let status = expect!(self.ask(Request::Status).await?, Answer::Status(it) => it);
@@ -431,6 +446,13 @@ impl Drop for Waiting<'_> {
 }
 
 fn until_sent(client: &Client, bytes: Bytes) -> Result<Bytes, Error> {
+    if bytes.len() <= SMALL_ANSWER_BYTES {
+        return Ok(bytes);
+    }
+    Ok(holding(client.hold(bytes.len())?, bytes))
+}
+
+fn holding(_held: Held, bytes: Bytes) -> Bytes {
     struct Unsent {
         bytes: Bytes,
         _held: Held,
@@ -442,11 +464,7 @@ fn until_sent(client: &Client, bytes: Bytes) -> Result<Bytes, Error> {
         }
     }
 
-    if bytes.len() <= SMALL_ANSWER_BYTES {
-        return Ok(bytes);
-    }
-    let _held = client.hold(bytes.len())?;
-    Ok(Bytes::from_owner(Unsent { bytes, _held }))
+    Bytes::from_owner(Unsent { bytes, _held })
 }
 
 fn op_of(route: &Route) -> Op {

@@ -163,8 +163,9 @@ class Client:
         urls = [urls] if isinstance(urls, str) else urls
         if not urls or not all(url.startswith("https://") for url in urls):
             raise Invalid("give one or more nodes' https:// URLs")
-        dial = partial(Connection, current=Files(ca, cert, key).current)
-        return cls(Transport([url.rstrip("/") for url in urls], dial, {}, timeout))
+        urls, files = [url.rstrip("/") for url in urls], Files(ca, cert, key)
+        dial = partial(Connection, current=files.current)
+        return cls(Transport(urls, dial, {}, timeout, files=files))
 
     @classmethod
     def login(
@@ -243,15 +244,16 @@ class Client:
         )
 
     def _read(self, request: dict[str, Any], prefix: str | None) -> Secrets:
-        page = self._json("POST", "/v1/read", request)
+        ask = partial(self._json, app=App())
+        page = ask("POST", "/v1/read", request)
         version = page["version"]
 
         def read_after(name: str, may_wait: bool = False) -> Any:
-            return self._json("POST", "/v1/read", request | {"after": name}, may_wait)
+            return ask("POST", "/v1/read", request | {"after": name}, may_wait)
 
         def list_after(name: str, limit: int) -> list[str]:
             query = _query(prefix=prefix, after=name, limit=limit)
-            listed = self._json("GET", "/v1/secrets" + query)["secrets"]
+            listed = ask("GET", "/v1/secrets" + query)["secrets"]
             return [secret["name"] for secret in listed]
 
         guessed = iter(()) if prefix is None else ahead(page, read_after, list_after)
@@ -263,7 +265,7 @@ class Client:
             # A server of release 0.4.0 refuses the field.
             with suppress(Invalid):
                 batched = request | {"batched_after": version}
-                found |= _found(self._json("POST", "/v1/read", batched, True))
+                found |= _found(ask("POST", "/v1/read", batched, True))
         secrets = {name: it for name in sorted(found) if (it := found[name])}
         return Secrets(secrets, sorted({*request["names"]} - {*secrets}), version)
 
@@ -302,9 +304,8 @@ class Client:
         return {it["name"]: it["version"] for it in written}
 
     def list(self, prefix: str = "") -> Listing:
-        page = self._json(
-            "GET", "/v1/secrets" + _query(prefix=prefix, limit=_MAX_BATCH)
-        )
+        ask = partial(self._json, app=App())
+        page = ask("GET", "/v1/secrets" + _query(prefix=prefix, limit=_MAX_BATCH))
         listing = Listing({}, page["version"])
         while True:
             listing.secrets.update(
@@ -312,7 +313,7 @@ class Client:
             )
             if page["next"] is None:
                 return listing
-            page = self._json(
+            page = ask(
                 "GET",
                 "/v1/secrets"
                 + _query(prefix=prefix, after=page["next"], limit=_LONG_PAGE),
@@ -368,10 +369,11 @@ class Client:
         target: str,
         request: object = None,
         is_later_page: bool = False,
+        app: App | None = None,
     ) -> Any:
         body = None if request is None else json.dumps(request).encode()
         return json.loads(
-            self._transport.request(method, target, body, None, is_later_page)[1]
+            self._transport.request(method, target, body, None, is_later_page, app)[1]
         )
 
 

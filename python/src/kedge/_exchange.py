@@ -57,7 +57,11 @@ def _response(
 
 
 class _Reader(io.RawIOBase):
-    """A socket's own time-out starts anew with each byte, so a slow answer would outlast it."""
+    """A socket's own time-out starts anew with each byte, so a slow answer would outlast it.
+
+    Every answer of Kedge's has a length or chunks, so none that is whole is read to the stream's end.
+    `http.client` would take that for the end of the head, and then of the body.
+    """
 
     def __init__(self, raw: Any, sock: socket.socket, limit: Limit) -> None:
         self._raw: io.RawIOBase = raw
@@ -68,7 +72,9 @@ class _Reader(io.RawIOBase):
 
     def readinto(self, buffer: Any) -> int | None:
         self._sock.settimeout(self._limit.next_wait())
-        return self._raw.readinto(buffer)
+        if (count := self._raw.readinto(buffer)) == 0:
+            raise ConnectionResetError("the connection ended before the answer did")
+        return count
 
     def close(self) -> None:
         self._raw.close()

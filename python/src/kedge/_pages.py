@@ -6,6 +6,7 @@ A listing lets the client guess where pages start. A wrong guess costs time, and
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextvars import copy_context
 from typing import Any
 
 from ._errors import KedgeError
@@ -35,7 +36,9 @@ def ahead(
                 while end is not None and (starts or asked):
                     while starts and len(asked) < _AT_ONCE:
                         start = starts.popleft()
-                        asked.append((start, pool.submit(read_after, start)))
+                        # The context has the request's id.
+                        answer = pool.submit(copy_context().run, read_after, start)
+                        asked.append((start, answer))
                     start, answer = asked.popleft()
                     if start > end:
                         break

@@ -6,6 +6,7 @@ import re
 import socket
 import ssl
 import stat
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -15,6 +16,7 @@ from urllib.parse import urlsplit
 
 from ._addresses import connect
 from ._errors import Invalid
+from ._forks import PerProcess
 
 FilePath = str | os.PathLike[str]
 
@@ -52,22 +54,29 @@ class Connection(HTTPSConnection):
 
 
 class Files:
-    """Follows a certificate's files. While they are unusable, perhaps only half written, the old one stays."""
+    """Follows a certificate's files. While they are refused or unusable, perhaps only half written, the old one stays."""
 
     def __init__(self, ca: FilePath, cert: FilePath, key: FilePath | None) -> None:
         self._paths = [os.path.abspath(it) for it in (ca, cert, key or cert)]
         self._stamps, self._looked = stamps(self._paths), time.monotonic()
         self._tls = tls_context(ca, cert, key)
+        self._looking = PerProcess(threading.Lock)
 
     def current(self) -> ssl.SSLContext:
-        if time.monotonic() >= self._looked + LOOK:
-            self._looked = time.monotonic()
+        return self._tls
+
+    def look(self, is_refused: Callable[[ssl.SSLContext], bool]) -> None:
+        """Other threads wait for the outcome, since the old certificate may have ended."""
+        with self._looking.get():
+            if time.monotonic() < self._looked + LOOK:
+                return
             # Before they are read, so that no change is missed.
             now = stamps(self._paths)
             if now != self._stamps and all(now):
                 with suppress(Invalid, OSError):
-                    self._tls, self._stamps = tls_context(*self._paths), now
-        return self._tls
+                    if not is_refused(tls := tls_context(*self._paths)):
+                        self._tls, self._stamps = tls, now
+            self._looked = time.monotonic()
 
 
 def stamps(files: Sequence[str]) -> list[tuple[int, int, int] | None]:

@@ -32,7 +32,7 @@ from ._exchange import Limit, send
 from ._forks import PerProcess, Process, this_process
 from ._hedge import answers_within, race
 from ._servers import IDLE_SECONDS, Dialer, Server, Servers
-from ._tls import Connection
+from ._tls import Connection, Files
 from ._trace import id_header
 
 T = TypeVar("T")
@@ -90,6 +90,9 @@ class Directory(Protocol):
 
     urls: Sequence[str]
 
+    def current(self) -> ssl.SSLContext:
+        """With its present certificate."""
+
     def doubt(self) -> None:
         """Those nodes do not serve, or they refuse that certificate."""
 
@@ -98,13 +101,13 @@ class Directory(Protocol):
 
 
 class App:
-    """Whose secrets a watch follows. Its version would be as good in any other app."""
+    """Whose secrets a call of several requests is about. A new certificate or mapping can make the client another app."""
 
-    _name: str | None = None
+    name: str | None = None
 
     def stays(self, name: str | None) -> bool:
-        self._name = self._name or name
-        return name in (self._name, None)
+        self.name = self.name or name
+        return name in (self.name, None)
 
 
 class Transport:
@@ -115,7 +118,11 @@ class Transport:
         headers: Mapping[str, str],
         timeout: float,
         directory: Directory | None = None,
+        files: Files | None = None,
     ) -> None:
+        self._files = files
+        # As the last answer named it.
+        self._app: str | None = None
         self._servers = Servers(urls)
         self._dialer = dialer
         self._headers = headers
@@ -134,6 +141,7 @@ class Transport:
         body: bytes | None = None,
         headers: Mapping[str, str] | None = None,
         is_later_page: bool = False,
+        app: App | None = None,
     ) -> tuple[HTTPResponse, bytes]:
         """A write must carry an idempotency key, since it may be sent more than once."""
         if len(target) > _LONGEST_TARGET:
@@ -144,9 +152,55 @@ class Transport:
             if self._is_direct and target == "/v1/derive"
             else self._attempt
         )
-        headers = {**id_header(), **(headers or {})}
-        attempt = partial(ask, request=Request(method, target, body, headers))
-        return self._retry(attempt, kind, time.monotonic() + self._timeout, waits)
+        app = app or App()
+        headers = {**id_header(), **_only_for(app.name), **(headers or {})}
+        request = Request(method, target, body, headers)
+        attempt = (
+            self._in_one_app(request)
+            if kind == "write"
+            else partial(ask, request=request)
+        )
+        answer = self._retry(attempt, kind, time.monotonic() + self._timeout, waits)
+        app.stays(answer[0].headers.get("Kedge-App"))
+        self._app = app.name or self._app
+        return answer
+
+    def _in_one_app(self, write: Request) -> Callable[[Server, Limit], Answer]:
+        """An idempotency key is one app's, so a repeat in another would apply there too."""
+        app, first, in_doubt = self._app, self._certificate(), False
+        repeat = write._replace(headers={**(write.headers or {}), **_only_for(app)})
+
+        def attempt(server: Server, limit: Limit) -> Answer:
+            nonlocal in_doubt
+            if in_doubt and not app and self._certificate() is not first:
+                raise Forbidden("the new certificate may be another app's")
+            try:
+                return self._attempt(server, limit, repeat if in_doubt else write)
+            except OutcomeUnknown:
+                in_doubt = True
+                raise
+
+        return attempt
+
+    def _certificate(self) -> ssl.SSLContext | None:
+        source = self._files or self._directory
+        return source.current() if source else None
+
+    def _refuses(self, deadline: float, tls: ssl.SSLContext) -> bool:
+        """A node that does not answer has not refused."""
+        server = self._servers.next([], "status") or self._servers.all()[0]
+        limit = self._limit(
+            _ATTEMPT_TIMEOUT, min(deadline, time.monotonic() + _ATTEMPT_TIMEOUT)
+        )
+        try:
+            with closing(Connection(server.url, lambda: tls)) as connection:
+                connection.timeout = limit.next_wait()
+                connection.connect()
+                send(connection, limit, "GET", "/v1/status", None, {})
+                with connection.getresponse() as response:
+                    return response.status == 403
+        except (OSError, HTTPException) as error:
+            return isinstance(self._explain(error, Unavailable, server), Forbidden)
 
     def lines(
         self, target: Callable[[], str], app: App, waits_out_outages: bool = True
@@ -193,7 +247,7 @@ class Transport:
             "this app is past its rate at every node; try again later"
         ).because("past_rate")
         while True:
-            self._begin()
+            self._begin(deadline)
             server = self._servers.next(tried, kind)
             # The first node's refusal says nothing of the second, so only later attempts are retries.
             is_retry = len(tried) > 1 or pause > _PAUSE
@@ -236,7 +290,9 @@ class Transport:
         shortest = _SHORTEST_ATTEMPT if self._timeout else math.inf
         return Limit(silence, max(deadline, time.monotonic() + shortest))
 
-    def _begin(self) -> None:
+    def _begin(self, deadline: float = math.inf) -> None:
+        if self._files:
+            self._files.look(partial(self._refuses, deadline))
         if self._directory:
             self._servers.give(self._directory.urls)
         is_due = time.monotonic() >= self._upkept + self._upkeep_pause
@@ -434,6 +490,10 @@ def _is_usable(connection: HTTPConnection, process: Process) -> bool:
     """Not with a replaced certificate, nor after a fork, when each line would go to only one of the two."""
     is_outdated = isinstance(connection, Connection) and connection.is_outdated()
     return process == this_process() and not is_outdated
+
+
+def _only_for(app: str | None) -> dict[str, str]:
+    return {"Kedge-App": app} if app else {}
 
 
 def _last_word(error: KedgeError, in_doubt: bool) -> KedgeError:

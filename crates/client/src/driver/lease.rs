@@ -31,7 +31,7 @@ const RETRY: Duration = Duration::from_millis(500);
 pub(super) struct Leaseholder {
     trust: Arc<Trust>,
     held: Option<Held>,
-    /// The cluster's, as a member last said with a lease. Before that, it is known only if the cluster began at the newest.
+    /// The least that the cluster has, as a member last said with a lease. Until then its first will do, if that takes dates.
     pub format: Option<Format>,
     /// Stands in for the first lease.
     vouched: Option<(Vouched, Duration)>,
@@ -60,7 +60,7 @@ struct Held {
 impl Leaseholder {
     pub fn new(trust: Arc<Trust>, now: Instant) -> Self {
         Self {
-            format: Some(trust.first_format).filter(|it| *it >= Format::NEWEST),
+            format: Some(trust.first_format).filter(|it| *it >= Format::V5),
             trust,
             held: None,
             vouched: None,
@@ -89,6 +89,11 @@ impl Leaseholder {
     /// Whether it is good, and a whole lease.
     pub fn is_held(&self) -> bool {
         self.good && self.held.is_some()
+    }
+
+    /// Whether the lease that it holds was asked for at this uptime or later.
+    pub fn is_from(&self, since: Duration) -> bool {
+        (self.held.as_ref()).is_some_and(|held| held.ends >= since + LEASE_LIFETIME)
     }
 
     pub fn epoch(&self) -> u64 {

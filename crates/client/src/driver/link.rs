@@ -105,6 +105,15 @@ pub(super) enum Health {
     Leaving,
 }
 
+/// Whether a link stands for the client's present app.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Whose {
+    /// Its node has said nothing yet.
+    Unknown,
+    Own,
+    Anothers,
+}
+
 /// A node in the leased roster.
 #[derive(Clone, Copy)]
 pub(super) struct Member {
@@ -132,6 +141,7 @@ pub(super) struct Link {
     pub outdated: bool,
     /// Whom its node takes this client for.
     pub app: Option<Arc<str>>,
+    pub whose: Whose,
     pub opened: Instant,
     pub used: Instant,
     pub heard: Instant,
@@ -193,6 +203,7 @@ impl Link {
             tls,
             outdated: false,
             app: None,
+            whose: Whose::Unknown,
             opened: now,
             used: now,
             quickest: Duration::MAX,
@@ -231,7 +242,8 @@ impl Link {
 
     /// `None` if it may not serve.
     pub fn node(&self) -> Option<NodeId> {
-        self.member.map(|member| member.node).or(self.vouched)
+        let node = self.member.map(|member| member.node).or(self.vouched);
+        node.filter(|_| self.whose != Whose::Anothers)
     }
 
     /// How long a ping has gone without any reply.

@@ -21,7 +21,7 @@ mod replies;
 use std::{
     future::poll_fn,
     pin::{Pin, pin},
-    sync::{Arc, atomic::AtomicU64},
+    sync::{Arc, OnceLock, atomic::AtomicU64},
     task::{Context, Poll},
     time::Duration,
 };
@@ -54,23 +54,43 @@ const MAX_CALLS: usize = 16_384;
 const BURST: usize = 512;
 
 pub(crate) enum Command {
-    /// With [`Call::date_ms`], and when it was made.
-    Call(Operation, Caller, Option<u64>, Option<RequestId>, Instant),
+    /// With when it was made.
+    Call(Operation, Caller, Asker, Instant),
     Credential(Credential),
     Share(Arc<Learnt>),
+}
+
+/// What a handle adds to each of its requests.
+#[derive(Clone, Default)]
+pub(crate) struct Asker {
+    /// The Unix time that its author told, if that was another program.
+    pub date_ms: Option<u64>,
+    pub request_id: Option<RequestId>,
+    /// For requests that must all be one app's. The first answer sets it.
+    pub app: Option<Arc<OnceLock<Arc<str>>>>,
+}
+
+impl Asker {
+    pub fn app(&self) -> Option<&str> {
+        self.app.as_ref()?.get().map(|it| &**it)
+    }
+
+    fn may_be(&self, app: Option<&str>) -> bool {
+        self.app().zip(app).is_none_or(|(meant, app)| meant == app)
+    }
 }
 
 /// What the driver shares with a client's handles. It changes before the answer that shows the change.
 #[derive(Default)]
 pub(crate) struct Learnt {
-    /// How many answers were for another app than the one before.
+    /// How often the client has become another app.
     pub app_changes: AtomicU64,
     pub format: Mutex<Option<Format>>,
 }
 
 impl Command {
     pub fn call(operation: Operation, caller: oneshot::Sender<Result<Answer, Error>>) -> Self {
-        Self::Call(operation, caller, None, None, Instant::now())
+        Self::Call(operation, caller, Asker::default(), Instant::now())
     }
 }
 
@@ -98,7 +118,6 @@ pub(crate) fn start_with(kept: Option<Kept>, config: Config, commands: mpsc::Rec
         pool: Pool::new(config, now),
         calls: FxHashMap::default(),
         watches: FxHashMap::default(),
-        app: None,
         learnt: Arc::default(),
         last_id: 0,
         renewal: 0,
@@ -124,8 +143,6 @@ struct Driver {
     pool: Pool,
     calls: FxHashMap<u64, Call>,
     watches: FxHashMap<(LinkId, u64), mpsc::Sender<Result<Changes, Error>>>,
-    /// Of the last answer.
-    app: Option<Arc<str>>,
     learnt: Arc<Learnt>,
     last_id: u64,
     /// The id of the last call for a lease.
@@ -161,10 +178,16 @@ impl Driver {
         }
         for command in burst.drain(..) {
             match command {
-                Command::Call(operation, caller, date_ms, request_id, at) => {
+                Command::Call(_, caller, asker, _) if !asker.may_be(self.pool.app.as_deref()) => {
+                    let _ = caller.send(Err(replies::another_app()));
+                }
+                Command::Call(operation, caller, asker, at) => {
+                    if let Operation::Format(_) = operation {
+                        self.lease.retry_now(now);
+                    }
                     let deadline = at + self.timeout;
                     let mut call = Call::new(operation, Some(caller), now, deadline);
-                    (call.date_ms, call.request_id) = (date_ms, request_id);
+                    call.asker = asker;
                     self.start(call, now);
                 }
                 Command::Credential(credential) => {

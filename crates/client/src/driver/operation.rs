@@ -1,6 +1,6 @@
 //! What callers ask for, kept so that it can be sent more than once, and what they get back.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kedge_core::{
@@ -44,6 +44,8 @@ pub(crate) enum Operation {
     Status,
     Ping,
     Lease,
+    /// It is never sent. A member's lease answers it, if that was asked for at this uptime or later.
+    Format(Duration),
 }
 
 pub(crate) struct Identified {
@@ -110,6 +112,7 @@ impl Operation {
             Self::Get { .. } | Self::List { .. } | Self::Watch { .. } | Self::Query(_) => {
                 Pace::Read
             }
+            Self::Format(_) => Pace::Read,
             Self::Write(_) => Pace::Write,
             Self::Lease => Pace::Lease,
         }
@@ -123,6 +126,7 @@ impl Operation {
     pub(super) fn may_go_under(&self, lease: &Leaseholder) -> bool {
         match self {
             Self::Lease => true,
+            Self::Format(_) => false,
             // † The beacon does not name the format, which decides whether nodes take a date.
             _ if lease.format.is_none() && self.is_dated() => false,
             _ => lease.is_good(),
@@ -176,7 +180,7 @@ impl Operation {
             Self::Write(write) => Request::Write {
                 id: *write.id.get_or_insert_with(|| {
                     let now_ms = unix_ms();
-                    let clock_ms = now_ms.map(|now| date_ms.map_or(now, |it| it.min(now)));
+                    let clock_ms = date_ms.or(now_ms);
                     random(|mut rng| WriteId::new(lease.height(), clock_ms, &mut rng))
                         .attempted_at(now_ms.filter(|_| tells_time))
                 }),
@@ -195,6 +199,7 @@ impl Operation {
             Self::Status => Request::Status,
             Self::Ping => Request::Ping,
             Self::Lease => lease.request(link),
+            Self::Format(_) => unreachable!("it may not go"),
         };
         // † Without the client's time, the servers' clocks alone would decide a lifetime.
         match tells_time.then(|| date_ms.or_else(unix_ms)).flatten() {

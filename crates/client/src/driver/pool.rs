@@ -3,6 +3,7 @@
 //! At rest there are three: one in use and a warm spare in the home region, and a refuge in the next
 //! nearest. More are opened only when all of those have failed a request, and closed when they fall idle.
 
+mod apps;
 mod dials;
 mod ignored;
 mod rest;
@@ -62,6 +63,8 @@ pub(super) struct Pool {
     /// Why the last connection failed.
     pub trouble: Option<Error>,
     pub credit: Credit,
+    /// The one that the client now is.
+    pub app: Option<Arc<str>>,
     search: Search,
     roll_call: Option<roll_call::RollCall>,
     dials: Vec<Dial>,
@@ -98,6 +101,7 @@ impl Pool {
         Self {
             links: Vec::new(),
             trouble: None,
+            app: None,
             dials: Vec::new(),
             activity: rest::Activity::new(now),
             atlas: Atlas::new(config.region),

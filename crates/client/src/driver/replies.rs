@@ -18,7 +18,7 @@ use tokio::{sync::mpsc, time::Instant};
 use super::{
     Answer, Driver, Operation,
     connection::explain,
-    link::{Health, LinkId, PING_ID, Pace},
+    link::{Health, LinkId, PING_ID, Pace, Whose},
 };
 use crate::{Changes, Error, Written, surroundings::unix_ms};
 
@@ -49,6 +49,7 @@ impl Driver {
             self.wake_starved(Instant::now());
             more = true;
         }
+        self.follow_app();
         // A node may have taken a datagram, and then have refused the certificate of a new stream.
         for link in self.pool.links.iter().filter(|it| it.broken.is_some()) {
             for (&id, call) in self.calls.iter_mut().filter(|it| it.1.awaits(link.id)) {
@@ -61,10 +62,35 @@ impl Driver {
         more
     }
 
+    fn follow_app(&mut self) {
+        if self.pool.links.iter().all(|it| it.whose != Whose::Anothers) {
+            return;
+        }
+        let (now, had_one) = (Instant::now(), self.pool.app.is_some());
+        if !self.pool.follow_app(now) {
+            return;
+        }
+        self.learnt.app_changes.fetch_add(1, SeqCst);
+        let app = self.pool.app.as_deref();
+        // † One write would otherwise apply in both apps.
+        let former = (self.calls.iter()).filter(|it| it.1.is_of_former_app(app));
+        for id in Vec::from_iter(former.map(|it| *it.0)) {
+            self.finish(id, Err(another_app()), now);
+        }
+        // No node serves under the next lease's epoch until it has heard of the new mapping.
+        if had_one {
+            self.lease.retry_now(now);
+        }
+        self.wake_starved(now);
+    }
+
     pub(super) fn finish(&mut self, id: u64, result: Result<Answer, Error>, now: Instant) {
         let Some(mut call) = self.calls.remove(&id) else {
             return;
         };
+        if let (Some(only), Some(app)) = (&call.asker.app, &self.pool.app) {
+            only.get_or_init(|| app.clone());
+        }
         match (call.caller.take(), result) {
             (Some(caller), Err(error)) if call.may_have_applied() => {
                 let why =
@@ -97,6 +123,13 @@ impl Driver {
     }
 
     fn handle(&mut self, index: usize, ReplyFrame { id, reply }: ReplyFrame<'_>, now: Instant) {
+        if let (0, Reply::Status(app)) = (id, &reply) {
+            self.pool.links[index].app = Some((*app).into());
+        }
+        if self.pool.note_app(index) {
+            self.follow_app();
+            self.wake_starved(now);
+        }
         let link = &mut self.pool.links[index];
         if let Reply::Queue { ms } = reply {
             return link.stated(Duration::from_millis(ms.into()), now);
@@ -107,8 +140,7 @@ impl Driver {
         if let Reply::Spacing { ms } = reply {
             return self.pool.space(index, Duration::from_millis(ms.into()));
         }
-        if let (0, Reply::Status(app)) = (id, &reply) {
-            link.app = Some((*app).into());
+        if let (0, Reply::Status(_)) = (id, &reply) {
             return;
         }
         if let Reply::Wait { ms } = reply {
@@ -119,10 +151,6 @@ impl Driver {
                     .pause(index, Duration::from_millis(ms.into()), now),
             }
             return self.pool.call_off_search();
-        }
-        if !matches!(reply, Reply::Error(_) | Reply::Pong) && link.app != self.app {
-            self.app.clone_from(&link.app);
-            self.learnt.app_changes.fetch_add(1, SeqCst);
         }
         let refused = matches!(&reply, Reply::Error(error) if is_refusal(error));
         if !refused && !link.answers(now) {
@@ -166,7 +194,10 @@ impl Driver {
             return self.handle_lease(index, id, reply, now);
         }
         let Some(node) = member else {
-            let lapsed = Error::new(Code::OutcomeUnknown, "the lease lapsed before the answer");
+            let lapsed = Error::new(
+                Code::OutcomeUnknown,
+                "the lease lapsed, or the app changed, before the answer",
+            );
             self.attempt_failed(id, link, lapsed, now);
             return self.renumber_watch(id);
         };
@@ -260,16 +291,37 @@ impl Driver {
                 }
                 self.pool.set_roster(roster, now);
                 // † The registry signs the lease but not the format, so only a member's word counts.
-                match self.pool.links[index].member {
+                let member = self.pool.links[index].member;
+                match member {
                     Some(_) => self.lease.format = Some(format),
                     None => self.lease.retry_now(now),
                 }
                 *self.learnt.format.lock() = self.lease.format;
                 self.finish(id, Ok(Answer::Nothing), now);
+                if member.is_some() {
+                    self.tell_format(now);
+                }
             }
             Err(error) => {
                 self.pool.blame(index, Pace::Lease, Health::Refusing, now);
                 self.attempt_failed(id, link, error, now);
+            }
+        }
+    }
+
+    fn tell_format(&mut self, now: Instant) {
+        let waiting = self
+            .calls
+            .iter()
+            .filter_map(|(&id, call)| match call.operation {
+                Operation::Format(since) => Some((id, since)),
+                _ => None,
+            });
+        for (id, since) in Vec::from_iter(waiting) {
+            // † A lease that was on its way already may be from before a raise.
+            match self.lease.is_from(since) {
+                true => self.finish(id, Ok(Answer::Nothing), now),
+                false => self.lease.retry_now(now),
             }
         }
     }
@@ -388,6 +440,12 @@ impl Driver {
             self.attempt_failed(id, link, Error::new(code, &error.message), now);
         }
     }
+}
+
+pub(super) fn another_app() -> Error {
+    let why = "this client has become another app meanwhile; start again";
+    let error = kedge_core::error::Error::new(Code::Forbidden, why);
+    error.because(Reason::Reconnect).into()
 }
 
 /// Whether the node declined to answer, as opposed to answering "no".

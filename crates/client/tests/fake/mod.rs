@@ -51,6 +51,10 @@ pub struct State {
     pub receipts_from: u64,
     /// What nodes tell a client that has no lease.
     pub directions: Vec<String>,
+    /// The app that nodes name for each certificate, if any.
+    pub apps: HashMap<Vec<u8>, &'static str>,
+    /// That of each attempt at a write which a node has read.
+    pub writers: Vec<&'static str>,
     receipts: HashMap<Nonce, u64>,
     registry: SigningKey,
 }
@@ -85,6 +89,8 @@ impl Cluster {
             changes: vec![],
             receipts_from: 0,
             directions: vec![],
+            apps: HashMap::new(),
+            writers: vec![],
             receipts: HashMap::new(),
             registry,
         };
@@ -133,6 +139,15 @@ impl Cluster {
         let key = new_key();
         let params = CertificateParams::new(["localhost".into()]).unwrap();
         (params.signed_by(&key, &self.ca).unwrap(), key)
+    }
+
+    pub fn credential_of(&self, app: &'static str) -> Credential {
+        let (certificate, key) = self.issue();
+        self.state
+            .lock()
+            .apps
+            .insert(certificate.der().to_vec(), app);
+        Credential::from_pem(&(certificate.pem() + &key.serialize_pem())).unwrap()
     }
 
     pub fn pem(&self) -> String {

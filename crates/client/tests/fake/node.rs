@@ -170,13 +170,23 @@ impl Node {
         let stream = start.into_stream(tls).await.ok()?;
         let client = stream.get_ref().1.peer_certificates()?[0].to_vec();
         self.seen.lock().open.push(client.clone());
-        self.converse(stream).await;
+        let app = self.state.lock().apps.get(&client).copied();
+        self.converse(stream, app).await;
         let open = &mut self.seen.lock().open;
         open.swap_remove(open.iter().position(|its| *its == client)?);
         Some(())
     }
 
-    async fn converse(&self, mut stream: impl AsyncReadExt + AsyncWriteExt + Unpin) -> Option<()> {
+    async fn converse(
+        &self,
+        mut stream: impl AsyncReadExt + AsyncWriteExt + Unpin,
+        app: Option<&'static str>,
+    ) -> Option<()> {
+        if let Some(reply) = app.map(Reply::Status) {
+            let mut hint = Vec::new();
+            frames::encode(&ReplyFrame { id: 0, reply }, &mut hint);
+            stream.write_all(&hint).await.ok()?;
+        }
         let (mut input, mut held, mut watches) = (Vec::new(), Vec::new(), Watches::new());
         loop {
             input.reserve(16 << 10);
@@ -196,6 +206,9 @@ impl Node {
             }
             while let Some((frame, length)) = frames::decode(&input[done..]).unwrap() {
                 let frame: RequestFrame = frame;
+                if let Request::Write { .. } = frame.request {
+                    self.state.lock().writers.extend(app);
+                }
                 let is_derive = matches!(frame.request, Request::Derive(_));
                 self.answer(
                     frame,

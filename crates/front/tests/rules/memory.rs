@@ -71,6 +71,37 @@ fn reads_of_many_that_wait_to_be_written_as_json_stay_within_the_memory() {
 }
 
 #[test]
+fn a_write_that_has_applied_is_answered_although_the_memory_has_run_out() {
+    use kedge_core::write::{Outcome, Versions};
+
+    let mut port = Port::start();
+    let entries = (0..100).map(|it| format!(r#"{{"name":"{it:0500}","value":""}}"#));
+    let body = format!(r#"{{"writes":[{}]}}"#, Vec::from_iter(entries).join(","));
+    let mut answer = port.ask_with("POST /v1/write", "", &body);
+    port.grant_confirm();
+    let Request::Write { token, .. } = port.next_request() else {
+        panic!("it is sent on")
+    };
+    // A request takes the memory for its body before that comes.
+    let take = |bytes: usize| {
+        let mut stream = port.connect(Vec::new());
+        let head = "POST /v1/derive/batch HTTP/1.1\r\nHost: kedge\r\nExpect: 100-continue";
+        let head = format!("{head}\r\nContent-Length: {bytes}\r\n\r\n");
+        stream.sock.set_nodelay(true).unwrap();
+        stream.write_all(head.as_bytes()).unwrap();
+        let mut line = [0; 12];
+        stream.read_exact(&mut line).unwrap();
+        (line == *b"HTTP/1.1 100").then_some(stream)
+    };
+    let fill = |bytes| std::iter::from_fn(move || take(bytes));
+    let takers = Vec::from_iter([1 << 20, 1 << 17, 1 << 14, 1].into_iter().flat_map(fill));
+    assert!(takers.len() > 32);
+    let result = Ok(Outcome::BatchDone(Versions::following(1 << 50, 0..100)));
+    port.front.reply(Reply::Written { token, result });
+    assert_eq!(answer.next().unwrap(), "HTTP/1.1 200 OK");
+}
+
+#[test]
 fn an_answer_behind_a_shut_http2_window_is_given_up() {
     const RESET: u8 = 3;
     let mut port = Port::start();

@@ -105,6 +105,7 @@ pub fn node_status(profile: &Profile) -> Result<()> {
 }
 
 pub fn with_client<T>(profile: &Profile, work: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
+    let work = async |client: Client| work(client.for_one_app(None)).await;
     block_on(after_look_ups(profile, using_client(profile, work)))
 }
 

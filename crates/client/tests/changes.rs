@@ -1,0 +1,91 @@
+//! A client whose app, or whose cluster's format, changes while it runs.
+
+#[allow(dead_code, reason = "each test program uses a part")]
+mod fake;
+
+use std::time::Duration;
+
+use fake::{Cluster, Mood, Script, Step, until};
+use kedge_client::{Client, Code, Config, Reason};
+use kedge_core::format::Format;
+
+/// With a connection to each of two nodes.
+async fn client_of_pay() -> (Cluster, Client) {
+    let cluster = Cluster::start(&["a", "a"]).await;
+    let client = Client::new(Config {
+        credential: cluster.credential_of("pay"),
+        ..cluster.config()
+    });
+    client.ready().await.unwrap();
+    until("it has a spare", async || cluster.connections() == 2).await;
+    (cluster, client)
+}
+
+async fn move_to_shop(cluster: &Cluster, client: &Client) {
+    let (before, credential) = (client.app_changes(), cluster.credential_of("shop"));
+    client.set_credential(credential).await.unwrap();
+    until("it answers as the new app", async || {
+        client.derive("path", "", 16).await.unwrap();
+        client.app_changes() > before
+    })
+    .await;
+}
+
+fn script(cluster: &Cluster, steps: &[Step]) {
+    let (steps, attempts) = (steps.to_vec(), 0);
+    cluster.state.lock().script = Script { steps, attempts };
+}
+
+#[tokio::test]
+async fn no_retry_goes_back_to_the_former_app() {
+    let (cluster, client) = client_of_pay().await;
+    move_to_shop(&cluster, &client).await;
+    let refusal = kedge_core::error::Error::new(Code::Unavailable, "as told");
+    script(&cluster, &[Step::Fail(refusal), Step::Serve]);
+    client.put("name", "value").await.unwrap();
+    let writers = cluster.state.lock().writers.clone();
+    assert!(
+        writers.len() >= 2 && !writers.contains(&"pay"),
+        "{writers:?}"
+    );
+}
+
+#[tokio::test]
+async fn a_write_that_may_have_applied_is_not_repeated_in_the_next_app() {
+    let (cluster, client) = client_of_pay().await;
+    script(&cluster, &[Step::Silence]);
+    let change = async {
+        until("it is sent", async || {
+            !cluster.state.lock().writers.is_empty()
+        })
+        .await;
+        client.set_credential(cluster.credential_of("shop")).await
+    };
+    let (written, _) = tokio::join!(client.put("name", "value"), change);
+    assert_eq!(written.unwrap_err().code, Code::OutcomeUnknown);
+    assert!(!cluster.state.lock().writers.contains(&"shop"));
+}
+
+#[tokio::test]
+async fn a_job_of_several_requests_does_not_go_on_in_the_next_app() {
+    let (cluster, client) = client_of_pay().await;
+    let job = client.for_one_app(None);
+    job.put("first", "value").await.unwrap();
+    move_to_shop(&cluster, &client).await;
+    let refusal = job.put("second", "value").await.unwrap_err();
+    assert_eq!(refusal.reason, Some(Reason::Reconnect));
+    assert!(!cluster.state.lock().writers.contains(&"shop"));
+}
+
+#[tokio::test]
+async fn a_raise_is_known_at_once_even_with_an_older_lease_on_its_way() {
+    let cluster = Cluster::begun_at(Format::V4, &["a"]).await;
+    cluster.state.lock().format = Format::V4;
+    let (client, node) = (cluster.client(), &cluster.nodes[0]);
+    assert!(!client.has_format_5().await.unwrap());
+    node.set(Mood::Far(Duration::from_millis(250)));
+    let leases = node.seen.lock().leases;
+    until("a renewal", async || node.seen.lock().leases > leases).await;
+    cluster.state.lock().format = Format::V5;
+    assert!(client.has_format_5().await.unwrap());
+}
