@@ -3,17 +3,20 @@
 //! Each page says where the next starts, so they would come one at a time. But a listing is twenty times
 //! as long, and lets the client guess those places. A wrong guess costs time, and never a secret.
 
-use std::{collections::BTreeSet, pin::pin, time::Duration};
+use std::{pin::pin, time::Duration};
 
 use futures_util::{StreamExt as _, stream};
 use kedge_core::{
     limits::{MAX_LONG_PAGE, MAX_PAGE},
     query::{Found, Query},
 };
+use tokio::time::Instant;
 
 use crate::{Client, Code, Error, Secrets, Selection, patiently};
 
 const PAGES_AT_ONCE: usize = 8;
+/// Pages that go together share the link, and the last must still come within its time-out.
+const TOGETHER_WITHIN: Duration = Duration::from_secs(3);
 /// Before each new start of a read that batches have overtaken.
 const PAUSES_MS: [u64; 5] = [0, 250, 1000, 2000, 4000];
 
@@ -44,11 +47,14 @@ impl Client {
             })
             .await
         };
+        let began = Instant::now();
         let mut all = self.read_page(selection.clone()).await?;
+        let at_once =
+            (TOGETHER_WITHIN.div_duration_f32(began.elapsed()) as usize).clamp(1, PAGES_AT_ONCE);
         if all.next.is_none() {
             return Ok(all);
         }
-        let (mut page_size, mut may_guess) = (all.secrets.len(), true);
+        let (mut page_size, mut may_guess) = (all.secrets.len(), at_once > 1);
         while let Some(next) = all.next.clone() {
             let starts = match (&selection.prefixes[..], may_guess) {
                 ([prefix], true) => self.guess_starts(prefix, next.clone(), page_size),
@@ -59,7 +65,7 @@ impl Client {
             };
             let pages = stream::iter(starts.await)
                 .map(async |start| (page_after(start.clone()).await, start));
-            let mut pages = pin!(pages.buffered(PAGES_AT_ONCE));
+            let mut pages = pin!(pages.buffered(at_once));
             while let Some((page, start)) = pages.next().await {
                 match page {
                     Ok(page) if all.next.as_ref().is_some_and(|next| start <= *next) => {
@@ -78,7 +84,8 @@ impl Client {
         // † A batch may have come between two pages.
         let batched = Query::Batched(selection.clone(), all.version);
         let newer = patiently(|| self.page_of(batched.clone())).await?;
-        lay_over(&mut all, newer, &selection.names);
+        all.lay_over(newer);
+        all.missing.retain(|name| selection.names.contains(name));
         Ok(all)
     }
 
@@ -114,19 +121,6 @@ impl Client {
             .map(|it| it.name);
         [next].into_iter().chain(names).step_by(stride).collect()
     }
-}
-
-fn lay_over(all: &mut Secrets, newer: Secrets, asked: &[String]) {
-    let names = newer.secrets.iter().map(|it| &it.name);
-    let names = BTreeSet::from_iter(names.chain(&newer.missing));
-    let was_asked_for = |name: &String| asked.contains(name);
-    all.secrets.retain(|it| !names.contains(&it.name));
-    all.missing.retain(|name| !names.contains(name));
-    all.secrets.extend(newer.secrets);
-    all.missing
-        .extend(newer.missing.into_iter().filter(was_asked_for));
-    all.secrets.sort_by(|a, b| a.name.cmp(&b.name));
-    all.missing.sort();
 }
 
 /// The page starts no later than `all` ends.

@@ -121,6 +121,20 @@ pub struct Secrets {
     pub version: u64,
 }
 
+impl Secrets {
+    /// What `newer` says of a name takes the place of what this did.
+    pub fn lay_over(&mut self, newer: Self) {
+        let names = newer.secrets.iter().map(|it| &it.name);
+        let names = std::collections::BTreeSet::from_iter(names.chain(&newer.missing));
+        self.secrets.retain(|it| !names.contains(&it.name));
+        self.missing.retain(|name| !names.contains(name));
+        self.secrets.extend(newer.secrets);
+        self.missing.extend(newer.missing);
+        self.secrets.sort_by(|a, b| a.name.cmp(&b.name));
+        self.missing.sort();
+    }
+}
+
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Named {
     pub name: String,

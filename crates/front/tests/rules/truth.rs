@@ -133,3 +133,25 @@ fn a_watch_is_told_its_app_by_the_node_that_serves_it() {
     stream.read_exact(&mut first).unwrap();
     assert_eq!(first, expected);
 }
+
+#[test]
+fn the_last_step_of_a_read_takes_one_confirm_whatever_is_written_meanwhile() {
+    let mut port = Port::start();
+    let version = port.header.version;
+    let body = format!(r#"{{"prefixes":[""],"batched_after":{version}}}"#);
+    let mut answer = port.ask_with("POST /v1/read", "", &body);
+    let confirm = port.next_request();
+    let block = port.block_of([Key::secret(caller().app.id(), "a")], "new", None);
+    port.script.spread(&block);
+    port.script.anchor(&block);
+    port.script.confirm();
+    port.grant(confirm);
+    // The store is ahead of the history until now.
+    assert!(
+        port.requests
+            .recv_timeout(Duration::from_millis(300))
+            .is_err()
+    );
+    port.front.applied(&block);
+    assert_eq!(answer.next().unwrap(), "HTTP/1.1 200 OK");
+}

@@ -1,72 +1,117 @@
 //! The last step of a read that took several pages: the secrets that batches have written since its first.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{
     error::{Code, Error},
-    limits::MAX_PAGE,
+    limits::{MAX_ANSWER_BYTES, MAX_PAGE},
     policy::Right,
-    query::{Found, Query, Selection},
+    query::{Found, Query, Secrets, Selection},
 };
+use tokio::time::{Instant, sleep};
 
 use super::Client;
-use crate::{call::Call, turns};
+use crate::{call::Call, ticket::Ticket, turns};
 
-/// Each costs a round trip.
-const ATTEMPTS: usize = 4;
+/// Each reads only what has changed since the one before.
+const PASSES: usize = 32;
+/// The history hears of a block just after the store.
+const HISTORY_LAG: Duration = Duration::from_millis(1);
+
+/// A version for each name.
+type Versions = BTreeMap<String, u64>;
 
 impl Client {
+    /// All under one confirm: during a second, more batches would come.
     pub(super) async fn batched(
         &self,
+        ticket: &Ticket,
         selection: &Selection,
         after: u64,
         call: Call,
     ) -> Result<Found, Error> {
-        let history = &self.lane.service.history;
-        self.spend_reads(1)?;
-        for _ in 0..ATTEMPTS {
-            let names = self.batched_names(selection, after, u64::MAX).await?;
-            let asked = Query::Secrets(Selection {
-                names: names.iter().take(MAX_PAGE).cloned().collect(),
-                ..Selection::default()
-            });
-            let found = self.query(&asked, 1, call).await;
-            self.owe_reads(selection.names.len() + selection.prefixes.len());
-            let page = match found? {
-                Found::Secrets(page) if page.next.is_none() && names.len() <= MAX_PAGE => page,
+        self.owe_reads(selection.names.len() + selection.prefixes.len());
+        let (mut all, mut read_at) = (Secrets::default(), Versions::new());
+        for _ in 0..PASSES {
+            let names = self
+                .outdated(selection, (after, u64::MAX), &read_at)
+                .await?;
+            let asked = Query::Secrets(Selection::names(&names));
+            let page = match self.query_store(ticket, &asked, call).await? {
+                Found::Secrets(page) if page.next.is_none() => page,
                 _ => return Err(unsettled()),
             };
-            // † A batch that came since the names were gathered could be in this page in part.
-            if history.through() >= page.version
-                && (self.batched_names(selection, after, page.version).await?).is_subset(&names)
+            all.version = page.version;
+            read_at.extend(names.into_iter().map(|name| (name, page.version)));
+            all.lay_over(page);
+            if all.secrets.iter().map(|it| it.value.len()).sum::<usize>() > MAX_ANSWER_BYTES {
+                return Err(unsettled());
+            }
+            while self.lane.service.history.through() < all.version
+                && Instant::now() < call.deadline()
             {
-                return Ok(Found::Secrets(page));
+                sleep(HISTORY_LAG).await;
+            }
+            if Instant::now() >= call.deadline() {
+                break;
+            }
+            let missed = self
+                .outdated(selection, (after, all.version), &read_at)
+                .await?;
+            // † A batch that came since the names were gathered could be in this page in part.
+            if missed.is_empty() {
+                return Ok(Found::Secrets(all));
             }
         }
         let why = "this node can't keep up with the batches that are being written; try another";
         Err(Error::new(Code::Unavailable, why))
     }
 
-    async fn batched_names(
+    /// The names that batches in this span of versions have changed since they were read.
+    async fn outdated(
         &self,
         selection: &Selection,
-        after: u64,
-        last: u64,
-    ) -> Result<BTreeSet<String>, Error> {
+        (after, last): (u64, u64),
+        read_at: &Versions,
+    ) -> Result<Vec<String>, Error> {
         let (gate, history) = (self.gate(), &self.lane.service.history);
         let names = selection.names.iter().map(|it| (Right::Read, it));
-        let mut found = BTreeSet::new();
+        let (mut batched, mut deleted) = (Versions::new(), Versions::new());
         for (right, name) in names.chain(selection.prefixes.iter().map(|it| (Right::List, it))) {
-            turns::pause().await;
-            let place = gate.allow(&self.caller, right, name)?;
-            let changes = history.batched(place.app, place.name, after, last);
-            let mut changes = changes.ok_or_else(unsettled)?;
-            gate.show_changes(&self.caller, right, name, &mut changes)?;
-            let shown = changes.into_iter().map(|it| it.name);
-            found.extend(shown.filter(|it| right == Right::List || it == name));
+            let (mut from, mut has_more) = (after, true);
+            while has_more {
+                turns::pause().await;
+                let place = gate.allow(&self.caller, right, name)?;
+                let part = history.between(place.app, place.name, from, last);
+                let mut part = part.map_err(|_| unsettled())?;
+                let of_batches = history.batched(place.app, place.name, from, part.through);
+                (from, has_more) = (part.through, part.more);
+                part.changes
+                    .retain(|it| it.deleted && deleted.len() <= MAX_PAGE);
+                for (mut changes, found) in [
+                    (of_batches.ok_or_else(unsettled)?, &mut batched),
+                    (part.changes, &mut deleted),
+                ] {
+                    gate.show_changes(&self.caller, right, name, &mut changes)?;
+                    changes.retain(|it| right == Right::List || it.name == *name);
+                    changes.retain(|it| Some(&it.name) > selection.after.as_ref());
+                    found.extend(changes.into_iter().map(|it| (it.name, it.version)));
+                }
+                if batched.len() > MAX_PAGE {
+                    return Err(unsettled());
+                }
+            }
         }
-        found.retain(|it| Some(it) > selection.after.as_ref());
-        Ok(found)
+        // A batch's delete leaves no trace if the secret went just before, and an earlier page may still show that.
+        if !batched.is_empty() {
+            deleted.retain(|name, version| Some(&*version) > batched.get(name));
+            batched.append(&mut deleted);
+        }
+        if batched.len() > MAX_PAGE {
+            return Err(unsettled());
+        }
+        batched.retain(|name, version| Some(&*version) > read_at.get(name));
+        Ok(batched.into_keys().collect())
     }
 }
 

@@ -184,7 +184,6 @@ impl Client {
         Ok(match query {
             Query::Use(uses) => Found::Used(self.use_keys(uses, height, call, ticket).await?),
             Query::Timeline(period) => Found::Timeline(self.timeline(period, call).await?),
-            Query::Batched(asked, after) => Box::pin(self.batched(asked, *after, call)).await?,
             _ => self.query(query, 1, call).await?,
         })
     }
@@ -202,9 +201,11 @@ impl Client {
         turns::pause().await;
         // Its size is not known yet, and no time is spent on an answer that may have no room.
         drop(self.hold(LARGEST_FOUND_BYTES)?);
-        let ask = |query: &Query, permit: &Permit, caller: &Caller| permit.query(caller, query);
         let found = match source {
-            Source::Own(ticket) => self.read(&ticket, query, ask, Found::weight, call).await,
+            Source::Own(ticket) if let Query::Batched(asked, after) = query => {
+                Box::pin(self.batched(&ticket, asked, *after, call)).await
+            }
+            Source::Own(ticket) => self.query_store(&ticket, query, call).await,
             Source::Peer(loan) => loan.into_result().and_then(|lent| match lent {
                 Lent::Found(found) if found.answers(query) => Ok(found),
                 _ => Err(misfit()),
@@ -227,7 +228,10 @@ impl Client {
                 let error = other.as_ref().err();
                 self.record_get(name, Err(error.map_or(Code::NotFound, |it| it.code)));
             }
-            (Query::Secrets(selection), Ok(Found::Secrets(page))) => {
+            (
+                Query::Secrets(selection) | Query::Batched(selection, _),
+                Ok(Found::Secrets(page)),
+            ) => {
                 (selection.prefixes.iter()).for_each(|prefix| self.record(Event::List { prefix }));
                 (page.secrets.iter()).for_each(|it| self.record_get(&it.name, Ok(it.version)));
                 (page.missing.iter()).for_each(|name| self.record_get(name, Err(Code::NotFound)));
@@ -236,6 +240,17 @@ impl Client {
             _ => {}
         }
         found
+    }
+
+    /// The ticket has its permit.
+    pub(super) async fn query_store(
+        &self,
+        ticket: &Ticket,
+        query: &Query,
+        call: Call,
+    ) -> Result<Found, Error> {
+        let ask = |query: &Query, permit: &Permit, caller: &Caller| permit.query(caller, query);
+        self.read(ticket, query, ask, Found::weight, call).await
     }
 
     /// One confirm for so many reads that have all arrived. `None` if they had better go one by one, to a peer or to their refusals.
