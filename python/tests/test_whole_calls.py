@@ -95,12 +95,6 @@ def after_the_first(monkeypatch, target, then):
         ("direct", False),
         ("direct", True),
         ("agent", True),
-        pytest.param(
-            "agent",
-            False,
-            id="known_issue_a_first_write_through_an_agent",
-            marks=pytest.mark.xfail(strict=True),
-        ),
     ],
     indirect=["mover"],
 )

@@ -17,7 +17,7 @@ use kedge_core::{
     revise::Revise,
 };
 use tokio::{
-    sync::{Mutex, OwnedMutexGuard},
+    sync::{Mutex, OwnedMutexGuard, watch},
     time::{Instant, timeout},
 };
 
@@ -67,21 +67,42 @@ pub(crate) struct Backend {
     keys: Cached<Hash, Key>,
     secrets: Cached<String, Secret>,
     histories: Cached<String, Option<History>>,
-    aliases: Arc<Cache<(u64, String), String>>,
+    aliases: Arc<Cache<String, String>>,
     turns: Arc<parking_lot::Mutex<HashMap<String, Weak<Mutex<Outage>>>>>,
+    stopped: watch::Receiver<bool>,
 }
 
-/// Each key begins with a count of the changes of app.
-type Cached<K, V> = Option<Arc<Cache<(u64, K), V>>>;
+type Cached<K, V> = Option<Arc<Cache<K, V>>>;
 
 impl Backend {
-    pub fn new(client: Client, caching: Caching) -> Self {
+    pub fn new(client: Client, caching: Caching, stopped: watch::Receiver<bool>) -> Self {
+        let caches = caching.secrets.map(|lifetime| {
+            let of_history = |it: &Option<History>| it.as_ref().map_or(0, |it| it.version);
+            let secrets =
+                Cache::<String, Secret>::of_versions(lifetime, CACHED_SECRETS, |it| it.version);
+            let histories = Cache::<String, _>::of_versions(lifetime, CACHED_SECRETS, of_history);
+            (Arc::new(secrets), Arc::new(histories))
+        });
+        if let Some((secrets, histories)) = caches.clone() {
+            client.observe(move |name, version| match version {
+                Some(version) => {
+                    secrets.note_version(name, version);
+                    histories.note_version(name, version);
+                }
+                None => {
+                    secrets.invalidate(name);
+                    histories.invalidate(name);
+                }
+            });
+        }
+        let (secrets, histories) = caches.unzip();
         Self {
             client,
             date_ms: None,
             keys: (caching.keys).map(|lifetime| Cache::new(lifetime, CACHED_KEYS).into()),
-            secrets: (caching.secrets).map(|lifetime| Cache::new(lifetime, CACHED_SECRETS).into()),
-            histories: (caching.secrets).map(|it| Cache::new(it, CACHED_SECRETS).into()),
+            secrets,
+            histories,
+            stopped,
             aliases: Cache::new(ALIAS_LIFETIME, CACHED_ALIASES).into(),
             turns: Default::default(),
         }
@@ -111,7 +132,6 @@ impl Backend {
         (self.date_ms).is_none_or(|it| token::now_s().abs_diff(it / 1000) <= SAME_CLOCK_S)
     }
 
-    /// What was cached for a former app is found no more, nor is what was on its way at the change.
     fn for_app<K>(&self, key: K) -> (u64, K) {
         (self.client.app_changes(), key)
     }
@@ -150,7 +170,7 @@ impl Backend {
             .and_then(|it| it.revisions.last()?.value.as_ref())
             .is_none()
         {
-            histories.invalidate(&self.for_app(name.into()));
+            histories.invalidate(name);
         }
         Ok(history)
     }
@@ -174,7 +194,14 @@ impl Backend {
             turns.insert(name.into(), Arc::downgrade(&line));
             line
         };
-        let turn = timeout(LONGEST_WAIT_FOR_TURN, line.lock_owned()).await.ok();
+        let mut stopped = self.stopped.clone();
+        let turn = tokio::select! {
+            biased;
+            turn = timeout(LONGEST_WAIT_FOR_TURN, line.lock_owned()) => turn.ok(),
+            _ = stopped.wait_for(|it| *it) => {
+                return Err(Error::new(Code::Unavailable, "the agent is stopping; try again"));
+            }
+        };
         match turn.as_deref() {
             Some(Some((at, error))) if came < *at => Err(error.clone()),
             _ => Ok(Turn(turn)),
@@ -206,12 +233,19 @@ impl Backend {
             written => written,
         };
         if let Some(alias) = alias {
-            self.aliases.invalidate(&self.for_app(alias));
+            self.aliases.invalidate(&alias);
         }
         if let Some(((secrets, histories), names)) = cached {
-            for name in names.into_iter().map(|it| self.for_app(it)) {
-                secrets.invalidate(&name);
-                histories.invalidate(&name);
+            // Nothing tells when such a write applies, and no clock bounds that.
+            let may_yet_apply = (written.as_ref()).is_err_and(|it| it.code == Code::OutcomeUnknown);
+            for name in names {
+                if may_yet_apply {
+                    secrets.bar(&name);
+                    histories.bar(&name);
+                } else {
+                    secrets.invalidate(&name);
+                    histories.invalidate(&name);
+                }
             }
         }
         written

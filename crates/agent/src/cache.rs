@@ -1,6 +1,11 @@
-//! A bounded cache whose entries are never older than its lifetime.
+//! A bounded cache whose entries are never older than its lifetime, or than a version of which it has heard.
 
-use std::{collections::HashMap, hash::Hash, time::Duration};
+use std::{
+    borrow::Borrow,
+    collections::{HashMap, HashSet},
+    hash::{BuildHasher, Hash},
+    time::Duration,
+};
 
 use kedge_client::surroundings::uptime;
 use parking_lot::Mutex;
@@ -8,60 +13,129 @@ use parking_lot::Mutex;
 pub(crate) struct Cache<K, V> {
     lifetime: Duration,
     capacity: usize,
+    version_of: fn(&V) -> u64,
     state: Mutex<State<K, V>>,
 }
 
 struct State<K, V> {
-    entries: HashMap<K, (Duration, V)>,
-    invalidations: u64,
+    places: HashMap<K, Place<V>>,
+    last_place: u64,
+    /// Short hashes of the keys that are never cached again, which bounds their number.
+    barred: HashSet<u16>,
 }
 
-impl<K: Hash + Eq, V: Clone> Cache<K, V> {
+/// It is made before a fetch, and so hears of all that overtakes that.
+struct Place<V> {
+    number: u64,
+    /// A count of the client's changes of app.
+    app: u64,
+    least_version: u64,
+    /// With when it was asked for.
+    value: Option<(Duration, V)>,
+}
+
+impl<K: Hash + Eq + Clone, V: Clone> Cache<K, V> {
     pub fn new(lifetime: Duration, capacity: usize) -> Self {
+        Self::of_versions(lifetime, capacity, |_| 0)
+    }
+
+    pub fn of_versions(lifetime: Duration, capacity: usize, version_of: fn(&V) -> u64) -> Self {
         let state = State {
-            entries: HashMap::new(),
-            invalidations: 0,
+            places: HashMap::new(),
+            last_place: 0,
+            barred: HashSet::new(),
         };
         Self {
             lifetime,
             capacity,
+            version_of,
             state: Mutex::new(state),
         }
     }
 
+    /// What was cached for another `app` is found no more, nor is what was on its way at the change.
     pub async fn get_or<E>(
         &self,
-        key: K,
+        (app, key): (u64, K),
         fetch: impl Future<Output = Result<V, E>>,
     ) -> Result<V, E> {
         let asked = uptime();
-        let invalidations = {
-            let state = self.state.lock();
-            match state.entries.get(&key) {
-                Some((at, value)) if asked < *at + self.lifetime => return Ok(value.clone()),
-                _ => state.invalidations,
+        let before = {
+            let mut state = self.state.lock();
+            match state.places.get(&key).filter(|it| it.app == app) {
+                Some(Place {
+                    value: Some((at, value)),
+                    ..
+                }) if asked < *at + self.lifetime => return Ok(value.clone()),
+                Some(place) => Some((place.number, place.least_version)),
+                None => self.make_place(&mut state, app, key.clone()).zip(Some(0)),
             }
         };
         let value = fetch.await?;
-        let mut state = self.state.lock();
-        // A write that ended meanwhile may be newer than this value.
-        if state.invalidations == invalidations {
-            if state.entries.len() >= self.capacity {
-                let mut keep = false;
-                state.entries.retain(|_, (at, _)| {
-                    keep = !keep;
-                    keep && asked < *at + self.lifetime
-                });
-            }
-            state.entries.insert(key, (asked, value.clone()));
+        if let Some((number, known)) = before
+            && let Some(place) = self.state.lock().places.get_mut(&key)
+            && place.number == number
+            // A value is as new as all that was known before its fetch, such as a change to its metadata.
+            && let version = (self.version_of)(&value).max(known)
+            && version >= place.least_version
+        {
+            (place.value, place.least_version) = (Some((asked, value.clone())), version);
         }
         Ok(value)
     }
 
-    pub fn invalidate(&self, key: &K) {
+    fn make_place(&self, state: &mut State<K, V>, app: u64, key: K) -> Option<u64> {
+        if state.barred.contains(&state.short_hash(&key)) {
+            return None;
+        }
+        if state.places.len() >= self.capacity {
+            let (mut keep, now) = (false, uptime());
+            state.places.retain(|_, place| {
+                keep = !keep;
+                keep && (place.value.as_ref()).is_none_or(|(at, _)| now < *at + self.lifetime)
+            });
+        }
+        state.last_place += 1;
+        let place = Place {
+            number: state.last_place,
+            app,
+            least_version: 0,
+            value: None,
+        };
+        state.places.insert(key, place);
+        Some(state.last_place)
+    }
+
+    /// Also of what is being fetched.
+    pub fn invalidate<Q: Hash + Eq + ?Sized>(&self, key: &Q)
+    where
+        K: Borrow<Q>,
+    {
+        self.state.lock().places.remove(key);
+    }
+
+    pub fn note_version<Q: Hash + Eq + ?Sized>(&self, key: &Q, version: u64)
+    where
+        K: Borrow<Q>,
+    {
+        if let Some(place) = self.state.lock().places.get_mut(key)
+            && version > place.least_version
+        {
+            (place.value, place.least_version) = (None, version);
+        }
+    }
+
+    pub fn bar(&self, key: &K) {
         let mut state = self.state.lock();
-        state.entries.remove(key);
-        state.invalidations += 1;
+        let hash = state.short_hash(key);
+        state.barred.insert(hash);
+        state.places.remove(key);
+    }
+}
+
+impl<K: Hash, V> State<K, V> {
+    fn short_hash(&self, key: &K) -> u16 {
+        self.places.hasher().hash_one(key) as u16
     }
 }
 
@@ -73,7 +147,7 @@ mod tests {
 
     async fn read(cache: &Cache<u32, u32>, key: u32, fresh: u32) -> u32 {
         cache
-            .get_or(key, async { Ok::<_, ()>(fresh) })
+            .get_or((0, key), async { Ok::<_, ()>(fresh) })
             .await
             .unwrap()
     }
@@ -102,7 +176,7 @@ mod tests {
             wake_at(4);
             Ok::<_, ()>(1)
         };
-        assert_eq!(cache.get_or(0, slow).await, Ok(1));
+        assert_eq!(cache.get_or((0, 0), slow).await, Ok(1));
         assert_eq!(read(&cache, 0, 2).await, 1);
         wake_at(5);
         assert_eq!(read(&cache, 0, 2).await, 2);
@@ -115,8 +189,16 @@ mod tests {
             cache.invalidate(&0);
             Ok::<_, ()>(1)
         };
-        assert_eq!(cache.get_or(0, overtaken).await, Ok(1));
+        assert_eq!(cache.get_or((0, 0), overtaken).await, Ok(1));
         assert_eq!(read(&cache, 0, 2).await, 2);
+    }
+
+    #[tokio::test]
+    async fn a_slow_read_does_not_replace_a_newer_one() {
+        let cache = Cache::of_versions(Duration::from_secs(500), 8, |it| u64::from(*it));
+        let overtaken = async { Ok::<_, ()>(read(&cache, 0, 2).await - 1) };
+        assert_eq!(cache.get_or((0, 0), overtaken).await, Ok(1));
+        assert_eq!(read(&cache, 0, 3).await, 2);
     }
 
     #[tokio::test]
@@ -124,7 +206,7 @@ mod tests {
         let cache = Cache::new(Duration::from_secs(500), 8);
         for key in 0..100 {
             read(&cache, key, key).await;
-            assert!(cache.state.lock().entries.len() <= 8);
+            assert!(cache.state.lock().places.len() <= 8);
         }
     }
 }

@@ -66,8 +66,8 @@ use listener::Caller;
 const MAX_CONNECTIONS: u64 = 4096;
 /// Left for the connections to key nodes, and for the profile.
 const OWN_FILES: u64 = 64;
-/// By then every request in flight has its answer.
-const DRAIN: Duration = Duration::from_secs(5);
+/// For a request's body and several steps of 5 s. Kubernetes kills after 30 s.
+const DRAIN: Duration = Duration::from_secs(25);
 
 const READ_BYTES: usize = 4 << 10;
 
@@ -81,7 +81,7 @@ pub async fn serve(
 ) {
     let (stopping, stopped) = watch::channel(false);
     let agent = Arc::new(Agent {
-        backend: Backend::new(client, caching),
+        backend: Backend::new(client, caching, stopped.clone()),
         mounts,
         stopped,
     });

@@ -194,7 +194,7 @@ impl Volume {
             let is_linked = old.get(name) == Some(value)
                 && former
                     .symlink_metadata()
-                    .is_ok_and(|it| it.is_file() && it.mode() & 0o7777 == FILE_MODE)
+                    .is_ok_and(|it| it.is_file() && it.mode() & 0o7777 & !FILE_MODE == 0)
                 && fs::hard_link(former, &path).is_ok();
             match is_linked {
                 true => Ok(()),
@@ -447,6 +447,7 @@ mod tests {
         let before = inodes();
         fs::write(path.join("altered"), "by the service").unwrap();
         fs::set_permissions(path.join("opened"), Permissions::from_mode(0o666)).unwrap();
+        fs::set_permissions(path.join("same/file"), Permissions::from_mode(0o600)).unwrap();
         all.insert("changed".into(), "2".into());
         install(path, &all).unwrap();
         let kept = std::iter::zip(before, inodes()).map(|(old, new)| old == new);

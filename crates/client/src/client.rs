@@ -32,6 +32,7 @@ use crate::{
     driver::{self, Answer, Asker, Command, Derive, Learnt, Operation},
     pin,
     renewal::{self, Session},
+    sightings,
     surroundings::uptime,
 };
 
@@ -46,7 +47,7 @@ pub struct Client {
     changed_keys: Arc<AtomicU64>,
     /// How many of its writes are not known to have been refused.
     writes: Arc<AtomicU64>,
-    learnt: Arc<Learnt>,
+    pub(crate) learnt: Arc<Learnt>,
     pub(crate) asker: Asker,
 }
 
@@ -171,6 +172,12 @@ impl Client {
     #[doc(hidden)]
     pub fn only_app(&self) -> Option<&str> {
         self.asker.app()
+    }
+
+    /// `observer` hears of each secret in any clone's reads and watches, before their caller does. Only the first counts.
+    #[doc(hidden)]
+    pub fn observe(&self, observer: impl Fn(&str, Option<u64>) + Send + Sync + 'static) {
+        self.learnt.observer.get_or_init(|| Box::new(observer));
     }
 
     /// A warning, for a program that shows no log.
@@ -409,10 +416,14 @@ impl Client {
             Box::pin(self.session.logged_in()).await?;
         }
         let (caller, answer) = oneshot::channel();
+        let observed = (self.learnt.observer.get()).map(|it| (it, sightings::subject(&operation)));
         let call = Command::Call(operation, caller, self.asker.clone(), Instant::now());
         let sent = self.commands.send(call).await;
         sent.map_err(|_| stopped(Code::Unavailable))?;
         let answer = answer.await.map_err(|_| stopped(if_lost))?;
+        if let Some((observer, subject)) = observed {
+            sightings::report(observer, subject.as_deref(), &answer);
+        }
         (answer.inspect_err(|error| self.session.doubt(error)))
             .map_err(|error| self.session.explain(error))
     }

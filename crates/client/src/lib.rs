@@ -27,6 +27,7 @@ mod pages;
 mod pin;
 mod profile;
 mod renewal;
+mod sightings;
 #[doc(hidden)]
 pub mod surroundings;
 mod term;

@@ -120,6 +120,11 @@ impl Watch {
                 self.through = self.through.max(next.through);
                 next.through = self.through;
                 self.heard = Instant::now();
+                if let Some(observer) = self.client.learnt.observer.get() {
+                    next.changes
+                        .iter()
+                        .for_each(|it| observer(&it.name, Some(it.version)));
+                }
                 return Ok(next);
             }
             self.resume().await?;

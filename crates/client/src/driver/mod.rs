@@ -80,12 +80,16 @@ impl Asker {
     }
 }
 
+/// Hears that a secret has reached a version, or is gone.
+pub(crate) type Observer = Box<dyn Fn(&str, Option<u64>) + Send + Sync>;
+
 /// What the driver shares with a client's handles. It changes before the answer that shows the change.
 #[derive(Default)]
 pub(crate) struct Learnt {
     /// How often the client has become another app.
     pub app_changes: AtomicU64,
     pub format: Mutex<Option<Format>>,
+    pub observer: OnceLock<Observer>,
 }
 
 impl Command {
