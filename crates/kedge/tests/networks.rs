@@ -40,6 +40,18 @@ mod in_a_mount_namespace {
     }
 
     #[test]
+    fn a_backup_is_taken_while_look_ups_are_slow() {
+        Site::enter(|mut site| {
+            let [first_is_dead, _] = ["127.0.0.53", "127.0.0.54"].map(name_server);
+            site.sh("printf 'nameserver 127.0.0.5%s\n' 3 4 >resolv.conf")
+                .ok();
+            site.install();
+            first_is_dead.store(true, SeqCst);
+            site.sh("admin backup --out nightly.backup").ok();
+        });
+    }
+
+    #[test]
     fn commands_blame_the_name_servers_when_all_are_dead() {
         Site::enter(|mut site| {
             let is_dead = name_server("127.0.0.53");

@@ -27,6 +27,8 @@ impl Connection {
         address: &str,
         lane: Lane,
     ) -> Result<Self, LinkError> {
+        // A name's first look-up may take longer than a handshake is given.
+        kedge_sockets::look_up(address).await?;
         let connect = endpoint.connect(address, lane);
         let connected = tokio::time::timeout(HANDSHAKE_TIMEOUT, connect).await;
         let (stream, peer) = connected.map_err(|_| LinkError::Silent)??;

@@ -1,5 +1,6 @@
 //! A connection, with what the client has learned of the node at its end.
 
+mod arrival;
 mod pause;
 
 use std::{sync::Arc, time::Duration};
@@ -13,8 +14,8 @@ use kedge_core::{
 use rustls::ClientConfig;
 use tokio::time::Instant;
 
-pub(super) use self::pause::Fresh;
 use self::pause::Pause;
+pub(super) use self::{arrival::Arrival, pause::Fresh};
 use super::{
     challenge::Challenge,
     connection::Connection,
@@ -145,6 +146,7 @@ pub(super) struct Link {
     pub opened: Instant,
     pub used: Instant,
     pub heard: Instant,
+    pub arrival: Option<Arrival>,
     /// When it was last asked for a lease.
     pub renewed: Instant,
     /// When it last gave the outcome of a write.
@@ -209,6 +211,7 @@ impl Link {
             quickest: Duration::MAX,
             retired: false,
             heard: now,
+            arrival: None,
             renewed: now,
             wrote: None,
             told_time: now,
@@ -249,7 +252,12 @@ impl Link {
     /// How long a ping has gone without any reply.
     pub fn silence(&self, now: Instant) -> Duration {
         match self.awaits_pong {
-            true => now - self.heard.max(self.pinged),
+            true => {
+                now - self
+                    .heard
+                    .max(self.pinged)
+                    .max(self.arrival.map_or(self.heard, |it| it.moved))
+            }
             false => Duration::ZERO,
         }
     }

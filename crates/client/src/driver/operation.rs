@@ -8,8 +8,9 @@ use kedge_core::{
     format::Format,
     frames::{Reply, Request, Which},
     ids::NodeId,
+    limits::MAX_VALUE_BYTES,
     query::{Found, Query},
-    write::{Write, WriteId},
+    write::{Action, Write, WriteId},
 };
 use tokio::sync::mpsc;
 use zeroize::Zeroizing;
@@ -22,6 +23,9 @@ use crate::{
     Changes, Error, Key, Listing, Secret, Status, Written,
     surroundings::{random, unix_ms},
 };
+
+/// 3 Mbit/s, at which the longest write still ends in time.
+const NARROW_BYTES_A_SECOND: f32 = 375_000.0;
 
 pub(crate) enum Operation {
     Derive(Derive),
@@ -121,6 +125,23 @@ impl Operation {
     /// Only the node knows whether it answers these alone, or after a confirm.
     pub(super) fn uses_keys(&self) -> bool {
         matches!(self, Self::Query(query) if matches!(**query, Query::Use(_)))
+    }
+
+    pub(super) fn may_get_a_page(&self) -> bool {
+        matches!(self, Self::List { .. } | Self::Query(_)) && !self.uses_keys()
+    }
+
+    /// How much longer than a put it may take to leave. The kernel's buffers hide how far it has got.
+    pub(super) fn time_to_send(&self) -> Duration {
+        let bytes = match self {
+            Self::Write(it) if let Action::Batch(parts) = &it.write.action => {
+                parts.iter().flat_map(|it| &it.value).map(Bytes::len).sum()
+            }
+            _ => 0_usize,
+        };
+        Duration::from_secs_f32(
+            bytes.saturating_sub(MAX_VALUE_BYTES) as f32 / NARROW_BYTES_A_SECOND,
+        )
     }
 
     pub(super) fn may_go_under(&self, lease: &Leaseholder) -> bool {

@@ -17,8 +17,9 @@ use tokio::{sync::mpsc, time::Instant};
 
 use super::{
     Answer, Driver, Operation,
+    call::Call,
     connection::explain,
-    link::{Health, LinkId, PING_ID, Pace, Whose},
+    link::{Arrival, Health, LinkId, PING_ID, Pace, Whose},
 };
 use crate::{Changes, Error, Written, surroundings::unix_ms};
 
@@ -119,7 +120,19 @@ impl Driver {
             }
         }
         inbox.drain(..done);
-        self.pool.links[index].connection.inbox = inbox;
+        let link = &mut self.pool.links[index];
+        link.arrival = Arrival::of(&inbox, link.arrival.filter(|_| done == 0), now);
+        link.connection.inbox = inbox;
+        // It may be a copy of one that is coming already.
+        if link.arrival.is_some_and(|it| it.began == now) {
+            let is_hedged = |it: &&mut Call| it.awaits(link.id) && it.open().count() > 1;
+            let calls = self
+                .calls
+                .values_mut()
+                .filter(|it| it.operation.may_get_a_page());
+            calls.filter(is_hedged).for_each(|it| it.due = now);
+            self.wake_by(now);
+        }
     }
 
     fn handle(&mut self, index: usize, ReplyFrame { id, reply }: ReplyFrame<'_>, now: Instant) {

@@ -19,7 +19,7 @@ use kedge_core::{
     trust::TrustRoot,
 };
 #[allow(unused_imports)]
-pub use node::{Mood, Node, Seen};
+pub use node::{LONG_PAGE_BYTES, Mood, Node, Seen};
 use parking_lot::Mutex;
 use rcgen::{
     BasicConstraints, Certificate, CertificateParams, CertifiedIssuer, IsCa, KeyPair,

@@ -31,6 +31,7 @@ use tokio_rustls::LazyConfigAcceptor;
 use super::{Cluster, State, Step};
 
 const TICK: Duration = Duration::from_millis(20);
+pub const LONG_PAGE_BYTES: usize = 500_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Default)]
 pub enum Mood {
@@ -63,6 +64,8 @@ pub enum Mood {
     ShortKeys,
     /// Remembers no changes, and names the first node as the oldest.
     Young,
+    /// Answers a listing late, with a long page that takes 2 s to arrive.
+    Narrow(Duration),
 }
 
 pub struct Node {
@@ -84,6 +87,10 @@ pub struct Seen {
     pub clock_ms: Option<u64>,
     pub leases: usize,
     pub dials: usize,
+    /// The connections of so many first dials pass nothing any more.
+    pub forgotten: usize,
+    /// Of long pages.
+    pub bytes_sent: usize,
     pub turned_away: usize,
     /// The height that the last use of a named key needed, to go without a confirm.
     pub use_height: Option<u64>,
@@ -158,7 +165,11 @@ impl Node {
     }
 
     async fn accept(self: Arc<Self>, tls: Arc<ServerConfig>, stream: TcpStream) -> Option<()> {
-        self.seen.lock().dials += 1;
+        let dial = {
+            let mut seen = self.seen.lock();
+            seen.dials += 1;
+            seen.dials
+        };
         let mood = self.mood().await?;
         stream.set_nodelay(true).ok()?;
         let mut start = (LazyConfigAcceptor::new(Acceptor::default(), stream).await).ok()?;
@@ -171,7 +182,7 @@ impl Node {
         let client = stream.get_ref().1.peer_certificates()?[0].to_vec();
         self.seen.lock().open.push(client.clone());
         let app = self.state.lock().apps.get(&client).copied();
-        self.converse(stream, app).await;
+        self.converse(stream, app, dial).await;
         let open = &mut self.seen.lock().open;
         open.swap_remove(open.iter().position(|its| *its == client)?);
         Some(())
@@ -181,6 +192,7 @@ impl Node {
         &self,
         mut stream: impl AsyncReadExt + AsyncWriteExt + Unpin,
         app: Option<&'static str>,
+        dial: usize,
     ) -> Option<()> {
         if let Some(reply) = app.map(Reply::Status) {
             let mut hint = Vec::new();
@@ -192,6 +204,9 @@ impl Node {
             input.reserve(16 << 10);
             if let Ok(read) = tokio::time::timeout(TICK, stream.read_buf(&mut input)).await {
                 read.ok().filter(|&count| count > 0)?;
+            }
+            if dial <= self.seen.lock().forgotten {
+                continue;
             }
             let (mood, mut output, mut done) = (self.mood().await?, Vec::new(), 0);
             if let (Mood::Busy(queue), false) = (mood, input.is_empty()) {
@@ -244,6 +259,15 @@ impl Node {
             }
             match mood {
                 Mood::Far(delay) | Mood::Busy(delay) if done > 0 => sleep(delay).await,
+                Mood::Narrow(delay) if output.len() > LONG_PAGE_BYTES => {
+                    sleep(delay).await;
+                    for piece in std::mem::take(&mut output).chunks(LONG_PAGE_BYTES / 100) {
+                        stream.write_all(piece).await.ok()?;
+                        stream.flush().await.ok()?;
+                        self.seen.lock().bytes_sent += piece.len();
+                        sleep(TICK).await;
+                    }
+                }
                 Mood::GoingAway => frames::encode(
                     &ReplyFrame {
                         id: 0,
@@ -329,6 +353,15 @@ impl Node {
                 Reply::Error(Error::new(Code::Unavailable, "the cluster is behind"))
             }
             (Request::Lease { nonce, .. }, _) => self.lease(&state, nonce, mood),
+            (Request::List { .. }, Mood::Narrow(_)) => {
+                let (name, version) = ("n".repeat(500), 1);
+                let secrets = vec![frames::Listed { name, version }; LONG_PAGE_BYTES / 500];
+                Reply::Page(frames::Page {
+                    secrets,
+                    next: None,
+                    version,
+                })
+            }
             (Request::Derive(_), Mood::ShortKeys) => Reply::Keys(b"short"),
             (Request::Derive(derive), _) => {
                 key = format!("{:1$}", derive.context, derive.length);

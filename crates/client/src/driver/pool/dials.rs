@@ -289,7 +289,9 @@ impl Pool {
             .find(|link| link.is_made_with(node, &dial.tls))
         {
             Some(old) if old.connection.is_resting() => return old.connection.attach(*connection),
-            Some(old) if old.silence(now) > SILENCE => old.retire(),
+            Some(old) if old.silence(now) > SILENCE.min(LOST + connection.handshake) => {
+                old.retire()
+            }
             Some(_) => return,
             None => {}
         }

@@ -11,7 +11,7 @@ use crate::{
     Error,
     driver::{
         credit::Claim,
-        link::{Health, LOST, Link, LinkId},
+        link::{Health, LOST, Link, LinkId, Pace},
     },
     surroundings::{jittered, random},
 };
@@ -53,6 +53,7 @@ impl Pool {
                 .filter(|&&node| self.atlas.has_just_joined(node, now));
             self.warm_up(&Vec::from_iter(joined.copied()), now);
         }
+        let is_probing = self.doubt_streams(epoch, now) || is_probing;
         let refuge = self.atlas.refuge(now);
         let is_wanted =
             |link: &Link| !link.outdated && wanted.contains(&link.connection.incarnation);
@@ -120,6 +121,36 @@ impl Pool {
         if let Some(at) = self.warm_up_at.filter(|&at| at > now) {
             self.upkeep_by(at);
         }
+    }
+
+    /// When all streams fall silent together, a firewall may have forgotten them, and only a new one gets through.
+    /// Returns whether that may be so.
+    fn doubt_streams(&mut self, epoch: u64, now: Instant) -> bool {
+        let owing = self.links.iter().filter(|it| it.used > it.heard).count();
+        // A crowd's nodes are likelier to have stalled, and would wake up to all its handshakes.
+        if owing < self.links.len().clamp(1, WARM_LINKS)
+            || !self.are_all_silent(now)
+            || self.links.iter().any(|it| it.connection.is_resting())
+            || self.credit.is_in_a_crowd()
+        {
+            return false;
+        }
+        // A read or a write may only be waiting for the registry.
+        self.links
+            .iter_mut()
+            .for_each(|it| it.ping(epoch, &mut self.credit, now));
+        if !self.dials.is_empty() || self.links.iter().any(|it| it.silence(now) <= LOST) {
+            return true;
+        }
+        let best = self
+            .links
+            .iter()
+            .min_by_key(|it| it.preference(Pace::Instant, now));
+        if let Some((link, member)) = best.and_then(|it| Some((it, it.member?))) {
+            let target = Some((link.connection.incarnation, member.region));
+            self.dial(link.address.clone(), target, Need::Extra, now);
+        }
+        true
     }
 
     /// For a request that is late at every link: makes now the dials that it would soon make anyway.

@@ -1,0 +1,42 @@
+//! Nodes that are well, behind links that are narrow or that a firewall has forgotten.
+
+#[allow(dead_code, reason = "each test program uses a part")]
+mod fake;
+
+use std::time::Duration;
+
+use fake::{Cluster, LONG_PAGE_BYTES, Mood, until};
+use kedge_client::{Client, Config};
+
+/// With a connection to every node. It gives up before it would close silent ones.
+async fn connected() -> (Cluster, Client) {
+    let cluster = Cluster::start(&["a", "a"]).await;
+    let client = Client::new(Config {
+        timeout: Duration::from_secs(11),
+        ..cluster.config()
+    });
+    client.ready().await.unwrap();
+    until("it has a spare", async || cluster.connections() == 2).await;
+    (cluster, client)
+}
+
+#[tokio::test]
+async fn no_copy_shares_the_link_with_a_page_that_is_arriving() {
+    // The longer delay brings a hedge before the first byte.
+    for delay in [Duration::ZERO, Duration::from_millis(500)] {
+        let (cluster, client) = connected().await;
+        (cluster.nodes.iter()).for_each(|it| it.set(Mood::Narrow(delay)));
+        client.list("").await.unwrap();
+        let sent: usize = (cluster.nodes.iter().map(|it| it.seen.lock().bytes_sent)).sum();
+        assert!(sent < LONG_PAGE_BYTES * 3 / 2, "{sent} after {delay:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_client_dials_its_own_nodes_anew_when_all_its_streams_are_silent() {
+    let (cluster, client) = connected().await;
+    for mut seen in cluster.nodes.iter().map(|it| it.seen.lock()) {
+        seen.forgotten = seen.dials;
+    }
+    client.derive("path", "", 16).await.unwrap();
+}
