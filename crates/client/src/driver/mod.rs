@@ -5,6 +5,7 @@
 //! from one, unless the lease is good at that moment and its roster has that node's key. Until
 //! the first lease, a quorum of the registry may vouch for a key instead.
 
+mod asker;
 mod atlas;
 mod beacon;
 mod call;
@@ -26,6 +27,7 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use asker::Asker;
 pub(crate) use connection::{explain, open_tcp};
 use kedge_core::{format::Format, lease::LEASE_LIFETIME};
 pub(crate) use login::{Kept, LoginCredit, Staying, Wish};
@@ -46,7 +48,7 @@ use self::{
     link::LinkId,
     pool::Pool,
 };
-use crate::{Changes, Config, Credential, Error, RequestId, Trust};
+use crate::{Changes, Config, Credential, Error, Trust};
 
 /// Fills a 140 ms path at 100,000 requests a second. Further callers wait their turn.
 const MAX_CALLS: usize = 16_384;
@@ -58,26 +60,6 @@ pub(crate) enum Command {
     Call(Operation, Caller, Asker, Instant),
     Credential(Credential),
     Share(Arc<Learnt>),
-}
-
-/// What a handle adds to each of its requests.
-#[derive(Clone, Default)]
-pub(crate) struct Asker {
-    /// The Unix time that its author told, if that was another program.
-    pub date_ms: Option<u64>,
-    pub request_id: Option<RequestId>,
-    /// For requests that must all be one app's. The first answer sets it.
-    pub app: Option<Arc<OnceLock<Arc<str>>>>,
-}
-
-impl Asker {
-    pub fn app(&self) -> Option<&str> {
-        self.app.as_ref()?.get().map(|it| &**it)
-    }
-
-    fn may_be(&self, app: Option<&str>) -> bool {
-        self.app().zip(app).is_none_or(|(meant, app)| meant == app)
-    }
 }
 
 /// Hears that a secret has reached a version, or is gone.
@@ -183,7 +165,7 @@ impl Driver {
         for command in burst.drain(..) {
             match command {
                 Command::Call(_, caller, asker, _) if !asker.may_be(self.pool.app.as_deref()) => {
-                    let _ = caller.send(Err(replies::another_app()));
+                    let _ = caller.send(Err(asker::another_app()));
                 }
                 Command::Call(operation, caller, asker, at) => {
                     if let Operation::Format(_) = operation {

@@ -17,6 +17,7 @@ use tokio::{sync::mpsc, time::Instant};
 
 use super::{
     Answer, Driver, Operation,
+    asker::another_app,
     call::Call,
     connection::explain,
     link::{Arrival, Health, LinkId, PING_ID, Pace, Whose},
@@ -453,12 +454,6 @@ impl Driver {
             self.attempt_failed(id, link, Error::new(code, &error.message), now);
         }
     }
-}
-
-pub(super) fn another_app() -> Error {
-    let why = "this client has become another app meanwhile; start again";
-    let error = kedge_core::error::Error::new(Code::Forbidden, why);
-    error.because(Reason::Reconnect).into()
 }
 
 /// Whether the node declined to answer, as opposed to answering "no".

@@ -1,0 +1,30 @@
+//! What a handle adds to each of its requests.
+
+use std::sync::{Arc, OnceLock};
+
+use crate::{Code, Error, Reason, RequestId};
+
+#[derive(Clone, Default)]
+pub(crate) struct Asker {
+    /// The Unix time that its author told, if that was another program.
+    pub date_ms: Option<u64>,
+    pub request_id: Option<RequestId>,
+    /// For requests that must all be one app's. The first answer sets it.
+    pub app: Option<Arc<OnceLock<Arc<str>>>>,
+}
+
+impl Asker {
+    pub fn app(&self) -> Option<&str> {
+        self.app.as_ref()?.get().map(|it| &**it)
+    }
+
+    pub fn may_be(&self, app: Option<&str>) -> bool {
+        self.app().zip(app).is_none_or(|(meant, app)| meant == app)
+    }
+}
+
+pub(super) fn another_app() -> Error {
+    let why = "this client has become another app meanwhile; start again";
+    let error = kedge_core::error::Error::new(Code::Forbidden, why);
+    error.because(Reason::Reconnect).into()
+}
