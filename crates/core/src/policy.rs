@@ -10,6 +10,7 @@ mod roles;
 mod shared;
 mod sight;
 mod standing;
+mod twins;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -34,7 +35,7 @@ use crate::{
     clock::spell_seconds,
     custody::{Custody, CustodyChange},
     error::{Code, Error, Reason},
-    format::{since_2, since_3},
+    format::{since_2, since_3, since_6},
     generations::{GenerationChange, Generations},
     ids::{AppId, AppName, Hash, NodeId, PublicKey},
     revise::KEPT_BY_REVISE,
@@ -96,7 +97,7 @@ pub struct ClientCa {
     pub uris: UriScheme,
     /// With one, `der` is no certificate, and only gives the CA its hash.
     #[serde(with = "crate::format::since_3")]
-    pub named: Option<Named>,
+    pub named: Option<Box<Named>>,
     /// The CAs of the registries that may renew its certificates: this cluster's, and any it was restored from.
     #[serde(with = "crate::format::since_3")]
     pub renewers: Vec<Vec<u8>>,
@@ -308,7 +309,14 @@ pub enum PolicyChange {
     /// From format 2 on, this and `Clients` take the place of the revocations above.
     Standing(Subject, Standing),
     /// Revokes them until the expiry, or without one restores them.
-    Clients(Scope, Vec<ClientId>, Moment, Option<Expiry>),
+    /// The first moment orders it. The last is a revocation's time in the admin log.
+    Clients(
+        Scope,
+        Vec<ClientId>,
+        Moment,
+        Option<Expiry>,
+        #[serde(with = "since_6")] Option<Moment>,
+    ),
     /// Drops the revoked clients that expire by then.
     Lapse(Expiry),
     Fate(AppName, Fate),
@@ -370,6 +378,9 @@ impl Policy {
             return forbid(
                 "this instance has been revoked; ask for a certificate under a new instance name",
             );
+        }
+        if scope == Scope::Uris {
+            self.check_other_names_of(caller)?;
         }
         // † A serial number is in both, since a new mapping can give its certificate another app.
         let tables = [Scope::App(app.id), Scope::Uris].map(|it| self.revoked_clients.get(&it));
@@ -464,10 +475,10 @@ impl Policy {
                 self.app_mut(name).revoked_instances.insert(instance);
             }
             PolicyChange::Standing(subject, standing) => self.pronounce(subject, standing),
-            PolicyChange::Clients(scope, ids, at, expiry) => {
+            PolicyChange::Clients(scope, ids, at, expiry, logged) => {
                 let revoked = self.revoked_clients.entry(scope).or_default();
                 match expiry {
-                    Some(expiry) => revoked.revoke(&ids, at, expiry),
+                    Some(expiry) => revoked.revoke(&ids, at, expiry, logged),
                     None => revoked.restore(&ids, at),
                 }
             }

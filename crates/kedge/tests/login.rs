@@ -1,6 +1,8 @@
 //! Clients that log in with a token or renew themselves, and CAs whose keys change.
 
 mod common;
+#[path = "login/revivals.rs"]
+mod revivals;
 
 use std::{
     fs,
@@ -52,6 +54,17 @@ fn write_token(cluster: &Cluster, key: &EncodingKey, edit: impl FnOnce(&mut Valu
 fn trust(cluster: &Cluster, rest: &str) -> String {
     let terms = "--issuer https://ci --audience kedge --keys keys.json --claim repo --claim run";
     admin(cluster, &format!("ca add-issuer ci {terms} {rest}")).ok()
+}
+
+fn certify(cluster: &Cluster, file: &str, rest: &str) {
+    let request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes";
+    let line = format!("{request} -subj /CN={file} -keyout {file}.key -out {file}.crt {rest}");
+    let mut openssl = Command::new("openssl");
+    openssl
+        .current_dir(cluster.path(""))
+        .args(line.split(' '))
+        .run()
+        .ok();
 }
 
 fn with_issuer(options: &str) -> (Cluster, EncodingKey) {
@@ -260,15 +273,7 @@ fn a_bundles_own_client_rotates_its_roots() {
              -addext subjectAltName=URI:spiffe://corp/demo/{name}"
         );
         for (file, rest) in [(format!("{name}-root"), "-days 2"), (name.into(), &leaf)] {
-            let request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes";
-            let line =
-                format!("{request} -subj /CN={file} -keyout {file}.key -out {file}.crt {rest}");
-            let mut openssl = Command::new("openssl");
-            openssl
-                .current_dir(cluster.path(""))
-                .args(line.split(' '))
-                .run()
-                .ok();
+            certify(&cluster, &file, rest);
         }
         let profile = own.replace("demo.pem\"", &format!("{name}.crt\"\nkey = \"{name}.key\""));
         fs::write(cluster.path(&format!("{name}.toml")), profile).unwrap();

@@ -60,6 +60,7 @@ fn to(app: &str) -> Vec<UriMapping> {
 
 fn named(name: &str, anchors: Anchors) -> Named {
     Named {
+        twins: Default::default(),
         name: name.parse().unwrap(),
         anchors,
         as_of_ms: 0,
@@ -133,6 +134,7 @@ fn a_serial_number_stays_revoked_in_another_app_and_after_its_entry_is_pruned() 
             ids,
             Moment::default(),
             Some(end),
+            None,
         ));
         assert!(!is_served(&policy, &chain));
         policy.apply(PolicyChange::Lapse(end));
@@ -154,6 +156,7 @@ fn a_serial_number_that_only_its_first_app_lists_stays_revoked_under_a_new_mappi
         ids,
         Moment::default(),
         Some(Expiry::NEVER),
+        None,
     ));
     policy.apply(PolicyChange::AddClientCa(plain(&root, "ops")));
     assert!(!is_served(&policy, &chain) && is_served(&policy, &[client_of(&root)]));

@@ -45,7 +45,7 @@ fn largest_view() -> usize {
         let duties = [Duty::Certify(app.clone())].into();
         let changes = [
             PolicyChange::App(app.clone(), quota),
-            PolicyChange::Clients(Scope::App(app.id()), clients, at, Some(Expiry::NEVER)),
+            PolicyChange::Clients(Scope::App(app.id()), clients, at, Some(Expiry::NEVER), None),
             PolicyChange::Custody(CustodyChange::Grant(key, duties)),
             PolicyChange::Standing(Subject::App(app), Standing { at, revoked: true }),
         ];

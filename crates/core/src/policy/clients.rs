@@ -1,11 +1,17 @@
 //! Revoked clients, in a table where one more costs about the same among a million as among none.
 
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
 use super::{Access, Moment, Shared};
-use crate::ids::{AppId, Hash};
+use crate::{
+    format::since_6,
+    ids::{AppId, Hash},
+};
 
 /// A change copies and hashes one leaf and the list of leaves. At a million, each is tens of kilobytes.
 const MAX_LEAF_ENTRIES: usize = 1024;
@@ -39,16 +45,28 @@ pub struct RevokedClients {
     lapsed: Expiry,
     /// No entry expires sooner.
     next_lapse: Expiry,
+    /// Whether entries keep their times in the admin log, as they do from the first revocation at format 6.
+    #[serde(with = "since_6")]
+    keeps_log_times: bool,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-struct Leaf(Vec<[u8; 16]>);
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Leaf {
+    #[serde(serialize_with = "write_packed", deserialize_with = "read_packed")]
+    packed: Vec<[u8; 16]>,
+    /// [`Entry::logged`], where that is not just the entry's moment.
+    #[serde(with = "since_6")]
+    logged: BTreeMap<ClientId, [Moment; 2]>,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 struct Entry {
     id: ClientId,
+    /// Orders it after earlier words, and so can be ahead of any clock.
     at: Moment,
     expiry: Expiry,
+    /// The earliest and the latest time at which the admin log has it revoked.
+    logged: [Moment; 2],
 }
 
 impl Scope {
@@ -96,6 +114,7 @@ impl Default for RevokedClients {
             restored_at: Moment::default(),
             lapsed: Expiry(0),
             next_lapse: Expiry::NEVER,
+            keeps_log_times: false,
         }
     }
 }
@@ -140,8 +159,11 @@ impl RevokedClients {
         entries.fold(now, |at, entry| at.after(entry.at))
     }
 
+    /// † Those that were revoked then and at no other time.
     pub fn revoked_within(&self, time: &RangeInclusive<Moment>) -> impl Iterator<Item = ClientId> {
-        let entries = self.entries().filter(|it| time.contains(&it.at));
+        let entries = self
+            .entries()
+            .filter(|it| it.logged.iter().all(|at| time.contains(at)));
         entries.map(|it| it.id)
     }
 
@@ -150,10 +172,24 @@ impl RevokedClients {
         self.leaves = Shared::default();
     }
 
-    pub(super) fn revoke(&mut self, ids: &[ClientId], now: Moment, expiry: Expiry) {
+    pub(super) fn revoke(
+        &mut self,
+        ids: &[ClientId],
+        now: Moment,
+        expiry: Expiry,
+        logged: Option<Moment>,
+    ) {
+        self.keeps_log_times |= logged.is_some();
         let at = now.after(self.restored_at);
-        ids.iter()
-            .for_each(|&id| self.add(Entry { id, at, expiry }));
+        let logged = [logged.unwrap_or(at); 2];
+        ids.iter().for_each(|&id| {
+            self.add(Entry {
+                id,
+                at,
+                expiry,
+                logged,
+            })
+        });
     }
 
     pub(super) fn restore(&mut self, ids: &[ClientId], now: Moment) {
@@ -170,7 +206,7 @@ impl RevokedClients {
         self.lapsed = gone.iter().map(|it| it.expiry).fold(self.lapsed, Ord::max);
         self.next_lapse = (kept.iter().map(|it| it.expiry)).fold(Expiry::NEVER, Ord::min);
         self.count = kept.len() as u32;
-        let leaf = |entries: &[Entry]| Leaf(entries.iter().map(|it| it.pack()).collect()).into();
+        let leaf = |entries: &[Entry]| Leaf::of(entries).into();
         self.leaves = Vec::from_iter(kept.chunks(MAX_LEAF_ENTRIES / 2).map(leaf)).into();
     }
 
@@ -179,6 +215,7 @@ impl RevokedClients {
         if self.leaves == other.leaves && self.lapsed == other.lapsed {
             return;
         }
+        self.keeps_log_times |= other.keeps_log_times;
         let same: BTreeSet<_> = self.leaves.iter().map(Shared::digest).collect();
         let leaves = (other.leaves.iter()).filter(|leaf| !same.contains(&leaf.digest()));
         for entry in leaves.flat_map(|leaf| leaf.entries()) {
@@ -206,37 +243,47 @@ impl RevokedClients {
     fn find(&self, id: ClientId) -> (usize, Result<usize, usize>) {
         let id_of = |packed: &[u8; 16]| u64::from_be_bytes(Entry::unpack(packed).id.0);
         let id = u64::from_be_bytes(id.0);
-        let after = self.leaves.partition_point(|leaf| id_of(&leaf.0[0]) <= id);
+        let after = self
+            .leaves
+            .partition_point(|leaf| id_of(&leaf.packed[0]) <= id);
         let leaf = after.saturating_sub(1);
-        let place = |leaf: &Shared<Leaf>| leaf.0.binary_search_by_key(&id, id_of);
+        let place = |leaf: &Shared<Leaf>| leaf.packed.binary_search_by_key(&id, id_of);
         (leaf, self.leaves.get(leaf).map_or(Err(0), place))
     }
 
     fn get(&self, id: ClientId) -> Option<Entry> {
         let (leaf, place) = self.find(id);
         let place = place.ok()?;
-        Some(Entry::unpack(&self.leaves[leaf].0[place]))
+        Some(self.leaves[leaf].entry(place))
     }
 
     fn add(&mut self, mut entry: Entry) {
         match self.find(entry.id) {
             (leaf, Ok(place)) => {
-                let old = Entry::unpack(&self.leaves[leaf].0[place]);
+                let old = self.leaves[leaf].entry(place);
                 // † Or one admin could end a revocation, by repeating it with an early expiry.
                 entry.expiry = entry.expiry.max(old.expiry);
                 entry.at = entry.at.max(old.at);
+                let ([first, last], [old_first, old_last]) = (entry.logged, old.logged);
+                entry.logged = match self.keeps_log_times {
+                    true => [first.min(old_first), last.max(old_last)],
+                    false => [entry.at; 2],
+                };
                 if entry != old {
-                    self.leaves.edit()[leaf].edit().0[place] = entry.pack();
+                    let leaf = self.leaves.edit()[leaf].edit();
+                    leaf.packed[place] = entry.pack();
+                    leaf.logged.remove(&entry.id);
+                    leaf.logged.extend(entry.rest());
                 }
             }
             (leaf, Err(place)) => {
                 let leaves = self.leaves.edit();
                 leaves.resize_with(leaves.len().max(1), Shared::default);
-                let entries = &mut leaves[leaf].edit().0;
-                entries.insert(place, entry.pack());
-                if entries.len() > MAX_LEAF_ENTRIES {
-                    let upper = Leaf(entries.split_off(MAX_LEAF_ENTRIES / 2));
-                    entries.shrink_to_fit();
+                let lower = leaves[leaf].edit();
+                lower.packed.insert(place, entry.pack());
+                lower.logged.extend(entry.rest());
+                if lower.packed.len() > MAX_LEAF_ENTRIES {
+                    let upper = lower.split_off(MAX_LEAF_ENTRIES / 2);
                     leaves.insert(leaf + 1, upper.into());
                 }
                 self.count = self.count.saturating_add(1);
@@ -248,12 +295,14 @@ impl RevokedClients {
     fn remove(&mut self, id: ClientId) -> Option<Entry> {
         let (leaf, place) = self.find(id);
         let (place, leaves) = (place.ok()?, self.leaves.edit());
-        let packed = leaves[leaf].edit().0.remove(place);
-        if leaves[leaf].0.is_empty() {
+        let (entry, edited) = (leaves[leaf].entry(place), leaves[leaf].edit());
+        edited.packed.remove(place);
+        edited.logged.remove(&id);
+        if edited.packed.is_empty() {
             leaves.remove(leaf);
         }
         self.count = self.count.saturating_sub(1);
-        Some(Entry::unpack(&packed))
+        Some(entry)
     }
 }
 
@@ -263,34 +312,57 @@ impl Entry {
         (id << 64 | u128::from(self.at.0) << 32 | u128::from(self.expiry.0)).to_be_bytes()
     }
 
+    /// What its packed form does not say.
+    fn rest(self) -> Option<(ClientId, [Moment; 2])> {
+        (self.logged != [self.at; 2]).then_some((self.id, self.logged))
+    }
+
     fn unpack(packed: &[u8; 16]) -> Self {
         let bits = u128::from_be_bytes(*packed);
+        let at = Moment((bits >> 32) as u32);
         Self {
             id: ClientId(((bits >> 64) as u64).to_be_bytes()),
-            at: Moment((bits >> 32) as u32),
+            at,
+            logged: [at; 2],
             expiry: Expiry(bits as u32),
         }
     }
 }
 
 impl Leaf {
+    fn of(entries: &[Entry]) -> Self {
+        Self {
+            packed: entries.iter().map(|it| it.pack()).collect(),
+            logged: entries.iter().filter_map(|it| it.rest()).collect(),
+        }
+    }
+
+    fn entry(&self, place: usize) -> Entry {
+        let mut entry = Entry::unpack(&self.packed[place]);
+        entry.logged = *self.logged.get(&entry.id).unwrap_or(&entry.logged);
+        entry
+    }
+
     fn entries(&self) -> impl Iterator<Item = Entry> {
-        self.0.iter().map(Entry::unpack)
+        (0..self.packed.len()).map(|place| self.entry(place))
+    }
+
+    fn split_off(&mut self, place: usize) -> Self {
+        let logged = self.logged.split_off(&self.entry(place).id);
+        let packed = self.packed.split_off(place);
+        self.packed.shrink_to_fit();
+        Self { packed, logged }
     }
 }
 
 /// As plain bytes, so that a whole view is encoded at the speed of a copy.
-impl Serialize for Leaf {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(self.0.as_flattened())
-    }
+fn write_packed<S: Serializer>(packed: &[[u8; 16]], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(packed.as_flattened())
 }
 
-impl<'de> Deserialize<'de> for Leaf {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        match <&[u8]>::deserialize(deserializer)?.as_chunks() {
-            (entries @ [_, ..], []) => Ok(Self(entries.to_vec())),
-            _ => Err(D::Error::custom("a leaf holds one or more whole entries")),
-        }
+fn read_packed<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<[u8; 16]>, D::Error> {
+    match <&[u8]>::deserialize(deserializer)?.as_chunks() {
+        (entries @ [_, ..], []) => Ok(entries.to_vec()),
+        _ => Err(D::Error::custom("a leaf holds one or more whole entries")),
     }
 }

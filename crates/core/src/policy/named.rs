@@ -2,13 +2,18 @@
 //!
 //! A token's claims are made into a URI, so that its client is mapped and revoked like any other.
 
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 
 use super::{Caller, ClientCa, ClientId, Policy, UriMapping, UriScheme};
 use crate::{
+    format::since_6,
     ids::{AppName, Hash},
     wire,
 };
@@ -38,6 +43,9 @@ pub struct Named {
     /// A pattern for the URIs of the clients that may replace them.
     pub keeper: Option<String>,
     pub tokens: Option<Tokens>,
+    /// The other listings of its `iss` with which it has had a key in common. The registry fills it in.
+    #[serde(with = "since_6")]
+    pub twins: BTreeSet<Hash>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,7 +75,7 @@ impl ClientCa {
         let meaning = (named.tokens.as_ref()).map(|it| (&it.issuer, &it.audience, &it.claims));
         let id = wire::encode(&("kedge named CA", &named.name, meaning));
         let mut ca = Self::new(id, UriScheme::Mapped(mappings));
-        ca.named = Some(named);
+        ca.named = Some(named.into());
         ca
     }
 
@@ -87,9 +95,15 @@ impl ClientCa {
         (bundle.map(|(&id, der)| (Some(id), &der[..]))).chain(single)
     }
 
-    /// Whether the two differ in more than when their anchors were set.
+    /// Whether the two differ in what an admin chooses.
     pub fn differs_from(&self, other: &Self) -> bool {
-        let undated = |ca: &Self| ca.named.clone().map(|it| Named { as_of_ms: 0, ..it });
+        let undated = |ca: &Self| {
+            ca.named.clone().map(|it| Named {
+                as_of_ms: 0,
+                twins: BTreeSet::new(),
+                ..*it
+            })
+        };
         (&self.uris, &self.renewers) != (&other.uris, &other.renewers)
             || undated(self) != undated(other)
     }
@@ -109,6 +123,12 @@ impl Named {
 }
 
 impl Policy {
+    /// The named CAs, trusted and then revoked.
+    pub fn listings(&self) -> impl Iterator<Item = (Hash, &Named)> {
+        let cas = self.client_cas.iter().chain(&self.revoked_cas);
+        cas.filter_map(|(&hash, ca)| Some((hash, ca.named.as_deref()?)))
+    }
+
     /// The trusted CA of this name.
     pub fn ca_named(&self, name: &CaName) -> Option<(Hash, &Arc<ClientCa>)> {
         let is_it = |ca: &ClientCa| ca.named.as_ref().is_some_and(|it| it.name == *name);
@@ -144,7 +164,7 @@ impl fmt::Display for ClientCa {
             keeper,
             tokens,
             ..
-        }) = &self.named
+        }) = self.named.as_deref()
         else {
             return Ok(());
         };

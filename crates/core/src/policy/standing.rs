@@ -44,7 +44,7 @@ impl Policy {
         at: Moment,
         expiry: Option<Expiry>,
     ) -> impl Iterator<Item = PolicyChange> {
-        let change = move |(scope, ids)| PolicyChange::Clients(scope, ids, at, expiry);
+        let change = move |(scope, ids)| PolicyChange::Clients(scope, ids, at, expiry, None);
         ClientId::by_scope(app, instances).into_iter().map(change)
     }
 

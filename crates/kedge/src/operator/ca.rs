@@ -11,11 +11,15 @@ use clap::Subcommand;
 use kedge_client::files::read_text;
 use kedge_core::{
     ids::Hash,
-    policy::{CaName, ClientCa, ClientId, UriMapping, UriScheme},
+    policy::{CaName, ClientCa, UriMapping, UriScheme},
     view::View,
 };
 use kedge_registry::admin::{Action, Revocation, Status};
-use kedge_server::{files, genesis::Memory, notary::anchors};
+use kedge_server::{
+    files,
+    genesis::Memory,
+    notary::{anchors, overlap::other_way_in},
+};
 use serde_json::json;
 
 use super::{
@@ -94,8 +98,9 @@ impl Command {
                 let mut ca = match name {
                     Some(name) => {
                         let roots = issuers::read(&certificate, anchors::of_bundle)?;
-                        issuers::check_not_outdated(&certificate, &name, &roots, &status)?;
-                        issuers::named(name, roots, keeper, None, mappings)?
+                        let ca = issuers::named(name, roots, keeper, None, mappings)?;
+                        issuers::check_not_outdated(&certificate, &ca, policy)?;
+                        ca
                     }
                     None => {
                         let der = read_ca(&certificate).with_context(|| {
@@ -128,7 +133,7 @@ impl Command {
                 let status = Registry::connect(operator)?.status(operator)?;
                 let id = find(&status.view.policy.client_cas, &id)?;
                 let action = Action::Revoke(Revocation::ClientCa(id));
-                if let Some(why) = other_way_in(&status.view, &id).filter(|_| !only) {
+                if let Some(why) = other_way_in(&status.view.policy, &id).filter(|_| !only) {
                     bail!(
                         "nothing was revoked, since clients of this CA would still be served: {why}. \
                          Revoke both, the first with --only"
@@ -144,31 +149,6 @@ impl Command {
             Self::List => Ok(list(&Registry::connect(operator)?.status(operator)?)),
         }
     }
-}
-
-/// Another trusted CA through which some clients of CA `id` would come in after its revocation.
-fn other_way_in(view: &View, id: &Hash) -> Option<String> {
-    let cas = &view.policy.client_cas;
-    let ca = cas.get(id)?;
-    let has_issued = |issuer: &[u8], issued: &[u8]| {
-        let parsed = [issuer, issued].map(x509_parser::parse_x509_certificate);
-        matches!(parsed, [Ok((_, issuer)), Ok((_, issued))]
-            if issued.verify_signature(Some(issuer.public_key())).is_ok())
-    };
-    let relation = |own: &[u8], other: &[u8]| {
-        if ClientId::of_ca(own) == ClientId::of_ca(other) {
-            Some("has the same key")
-        } else if has_issued(own, other) {
-            Some("is an intermediate under it")
-        } else {
-            None
-        }
-    };
-    cas.iter().filter(|it| it.0 != id).find_map(|(id, other)| {
-        let mut pairs = (ca.roots()).flat_map(|own| other.roots().map(move |it| (own.1, it.1)));
-        let relation = pairs.find_map(|(own, other)| relation(own, other))?;
-        Some(format!("the listed CA {id} {relation}"))
-    })
 }
 
 /// By its hash, or by its name.

@@ -8,11 +8,13 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use kedge_client::{Login, files::read_text};
-use kedge_core::policy::{Anchors, CaName, ClientCa, Named, Tokens, UriMapping, uri_prefix};
+use kedge_core::policy::{
+    Anchors, CaName, ClientCa, Named, Policy, Tokens, UriMapping, uri_prefix,
+};
 use kedge_registry::admin::{Action, Status};
 use kedge_server::{
     files,
-    notary::{anchors, tokens::KUBERNETES_CLAIMS},
+    notary::{anchors, overlap::check_revives_none, tokens::KUBERNETES_CLAIMS},
 };
 use serde_json::json;
 
@@ -98,9 +100,9 @@ impl AddIssuer {
         let anchors = read(&self.keys, anchors::of_issuer)?;
         let status = Registry::connect(operator)?.status(operator)?;
         operator.check_genesis(&status.view)?;
-        check_not_outdated(&self.keys, &self.name, &anchors, &status)?;
-        let listed = status.view.policy.ca_named(&self.name);
-        let listed = listed.and_then(|it| Some(it.1.tokens()?.audience.clone()));
+        let policy = &status.view.policy;
+        let listed = last_listing(policy, |it| it.name == self.name);
+        let listed = listed.and_then(|it| Some(it.tokens.as_ref()?.audience.clone()));
         // † With one default for all, whoever saw a token for one cluster could log in at another.
         let own = || format!("kedge-{:.16}", operator.trust().cluster().to_string());
         let audience = self.audience.or(listed).unwrap_or_else(own);
@@ -111,6 +113,7 @@ impl AddIssuer {
             lifetime_seconds: self.lifetime.as_secs() as u32,
         };
         let ca = named(self.name, anchors, self.keeper, Some(tokens), self.mappings)?;
+        check_not_outdated(&self.keys, &ca, policy)?;
         let mut report = order(operator, ca, &status)?;
         report.text += &format!("\nIts tokens need the audience {audience:?}.");
         report.json["audience"] = audience.into();
@@ -170,27 +173,37 @@ pub fn read(path: &Path, parse: fn(&str) -> Result<Anchors>) -> Result<Anchors> 
 }
 
 /// An order for a new mapping replaces the keys too, and a keeper publishes again only when its own file changes.
-pub fn check_not_outdated(
-    path: &Path,
-    name: &CaName,
-    anchors: &Anchors,
-    status: &Status,
-) -> Result<()> {
-    let listed = status.view.policy.ca_named(name);
-    let Some(listed) = listed.and_then(|it| it.1.named.as_ref()) else {
+pub fn check_not_outdated(path: &Path, ca: &ClientCa, policy: &Policy) -> Result<()> {
+    // A pipe is as new as its command.
+    let file = path.metadata().ok().filter(|it| it.is_file());
+    let Some((new, file)) = ca.named.as_ref().zip(file) else {
+        return Ok(());
+    };
+    // Under a new name, an issuer still has the keys of its old one.
+    let is_it = |it: &Named| it.has_iss_of(new) && it.keeper.is_some();
+    let listed = last_listing(policy, |it| it.name == new.name)
+        .or_else(|| last_listing(policy, |it| is_it(it) && it.anchors == new.anchors))
+        .or_else(|| last_listing(policy, is_it));
+    let Some(listed) = listed else {
         return Ok(());
     };
     let listed_at = SystemTime::UNIX_EPOCH + Duration::from_millis(listed.as_of_ms);
-    // A pipe is as new as its command.
-    let file = path.metadata().ok().filter(|it| it.is_file());
-    let is_older = file.is_some_and(|it| it.modified().is_ok_and(|at| at < listed_at));
+    let is_older = file.modified()? < listed_at;
     // † It would bring back keys that the keeper has withdrawn, and cut off the clients of its new ones.
     ensure!(
-        listed.keeper.is_none() || listed.anchors == *anchors || !is_older,
-        "{name} has other keys, which are newer than {}: fetch that file again, or if it is right, `touch` it",
+        listed.keeper.is_none() || listed.anchors == new.anchors || !is_older,
+        "{} has other keys, which are newer than {}: fetch that file again, or if it is right, `touch` it",
+        listed.name,
         quoted(path)
     );
     Ok(())
+}
+
+/// A trusted one if there is any, and otherwise a revoked one. Of several, that with the newest keys.
+fn last_listing(policy: &Policy, fits: impl Fn(&Named) -> bool) -> Option<&Named> {
+    let listings = policy.listings().filter(|it| fits(it.1));
+    let last = listings.max_by_key(|it| (policy.client_cas.contains_key(&it.0), it.1.as_of_ms));
+    last.map(|it| it.1)
 }
 
 pub fn named(
@@ -208,12 +221,14 @@ pub fn named(
             as_of_ms,
             keeper,
             tokens,
+            twins: Default::default(),
         },
         mappings,
     ))
 }
 
 pub fn order(operator: &mut Operator, ca: ClientCa, status: &Status) -> Result<Report> {
+    check_revives_none(&status.view.policy, &ca).map_err(anyhow::Error::msg)?;
     proposal::order_at(operator, Action::AddClientCa(ca), status)
 }
 

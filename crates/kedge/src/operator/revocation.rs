@@ -62,7 +62,7 @@ pub struct Revoke {
 pub struct Restore {
     #[command(flatten)]
     target: Target,
-    /// For a list whose names you lack: all that anyone revoked between these times, as `admin log` prints them. Up to 125,000 at once
+    /// For a list whose names you lack: all that were revoked only between these times, as `admin log` prints them. Up to 125,000 at once
     #[arg(long, conflicts_with = "clients", num_args = 2, value_names = ["FROM", "TO"], value_parser = humantime::parse_rfc3339_weak)]
     between: Vec<SystemTime>,
 }

@@ -134,7 +134,7 @@ fn list_lengths(policy: &Policy) -> [usize; 4] {
 fn revokes(change: &PolicyChange) -> bool {
     match change {
         PolicyChange::Standing(_, standing) => standing.revoked,
-        PolicyChange::Clients(.., until) => until.is_some(),
+        PolicyChange::Clients(.., until, _) => until.is_some(),
         _ => false,
     }
 }

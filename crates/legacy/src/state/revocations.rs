@@ -156,7 +156,7 @@ impl State {
                 .get(&scope)
                 .filter(|_| self.view.format >= Format::V3);
             let at = table.map_or(now, |it| it.moment_after(&ids, now));
-            self.say(PolicyChange::Clients(scope, ids, at, until));
+            self.say(PolicyChange::Clients(scope, ids, at, until, None));
         }
     }
 

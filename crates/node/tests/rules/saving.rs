@@ -19,6 +19,7 @@ fn revocations_in_a_row_are_saved_without_a_pause() {
             ids,
             Moment::default(),
             until,
+            None,
         ));
         script.tell(kedge_core::session::ToNode::Notice(script.stamp));
         script.confirm();

@@ -26,7 +26,7 @@ pub enum Revocation {
     ClientCa(Hash),
     /// Until their last certificate has expired. A restoration ignores that time.
     Instances(AppName, Instances, Expiry),
-    /// Only to restore: the app's clients, and all URIs, last revoked within these seconds of cluster time.
+    /// Only to restore: the app's clients, and all URIs, revoked only within these seconds of cluster time.
     Between(AppName, RangeInclusive<Moment>),
 }
 

@@ -1,6 +1,7 @@
 //! A keeper's new roots or keys for a named CA, which need no admin.
 
 use kedge_core::{
+    format::Format,
     ids::Hash,
     login::Publication,
     policy::{ClientCa, PolicyChange, check_anchors},
@@ -25,6 +26,14 @@ impl State {
         )
     }
 
+    /// The change that gives a CA these keys.
+    pub(super) fn listing(&self, mut ca: ClientCa) -> PolicyChange {
+        if self.view.format >= Format::V6 {
+            self.view.policy.note_twins(&mut ca);
+        }
+        PolicyChange::AddClientCa(ca)
+    }
+
     /// The CA as it would then be, unless the publication is not to be taken.
     pub fn published(&self, publication: &Publication) -> Option<ClientCa> {
         let Publication { keeper, ca, .. } = publication;
@@ -45,7 +54,7 @@ impl State {
             return;
         };
         let description = format!("keeper {:?}: trust {ca}", publication.keeper.uri());
-        self.set(PolicyChange::AddClientCa(ca));
+        self.set(self.listing(ca));
         self.close_batch();
         self.cut_off = self.view.epoch;
         let record = ActionRecord {

@@ -146,7 +146,7 @@ pub(super) fn revokes_release(change: &PolicyChange) -> bool {
 fn revokes(change: &PolicyChange) -> bool {
     match change {
         PolicyChange::Standing(_, standing) => standing.revoked,
-        PolicyChange::Clients(.., until) => until.is_some(),
+        PolicyChange::Clients(.., until, _) => until.is_some(),
         _ => false,
     }
 }

@@ -118,6 +118,7 @@ fn a_keepers_file_counts_only_while_it_is_the_newest_and_the_keeper_is_not_revok
     let anchors = |key: u8| Anchors::from([(ClientId([key; 8]), vec![key])]);
     let (uri, name) = ("kedge://pay/keeper/read", pay());
     let named = Named {
+        twins: Default::default(),
         name,
         anchors: anchors(0),
         as_of_ms: 0,

@@ -411,6 +411,36 @@ fn the_threshold_restores_a_list_whose_names_it_lacks_by_its_time() {
 }
 
 #[test]
+fn a_restoration_by_time_frees_only_those_whom_the_log_has_revoked_at_no_other_time() {
+    let mut world = World::serving(3);
+    world.must(create(&["pay"]));
+    let scope = Scope::App(pay().id());
+    world.must(Action::Revoke(hashed(scope, 0, 30)));
+    // Each moves the order of later revocations on by a second.
+    for id in 0..30 {
+        world.must(Action::Restore(hashed(scope, id, 1)));
+    }
+    let mut times = Vec::new();
+    // The list has one client that was revoked before it, and one that is revoked again after it.
+    for (from, count) in [(99, 2), (100, 3000), (3099, 2)] {
+        world.run(3000);
+        times.push(Moment::of(world.stamp().time_ms - 1000));
+        world.must(Action::Revoke(hashed(scope, from, count)));
+    }
+    world.must(Action::Restore(Revocation::Between(
+        pay(),
+        times[1]..=times[2],
+    )));
+    world.run(500);
+    let revoked = world.view().policy.revoked_clients[&scope].clone();
+    let stays = |id: &u64| revoked.contains(ClientId(id.to_be_bytes()));
+    assert_eq!(
+        Vec::from_iter((0..4000).filter(stays)),
+        [99, 100, 3099, 3100]
+    );
+}
+
+#[test]
 fn a_restored_ca_does_not_bring_back_renewals_that_were_turned_off() {
     let mut world = World::with_replicas(3);
     let own = |der: &[u8], renewers| {

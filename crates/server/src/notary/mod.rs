@@ -3,6 +3,7 @@
 //! It keeps no state. A certificate only says who a client is, and nodes judge each request anew.
 
 pub mod anchors;
+pub mod overlap;
 pub mod tokens;
 mod workers;
 
@@ -14,7 +15,7 @@ use kedge_core::{
     error::{Code, Error},
     ids::Hash,
     login::{Envelope, Minute, Petition, PetitionKey, Plea, Publication, Ruling, Verdict, Wish},
-    policy::{CaName, Caller, ClientUri, bind_uri},
+    policy::{CaName, Caller, ClientCa, ClientUri, Named, bind_uri},
     trust::{RegistryRoot, TrustRoot},
     view::View,
 };
@@ -246,7 +247,7 @@ fn log_in(
     };
     let (hash, ca) = view.policy.ca_named(name).ok_or_else(unknown)?;
     let (named, terms) = (ca.named.as_ref().zip(ca.tokens())).ok_or_else(unknown)?;
-    let (uri, anchor) = tokens::verify(token, named, terms, time_ms).map_err(forbid)?;
+    let (uri, anchor, claims) = tokens::verify(token, named, terms, time_ms).map_err(forbid)?;
     let parsed = ClientUri::parse(&uri).map_err(forbid)?;
     let unmapped = || {
         forbid(format!(
@@ -257,6 +258,8 @@ fn log_in(
     (caller.chain.anchor, caller.secret) = (Some(anchor), secret);
     // † Whoever is revoked, or has keys from another master secret, gets no certificate.
     view.authorize(&caller, time_ms)?;
+    // Another listing may name its clients by claims that only the token has.
+    (view.policy).check_other_names(&hash, |claim| tokens::segment_of(&claims, claim).ok())?;
     let online = Online {
         app: caller.app.clone(),
         uri: bind_uri(uri, view.secret.anchored_hash()),
@@ -329,6 +332,12 @@ fn publish(
             "a later file has been taken, or this machine's clock is wrong",
         ));
     }
+    let mut published = ClientCa::clone(&view.policy.client_cas[&ca]);
+    published.named = Some(Box::new(Named {
+        anchors: anchors.clone(),
+        ..Named::clone(named)
+    }));
+    overlap::check_revives_none(&view.policy, &published).map_err(invalid)?;
     let publication = Publication {
         keeper,
         ca,

@@ -23,13 +23,13 @@ pub const KUBERNETES_CLAIMS: [&str; 3] = [
 /// Cluster time trails by a second or so, and a token may be used as soon as it is issued.
 const EARLY_USE_SECONDS: f64 = 60.0;
 
-/// Returns the URI, and the id of the key that signed the token. An error quotes nothing of it.
+/// Returns the URI, the id of the key that signed the token, and its claims. An error quotes nothing of it.
 pub fn verify(
     token: &str,
     issuer: &Named,
     terms: &Tokens,
     time_ms: u64,
-) -> Result<(String, ClientId), String> {
+) -> Result<(String, ClientId, Value), String> {
     if token.len() > MAX_TOKEN_BYTES {
         return Err("a token is at most 16 KiB".into());
     }
@@ -49,25 +49,30 @@ pub fn verify(
     }
     let mut uri = uri_prefix(&issuer.name);
     for name in &terms.claims {
-        let claim = match name.starts_with('/') {
-            true => claims.pointer(name),
-            false => claims.get(name),
-        };
-        let text = match claim {
-            Some(Value::String(text)) if !text.is_empty() => text.clone(),
-            // It has been rounded, so it may stand for several clients.
-            Some(Value::Number(number)) if number.is_f64() => {
-                return Err(format!(
-                    "the token's claim {name:?} is no whole number of 64 bits; name a claim that is text"
-                ));
-            }
-            Some(plain @ (Value::Number(_) | Value::Bool(_))) => plain.to_string(),
-            _ => return Err(format!("the token has no text in its claim {name:?}")),
-        };
         uri.push('/');
-        uri += &Tokens::segment(&text);
+        uri += &segment_of(&claims, name)?;
     }
-    Ok((uri, key))
+    Ok((uri, key, claims))
+}
+
+/// A claim as a URI has it.
+pub(super) fn segment_of(claims: &Value, name: &str) -> Result<String, String> {
+    let claim = match name.starts_with('/') {
+        true => claims.pointer(name),
+        false => claims.get(name),
+    };
+    let text = match claim {
+        Some(Value::String(text)) if !text.is_empty() => text.clone(),
+        // It has been rounded, so it may stand for several clients.
+        Some(Value::Number(number)) if number.is_f64() => {
+            return Err(format!(
+                "the token's claim {name:?} is no whole number of 64 bits; name a claim that is text"
+            ));
+        }
+        Some(plain @ (Value::Number(_) | Value::Bool(_))) => plain.to_string(),
+        _ => return Err(format!("the token has no text in its claim {name:?}")),
+    };
+    Ok(Tokens::segment(&text))
 }
 
 fn signed_claims(token: &str, issuer: &Named, terms: &Tokens) -> Result<(Value, ClientId), String> {

@@ -41,7 +41,7 @@ impl Planner<'_> {
                 steps.push(Step::Set(PolicyChange::AddClientCa(ca)));
             }
         }
-        steps.push(Step::Set(PolicyChange::AddClientCa(new.clone())));
+        steps.push(Step::Set(self.state.listing(new.clone())));
         Ok(steps)
     }
 

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use kedge_core::{
     branches::LEAPS,
+    format::Format,
     ids::{AppName, Hash},
     policy::{
         ClientCa, ClientId, Expiry, Fate, Moment, Policy, PolicyChange, ReleaseState, Scope,
@@ -137,11 +138,14 @@ impl Planner<'_> {
 
     fn pronounce_on_clients(&self, ids: Clients, until: Option<Expiry>) -> Vec<Step> {
         let now = Moment::of(self.state.time_ms);
+        let logged = until
+            .and(Some(now))
+            .filter(|_| self.view.format >= Format::V6);
         let say = |(scope, ids): (Scope, Vec<ClientId>)| {
             // Revoking again within the second must still end a proposal to restore.
             let table = self.policy.revoked_clients.get(&scope);
             let at = table.map_or(now, |it| it.moment_after(&ids, now));
-            Step::Say(PolicyChange::Clients(scope, ids, at, until))
+            Step::Say(PolicyChange::Clients(scope, ids, at, until, logged))
         };
         ids.into_iter().map(say).collect()
     }

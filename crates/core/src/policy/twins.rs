@@ -1,0 +1,86 @@
+//! One token issuer that is listed under several names, as while its audience changes.
+//!
+//! A client's URI starts with the listing's name, but a revocation is meant for the client.
+
+use super::{Caller, ClientCa, ClientId, Named, Policy, Scope, Tokens, uri_prefix};
+use crate::{
+    error::{Code, Error},
+    ids::Hash,
+};
+
+impl Policy {
+    /// † Refuses a client of CA `hash` that is revoked under another listing of its issuer.
+    /// `segment_of` gives a claim as its URI would have it, if that is known.
+    pub fn check_other_names(
+        &self,
+        hash: &Hash,
+        segment_of: impl Fn(&str) -> Option<String>,
+    ) -> Result<(), Error> {
+        let Some(revoked) = self.revoked_clients.get(&Scope::Uris) else {
+            return Ok(());
+        };
+        let mut uris = self.twins_of(hash).filter_map(|(twin, tokens)| {
+            let add = |uri: String, claim: &String| Some(uri + "/" + &segment_of(claim)?);
+            tokens.claims.iter().try_fold(uri_prefix(&twin.name), add)
+        });
+        match uris.find(|uri| revoked.contains(ClientId::of(uri))) {
+            Some(uri) => Err(Error::new(
+                Code::Forbidden,
+                format!("this instance has been revoked, as {uri}"),
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// A certificate has only the claims of its own listing.
+    pub(super) fn check_other_names_of(&self, caller: &Caller) -> Result<(), Error> {
+        let Some(tokens) = self.client_cas.get(&caller.ca).and_then(|it| it.tokens()) else {
+            return Ok(());
+        };
+        self.check_other_names(&caller.ca, |claim| {
+            let from_end = tokens.claims.iter().rev().position(|it| it == claim)?;
+            caller.instance.rsplit('/').nth(from_end).map(Into::into)
+        })
+    }
+
+    /// † Before `ca` replaces its listing. Its twins must not become strangers when its keys rotate.
+    pub fn note_twins(&self, ca: &mut ClientCa) {
+        let hash = Hash::of_bytes(&ca.der);
+        let Some(new) = &mut ca.named else { return };
+        let old = self.listings().find(|it| it.0 == hash).map(|it| it.1);
+        let is_twin = |other: &Named| {
+            old.into_iter()
+                .chain([&**new])
+                .any(|it| it.shares_a_key(other))
+        };
+        let found = self.listings().filter(|it| it.0 != hash && is_twin(it.1));
+        let known = old.into_iter().flat_map(|it| it.twins.iter().copied());
+        new.twins = found.map(|it| it.0).chain(known).collect();
+    }
+
+    /// Kubernetes clusters often have one `iss`. So two listings are of different issuers
+    /// while both are trusted and have never had a key in common.
+    fn twins_of<'a>(&'a self, hash: &'a Hash) -> impl Iterator<Item = (&'a Named, &'a Tokens)> {
+        let own = self.client_cas.get(hash).and_then(|it| it.named.as_ref());
+        self.listings().filter_map(move |(its_hash, other)| {
+            let own = own.filter(|own| its_hash != *hash && own.has_iss_of(other))?;
+            let is_twin = self.revoked_cas.contains_key(&its_hash)
+                || own.shares_a_key(other)
+                || own.twins.contains(&its_hash)
+                || other.twins.contains(hash);
+            Some((other, other.tokens.as_ref().filter(|_| is_twin)?))
+        })
+    }
+}
+
+impl Named {
+    /// Whether both are token issuers, with one `iss`.
+    pub fn has_iss_of(&self, other: &Self) -> bool {
+        let both = self.tokens.as_ref().zip(other.tokens.as_ref());
+        both.is_some_and(|(own, other)| own.issuer == other.issuer)
+    }
+
+    fn shares_a_key(&self, other: &Self) -> bool {
+        self.has_iss_of(other) && self.anchors.keys().any(|it| other.anchors.contains_key(it))
+    }
+}

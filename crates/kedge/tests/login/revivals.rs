@@ -1,0 +1,143 @@
+//! No new name, bundle or file of keys ends a revocation.
+
+use super::*;
+
+const KEEPER: &str = "--keeper kedge://demo/*/*";
+
+fn add(cluster: &Cluster, name: &str, rest: &str) -> Ran {
+    let stars = "/*".repeat(rest.matches("--claim").count());
+    let terms = format!("--issuer https://ci --keys keys.json --map oidc://{name}{stars},app=demo");
+    admin(cluster, &format!("ca add-issuer {name} {terms} {rest}"))
+}
+
+/// Writes `NAME.pem`.
+fn log_in(cluster: &Cluster, name: &str, key: &EncodingKey, audience: &str) -> Ran {
+    write_token(cluster, key, |it| it["aud"] = audience.into());
+    let profile = format!("{name}.toml");
+    if !cluster.path(&profile).exists() {
+        admin(
+            cluster,
+            &format!("ca profile {name} --token-file token --out {profile}"),
+        )
+        .ok();
+    }
+    run(cluster, &profile, &format!("login --out {name}.pem"))
+}
+
+fn publish(cluster: &Cluster, name: &str, file: &str) -> Ran {
+    (cluster
+        .kedge("demo")
+        .args(["publish", name])
+        .arg(cluster.path(file)))
+    .run()
+}
+
+#[test]
+fn a_revoked_client_stays_out_under_each_name_of_its_issuer() {
+    let (cluster, key) = with_issuer(MAP);
+    add(&cluster, "new", "--audience own --claim run --claim repo").ok();
+    add(&cluster, "short", "--audience own --claim run").ok();
+    log_in(&cluster, "new", &key, "own").ok();
+    let connected = cluster.curl_with(&cluster.path("new.pem"), 1);
+    connected.derive("k").ok();
+
+    let (uri, why) = (
+        "oidc://ci/team%2Fapi/7",
+        "revoked, as oidc://ci/team%2Fapi/7",
+    );
+    admin(&cluster, &format!("app revoke demo --instance {uri}")).ok();
+    assert_eq!(connected.derive("k").status, 403);
+    for name in ["new", "short"] {
+        log_in(&cluster, name, &key, "own").fails(7, why);
+    }
+
+    let next = new_key();
+    write_keys(&cluster, &[&next]);
+    add(&cluster, "new", "--claim run --claim repo").ok();
+    log_in(&cluster, "new", &next, "own").fails(7, why);
+    admin(&cluster, &format!("app restore demo --instance {uri}")).ok();
+    log_in(&cluster, "new", &next, "own").ok();
+}
+
+#[test]
+fn an_issuer_with_the_same_url_and_other_keys_is_another_until_it_replaces_the_first() {
+    let (cluster, _) = with_issuer(MAP);
+    admin(
+        &cluster,
+        "app revoke demo --instance oidc://ci/team%2Fapi/7",
+    )
+    .ok();
+    let other = new_key();
+    write_keys(&cluster, &[&other]);
+    add(
+        &cluster,
+        "staging",
+        "--audience kedge --claim repo --claim run",
+    )
+    .ok();
+    log_in(&cluster, "staging", &other, "kedge").ok();
+    admin(&cluster, "ca revoke ci").ok();
+    log_in(&cluster, "staging", &other, "kedge").fails(7, "revoked, as oidc://ci/");
+}
+
+#[test]
+fn a_revoked_issuers_tokens_have_no_other_way_in() {
+    let (cluster, key) = with_issuer(MAP);
+    add(&cluster, "twin", "--audience kedge --claim run").ok();
+    admin(&cluster, "ca revoke ci").fails(1, "has the same key");
+    admin(&cluster, "ca revoke twin --only").ok();
+    add(&cluster, "moved", "--audience own --claim run").fails(1, "(twin) is revoked");
+    admin(&cluster, "ca revoke ci").ok();
+    add(&cluster, "twin", "--claim run").ok();
+    log_in(&cluster, "twin", &key, "kedge").ok();
+}
+
+#[test]
+fn a_stale_file_is_refused_also_for_a_revoked_issuer_or_under_a_new_name() {
+    let (cluster, _) = with_issuer(&format!("{MAP} {KEEPER}"));
+    fs::rename(cluster.path("keys.json"), cluster.path("old.json")).unwrap();
+    write_keys(&cluster, &[&new_key()]);
+    publish(&cluster, "ci", "keys.json").ok();
+    fs::rename(cluster.path("old.json"), cluster.path("keys.json")).unwrap();
+    let terms = "--claim repo --claim run";
+    add(&cluster, "new", terms).fails(1, "ci has other keys");
+    admin(&cluster, "ca revoke ci").ok();
+    for name in ["ci", "new"] {
+        add(&cluster, name, terms).fails(1, "ci has other keys");
+    }
+}
+
+#[test]
+fn no_bundle_gains_a_revoked_ca_or_one_under_it() {
+    let cluster = Cluster::start();
+    certify(&cluster, "root", "-days 2");
+    for (name, issuer) in [("stolen", "root"), ("below", "stolen"), ("good", "root")] {
+        certify(
+            &cluster,
+            name,
+            &format!("-CA {issuer}.crt -CAkey {issuer}.key"),
+        );
+        let both = ["root", name].map(|it| fs::read(cluster.path(&format!("{it}.crt"))).unwrap());
+        fs::write(cluster.path(&format!("{name}.pem")), both.concat()).unwrap();
+    }
+    let add = |rest: &str| {
+        admin(
+            &cluster,
+            &format!("ca add --map spiffe://corp/{{app}} {rest}"),
+        )
+    };
+    add(&format!("root.crt --name corp {KEEPER}")).ok();
+    add("stolen.crt --name stolen").ok();
+    admin(&cluster, "ca revoke stolen").ok();
+    for (name, why) in [
+        ("stolen", "has the same key"),
+        ("below", "an intermediate under it"),
+    ] {
+        publish(&cluster, "corp", &format!("{name}.pem")).fails(1, why);
+        add(&format!("{name}.pem --name other")).fails(1, why);
+        add(&format!("{name}.crt")).fails(1, why);
+    }
+    publish(&cluster, "corp", "good.pem").ok();
+    admin(&cluster, "ca restore stolen").ok();
+    publish(&cluster, "corp", "stolen.pem").ok();
+}
