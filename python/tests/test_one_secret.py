@@ -1,5 +1,7 @@
 """One secret through AWS's interface, Vault's and Kedge's own."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from aws import connect, refused
 from hvac.exceptions import InvalidRequest
@@ -48,3 +50,13 @@ def test_a_destroyed_value_has_no_copy_and_no_pending_heir(
     with refused("InvalidRequest", "was destroyed"):
         put(manager, rotated, "untried", "AWSPENDING")
     assert readable(direct, rotated) == {b"old"}
+
+
+def test_a_write_beside_a_plain_secrets_first_put_keeps_it_plain(direct, agent, folder):
+    write = agent.secrets.kv.v2.create_or_update_secret
+    with ThreadPoolExecutor(1) as pool:
+        for name in (f"{folder}/{it}" for it in range(100)):
+            vaults = pool.submit(write, name, {"value": "second"})
+            direct.put(name, "first")
+            if vaults.result()["data"]["version"] == 2:
+                assert direct.get(name).value == b"second"

@@ -30,6 +30,9 @@ pub struct Note {
     /// The newest number that an import has brought.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub imported: Option<u64>,
+    /// Which of the revisions from a deleted secret of this name are binary. The sequencer writes it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub inherited_binaries: Vec<u64>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -296,6 +296,8 @@ pub enum Outcome {
     },
     /// Format 6's, for a batch that is too large with the kept values that it restores.
     TooLarge,
+    /// Format 6's, and an error to clients.
+    Restorable,
 }
 
 impl Outcome {
@@ -347,6 +349,10 @@ impl Outcome {
             Self::TooLarge => (
                 Code::TooLarge,
                 "one write restores at most 1 MiB of values; split it",
+            ),
+            Self::Restorable => (
+                Code::VersionMismatch,
+                "a secret of this name is marked for deletion, and a lifetime would erase its versions; restore it through AWS's interface, or erase it with `kedge delete`",
             ),
             Self::NotFound => (Code::NotFound, "no secret has this name"),
             Self::QuotaExceeded => (

@@ -67,8 +67,8 @@ pub(super) async fn write(backend: &Backend, name: &str, fields: Fields) -> Answ
         cas,
         ignored,
     } = Put::parse(fields)?;
-    let value = plain::to_store(backend, name, &document, cas > Some(0)).await?;
-    let stored = store(backend, name, value, cas, Condition::Always).await?;
+    let write = |value, condition| store(backend, name, value, cas, condition);
+    let stored = plain::store(backend, name, (&document, cas > Some(0)), write).await?;
     Ok(stored.answer(backend, name, &ignored).await)
 }
 

@@ -22,24 +22,25 @@ pub(super) async fn answer(
     fields: Fields,
 ) -> Answer {
     let [list] = decode_query(head.uri.query(), ["list"])?;
-    let action = match method {
+    let write = |action, condition| backend.write(Write::new(name, action, condition));
+    match method {
         "LIST" | "GET" if method == "LIST" || asks_to_list(list.as_deref()) => {
             return metadata::list(backend, name).await;
         }
         "GET" if name.is_empty() || name.ends_with('/') => return Err(missing()),
         "GET" => return read(backend, name).await,
         "POST" if fields.rest().is_empty() => return Err(invalid("missing data fields")),
-        "POST" => Action::put(plain::to_store(backend, name, &fields.into(), false).await?),
-        "DELETE" => Action::Delete,
+        "POST" => {
+            let put = |value, condition| write(Action::put(value), condition);
+            plain::store(backend, name, (&fields.into(), false), put).await?;
+        }
+        "DELETE" => match write(Action::Delete, Condition::Always).await {
+            Err(error) if error.code != Code::NotFound => return Err(error.into()),
+            _ => {}
+        },
         _ => return Err(unsupported("this request in KV version 1")),
-    };
-    match backend
-        .write(Write::new(name, action, Condition::Always))
-        .await
-    {
-        Err(error) if error.code != Code::NotFound => Err(error.into()),
-        _ => Ok(answer::done()),
     }
+    Ok(answer::done())
 }
 
 /// A field `ttl` ends nothing. It only tells readers when to look again.

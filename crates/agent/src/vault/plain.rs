@@ -7,7 +7,7 @@
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use kedge_client::{Code, Error};
+use kedge_client::{Code, Condition, Error};
 use kedge_core::{
     format::Format,
     log::ValueKind,
@@ -40,22 +40,37 @@ async fn history(backend: &Backend, name: &str) -> Result<Option<History>, Error
     Ok(history)
 }
 
-/// `is_edit` says that the writer has read the secret first.
-pub(super) async fn to_store(
+/// Has `write` store the document's bytes. `is_edit` says that the writer has read the secret first.
+pub(super) async fn store<T, F: Future<Output = Result<T, Error>>>(
     backend: &Backend,
     name: &str,
-    document: &Document,
-    is_edit: bool,
-) -> Result<Bytes, Failure> {
-    let mut found = None;
-    if is_edit || is_like(document) {
-        found = match history(backend, name).await {
-            // A client that may only write has read nothing to write back.
-            Err(error) if error.code == Code::Forbidden => None,
-            found => found?,
+    (document, is_edit): (&Document, bool),
+    write: impl Fn(Bytes, Condition) -> F,
+) -> Result<T, Failure> {
+    let mut unless_shown = Condition::Absent;
+    loop {
+        let mut found = None;
+        if is_edit || is_like(document) {
+            found = match history(backend, name).await {
+                // A client that may only write has read nothing to write back.
+                Err(error) if error.code == Code::Forbidden => None,
+                found => Some(found?.unwrap_or_default()),
+            };
+        }
+        let is_shown = |it: &History| it.revisions.last().is_some_and(|it| it.value.is_some());
+        // A first value that comes meanwhile decides the kind.
+        let condition = match found.as_ref().is_none_or(is_shown) {
+            true => Condition::Always,
+            false => unless_shown,
         };
+        let value = bytes_for(document, &found.unwrap_or_default(), is_edit)?;
+        match write(value, condition).await {
+            Err(it) if it.code == Code::VersionMismatch && condition == Condition::Absent => {
+                unless_shown = Condition::Always;
+            }
+            written => return Ok(written?),
+        }
     }
-    bytes_for(document, &found.unwrap_or_default(), is_edit)
 }
 
 fn bytes_for(document: &Document, history: &History, is_edit: bool) -> Result<Bytes, Failure> {

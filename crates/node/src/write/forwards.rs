@@ -230,6 +230,7 @@ impl Forwards {
                 Outcome::TimeInDoubt => Err(why_untimely(waiting.client.as_ref(), cx)),
                 refused @ (Outcome::DisksFull
                 | Outcome::OutOfVersions
+                | Outcome::Restorable
                 | Outcome::KeyRefused(
                     KeyRefusal::OutOfNumbers | KeyRefusal::WaitTooShort(_),
                 )) => refused.into_result().map(|_| refused),

@@ -44,7 +44,8 @@ impl Secret {
         }
         for revision in history.revisions.iter().filter(|it| it.number > known) {
             let id = uuid(revision.version.into());
-            note.push(&id, revision.number, false);
+            let is_binary = note.inherited_binaries.contains(&revision.number);
+            note.push(&id, revision.number, is_binary);
             note.attach(CURRENT, &id);
             note.deleted_s = None;
         }

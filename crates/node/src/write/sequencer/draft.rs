@@ -7,6 +7,7 @@ mod decided;
 mod forgotten;
 mod hiding;
 mod import;
+mod labels;
 mod lifetimes;
 mod mounts;
 mod named;

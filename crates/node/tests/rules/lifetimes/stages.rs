@@ -46,6 +46,7 @@ fn a_later_put_of_the_same_value_is_no_copy() {
 fn naming_only_a_copy_of_the_newest_version_is_refused() {
     let mut scene = rotating();
     assert!(is_mismatch(scene.revise(Revise::Destroy(vec![1, 2]))));
+    assert!(!is_mismatch(scene.revise(Revise::Undelete(vec![2]))));
     assert_eq!(scene.readable().len(), 5);
     scene.revise(Revise::Destroy(vec![2, 5]));
     assert_eq!(scene.readable(), ["former", "pending", "former"]);
@@ -109,4 +110,14 @@ fn a_pending_put_is_one_change_and_leaves_the_lifetime_and_the_previous_value() 
         assert_eq!(scene.history(Values::Writers).expires_ms, Some(end_ms));
         assert_eq!(Vec::from_iter(scene.get(Which::Previous)), former);
     }
+}
+
+#[test]
+fn no_lifetime_begins_on_a_secret_that_is_deleted_whole() {
+    let mut scene = rotating();
+    let whole = Revise::whole(5, scene.history(Values::None).version);
+    scene.revise(Revise::Delete(Some(whole)));
+    assert_eq!(scene.write(put("db", Some(60))), Outcome::Restorable);
+    scene.act(Action::Delete);
+    assert!(scene.write(put("db", Some(60))).into_result().is_ok());
 }

@@ -1,8 +1,11 @@
 //! Deleted secrets that their app keeps for a time. Only a write that names their versions finds them.
 
+use bytes::Bytes;
 use kedge_core::{
+    limits::MAX_VALUE_BYTES,
     log::{Details, Record},
     revise::Revise,
+    stages::Note,
     write::Action,
 };
 
@@ -64,4 +67,14 @@ pub(super) fn heir(kept: Option<&Record>, now_s: u32) -> Option<Record> {
         ..Details::default()
     }));
     Some(heir)
+}
+
+/// An heir's labels, if they must be changed to say that these revisions are binary. A rollback needs that.
+pub(super) fn noting(inherited_binaries: Vec<u64>, labels: &[u8]) -> Option<Bytes> {
+    inherited_binaries.first()?;
+    let note = Note {
+        inherited_binaries,
+        ..Note::of(labels).unwrap_or_default()
+    };
+    note.within(labels).filter(|it| it.len() <= MAX_VALUE_BYTES)
 }

@@ -1,5 +1,7 @@
 //! Deleting, undeleting and destroying versions, together with the copies that AWS's stages have made of them.
 
+use std::collections::BTreeSet;
+
 use kedge_core::{
     log::{Revision, ValueRef},
     revise::Revise,
@@ -9,7 +11,7 @@ use kedge_core::{
 use super::revisions::Edit;
 
 impl Edit {
-    /// For the three writes that name versions. `None` if one names only a copy of the newest.
+    /// For the three writes that name versions. `None` if one would change the newest, and names only its copy.
     pub fn turn(&mut self, revise: &Revise) -> Option<()> {
         let newest = [self.newest_number()];
         let named = match revise {
@@ -18,17 +20,14 @@ impl Edit {
         };
         // † Or a deleted or destroyed password could be read under another number.
         let all = self.with_copies(named);
-        // Whoever clears away old versions does not mean the current one.
-        if all.contains(&newest[0]) && !named.contains(&newest[0]) {
-            return None;
-        }
+        let before = self.record.revisions.last().copied();
         match (revise, revise.whole_since()) {
             (Revise::Delete(_), Some(_)) => self.delete_whole(),
             (Revise::Undelete(_), Some(_)) => self.reopen(newest[0]),
             (Revise::Delete(_), None) => {
                 self.hide(&all);
                 if let Some(deletion) = &mut self.note.deletion {
-                    deletion.numbers.retain(|it| !all.contains(it));
+                    deletion.numbers.retain(|it| all.binary_search(it).is_err());
                 }
             }
             (Revise::Undelete(_), None) => {
@@ -39,7 +38,25 @@ impl Edit {
             }
             _ => self.change(&all, |it| it.value = None),
         }
-        Some(())
+        // Whoever clears away old versions does not mean the current one.
+        let is_unnamed = all.contains(&newest[0]) && !named.contains(&newest[0]);
+        (!is_unnamed || self.record.revisions.last() == before.as_ref()).then_some(())
+    }
+
+    /// Whether it is deleted as a whole, and has no lifetime.
+    pub fn is_restorable(&self) -> bool {
+        let newest = self.record.revisions.last();
+        let deletion = newest.and_then(|it| self.note.deletion_at(it.version));
+        deletion.is_some() && self.record.expires_ms.is_none()
+    }
+
+    /// The numbers of the revisions that AWS's readers get as binary.
+    pub fn binaries(&self) -> Vec<u64> {
+        let own = self.note.versions.iter().filter(|it| it.is_binary);
+        let mut numbers = Vec::from_iter(own.map(|it| it.number));
+        numbers.extend(&self.note.inherited_binaries);
+        let all = self.with_copies(&numbers).into_iter();
+        all.filter(|it| self.record.value(*it).is_some()).collect()
     }
 
     /// Undeletes this revision, and those before it that went only with the secret as a whole.
@@ -84,7 +101,7 @@ impl Edit {
         self.note.deletion.take_if(|it| it.version == version)
     }
 
-    /// These numbers, and those of all other revisions that hold the same one of AWS's versions.
+    /// These numbers, and those of all other revisions that hold the same one of AWS's versions, in order.
     fn with_copies(&self, numbers: &[u64]) -> Vec<u64> {
         let inherited = self.record.details.as_ref().and_then(|it| it.inherited);
         let known = inherited.map_or(0, |it| it.0) + 1..=self.note.newest;
@@ -93,28 +110,25 @@ impl Edit {
         let entry = |it: &Revision| Some((it.value.map(ValueRef::content)?, it.number));
         let revisions = self.record.revisions.iter();
         let known = revisions.filter(|it| known.contains(&it.number));
-        let (mut versions, copies): (Vec<_>, Vec<_>) =
+        let (mut versions, mut copies): (Vec<_>, Vec<_>) =
             (known.filter_map(entry)).partition(|it| named.binary_search(&it.1).is_ok());
         versions.sort_unstable();
+        copies.sort_unstable();
         // A version moves up as it is copied, so a copy is of the next version with its value. Only those
         // that stand for the previous value come after theirs.
         let with_version = |copy: &(_, u64)| {
             let next = versions.partition_point(|it| it < copy);
             let near = [next, next.wrapping_sub(1)].map(|at| versions.get(at));
             let version = near.into_iter().flatten().find(|it| it.0 == copy.0);
-            let version = version.or_else(|| copies.iter().find(|it| it.0 == copy.0));
+            let version = version.or(copies.get(copies.partition_point(|it| it.0 < copy.0)));
             Some((copy.1, version?.1))
         };
         let pairs = Vec::from_iter(copies.iter().filter_map(with_version));
-        let mut all = numbers.to_vec();
-        all.extend(
-            pairs
-                .iter()
-                .filter(|it| numbers.contains(&it.0))
-                .map(|it| it.1),
-        );
-        let copies = pairs.iter().filter(|it| all.contains(&it.1));
-        all.extend(Vec::from_iter(copies.map(|it| it.0)));
-        all
+        let mut all = BTreeSet::from_iter(numbers.iter().copied());
+        let back = pairs.iter().map(|&(copy, version)| (version, copy));
+        for (from, to) in pairs.iter().copied().chain(back) {
+            all.extend(all.contains(&from).then_some(to));
+        }
+        Vec::from_iter(all)
     }
 }

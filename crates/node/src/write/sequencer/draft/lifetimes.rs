@@ -95,6 +95,7 @@ impl Lifetimes {
         clock_ms: Option<u64>,
         (time_ms, version): (u64, u64),
     ) {
+        self.leave.entry(app).and_modify(|it| it.quota = quota);
         let Some(clock_ms) = clock_ms else {
             return;
         };

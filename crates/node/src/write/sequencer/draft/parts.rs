@@ -4,7 +4,7 @@ use bytes::Bytes;
 use kedge_core::{
     ids::AppId,
     limits::MAX_ANSWER_BYTES,
-    log::{Effect, Key, Record, ValueRef},
+    log::{Key, Record, ValueRef},
     policy::Quota,
     write::{Action, Outcome, Part, To, Versions, Write},
 };
@@ -127,25 +127,24 @@ impl Draft {
                 plan?.0
             };
             self.count(it.old.as_ref(), &effect, facts);
-            Ok((it.place, it.part, it.old, effect))
+            let given = it.part.restore.as_ref().and_then(|it| it.labels.clone());
+            let binaries = self.bequeathed(it.old.as_ref(), &it.labels, &it.write.action, quota);
+            let labels = bin::noting(binaries, given.as_deref().unwrap_or_default()).or(given);
+            Ok((it.place, labels, it.old, effect))
         });
         let plans: Result<Vec<_>, Outcome> = plans.collect();
         *self.usage(app, facts) = usage;
         let (mut plans, mut relabelled) = (plans?, Vec::new());
 
         plans.sort_by_key(|it| it.0);
-        for (place, part, old, effect) in plans {
-            let labels = part.restore.as_ref().and_then(|it| it.labels.clone());
-            relabelled.extend(labels.and_then(|it| Some((effect.record()?.clone(), it))));
+        for (place, labels, old, effect) in plans {
+            relabelled.extend(labels.map(|it| (effect.key().clone(), it)));
             let version = self.push(old, effect, facts);
             self.decisions.authors.push((job.clone(), place, version));
         }
-        // An effect brings one value, and the parts' own versions follow each other.
-        for (old, value) in relabelled {
-            let (mut record, version) = (old.clone(), self.header.version + 1);
-            record.version = version;
-            record.details.get_or_insert_default().labels = self.labels_at(version, &value);
-            self.push(Some(old), Effect::Put { record, value }, facts);
+        // The parts' own versions follow each other.
+        for (key, labels) in relabelled {
+            self.relabel(&key, Some(labels), facts);
         }
         Ok(versions)
     }

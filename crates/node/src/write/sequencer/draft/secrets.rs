@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use kedge_core::{
+    format::Format,
     ids::AppId,
     limits::MAX_VALUE_BYTES,
     log::{Effect, Key, Record, Revision, Settings, ValueRef},
     policy::Quota,
     revise::{Added, MAX_KEPT, Revise, copy_name},
-    stages::Note,
     status::DiskSpace,
     write::{Action, Outcome, Write},
 };
@@ -68,70 +68,37 @@ impl Draft {
             return Some(Outcome::VersionMismatch { current });
         }
         let labels = self.labels(old.as_ref(), &write.action, facts)?;
+        let binaries = self.bequeathed(old.as_ref(), &labels, &write.action, quota);
         if let Action::Revise(Revise::Amend(amendment)) = &write.action {
-            return self.amend((key, old, &labels), quota, amendment, job, facts);
+            let mut outcome =
+                self.amend((key.clone(), old, &labels), quota, amendment, job, facts)?;
+            if let Outcome::Done { version } = &mut outcome {
+                self.relabel(&key, bin::noting(binaries, &amendment.labels), facts);
+                *version = self.header.version;
+            }
+            return Some(outcome);
         }
-        let target = (key, old.as_ref(), self.header.version + 1);
+        let target = (key.clone(), old.as_ref(), self.header.version + 1);
         let (effect, outcome) =
             match self.plan(quota, target, (write, *value_hash, &labels), job, facts) {
                 Ok(plan) => plan,
                 Err(outcome) => return Some(outcome),
             };
         self.push(old, effect, facts);
+        let given = match &write.action {
+            Action::Revise(Revise::Configure { labels, .. }) => labels.as_deref(),
+            _ => None,
+        };
+        self.relabel(
+            &key,
+            bin::noting(binaries, given.unwrap_or_default()),
+            facts,
+        );
         if let Action::Revise(Revise::Adopt { version, .. }) = write.action {
             let copy = Key::secret(app, &copy_name(&write.name, version));
             self.delete(copy.clone(), self.record(&copy, facts), facts);
         }
         Some(outcome)
-    }
-
-    /// The record's labels, if this write has to heed them. `None` if it must wait for them.
-    pub(super) fn labels(
-        &mut self,
-        record: Option<&Record>,
-        action: &Action,
-        facts: &Facts<'_>,
-    ) -> Option<Bytes> {
-        let heeded =
-            record.filter(|_| !matches!(action, Action::Delete | Action::Revise(Revise::Purge)));
-        match heeded.and_then(|it| Some((&it.key, it.details.as_ref()?.labels?))) {
-            Some((key, labels)) => Some(self.stored(key, labels, facts)?.unwrap_or_default()),
-            None => Some(Bytes::new()),
-        }
-    }
-
-    /// `labels` are the record's, if it has any.
-    pub(super) fn edit(&self, record: Record, version: u64, labels: &[u8], quota: Quota) -> Edit {
-        let mut edit = Edit {
-            record: Record { version, ..record },
-            now_s: self.lifetimes.now_s(),
-            usual: quota.versions,
-            note: Note::default(),
-            spared: Vec::new(),
-        };
-        if (edit.record.details.as_ref()).is_some_and(|it| it.labels.is_some()) {
-            edit.heed(labels);
-        }
-        edit
-    }
-
-    /// A new revision's value, and the bytes to store.
-    pub(super) fn brought(
-        &self,
-        version: u64,
-        bytes: &[u8],
-        job: &ClientWrite,
-    ) -> (ValueRef, Bytes) {
-        (self.hashed(version, bytes)).written_by(bytes, &job.caller.instance)
-    }
-
-    pub(super) fn labels_at(&self, version: u64, labels: &[u8]) -> Option<ValueRef> {
-        (!labels.is_empty()).then(|| self.hashed(version, labels).shortened())
-    }
-
-    pub(super) fn hashed(&self, version: u64, bytes: &[u8]) -> ValueRef {
-        let (len, hash) = (bytes.len() as u32, self.digest_key.value_hash(bytes));
-        ValueRef { version, len, hash }
     }
 
     /// The effect, at this version, of a write whose condition holds. An error is the outcome of one that has none.
@@ -184,6 +151,14 @@ impl Draft {
             } if !self.has_room_to_expire(app, quota, facts) => {
                 Verdict::Leave(Outcome::QuotaExceeded)
             }
+            // † Its end would erase the versions that AWS's delete has promised to keep.
+            Action::Put {
+                ttl_seconds: Some(_),
+                ..
+            } if edit.is_restorable() => Verdict::Leave(match facts.format >= Format::V6 {
+                true => Outcome::Restorable,
+                false => Outcome::VersionMismatch { current: None },
+            }),
             Action::Put { ttl_seconds, .. } => {
                 edit.record.expires_ms =
                     ttl_seconds.map(|it| self.lifetimes.end_after(it.into(), job));

@@ -1,0 +1,92 @@
+//! What every write to a secret starts from and stores: its labels, and its values' references.
+
+use bytes::Bytes;
+use kedge_core::{
+    log::{Effect, Key, Record, ValueRef},
+    policy::Quota,
+    revise::Revise,
+    stages::Note,
+    write::Action,
+};
+
+use super::{Draft, Facts, revisions::Edit};
+use crate::message::ClientWrite;
+
+impl Draft {
+    /// The record's labels, if this write has to heed them. `None` if it must wait for them.
+    pub(super) fn labels(
+        &mut self,
+        record: Option<&Record>,
+        action: &Action,
+        facts: &Facts<'_>,
+    ) -> Option<Bytes> {
+        let heeded =
+            record.filter(|_| !matches!(action, Action::Delete | Action::Revise(Revise::Purge)));
+        match heeded.and_then(|it| Some((&it.key, it.details.as_ref()?.labels?))) {
+            Some((key, labels)) => Some(self.stored(key, labels, facts)?.unwrap_or_default()),
+            None => Some(Bytes::new()),
+        }
+    }
+
+    /// `labels` are the record's, if it has any.
+    pub(super) fn edit(&self, record: Record, version: u64, labels: &[u8], quota: Quota) -> Edit {
+        let mut edit = Edit {
+            record: Record { version, ..record },
+            now_s: self.lifetimes.now_s(),
+            usual: quota.versions,
+            note: Note::default(),
+            spared: Vec::new(),
+        };
+        if (edit.record.details.as_ref()).is_some_and(|it| it.labels.is_some()) {
+            edit.heed(labels);
+        }
+        edit
+    }
+
+    /// A new revision's value, and the bytes to store.
+    pub(super) fn brought(
+        &self,
+        version: u64,
+        bytes: &[u8],
+        job: &ClientWrite,
+    ) -> (ValueRef, Bytes) {
+        (self.hashed(version, bytes)).written_by(bytes, &job.caller.instance)
+    }
+
+    pub(super) fn labels_at(&self, version: u64, labels: &[u8]) -> Option<ValueRef> {
+        (!labels.is_empty()).then(|| self.hashed(version, labels).shortened())
+    }
+
+    pub(super) fn hashed(&self, version: u64, bytes: &[u8]) -> ValueRef {
+        let (len, hash) = (bytes.len() as u32, self.digest_key.value_hash(bytes));
+        ValueRef { version, len, hash }
+    }
+
+    /// The binary revisions of a binned secret whose name this write takes. `labels` are that secret's.
+    pub(super) fn bequeathed(
+        &self,
+        old: Option<&Record>,
+        labels: &[u8],
+        action: &Action,
+        quota: Quota,
+    ) -> Vec<u64> {
+        let takes_name =
+            !action.removes() && !matches!(action, Action::Revise(Revise::Undelete(_)));
+        let binned = old.filter(|it| takes_name && !it.expired && it.binned_s().is_some());
+        binned.map_or_else(Vec::new, |it| {
+            self.edit(it.clone(), 0, labels, quota).binaries()
+        })
+    }
+
+    /// Gives a record that this write has just made any other labels, since an effect brings only one value.
+    pub(super) fn relabel(&mut self, key: &Key, labels: Option<Bytes>, facts: &Facts<'_>) {
+        if let Some(value) = labels
+            && let Some(old) = self.record(key, facts)
+        {
+            let (mut record, version) = (old.clone(), self.header.version + 1);
+            record.version = version;
+            record.details.get_or_insert_default().labels = self.labels_at(version, &value);
+            self.push(Some(old), Effect::Put { record, value }, facts);
+        }
+    }
+}
