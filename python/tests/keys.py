@@ -4,10 +4,12 @@ Tests import this before pytest loads it as a plugin, so: PYTEST_DONT_REWRITE
 """
 
 import base64
+import re
 import subprocess
+from pathlib import Path
 
 import pytest
-from conftest import KEDGE, PATIENCE
+from conftest import KEDGE, PATIENCE, wait_until
 
 
 def run(*command, feed=b"", code=0):
@@ -83,3 +85,13 @@ def import_as(cluster, *names):
     command = [KEDGE, "--profile", cluster["apps"]["demo"]["profile"], "keys", "import"]
     for name in names:
         run(*command, name, "--aes=-", "--encoding=raw", feed=b"k" * 32)
+
+
+def audited_changes(cluster, name, last):
+    """The key's kinds of write, once the trail has `last`."""
+    root = Path(cluster["apps"]["demo"]["profile"]).parents[1]
+    find = [KEDGE, "--profile", root / "cluster/admin.toml", "audit", "find"]
+    find += ["--name", name, *(it["data"] for it in cluster["nodes"])]
+    found = lambda: subprocess.run(find, capture_output=True, check=False).stdout
+    wait_until(lambda: last.encode() in found())
+    return set(re.findall(r"\bkey_\w+", found().decode()))

@@ -90,6 +90,31 @@ def test_a_field_that_vault_passes_over_changes_no_proof(there, here):
         here.ask("verify", signature=there.ask("sign", **asked)["signature"], **asked)
 
 
+@pytest.mark.parametrize("kind", ["aes256-gcm96", "rsa-2048"])
+def test_later_versions_ignore_a_context_as_vault_does(there, here, kind):
+    there.create(type=kind)
+    contexts = [{}, {"context": b64(b"7")}]
+    here.ask("restore", backup=there.backup())
+    here.ask("keys", "/config", deletion_allowed=True)
+    for key in there, here:
+        sealed = key.encrypt(b"4242")
+        for context in contexts:
+            key.rotate()
+            sealed = key.ask("rewrap", ciphertext=sealed, **context)["ciphertext"]
+            assert [key.decrypt(sealed, **it) for it in contexts] == [b"4242"] * 2
+
+
+def test_a_derived_key_stays_one_after_a_rotation(there, here):
+    there.create(derived=True)
+    here.ask("restore", backup=there.backup())
+    here.rotate()
+    assert here.read()["derived"]
+    with pytest.raises(InvalidRequest, match="context"):
+        here.encrypt(b"4242")
+    with pytest.raises(InvalidRequest):
+        here.decrypt(here.encrypt(b"4242", context=b64(b"7")), context=b64(b"8"))
+
+
 def test_a_large_ciphertext_from_elsewhere_opens_also_after_a_rewrap(keys, here):
     key, nonce, data = os.urandom(32), os.urandom(12), os.urandom(1_000_000)
     keys("import", "--aes=-", "--encoding=raw", feed=key)

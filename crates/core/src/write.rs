@@ -72,6 +72,8 @@ impl Action {
     pub fn format(&self) -> Format {
         match self {
             Self::Batch(parts) if parts.iter().any(|it| it.restore.is_some()) => Format::V6,
+            Self::Key(change) if change.needs_format_6() => Format::V6,
+            Self::ImportKey(import) if import.needs_format_6() => Format::V6,
             _ if self.needs_format_5() => Format::V5,
             _ => Format::OLDEST,
         }

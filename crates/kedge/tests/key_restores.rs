@@ -7,11 +7,13 @@ use std::{
     thread,
 };
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use common::{Cluster, Ran, Run};
 use kedge_client::{
     Action, Algorithm, Client, Condition, ImportedVersion, KeyImport, Kind, Material, Profile,
     Write,
 };
+use kedge_core::named::{ContextUse, with_context};
 use tokio::runtime::Runtime;
 
 fn library(runtime: &Runtime, cluster: &Cluster) -> Client {
@@ -145,4 +147,32 @@ fn a_new_key_takes_no_number_of_the_destroyed_one_whose_name_it_has() {
     allow("9");
     keys(&cluster, "create k", "").ok();
     keys(&cluster, &check, "m").fails(1, "has no version 1");
+}
+
+#[test]
+fn a_key_that_ignores_a_context_does_so_after_rotations_and_a_restore() {
+    let (cluster, runtime) = (Cluster::start(), Runtime::new().unwrap());
+    let client = library(&runtime, &cluster);
+    let mut material = Material::new(Algorithm::Aes256, &[7; 32]);
+    material.scheme.context = ContextUse::Ignored;
+    runtime
+        .block_on(client.import_key("k", &material.into()))
+        .unwrap();
+    let rotate_and_seal = |name| {
+        keys(&cluster, &format!("rotate {name}"), "").ok();
+        BASE64_STANDARD
+            .decode(
+                keys(&cluster, &format!("encrypt {name}"), "4242")
+                    .ok()
+                    .trim(),
+            )
+            .unwrap()
+    };
+    let first = rotate_and_seal("k");
+    back_up(&cluster);
+    restore_as(&cluster, "copy").ok();
+    for sealed in [first, rotate_and_seal("copy")] {
+        let opened = client.decrypt("copy", sealed, with_context(b"7", b""));
+        assert_eq!(runtime.block_on(opened).unwrap(), "4242");
+    }
 }

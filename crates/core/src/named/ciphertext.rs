@@ -83,6 +83,10 @@ pub(super) fn imported_header(version: u32) -> [u8; 5] {
     [IMPORTED_LAYOUT, a, b, c, d]
 }
 
+pub(super) fn lacks_context() -> Error {
+    invalid("this is a derived key from Vault; use it through Vault's interface, with a `context`")
+}
+
 pub(super) fn unopened() -> Error {
     invalid("this ciphertext is another key's, has other associated data, or is damaged")
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Kind, ciphertext::invalid, material::Material};
+use super::{Algorithm, ContextUse, Kind, ciphertext::invalid, material::Material};
 use crate::{error::Error, generations::NEWEST, revise::MAX_KEPT};
 
 /// Each version is an effect that repeats the key's whole record, so more would make large blocks.
@@ -81,6 +81,13 @@ impl KeyImport {
             last.is_retired = true;
         }
         self
+    }
+
+    /// Release 0.5.0 would bind each seed's context.
+    pub fn needs_format_6(&self) -> bool {
+        let mut schemes = self.versions.iter().map(|it| it.material.scheme);
+        schemes
+            .any(|it| matches!(it.algorithm, Algorithm::Seed(_)) && it.context != ContextUse::Bound)
     }
 
     pub fn kind(&self) -> Kind {

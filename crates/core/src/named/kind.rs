@@ -111,7 +111,7 @@ pub enum Algorithm {
     /// A private key of this kind.
     #[strum(to_string = "{0}")]
     Pair(Kind),
-    /// A seed of this cluster's own, which has come back from a backup.
+    /// A seed of this cluster's own, which has come back from a backup, or from format 6 has another [`ContextUse`].
     #[strum(to_string = "a restored seed")]
     Seed(Kind),
 }
@@ -123,7 +123,7 @@ pub enum ContextUse {
     Bound,
     /// As for Vault's ordinary keys, whose ciphertexts would otherwise not open.
     Ignored,
-    /// As for Vault's derived keys: each context has a key of its own.
+    /// As for Vault's derived keys: a context is needed. Each has a key of its own, or with a seed is bound.
     Derives,
 }
 

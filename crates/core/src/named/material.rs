@@ -99,7 +99,7 @@ impl Material {
         let Scheme { algorithm, context } = self.scheme;
         let signer = match algorithm {
             _ if algorithm.cipher().is_some() => self.cipher(&self.key).map(|_| None)?,
-            _ if context == ContextUse::Derives => {
+            _ if context == ContextUse::Derives && algorithm != Algorithm::Seed(Kind::Aes256) => {
                 return Err(invalid(
                     "only a symmetric key that encrypts can be a derived one",
                 ));
@@ -178,11 +178,7 @@ impl Material {
         let (context, _) = ciphertext::split_context(associated);
         let key = match self.scheme.context {
             ContextUse::Bound | ContextUse::Ignored => &self.key[..],
-            ContextUse::Derives if context.is_empty() => {
-                return Err(invalid(
-                    "this version is a derived key from Vault; use it through Vault's interface, with a `context`",
-                ));
-            }
+            ContextUse::Derives if context.is_empty() => return Err(ciphertext::lacks_context()),
             ContextUse::Derives => &hkdf(&self.key, context, self.key.len())[..],
         };
         Ok((self.cipher(key)?, Aad::from(self.bound(associated))))

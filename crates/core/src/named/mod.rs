@@ -75,6 +75,19 @@ pub enum KeyChange {
     Import,
     /// It rotates by itself once its newest version is so many seconds old, or with 0 never. It needs format 5.
     RotateEvery(u32),
+    /// [`Self::Create`] and [`Self::RotateEvery`] in one write.
+    #[strum(serialize = "create")]
+    CreateRotating(Kind, u32),
+    /// [`Self::Cancel`] and [`Self::Disable`] in one write.
+    #[strum(serialize = "cancel")]
+    CancelDisabled,
+}
+
+impl KeyChange {
+    /// Release 0.5.0 can't decode it.
+    pub fn needs_format_6(self) -> bool {
+        matches!(self, Self::CreateRotating(..) | Self::CancelDisabled)
+    }
 }
 
 /// Why the sequencer did not make a change.
@@ -154,7 +167,7 @@ pub struct KeyVersion {
     /// It has existed outside the cluster.
     #[serde(with = "since_5")]
     pub is_imported: bool,
-    /// Of an imported version that is not retired.
+    /// Of a version that is not retired, if it is imported or treats a context as such a one did.
     #[serde(with = "since_5")]
     pub scheme: Option<Scheme>,
 }
@@ -228,6 +241,7 @@ impl KeyState {
     }
 
     pub fn store_in(self, record: &mut Record) {
+        let context = ContextUse::of(record);
         record.details = Some(Box::new(Details {
             settings: Settings {
                 keep: self.kind as u32 | (Self::ALLOWS_DELETION * u32::from(self.allows_deletion)),
@@ -238,6 +252,7 @@ impl KeyState {
             labels: record.details.as_ref().and_then(|it| it.labels),
             ..Details::default()
         }));
+        context.store_in(record);
     }
 
     /// In Unix seconds, given the date of its newest version.
@@ -257,6 +272,24 @@ impl KeyState {
             _ => return Ok(()),
         };
         Err(Error::new(Code::Forbidden, why))
+    }
+}
+
+/// From format 6 a key's record has the one that its next version is to have.
+impl ContextUse {
+    const SHIFT: u32 = 9;
+
+    pub fn of(record: &Record) -> Self {
+        match (record.details.as_ref()).map(|it| it.settings.keep >> Self::SHIFT & 3) {
+            Some(1) => Self::Ignored,
+            Some(2) => Self::Derives,
+            _ => Self::Bound,
+        }
+    }
+
+    pub fn store_in(self, record: &mut Record) {
+        let keep = &mut record.details.get_or_insert_default().settings.keep;
+        *keep = *keep & !(3 << Self::SHIFT) | (self as u32) << Self::SHIFT;
     }
 }
 

@@ -14,8 +14,10 @@ use sha2::Sha256;
 
 use super::{
     KeyOp, KeyUse, Kind, Used,
-    ciphertext::{HEADER_BYTES, LAYOUT, OVERHEAD, SALT_BYTES, invalid, unopened},
-    kind::{Algorithm, Scheme},
+    ciphertext::{
+        HEADER_BYTES, LAYOUT, OVERHEAD, SALT_BYTES, invalid, lacks_context, split_context, unopened,
+    },
+    kind::{Algorithm, ContextUse, Scheme},
     material::{Material, SEED_BYTES},
     method::Sha,
     parsed::{Parsed, ParsedKeys},
@@ -43,7 +45,7 @@ enum Secret {
 }
 
 #[derive(Clone)]
-struct RandomSeed(SecretKey);
+struct RandomSeed(SecretKey, ContextUse);
 
 /// Whether this value of a key's record has come from elsewhere. Only an import keeps its whole hash.
 pub fn was_imported(value: ValueRef) -> bool {
@@ -153,10 +155,11 @@ impl Unlocked {
 impl Seed {
     pub fn new(version: u32, stored: &[u8]) -> Option<Self> {
         let secret = match <[u8; SEED_BYTES]>::try_from(stored) {
-            Ok(seed) => Secret::Random(RandomSeed(SecretKey::from_bytes(seed))),
+            Ok(seed) => Secret::Random(RandomSeed(SecretKey::from_bytes(seed), ContextUse::Bound)),
             Err(_) => match wire::decode::<Material>(stored).ok()? {
                 it if matches!(it.scheme.algorithm, Algorithm::Seed(_)) => {
-                    return Self::new(version, &it.key);
+                    let seed = SecretKey::from_bytes(it.key[..].try_into().ok()?);
+                    Secret::Random(RandomSeed(seed, it.scheme.context))
                 }
                 material => Secret::Whole(material),
             },
@@ -168,10 +171,14 @@ impl Seed {
         })
     }
 
-    /// Of a version that has no seed.
-    pub fn scheme(&self) -> Option<Scheme> {
+    /// Of a version that is no plain seed.
+    pub fn scheme(&self, kind: Kind) -> Option<Scheme> {
         match &self.secret {
-            Secret::Random(_) => None,
+            Secret::Random(RandomSeed(_, ContextUse::Bound)) => None,
+            &Secret::Random(RandomSeed(_, context)) => Some(Scheme {
+                algorithm: Algorithm::Seed(kind),
+                context,
+            }),
             Secret::Whole(material) => Some(material.scheme),
         }
     }
@@ -195,14 +202,14 @@ impl Seed {
         rng: &mut impl CryptoRng,
     ) -> Result<Vec<u8>, Error> {
         match &self.secret {
-            Secret::Random(it) => Ok(it.encrypt(self.version, plaintext, how.0, rng)),
+            Secret::Random(it) => Ok(it.encrypt(self.version, plaintext, it.bound(how.0)?, rng)),
             Secret::Whole(it) => it.encrypt(self.version, plaintext, how, rng),
         }
     }
 
     fn decrypt(&self, ciphertext: &[u8], how: (&[u8], Sha)) -> Result<Vec<u8>, Error> {
         match &self.secret {
-            Secret::Random(it) => it.decrypt(ciphertext, how.0),
+            Secret::Random(it) => it.decrypt(ciphertext, it.bound(how.0)?),
             Secret::Whole(it) => it.decrypt(
                 ciphertext,
                 how,
@@ -234,6 +241,15 @@ impl Seed {
 }
 
 impl RandomSeed {
+    /// The part of the associated data that a ciphertext is bound to.
+    fn bound<'a>(&self, associated: &'a [u8]) -> Result<&'a [u8], Error> {
+        match (self.1, split_context(associated)) {
+            (ContextUse::Ignored, (_, rest)) => Ok(rest),
+            (ContextUse::Derives, ([], _)) => Err(lacks_context()),
+            (ContextUse::Bound | ContextUse::Derives, _) => Ok(associated),
+        }
+    }
+
     /// Each message has a key of its own, so no number of them wears the seed out.
     fn encrypt(
         &self,

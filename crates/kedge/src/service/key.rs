@@ -297,9 +297,9 @@ fn show(name: &str, info: &KeyInfo, json: bool) -> Result<()> {
     let rows = info.versions.iter().rev().map(|it| {
         let state = if it.is_retired { "retired" } else { "in use" };
         let state = match (it.is_imported, it.scheme) {
-            (_, Some(scheme)) => format!("{state}, imported as {}", scheme.algorithm),
+            (true, Some(scheme)) => format!("{state}, imported as {}", scheme.algorithm),
             (true, None) => format!("{state}, imported"),
-            (false, None) => state.into(),
+            (false, _) => state.into(),
         };
         [it.number.to_string(), time(it.created_s), state]
     });

@@ -1,8 +1,8 @@
 //! Making and changing keys.
 
 use bytes::Bytes;
-use kedge_client::{History, KeyChange, Kind};
-use kedge_core::{limits::check_value_len, named::KeyRefusal};
+use kedge_client::{Code, Error, History, KeyChange, Kind};
+use kedge_core::{format::Format, limits::check_value_len, named::KeyRefusal};
 use serde_json::json;
 
 use super::{
@@ -41,10 +41,24 @@ pub(super) async fn create(call: &Call<'_>, mut input: Input) -> Answer {
     // A retry arrives at the same name, and so finishes what a failed attempt began.
     let key = Key::named(call, &uuid(call.identity()));
     key.change(KeyChange::Create(kind)).await?;
-    if has_labels {
-        relabel(call, &key, Some(description), tags).await?;
+    let rest = async {
+        if has_labels {
+            relabel(call, &key, Some(description), tags).await?;
+        }
+        views::metadata(call, &key).await
+    };
+    rest.await
+        .map_err(|it| after(&format!("the key {} is made", key.id.name), it))
+}
+
+/// A refusal would say that the call did nothing.
+fn after(done: &str, failure: Failure) -> Failure {
+    match failure {
+        Failure::Kedge(error) => Error::from(error)
+            .in_doubt(&format!("{done}, and the next step got"))
+            .into(),
+        other => other,
     }
-    views::metadata(call, &key).await
 }
 
 pub(super) async fn enable(call: &Call<'_>, input: Input) -> Answer {
@@ -99,9 +113,13 @@ pub(super) async fn schedule_deletion(call: &Call<'_>, mut input: Input) -> Answ
         .unwrap_or(30);
     let key = Key::to_manage(call, input)?;
     key.change(KeyChange::Destroy(days as u32 * DAY_S)).await?;
+    let info = key
+        .info()
+        .await
+        .map_err(|it| after("the deletion is scheduled", it))?;
     Ok(json!({
         "KeyId": key.id.arn(),
-        "DeletionDate": key.info().await?.state.doomed_from_s,
+        "DeletionDate": info.state.doomed_from_s,
         "KeyState": "PendingDeletion",
         "PendingWindowInDays": days,
     }))
@@ -110,9 +128,17 @@ pub(super) async fn schedule_deletion(call: &Call<'_>, mut input: Input) -> Answ
 /// As in AWS, the key is then disabled.
 pub(super) async fn cancel_deletion(call: &Call<'_>, input: Input) -> Answer {
     let key = Key::to_manage(call, input)?;
-    (key.info().await?.state.doomed_from_s).ok_or(KeyRefusal::NotDoomed)?;
-    key.change(KeyChange::Disable).await?;
-    key.change(KeyChange::Cancel).await?;
+    if call.backend.client.has_format(Format::V6).await? {
+        key.change(KeyChange::CancelDisabled).await?;
+    } else {
+        (key.info().await?.state.doomed_from_s).ok_or(KeyRefusal::NotDoomed)?;
+        key.change(KeyChange::Disable).await?;
+        match key.change(KeyChange::Cancel).await {
+            // Somebody else has just cancelled it, so the key is as this call promises.
+            Err(Failure::Kedge(error)) if error.code == Code::VersionMismatch => {}
+            cancelled => cancelled.map_err(|it| after("the key is disabled", it))?,
+        }
+    }
     Ok(json!({"KeyId": key.id.arn()}))
 }
 

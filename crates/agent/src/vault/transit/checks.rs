@@ -6,7 +6,7 @@ use num_bigint::BigUint;
 
 use super::methods::Choice;
 
-type Results = Vec<Result<Used, Error>>;
+pub(super) type Results = Vec<Result<Used, Error>>;
 
 /// Of any uses of one key.
 pub(super) async fn run(

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use kedge_client::{Client, Code, KeyChange, KeyInfo, KeyVersion, Kind};
+use kedge_core::format::Format;
 use kedge_core::named::KeyRefusal;
 use kedge_core::named::{Algorithm, ContextUse, DEFAULT_WAIT_SECONDS};
 use kedge_import::vault_backup;
@@ -43,17 +44,28 @@ pub(super) async fn create(keys: Keys<'_>, name: &str, mut fields: Fields) -> An
         ));
     }
     fields.refuse_rest(&["name"])?;
-    match keys.client.change_key(name, KeyChange::Create(kind)).await {
+    let is_one_write = period_s == 0 || keys.client.has_format(Format::V6).await?;
+    let create = match period_s {
+        1.. if is_one_write => KeyChange::CreateRotating(kind, period_s),
+        _ => KeyChange::Create(kind),
+    };
+    match keys.client.change_key(name, create).await {
         // As in Vault, making it again changes nothing.
         Err(error) if error.code == Code::VersionMismatch => {
             let info = keys.client.key(name).await?;
+            let may_be_half_made = !is_one_write
+                && info.state.rotation_period_s == 0
+                && matches!(&info.versions[..], [only] if !only.is_imported);
             match info.state.kind != kind || info.state.doomed_from_s.is_some() {
                 true => Err(refused(error)),
+                false if may_be_half_made => Err(invalid(
+                    "this key exists and has no period, as after an interrupted request; set auto_rotate_period in its config",
+                )),
                 false => show(&name[keys.folder.len()..], info),
             }
         }
         Err(error) => Err(error.into()),
-        Ok(_) if period_s == 0 => changed(keys, name).await,
+        Ok(_) if is_one_write => changed(keys, name).await,
         Ok(_) => {
             let set = keys
                 .client

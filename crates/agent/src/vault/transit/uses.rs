@@ -88,19 +88,12 @@ pub(super) async fn run(
             Err(error) if error.code != Code::VersionMismatch => return Err(error.into()),
             Err(_) => results = client.use_keys(uses).await?,
             Ok(_) => {
-                let used = client.use_keys(uses).await;
+                let used = client.use_keys(uses).await.and_then(blame_key);
                 results = used.map_err(|it| it.in_doubt("the key was made, and its use got"))?;
             }
         }
     }
-    // What is wrong with the key or the caller is no one item's fault.
-    let mut errors = results.iter().filter_map(|it| it.as_ref().err());
-    if let Some(error) = errors.find(|it| matches!(it.code, Code::NotFound | Code::Forbidden))
-        && results.iter().all(Result::is_err)
-    {
-        return Err(refused(error.clone()));
-    }
-    let mut results = results.into_iter();
+    let mut results = blame_key(results).map_err(refused)?.into_iter();
     let mut answers = asked.into_iter().map(|asked| {
         options.write(
             asked?.op.of_message(),
@@ -135,6 +128,15 @@ pub(super) async fn run(
         status,
         answer::data(&json!({"batch_results": answers})),
     ))
+}
+
+/// What is wrong with the key or the caller is no one item's fault.
+fn blame_key(results: checks::Results) -> Result<checks::Results, Error> {
+    let mut errors = results.iter().filter_map(|it| it.as_ref().err());
+    match errors.find(|it| matches!(it.code, Code::NotFound | Code::Forbidden)) {
+        Some(error) if results.iter().all(Result::is_err) => Err(error.clone()),
+        _ => Ok(results),
+    }
 }
 
 impl Options {

@@ -243,3 +243,14 @@ fn no_writers_dates_push_out_a_version_after_an_outage() {
     scene.set_clocks(START + 2 * DAY);
     assert_eq!(scene.write(key(KeyChange::Rotate)), refused);
 }
+
+#[test]
+fn the_schedule_goes_by_a_writers_latest_time() {
+    let mut scene = Scene::with_full_key();
+    scene.set_safeguards(60, 0);
+    scene.done(key(KeyChange::RotateEvery(120)));
+    assert_eq!(scene.rotations_at(START + 300_000), 0);
+    scene.clock_ms = Some(START + 300_000);
+    scene.done(put("db", None));
+    assert_eq!(scene.rotations_at(START + 420_000), 1);
+}

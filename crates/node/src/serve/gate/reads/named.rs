@@ -4,7 +4,8 @@ use kedge_core::{
     error::{Code, Error},
     log::{ERA_SHIFT, Key, Record},
     named::{
-        KeyInfo, KeyRefusal, KeyState, KeyUse, KeyVersion, Seed, UNFINISHED, Unlocked, was_imported,
+        ContextUse, KeyInfo, KeyRefusal, KeyState, KeyUse, KeyVersion, Seed, UNFINISHED, Unlocked,
+        was_imported,
     },
     policy::{Caller, Right},
     revise::MAX_KEPT,
@@ -90,7 +91,8 @@ impl Judge<'_> {
                 is_retired: !it.is_live(),
                 public_key: seed.as_ref().and_then(|it| it.public_key(state.kind)),
                 is_imported,
-                scheme: seed.and_then(|it| it.scheme()).filter(|_| is_imported),
+                scheme: (seed.and_then(|it| it.scheme(state.kind)))
+                    .filter(|it| is_imported || it.context != ContextUse::Bound),
             }
         });
         let versions = versions.collect();

@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use kedge_core::{
+    format::Format,
     ids::AppId,
     log::{Key, Record, Revision, ValueRef},
-    named::{KeyImport, KeyRefusal, KeyState},
+    named::{ContextUse, KeyImport, KeyRefusal, KeyState},
     policy::Quota,
     revise::{Added, MAX_KEPT},
     wire,
@@ -23,7 +24,7 @@ impl Draft {
     ) -> Outcome {
         let key = Key::named(app, name);
         let old = self.record(&key, facts);
-        let record = match old.clone() {
+        let mut record = match old.clone() {
             // An alias has the name.
             Some(old) if old.revisions.is_empty() => Err(KeyRefusal::Exists),
             Some(old) if KeyState::of(&old).doomed_from_s.is_some() => Err(KeyRefusal::Doomed),
@@ -31,6 +32,13 @@ impl Draft {
             Some(old) => Ok(old),
             None => Ok(new_record(key, import)),
         };
+        let mut contexts = import.versions.iter().map(|it| it.material.scheme.context);
+        if let Some(context) = contexts.rfind(|it| *it != ContextUse::Bound)
+            && let Ok(record) = &mut record
+            && facts.format >= Format::V6
+        {
+            context.store_in(record);
+        }
         let retired_s = self.lifetimes.date_retirement(facts);
         let steps = match record.and_then(|it| self.import_steps(it, import, retired_s)) {
             Ok(steps) => steps,

@@ -6,7 +6,9 @@ use kedge_core::{
     format::Format,
     ids::AppId,
     log::{Effect, Key, Record, Revision, ValueRef},
-    named::{DEFAULT_WAIT_SECONDS, KeyChange, KeyRefusal, KeyState},
+    named::{
+        Algorithm, ContextUse, DEFAULT_WAIT_SECONDS, KeyChange, KeyRefusal, KeyState, Material,
+    },
     policy::Quota,
     revise::{Added, MAX_KEPT},
     wire,
@@ -68,11 +70,23 @@ impl Draft {
         let mut value = Bytes::new();
         let fresh = |purpose| self.fresh.subkey(purpose, &wire::encode(&(&key, version)));
         let (seed, chance) = (fresh("seed"), chance_of(&fresh("leap")));
-        if matches!(change, KeyChange::Create(_) | KeyChange::Rotate) {
+        if matches!(
+            change,
+            KeyChange::Create(_) | KeyChange::CreateRotating(..) | KeyChange::Rotate
+        ) {
             let kind = KeyState::of(&record).kind;
+            // † Or what is rewrapped would no longer open for the request that opened it before.
+            let context = ContextUse::of(&record);
+            let stored = |mut material: Material| {
+                material.scheme.context = context;
+                wire::encode(&material).into()
+            };
             value = match &job.hashed.generated {
-                _ if !kind.is_generated() => Bytes::copy_from_slice(seed.expose()),
-                Some(it) if it.scheme.algorithm.kind() == kind => wire::encode(it).into(),
+                _ if !kind.is_generated() => match context {
+                    ContextUse::Bound => Bytes::copy_from_slice(seed.expose()),
+                    _ => stored(Material::new(Algorithm::Seed(kind), seed.expose())),
+                },
+                Some(it) if it.scheme.algorithm.kind() == kind => stored(Material::clone(it)),
                 // The write's node did not find this key, so it has been missing since the request began.
                 _ => return Some(Outcome::KeyRefused(KeyRefusal::Missing)),
             };
@@ -129,14 +143,25 @@ fn edit(
         .last()
         .is_some_and(|it| it.deleted_s.is_some());
     match (change, newest, state.doomed_from_s) {
+        (KeyChange::CreateRotating(kind, _), ..) if kind.is_generated() => {
+            return Err(KeyRefusal::NoPeriod);
+        }
         // An alias has the name.
-        (KeyChange::Create(_), None, _) if record.details.is_some() => {
+        (KeyChange::Create(_) | KeyChange::CreateRotating(..), None, _)
+            if record.details.is_some() =>
+        {
             return Err(KeyRefusal::Exists);
         }
         (KeyChange::Create(kind), None, _) => state.kind = kind,
+        (KeyChange::CreateRotating(kind, period_s), None, _) => {
+            (state.kind, state.rotation_period_s) = (kind, period_s)
+        }
         (_, None, _) => return Err(KeyRefusal::Missing),
-        (KeyChange::Confirm | KeyChange::Cancel, _, None) => return Err(KeyRefusal::NotDoomed),
+        (KeyChange::Confirm | KeyChange::Cancel | KeyChange::CancelDisabled, _, None) => {
+            return Err(KeyRefusal::NotDoomed);
+        }
         (KeyChange::Cancel, ..) => state.doomed_from_s = None,
+        (KeyChange::CancelDisabled, ..) => (state.doomed_from_s, state.is_disabled) = (None, true),
         // † No clock destroys a key, and none but a client's own can cut its wait short.
         (KeyChange::Confirm, _, Some(from_s)) if is_before(from_s) => {
             return Err(KeyRefusal::TooEarly);
@@ -144,7 +169,9 @@ fn edit(
         (KeyChange::Confirm | KeyChange::Label | KeyChange::Import, ..) => {}
         (KeyChange::Disable, ..) => state.is_disabled = true,
         (_, _, Some(_)) => return Err(KeyRefusal::Doomed),
-        (KeyChange::Create(_), ..) => return Err(KeyRefusal::Exists),
+        (KeyChange::Create(_) | KeyChange::CreateRotating(..), ..) => {
+            return Err(KeyRefusal::Exists);
+        }
         // † Either would make a part of an imported key pass for the whole.
         (KeyChange::Rotate | KeyChange::Retire(_), ..) if is_unfinished => {
             return Err(KeyRefusal::Newest);
