@@ -9,9 +9,14 @@ import subprocess
 import hvac
 import kedge
 import pytest
+from aws import connect
 from conftest import KEDGE, PATIENCE, agent_for, wait_until
 from hvac.exceptions import InvalidRequest, VaultError
 from keys import b64, run
+from test_putting_back import rollback_to_now
+from test_putting_back import run as command
+
+pytest_plugins = ["aws"]
 
 MOUNTS = ["old=kv1:one", "secrets=kv2:two", "team/pay=transit:pay", "keys=transit:k"]
 
@@ -136,7 +141,7 @@ def copy(cluster, real_vault, folder):
             check=False,
         )
         assert ran.returncode == code, ran.stderr
-        return json.loads(ran.stdout) | {"said": ran.stderr}
+        return json.loads(ran.stdout or "{}") | {"said": ran.stderr}
 
     return run_import
 
@@ -257,3 +262,82 @@ def test_what_vault_has_dropped_is_hidden_only_in_a_copy(
     assert copy("--history", "--overwrite", code=4)["conflicts"] == [ours]
     assert [seen_of(agent, copied)[it][0] for it in ("1", "13")] == [None, {"n": 2}]
     assert seen_of(agent, ours)["current_version"] == 1
+
+
+def test_a_write_here_stays_although_vault_has_dropped_its_number(
+    real_vault, agent, copy, folder
+):
+    there, here, name = real_vault.secrets.kv.v2, agent.secrets.kv.v2, f"{folder}/a"
+    there.update_metadata(name, max_versions=2)
+    there.create_or_update_secret(name, {"n": 1})
+    copy("--history")
+    here.create_or_update_secret(name, {"n": "ours"})
+    for number in (2, 3, 4):
+        there.create_or_update_secret(name, {"n": number})
+    assert copy("--history", "--overwrite", code=4)["conflicts"] == [name]
+    assert seen_of(agent, name)["2"][0] == {"n": "ours"}
+
+
+def test_a_later_import_keeps_the_stages_and_the_description(
+    real_vault, aws_settings, copy, folder
+):
+    there, manager, name = (
+        real_vault.secrets.kv.v2,
+        connect("secretsmanager"),
+        f"{folder}/a",
+    )
+    there.create_or_update_secret(name, {"n": 1})
+    copy("--history")
+    first = manager.get_secret_value(SecretId=name)["VersionId"]
+    manager.update_secret(SecretId=name, Description="ours")
+    manager.update_secret_version_stage(
+        SecretId=name, VersionStage="OLD", MoveToVersionId=first
+    )
+    assert copy("--history")["unchanged"] == 1
+    there.create_or_update_secret(name, {"n": 2})
+    assert copy("--history", "--overwrite")["replaced"] == 1
+    assert manager.describe_secret(SecretId=name)["Description"] == "ours"
+    assert (
+        manager.get_secret_value(SecretId=name, VersionStage="OLD")["VersionId"]
+        == first
+    )
+
+
+def test_a_failed_import_shows_nothing_until_it_is_repeated(
+    real_vault, cluster, folder, tmp_path, monkeypatch
+):
+    there, name = real_vault.secrets.kv.v2, f"{folder}/a"
+    there.update_metadata(name, max_versions=50)
+    for number in range(25):
+        there.create_or_update_secret(name, {"n": number, "ca": "x" * 1000})
+    monkeypatch.setenv("VAULT_ADDR", real_vault.url)
+    monkeypatch.setenv("VAULT_TOKEN", "root")
+    admin, profile = cluster["admin"], tmp_path / "small.toml"
+    command(admin, "app", "create", "small")
+    command(admin, "app", "quota", "small", "--max-bytes=20000")
+    command(admin, "app", "issue", "small", "--write", "--out", profile)
+    job = [profile, "import", "--vault", f"secret/{folder}", "--history"]
+    command(*job, code=1)
+    command(profile, "get", name, code=3)
+    command(admin, "app", "quota", "small", "--max-bytes=1000000")
+    command(*job)
+    assert json.loads(command(profile, "get", name))["n"] == 24
+    assert command(profile, "history", name).count("kept") == 24
+
+
+def test_a_rollback_goes_by_an_imported_history(
+    real_vault, direct, cluster, copy, folder
+):
+    there, name = real_vault.secrets.kv.v2, f"{folder}/a"
+    before_all = rollback_to_now(cluster, folder)
+    there.create_or_update_secret(name, {"n": 1})
+    to_the_first = rollback_to_now(cluster, folder)
+    for number in (2, 3):
+        there.create_or_update_secret(name, {"n": number})
+    there.delete_secret_versions(name, [2])
+    copy("--history")
+    command(*to_the_first)
+    assert json.loads(direct.get(name).value) == {"n": 1}
+    command(*before_all)
+    with pytest.raises(kedge.NotFound):
+        direct.get(name)

@@ -14,8 +14,8 @@ use kedge_core::{
     error::{Code, Error},
     frames::Change,
     ids::{AppId, Hash},
-    log::{Block, ERA_SHIFT, Header, Space},
-    query::{CLOCK_SLACK_S, Period, Timeline, Turn},
+    log::{Block, ERA_SHIFT, Entry, Header, Space},
+    query::{CLOCK_SLACK_S, Period, Shown, Timeline, Turn},
     status::Refusal,
 };
 use parking_lot::RwLock;
@@ -76,6 +76,8 @@ struct Noted {
     name_start: u32,
     name_len: u16,
     deleted: bool,
+    /// The others are only in timelines.
+    is_watched: bool,
     turn: Turn,
 }
 
@@ -114,6 +116,7 @@ impl History {
         let batches = block.receipts().iter().filter_map(|it| it.outcome.parts());
         let mut batches =
             std::collections::BTreeMap::from_iter(batches.map(|it| (it.last(), it.all())));
+        let (mut first_version, mut lead) = (before + 1, None);
         for entry in block.entries() {
             let (app, space, name) = entry.key();
             if let Some(batch) = batches.remove(&entry.version()) {
@@ -123,14 +126,23 @@ impl History {
                 let mounts = &mut recent.apps.entry(app).or_default().mounts;
                 mounts.insert(String::from_utf8_lossy(name).into(), entry.version());
             }
-            if let Some(exists) = entry.leaves_secret() {
-                recent.push(
-                    app,
-                    name,
-                    entry.version(),
-                    !exists,
-                    Turn::of(&entry, block.former(entry.version()), *block_s),
+            if entry.leaves_secret().is_some() {
+                let version = entry.version();
+                let turn = Turn::of(
+                    &entry,
+                    block.former(version),
+                    (first_version, lead),
+                    *block_s,
                 );
+                // A rollback looks for a change at or before each version of a history.
+                if lead.is_some_and(|it| it.key.parts() == entry.key()) {
+                    recent.push(app, name, first_version, turn, false);
+                }
+                recent.push(app, name, version, turn, turn.is_news());
+                (first_version, lead) = (version + 1, None);
+            } else if let Entry::Whole(effect) = entry {
+                let other = lead.filter(|it| it.key != *effect.key());
+                lead = effect.record().or(other);
             }
         }
         recent.trim();
@@ -197,7 +209,7 @@ impl History {
         let mut bytes = 0;
         let is_wanted = |change: &&Noted| change.version <= last;
         for (scanned, change) in changes.range(start..).take_while(is_wanted).enumerate() {
-            if app.name(change).take(prefix.len()).eq(prefix.as_bytes()) {
+            if change.is_watched && app.name(change).take(prefix.len()).eq(prefix.as_bytes()) {
                 bytes += weight(change);
                 found.changes.push(app.change(change));
             }
@@ -361,14 +373,15 @@ impl Recent {
         self.has_write |= written_s.is_some();
     }
 
-    fn push(&mut self, app: AppId, name: &[u8], version: u64, deleted: bool, turn: Turn) {
+    fn push(&mut self, app: AppId, name: &[u8], version: u64, turn: Turn, is_watched: bool) {
         let app = self.apps.entry(app).or_default();
         let change = Noted {
             version,
             height: self.height,
             name_start: app.names_start.wrapping_add(app.names.len() as u32),
             name_len: name.len() as u16,
-            deleted,
+            deleted: turn.after == Shown::Nothing,
+            is_watched,
             turn,
         };
         app.names.extend(name);

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use super::Period;
 use crate::{
     error::{Code, Error},
-    log::{Effect, Entry, Revision, ValueRef},
-    revise::Former,
+    log::{Effect, Entry, Record, Revision, ValueRef},
+    revise::{Copied, Former},
 };
 
 /// How far a client's clock may be from cluster time.
@@ -82,7 +82,15 @@ impl Period {
 
 impl Turn {
     /// For an entry that a watch reports. `block_s` dates those that bear no time of their own.
-    pub fn of(entry: &Entry<'_>, former: Option<Former>, block_s: u32) -> Self {
+    ///
+    /// A write with several values has unreported effects first. `first_version` follows the last reported one, and
+    /// `lead` is the last record that was stored since.
+    pub fn of(
+        entry: &Entry<'_>,
+        former: Option<Former>,
+        (first_version, lead): (u64, Option<&Record>),
+        block_s: u32,
+    ) -> Self {
         let seconds = |time_ms: u64| u32::try_from(time_ms / 1000).unwrap_or(u32::MAX);
         let known = |end_ms: Option<u64>| end_ms.map(seconds).map_or(End::Never, End::At);
         let hidden = former.filter(|it| !it.was_shown).map(|_| Shown::Nothing);
@@ -99,19 +107,32 @@ impl Turn {
                 let mut older = record.revisions.iter().rev();
                 let newest = *older.next().expect("it has a revision");
                 let end_s = record.expires_ms.map(seconds);
+                let lead = lead.filter(|it| it.key == record.key);
+                let led = lead.map(|it| it.current().map_or(Shown::Nothing, Shown::of));
+                let is_put = newest.value.is_some_and(|it| it.version == record.version);
                 let (time_s, before, after) = match (record.expired, newest.is_live()) {
-                    (true, _) => (end_s.unwrap_or(0), Shown::of(&newest), Shown::Nothing),
+                    (true, _) => (
+                        end_s.unwrap_or(0),
+                        hidden.unwrap_or(Shown::of(&newest)),
+                        Shown::Nothing,
+                    ),
                     (_, false) => {
                         let value = newest.value.map_or(Shown::Value(0), Shown::value);
-                        (newest.deleted_s.unwrap_or(block_s), value, Shown::Nothing)
+                        let deleted_s = newest.deleted_s.filter(|it| *it != Copied::UNFINISHED);
+                        (
+                            deleted_s.unwrap_or(block_s),
+                            led.unwrap_or(value),
+                            Shown::Nothing,
+                        )
                     }
-                    _ if record.brought().is_none() => {
-                        (block_s, Shown::Nothing, Shown::of(&newest))
-                    }
+                    _ if !is_put => (block_s, Shown::Nothing, Shown::of(&newest)),
                     _ => {
                         let untold = end_s.map_or(End::Never, |_| End::Unknown);
                         let end = former.map_or(untold, |it| known(it.expires_ms));
-                        let before = hidden.or(replaced(older.next(), &newest).map(Shown::of));
+                        let beside = replaced(older.next(), &newest, first_version).map(Shown::of);
+                        // † A new secret's import has its old dates, and other versions were read before its newest.
+                        let is_import = lead.is_some_and(is_being_imported);
+                        let before = led.or(hidden).or(beside).filter(|_| !is_import);
                         return Self::of_put(&newest, before, end);
                     }
                 };
@@ -148,6 +169,11 @@ impl Turn {
         }
     }
 
+    /// The expiry of a secret that is hidden or deleted already is no news to its watchers.
+    pub fn is_news(&self) -> bool {
+        self.erases || (self.before, self.after) != (Some(Shown::Nothing), Shown::Nothing)
+    }
+
     /// With the hashes, a caller could test guesses at a value that is deleted.
     pub fn without_hashes(self) -> Self {
         let blank = |it| match it {
@@ -163,9 +189,18 @@ impl Turn {
 }
 
 /// The revision that was the newest until `new` came, if that is the one beside it.
-fn replaced<'a>(beside: Option<&'a Revision>, new: &Revision) -> Option<&'a Revision> {
+fn replaced<'a>(
+    beside: Option<&'a Revision>,
+    new: &Revision,
+    first_version: u64,
+) -> Option<&'a Revision> {
     // † A stage can keep an older revision in its place, and an import can bring one along.
-    beside.filter(|it| it.number + 1 == new.number && it.version < new.version)
+    beside.filter(|it| it.number + 1 == new.number && it.version < first_version)
+}
+
+fn is_being_imported(record: &Record) -> bool {
+    let details = record.details.as_ref();
+    record.current().is_none() && details.is_some_and(|it| it.updated_s == Copied::UNFINISHED)
 }
 
 impl Shown {
@@ -226,8 +261,46 @@ fn a_put_does_not_take_any_neighbour_for_what_it_replaced() {
             ..Record::empty(Key::secret(Default::default(), "db"))
         };
         let value = Default::default();
-        Turn::of(&Entry::Whole(&Effect::Put { record, value }), None, 9).before
+        Turn::of(
+            &Entry::Whole(&Effect::Put { record, value }),
+            None,
+            (29, None),
+            9,
+        )
+        .before
     };
     assert_eq!(before(2, 20), Some(Shown::Nothing));
-    assert_eq!([before(1, 10), before(2, 30)], [None, None]);
+    assert_eq!([before(1, 10), before(2, 29)], [None, None]);
+}
+
+#[test]
+fn a_write_of_several_values_goes_by_its_earlier_effects() {
+    use crate::log::{Details, Key};
+    let record = |version: u64| {
+        let value = ValueRef {
+            version,
+            len: 0,
+            hash: [version as u8; 16],
+        };
+        Record::plain(Key::secret(Default::default(), "db"), value, None, None)
+    };
+    let before = |deleted_s, updated_s| {
+        let mut lead = record(7);
+        lead.revisions[0].deleted_s = deleted_s;
+        lead.details = Some(Box::new(Details {
+            updated_s,
+            ..Details::default()
+        }));
+        let (record, value) = (record(30), Default::default());
+        Turn::of(
+            &Entry::Whole(&Effect::Put { record, value }),
+            None,
+            (29, Some(&lead)),
+            9,
+        )
+        .before
+    };
+    assert_eq!(before(None, 5), Some(Shown::Value(0x0707_0707)));
+    assert_eq!(before(Some(6), 5), Some(Shown::Nothing));
+    assert_eq!(before(Some(Copied::UNFINISHED), Copied::UNFINISHED), None);
 }

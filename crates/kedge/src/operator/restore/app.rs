@@ -3,18 +3,20 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::stdin,
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Args;
 use futures_util::{StreamExt, stream};
+use kedge_backup::Saved;
 use kedge_client::{Client, Code, Condition, Error, Profile, Values, patiently};
 use kedge_core::{
+    format::Format,
     ids::{AppName, Hash},
     log::Space,
-    write::{Part, Write, fitting},
+    write::{Part, Restore, To, fitting},
 };
 
 use serde_json::json;
@@ -23,14 +25,14 @@ use crate::{
     exit,
     operator::{
         Operator,
-        backup::open::{Opened, describe, is_secret},
+        backup::open::{Opened, describe},
         issue::Issue,
     },
     report::{Report, count, examples},
     service::{
         patience::{MAX_RACES, Patience},
         present::present,
-        together::{Groups, write_together},
+        together::{self, Groups, Writer, kinds, now_ms},
         with_client,
     },
 };
@@ -61,6 +63,7 @@ pub struct Selection {
 struct Wanted {
     value: Bytes,
     expires_ms: Option<u64>,
+    is_binary: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -75,6 +78,8 @@ enum Fate {
     Newer,
     /// A share has taken its name since it was written.
     Shadowed,
+    /// It has its value, but not as a `SecretBinary`.
+    AsText,
     /// It was changed after it was compared, so it is compared again.
     Raced,
 }
@@ -101,13 +106,8 @@ impl Selection {
             // It holds a value that the cluster had lost as destroyed.
             if has_losses && newest.is_some_and(|it| it.value.is_none() && it.deleted_s.is_none()) {
                 lacking.insert(key.name.to_string());
-            } else if is_secret(&saved) {
-                let (record, values) = saved;
-                let current = record.current().and_then(|it| it.value);
-                let found = record.values().zip(values).find(|it| Some(it.0) == current);
-                let (current, stored) = found.expect("it is live");
-                let ((value, _writer), expires_ms) = (current.split(stored), record.expires_ms);
-                wanted.insert(String::from(record.key.name), Wanted { value, expires_ms });
+            } else {
+                wanted.extend(Wanted::of(&saved).map(|it| (key.name.to_string(), it)));
             }
         }
         // The backup lacks these now, so what has their names is newer.
@@ -116,7 +116,7 @@ impl Selection {
             self.write(client, &wanted, &lacking).await
         })?;
         let with = |fate| fates.iter().filter(move |it| *it.1 == fate).map(|it| it.0);
-        let shadowed = Vec::from_iter(with(Fate::Shadowed));
+        let [shadowed, as_text] = [Fate::Shadowed, Fate::AsText].map(|it| Vec::from_iter(with(it)));
         let [created, replaced, unchanged, expired, deleted, newer] = {
             use Fate::*;
             [Created, Replaced, Unchanged, Expired, Deleted, Newer].map(|fate| with(fate).count())
@@ -148,13 +148,20 @@ impl Selection {
                 examples(&names)
             );
         }
-        let exit = if lacking.is_empty() && shadowed.is_empty() {
+        if !as_text.is_empty() {
+            let names = Vec::from_iter(as_text.iter().map(|it| format!("{it:?}")));
+            text += &format!(
+                "\nThese were a SecretBinary, and come as text; run `kedge format raise` and then this again, or put them through AWS's interface:{}",
+                examples(&names)
+            );
+        }
+        let exit = if lacking.is_empty() && shadowed.is_empty() && as_text.is_empty() {
             0
         } else {
             exit::NOT_FOUND
         };
         let json = json!({
-            "lacking": lacking, "shadowed": shadowed,
+            "lacking": lacking, "shadowed": shadowed, "as_text": as_text,
             "backup": backup_json, "dry_run": self.dry_run, "created": created, "replaced": replaced,
             "unchanged": unchanged, "deleted": deleted, "expired": expired, "newer": newer,
         });
@@ -203,8 +210,10 @@ impl Selection {
             Code::Forbidden if name.starts_with('@') => Ok(Fate::Shadowed),
             code => Err(Error::new(code, format!("at {name:?}: {error}"))),
         };
+        let format = together::format(client, &patience).await?;
         let compare = async |name: String| {
-            let compared = patience.persist(|| self.compare(client, &name, wanted.get(&name)));
+            let compared =
+                patience.persist(|| self.compare(client, format, &name, wanted.get(&name)));
             let compared = (compared.await).or_else(|it| judge(&name, it).map(|it| (it, None)))?;
             Ok((name, compared))
         };
@@ -218,20 +227,15 @@ impl Selection {
             return Ok(raced);
         }
 
-        let send = async |write: Write| patience.persist(|| client.write(write.clone())).await;
-        let write = async |mut group: Vec<Part>| {
-            for part in &mut group {
-                let end_ms = wanted.get(&part.name).and_then(|it| it.expires_ms);
-                part.ttl_seconds = end_ms.map(|it| seconds_until(it).max(1));
-            }
-            stream::iter(write_together(group, &send).await)
-        };
+        let writer = Writer::new(client, &patience, format);
+        let write = async |group| stream::iter(writer.write(group).await);
         // Unless one write takes all, the deletes go first, since those secrets may have taken the room.
-        let are_many = fitting(&parts) < parts.len();
-        let has_format_5 = patience.persist(|| client.has_format_5()).await?;
-        let goes_first = |it: &mut Part| it.value.is_none() && (are_many || !has_format_5);
-        for parts in [parts.extract_if(.., goes_first).collect(), parts] {
-            let Groups { groups, at_once } = Groups::new(parts, has_format_5, AT_ONCE);
+        let are_many = fitting(&parts) < parts.len() || format < Format::V5;
+        let deletes = parts
+            .extract_if(.., |it| it.removes() && are_many)
+            .collect();
+        let turns = [deletes, parts].map(|it| writer.groups(it, AT_ONCE));
+        for Groups { groups, at_once } in turns.into_iter().flatten() {
             let written = stream::iter(groups).map(&write).buffer_unordered(at_once);
             let judged = written.flatten().map(|(name, written)| {
                 let fate = written.err().map(|it| judge(&name, it)).transpose()?;
@@ -247,10 +251,11 @@ impl Selection {
         Ok(raced)
     }
 
-    /// What is to become of a secret, and the write for that, without its lifetime.
+    /// What is to become of a secret, and the write for that.
     async fn compare(
         &self,
         client: &Client,
+        format: Format,
         name: &str,
         wanted: Option<&Wanted>,
     ) -> Result<(Fate, Option<Part>), Error> {
@@ -258,34 +263,94 @@ impl Selection {
             return Ok((Fate::Newer, None));
         }
         let current = present(client, name).await?;
-        if let Some((wanted, _)) = wanted
-            .zip(current.as_ref())
-            .filter(|it| Some(&it.0.value) == it.1.value.as_ref())
-        {
-            let history = client.history(name, Values::Writers).await?;
-            let has_same_end = match (wanted.expires_ms, history.and_then(|it| it.expires_ms)) {
-                (Some(then), Some(now)) => then.abs_diff(now) <= SAME_END_MS,
-                (then, now) => then == now,
-            };
-            if has_same_end {
-                return Ok((Fate::Unchanged, None));
+        let condition =
+            (current.as_ref()).map_or(Condition::Absent, |it| Condition::Version(it.version));
+        let wanted = match wanted {
+            None => {
+                return Ok((
+                    Fate::Deleted,
+                    current.map(|_| Part::delete(name).only_if(condition)),
+                ));
             }
-        }
-        let (fate, part) = match (wanted, &current) {
-            (None, None) => return Ok((Fate::Deleted, None)),
-            (None, Some(_)) => (Fate::Deleted, Part::delete(name)),
-            (Some(it), _) if it.has_ended() => return Ok((Fate::Expired, None)),
-            (Some(it), None) => (Fate::Created, Part::put(name, it.value.clone())),
-            (Some(it), Some(_)) => (Fate::Replaced, Part::put(name, it.value.clone())),
+            Some(it) if it.has_ended() => return Ok((Fate::Expired, None)),
+            Some(it) => it,
         };
-        let condition = current.map_or(Condition::Absent, |it| Condition::Version(it.version));
-        Ok((fate, Some(part.only_if(condition))))
+        let fate = current.as_ref().map_or(Fate::Created, |_| Fate::Replaced);
+        let has_value = current.is_some_and(|it| it.value.as_ref() == Some(&wanted.value));
+        let mut part = Part::put(name, wanted.value.clone()).only_if(condition);
+        if !has_value && wanted.expires_ms.is_none() && !wanted.is_binary {
+            return Ok((fate, Some(part)));
+        }
+
+        let history = async |values| {
+            client
+                .history(name, values)
+                .await
+                .map(Option::unwrap_or_default)
+        };
+        let all = history(Values::Writers).await?;
+        let (newest, created_s) = all
+            .revisions
+            .last()
+            .map_or((0, 0), |it| (it.number, it.created_s));
+        let labels = match wanted.is_binary && format >= Format::V6 {
+            // A new secret does not get the labels of a deleted one.
+            true => kinds::binary_after(history(Values::None).await?, newest),
+            false => None,
+        };
+        let as_text = (wanted.is_binary && labels.is_none()).then_some(Fate::AsText);
+        let has_kind = kinds::is_binary(&all.labels, newest, created_s) == Some(wanted.is_binary);
+        let has_end = match (wanted.expires_ms, all.expires_ms) {
+            (Some(then), Some(now)) => then.abs_diff(now) <= SAME_END_MS,
+            (then, now) => then == now,
+        };
+        if has_value
+            && has_end
+            && let Some(fate) = has_kind.then_some(Fate::Unchanged).or(as_text)
+        {
+            return Ok((fate, None));
+        }
+        part.restore = Some(Box::new(Restore {
+            to: To::Given,
+            unchanged_since: all.version,
+            expires_ms: wanted.expires_ms,
+            labels,
+        }));
+        Ok((as_text.unwrap_or(fate), Some(part)))
     }
 }
 
 impl Wanted {
+    /// `None` if it was hidden or deleted.
+    fn of((record, values): &Saved) -> Option<Self> {
+        // † Only its end counts, since a cluster time that was ahead marks as expired what has not ended.
+        let newest = record
+            .revisions
+            .last()
+            .filter(|_| record.binned_s().is_none())?;
+        let stored = |value| {
+            Some(
+                record
+                    .values()
+                    .zip(values)
+                    .find(|it| it.0 == value)?
+                    .1
+                    .clone(),
+            )
+        };
+        let value = newest.readable()?;
+        let labels = record.details.as_ref().and_then(|it| stored(it.labels?));
+        let is_binary =
+            kinds::is_binary(&labels.unwrap_or_default(), newest.number, newest.created_s);
+        Some(Self {
+            value: value.split(stored(value).expect("it is live")).0,
+            expires_ms: record.expires_ms,
+            is_binary: is_binary == Some(true),
+        })
+    }
+
     fn has_ended(&self) -> bool {
-        self.expires_ms.map(seconds_until) == Some(0)
+        self.expires_ms.is_some_and(|it| it < now_ms() + 1000)
     }
 }
 
@@ -300,12 +365,6 @@ fn confirm_erasure(names: &[&String]) -> Result<()> {
     stdin().read_line(&mut typed)?;
     ensure!(typed.trim() == "yes", "nothing was changed");
     Ok(())
-}
-
-fn seconds_until(unix_ms: u64) -> u32 {
-    let end = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms);
-    let left = end.duration_since(SystemTime::now()).unwrap_or_default();
-    left.as_secs().try_into().unwrap_or(u32::MAX)
 }
 
 /// Works as a writer of the app, in a cluster that has this master secret.
@@ -349,4 +408,21 @@ fn writer_of(app: &AppName, profile: Profile, folder: &std::path::Path) -> Resul
     Issue::of_writer(app.clone(), instance, CERTIFICATE_LIFETIME, out.clone())
         .run(&Operator::new(profile)?)?;
     Ok(Profile::load(out)?)
+}
+
+#[test]
+fn a_secret_that_a_fast_clock_has_marked_as_expired_is_in_the_backup() {
+    use kedge_core::log::{Key, Record, ValueRef};
+    let value = ValueRef {
+        version: 1,
+        len: 4,
+        hash: [1; 16],
+    };
+    let key = Key::secret(Default::default(), "token");
+    let record = Record {
+        expired: true,
+        ..Record::plain(key, value, None, Some(now_ms() + 3_600_000))
+    };
+    let wanted = Wanted::of(&(record, vec!["good".into()])).unwrap();
+    assert!(wanted.value == "good" && !wanted.has_ended());
 }

@@ -2,7 +2,7 @@
 
 use futures_util::{StreamExt, stream};
 use kedge_client::{Action, Client, Code, Condition, Error, History, Revise, Values, Write};
-use kedge_core::revise::Copied;
+use kedge_core::{revise::Copied, stages::Note};
 use kedge_import::vault_history::Secret;
 
 use super::load::{Fate, Policy, Report, tally};
@@ -56,20 +56,25 @@ impl Copier<'_> {
         let is_new = (found.as_ref())
             .is_none_or(|it| it.updated_s == Copied::UNFINISHED && it.created_s > 0);
         let here = found.unwrap_or_default();
-        let Some(to_hide) = self.gone_from_source(&here).await? else {
+        let mut note = Note::of(&here.labels).unwrap_or_default();
+        let Some(to_hide) = self.gone_from_source(&here, note.imported).await? else {
             return Ok(Fate::Conflict);
         };
         let newest = here.revisions.last().map_or(0, |it| it.number);
+        let tags = |labels: &[u8]| Note::default().within(labels.trim_ascii());
         let is_current = self
             .source
             .versions
             .keys()
             .all(|it| u64::from(*it) <= newest)
             && here.settings == Some(self.source.settings())
-            && here.labels == self.source.labels()
+            && tags(&here.labels) == tags(&self.source.labels())
+            && (here.revisions.iter()).all(|it| it.deleted_s != Some(Copied::UNFINISHED))
             && to_hide.is_empty();
         let fate = match (is_new, is_current, policy.overwrite) {
             (true, ..) => Fate::Created,
+            // With a lifetime it would be gone later, when the source may be too.
+            (_, true, _) if self.will_end().await? => return Ok(Fate::Conflict),
             (_, true, _) => return Ok(Fate::Unchanged),
             (.., false) => return Ok(Fate::Conflict),
             _ => Fate::Replaced,
@@ -79,6 +84,9 @@ impl Copier<'_> {
         }
         let mut version = here.version;
         for mut write in self.source.writes(newest) {
+            let brought = write.copied.iter().flat_map(|it| &it.revisions).last();
+            note.imported = Some(brought.map_or(newest, |it| it.number.into()));
+            write.labels = note.within(&write.labels).expect("they are texts");
             write.unchanged_since = version;
             version = self.revise(Revise::Amend(write.into())).await?;
         }
@@ -89,19 +97,27 @@ impl Copier<'_> {
     }
 
     /// The numbers that can be read here, and no longer there. `None` if this is no earlier copy of the source.
-    async fn gone_from_source(&self, here: &History) -> Result<Option<Vec<u64>>, Error> {
+    /// `copied` is the newest number that an import has brought.
+    async fn gone_from_source(
+        &self,
+        here: &History,
+        mut copied: Option<u64>,
+    ) -> Result<Option<Vec<u64>>, Error> {
         let (mut gone, oldest) = (Vec::new(), self.source.versions.keys().next());
         // Once Vault has dropped every version that is here, only the date shows that it is the same secret.
         let mut is_same = here.created_s == self.source.created_s() || here.revisions.is_empty();
         for kept in &here.revisions {
             let number = kept.number.try_into().unwrap_or(u32::MAX);
-            let is_live = kept.deleted_s.is_none() && !kept.is_destroyed;
+            let is_unfinished = kept.deleted_s == Some(Copied::UNFINISHED) && !kept.is_destroyed;
+            let is_live = is_unfinished || (kept.deleted_s.is_none() && !kept.is_destroyed);
             let agrees = match self.source.versions.get(&number).map(|it| &it.value) {
                 None if Some(&number) >= oldest => false,
                 None | Some(None) => {
                     gone.extend(is_live.then_some(kept.number));
                     continue;
                 }
+                // Its value can't be read yet.
+                Some(_) if is_unfinished => is_same,
                 // The first answer had no room for it.
                 Some(value) if is_live && kept.value.is_none() => {
                     let found = self.history(Values::Number(kept.number)).await?;
@@ -112,9 +128,16 @@ impl Copier<'_> {
             if !agrees {
                 return Ok(None);
             }
-            is_same = true;
+            (is_same, copied) = (true, copied.max(Some(kept.number)));
         }
-        Ok((is_same || gone.is_empty()).then_some(gone))
+        // A version that Vault no longer gives can't be compared, and may have been written here.
+        let is_copy = here.revisions.last().map(|it| it.number) <= copied;
+        Ok((is_copy && (is_same || gone.is_empty())).then_some(gone))
+    }
+
+    async fn will_end(&self) -> Result<bool, Error> {
+        let history = self.history(Values::Writers).await?;
+        Ok(history.is_none_or(|it| it.expires_ms.is_some()))
     }
 
     async fn history(&self, values: Values) -> Result<Option<History>, Error> {

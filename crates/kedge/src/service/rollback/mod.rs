@@ -4,10 +4,10 @@
 //! so a rollback can itself be rolled back.
 
 mod plan;
+mod report;
 
 use std::{
     collections::BTreeMap,
-    ops::ControlFlow::{self, Break, Continue},
     process::ExitCode,
     time::{Duration, SystemTime},
 };
@@ -15,24 +15,23 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures_util::{StreamExt as _, TryStreamExt as _, stream};
-use kedge_client::{
-    Action, Client, Code, Condition, Error, History, Kept, Part, Values, Write, Written,
-};
+use kedge_client::{Client, Code, Condition, Error, History, Kept, Part, Values};
 use kedge_core::{
+    format::Format,
     query::{CLOCK_SLACK_S, Found, Period, Query},
-    revise::{COPIES_FOLDER, Revise},
+    revise::COPIES_FOLDER,
+    write::{Restore, To},
 };
-use serde_json::{Value, json};
 
-use self::plan::{Judge, Lifetime, Since, Step, current};
+use self::{
+    plan::{Judge, Lifetime, Loss, Since, Step, current},
+    report::{Outcomes, Plan},
+};
 use super::{
     patience::Patience,
-    together::{Groups, write_together},
+    together::{self, Groups, Writer, kinds},
 };
-use crate::{
-    exit,
-    report::{Report, confirm, count, examples, table, timestamp},
-};
+use crate::report::{confirm, count};
 
 const AT_ONCE: usize = 64;
 
@@ -56,28 +55,19 @@ pub struct Rollback {
 struct Asker<'a> {
     client: &'a Client,
     patience: Patience,
+    format: Format,
 }
-
-#[derive(Default)]
-struct Plan {
-    /// Each history is empty if the secret has been erased, and has the lifetime that the secret is to get.
-    entries: BTreeMap<String, (Step, History)>,
-    /// `None` if there are more than a page of names, and nothing else needed them all.
-    unchanged: Option<usize>,
-    /// Of those that are restored, or as they were, the lifetimes that don't simply stay.
-    lifetimes: BTreeMap<String, Lifetime>,
-    /// Why it can't say which secrets have been erased or undeleted.
-    blind: Option<Error>,
-}
-
-/// By name. A write's error, or its version.
-type Outcomes = BTreeMap<String, Result<u64, Error>>;
 
 impl Rollback {
     pub async fn run(self, client: &Client, json: bool) -> Result<ExitCode> {
         let patience = Patience::new();
-        let asker = Asker { client, patience };
-        let plan = asker.plan(&self.prefix, self.to).await?;
+        let format = together::format(client, &patience).await?;
+        let mut asker = Asker {
+            client,
+            patience,
+            format,
+        };
+        let mut plan = asker.plan(&self.prefix, self.to).await?;
         let (shown, writes) = (plan.report(self.to, None), plan.writes().count());
         if self.dry_run || writes == 0 {
             return shown.print(json);
@@ -87,9 +77,16 @@ impl Rollback {
             confirm(&format!("Change {}?", count(writes, "secret")))?;
         }
         // The question may have outlasted the first one.
-        let patience = Patience::new();
-        let asker = Asker { client, patience };
-        let outcomes = asker.carry_out(&plan).await?;
+        asker.patience = Patience::new();
+        let mut outcomes = asker.carry_out(&plan).await;
+        if plan.blind.is_none() && outcomes.values().all(Result::is_ok) {
+            match asker.plan_by_changes(&self.prefix, self.to).await {
+                Ok(left) => plan.add_what_is(left, &mut outcomes),
+                // A large job pushes the earlier changes out by itself. Its writes were conditional.
+                Err(error) if error.code == Code::TooOld => {}
+                Err(error) => plan.blind = Some(error),
+            }
+        }
         plan.report(self.to, Some(&outcomes)).print(json)
     }
 }
@@ -97,17 +94,13 @@ impl Rollback {
 impl Asker<'_> {
     async fn plan(&self, prefix: &str, time_s: u32) -> Result<Plan, Error> {
         let listed = |prefix, after| Query::Names { prefix, after };
-        // While the nodes remember every change since the time, no other secret needs a look.
-        if let Ok(changes) = self.changes(prefix, time_s, true).await {
+        if let Ok(mut plan) = self.plan_by_changes(prefix, time_s).await {
             let (names, are_all) = self.names(prefix, listed, 1).await?;
-            let mut plan = self.plan_for(changes.into_keys(), prefix, time_s).await?;
-            if plan.blind.is_none() {
-                plan.unchanged = are_all.then(|| plan.leaves(&names));
-                return Ok(plan);
-            }
+            plan.unchanged = are_all.then(|| plan.leaves(&names));
+            return Ok(plan);
         }
         let (names, mut deleted) = (self.names(prefix, listed, usize::MAX).await?.0, Vec::new());
-        if self.patience.persist(|| self.client.has_format_5()).await? {
+        if self.format >= Format::V5 {
             let binned = |prefix, after| Query::Binned { prefix, after };
             deleted = self.names(prefix, binned, usize::MAX).await?.0;
         }
@@ -115,6 +108,13 @@ impl Asker<'_> {
         let mut plan = self.plan_for(all, prefix, time_s).await?;
         plan.unchanged = Some(plan.leaves(&names));
         Ok(plan)
+    }
+
+    /// While the nodes remember every change since the time, no other secret needs a look.
+    async fn plan_by_changes(&self, prefix: &str, time_s: u32) -> Result<Plan, Error> {
+        let changes = self.changes(prefix, time_s, true).await?;
+        let mut plan = self.plan_for(changes.into_keys(), prefix, time_s).await?;
+        plan.blind.take().map_or(Ok(plan), Err)
     }
 
     /// For these secrets, and any others that the nodes remember a change to.
@@ -166,14 +166,29 @@ impl Asker<'_> {
                 }
                 _ => self.unless_done(&name, &history, step).await?,
             };
-            Ok::<_, Error>((name, step, history, lifetime))
+            let step = step.map(|it| match it {
+                Step::Restore(number) if !self.can_restore(&history, number, lifetime) => {
+                    Step::Lost(Loss::NeedsFormat6)
+                }
+                step => step,
+            });
+            let kept = kept.filter(|_| !matches!(step, Some(Step::Lost(_))));
+            Ok::<_, Error>((name, step, history, kept.map(|it| (it, lifetime))))
         };
         let mut judged = stream::iter(histories)
             .map(needed)
             .buffer_unordered(AT_ONCE);
-        while let Some((name, step, history, lifetime)) = judged.try_next().await? {
-            if lifetime != Lifetime::Stays {
-                plan.lifetimes.insert(name.clone(), lifetime);
+        while let Some((name, step, history, kept)) = judged.try_next().await? {
+            if let Some((number, lifetime)) = kept {
+                if lifetime != Lifetime::Stays {
+                    plan.lifetimes.insert(name.clone(), lifetime);
+                }
+                if !self.keeps_kind(&history, number, step.is_some()) {
+                    plan.as_text.insert(name.clone());
+                }
+                if kinds::is_staged_since(&history, time_s) {
+                    plan.staged.insert(name.clone());
+                }
             }
             plan.entries.extend(step.map(|it| (name, (it, history))));
         }
@@ -256,126 +271,107 @@ impl Asker<'_> {
         history: &History,
         step: Option<Step>,
     ) -> Result<Option<Step>, Error> {
-        if let (Some(Step::Restore(number)), Some(now)) = (step, current(history)) {
-            let value = async |number| match self.value(name, number).await {
-                Err(error) if error.is_lost_value() => Ok(None),
-                value => value,
-            };
-            let then = value(number).await?;
-            if then.is_some() && then == value(now.number).await? {
-                return Ok(None);
-            }
-        }
-        Ok(step)
+        let Some(Step::Restore(number)) = step else {
+            return Ok(step);
+        };
+        let then = match self.value(name, number).await {
+            Err(error) if error.is_lost_value() => return Ok(Some(Step::Lost(Loss::Damaged))),
+            then => then?,
+        };
+        let Some(now) = current(history).filter(|_| then.is_some()) else {
+            return Ok(step);
+        };
+        let is_same = match self.value(name, now.number).await {
+            Err(error) if error.is_lost_value() => false,
+            now => now? == then,
+        };
+        // A write helps only if it gives the secret its old kind.
+        let kind = is_binary(history, number).filter(|_| self.keeps_kind(history, number, true));
+        let is_done = is_same && (kind.is_none() || kind == is_binary(history, now.number));
+        Ok(step.filter(|_| !is_done))
     }
 
-    async fn carry_out(&self, plan: &Plan) -> Result<Outcomes, Error> {
-        let has_format_5 = self.patience.persist(|| self.client.has_format_5()).await?;
-        let begin = async |(name, (step, history)): (&str, &(Step, History))| {
-            (name.to_owned(), self.begin(name, *step, history).await)
+    /// Whether one write can make this version current.
+    fn can_restore(&self, history: &History, number: u64, lifetime: Lifetime) -> bool {
+        // † To undelete a value and then write it takes two, and the command may stop between them.
+        self.format >= Format::V6
+            || numbered(history, number).is_some_and(|it| it.deleted_s.is_none())
+            || (is_hidden_on_top(history, number) && !matches!(lifetime, Lifetime::Becomes(_)))
+    }
+
+    /// Whether the secret is sure to end as a `SecretBinary` if this version was one.
+    fn keeps_kind(&self, history: &History, number: u64, is_written: bool) -> bool {
+        let can_label = || self.format >= Format::V6 && labels_for(history, number).is_some();
+        match is_binary(history, number) {
+            _ if is_hidden_on_top(history, number) => true,
+            Some(true) if is_written => can_label(),
+            Some(true) => is_binary(history, newest(history)) == Some(true),
+            kind => kind.is_some(),
+        }
+    }
+
+    async fn carry_out(&self, plan: &Plan) -> Outcomes {
+        let prepare = async |(name, (step, history)): (&str, &(Step, History))| {
+            (name.to_owned(), self.part(name, *step, history).await)
         };
-        let (mut outcomes, mut puts) = (Outcomes::new(), Vec::new());
-        let mut begun = stream::iter(plan.writes())
-            .map(begin)
+        let (mut outcomes, mut parts) = (Outcomes::new(), Vec::new());
+        let mut prepared = stream::iter(plan.writes())
+            .map(prepare)
             .buffer_unordered(AT_ONCE);
-        while let Some((name, begun)) = begun.next().await {
-            match begun {
-                Ok(Continue(put)) => puts.push(put),
-                Ok(Break(version)) => _ = outcomes.insert(name, Ok(version)),
+        while let Some((name, part)) = prepared.next().await {
+            match part {
+                Ok(part) => parts.push(part),
                 Err(error) => _ = outcomes.insert(name, Err(error)),
             }
         }
-        let Groups { groups, at_once } = Groups::new(puts, has_format_5, AT_ONCE);
-        let left_s = |end_ms: u64| (end_ms / 1000).saturating_sub(now().as_secs()).max(1);
-        let write = async |mut group: Vec<Part>| {
-            for put in &mut group {
-                let end_ms = plan.entries[&put.name].1.expires_ms;
-                put.ttl_seconds = end_ms.map(|it| left_s(it).try_into().unwrap_or(u32::MAX));
-            }
-            write_together(group, async |write| self.send(write).await).await
-        };
-        let written = stream::iter(groups).map(write).buffer_unordered(at_once);
-        let end = async |(name, written): (String, Result<u64, Error>)| {
-            let (step, history) = &plan.entries[&name];
-            let written = match written {
-                Err(error) => Err(self.give_up(&name, *step, history, error).await),
-                done => done,
-            };
-            (name, written)
-        };
-        let ended = stream::iter(written.concat().await).map(end);
-        outcomes.extend(ended.buffer_unordered(AT_ONCE).collect::<Vec<_>>().await);
-        Ok(outcomes)
+        let writer = Writer::new(self.client, &self.patience, self.format).keyed();
+        for Groups { groups, at_once } in writer.groups(parts, AT_ONCE) {
+            let written = stream::iter(groups).map(|it| writer.write(it));
+            outcomes.extend(written.buffer_unordered(at_once).concat().await);
+        }
+        // A write that found nothing to do did not find the secret of the plan.
+        for outcome in outcomes.values_mut().filter(|it| matches!(it, Ok(0))) {
+            *outcome = Err(changed());
+        }
+        outcomes
     }
 
-    /// Hides or undeletes, which no write of several secrets can. Gives the new version, or the put that is left to do.
-    async fn begin(
-        &self,
-        name: &str,
-        step: Step,
-        history: &History,
-    ) -> Result<ControlFlow<u64, Part>, Error> {
-        let unchanged =
-            current(history).map_or(Condition::Absent, |it| Condition::Version(it.version));
-        let revise = |revise| self.write(name, Action::Revise(revise), unchanged);
-        let Step::Restore(number) = step else {
-            return revise(Revise::Delete(None)).await.map(Break);
-        };
-        let changed = || Error::new(Code::VersionMismatch, "its history has changed");
-        let newest = history.revisions.last().map_or(0, |it| it.number);
-        let is_hidden = is_hidden(history, number);
-        // No condition tells one hidden version from another.
-        if (is_hidden || current(history).is_none())
+    /// The one write that takes this step.
+    async fn part(&self, name: &str, step: Step, history: &History) -> Result<Part, Error> {
+        let has_format_6 = self.format >= Format::V6;
+        // No condition of an earlier format tells one hidden version from another.
+        if !has_format_6
+            && current(history).is_none()
             && self.history(name, Values::Writers).await?.version != history.version
         {
             return Err(changed());
         }
-        if is_hidden {
-            let version = revise(Revise::Undelete(vec![number])).await?;
-            if number == newest {
-                return (version > 0).then_some(Break(version)).ok_or_else(changed);
+        let (to, value, labels) = match step {
+            Step::Restore(number) if is_hidden_on_top(history, number) => {
+                (To::Kept(number), None, None)
             }
-        }
-        let write_anew = async {
-            let value = self.value(name, number).await?.ok_or_else(changed)?;
-            if current(history).is_none() && history.expires_ms.is_none() {
-                let follows = Some(newest);
-                return revise(Revise::Add { value, follows }).await.map(Break);
+            Step::Restore(number) if has_format_6 => {
+                (To::Kept(number), None, labels_for(history, number))
             }
-            Ok(Continue(Part::put(name, value).only_if(unchanged)))
+            Step::Restore(number) => {
+                let value = self.value(name, number).await?.ok_or_else(changed)?;
+                (To::Given, Some(value), None)
+            }
+            _ => (To::Hidden, None, None),
         };
-        match write_anew.await {
-            Err(error) => Err(self.give_up(name, step, history, error).await),
-            begun => begun,
-        }
-    }
-
-    /// Hides again a version that was undeleted only to be read.
-    async fn give_up(&self, name: &str, step: Step, history: &History, error: Error) -> Error {
-        if let Step::Restore(number) = step
-            && is_hidden(history, number)
-        {
-            let hide = Action::Revise(Revise::Delete(Some(vec![number])));
-            if let Err(failure) = self.write(name, hide, Condition::Always).await {
-                return failure.in_doubt("its old version was undeleted, and may still be");
-            }
-        }
-        error
-    }
-
-    async fn write(&self, name: &str, action: Action, condition: Condition) -> Result<u64, Error> {
-        Ok(self
-            .send(Write::new(name, action, condition))
-            .await?
-            .version)
-    }
-
-    async fn send(&self, mut write: Write) -> Result<Written, Error> {
-        // A second try after an unknown outcome must not be taken for another's change.
-        write.idempotency_key = Some(format!("rollback-{:032x}", rand::random::<u128>()));
-        self.patience
-            .persist(|| self.client.write(write.clone()))
-            .await
+        let restore = Restore {
+            to,
+            unchanged_since: history.version,
+            expires_ms: history.expires_ms,
+            labels,
+        };
+        let condition =
+            current(history).map_or(Condition::Absent, |it| Condition::Version(it.version));
+        Ok(Part {
+            value,
+            condition,
+            ..Part::restore(name, restore)
+        })
     }
 
     async fn history(&self, name: &str, values: Values) -> Result<History, Error> {
@@ -389,123 +385,6 @@ impl Asker<'_> {
     }
 }
 
-impl Plan {
-    /// How many of these are as they were.
-    fn leaves(&self, names: &[String]) -> usize {
-        names
-            .iter()
-            .filter(|it| !self.entries.contains_key(*it))
-            .count()
-    }
-
-    fn writes(&self) -> impl Iterator<Item = (&str, &(Step, History))> {
-        let entries = self.entries.iter().map(|(name, it)| (name.as_str(), it));
-        entries.filter(|(_, (step, _))| !matches!(step, Step::Lost(_)))
-    }
-
-    /// Without outcomes, it says what would be done.
-    fn report(&self, time_s: u32, outcomes: Option<&Outcomes>) -> Report {
-        let describe = |(name, (step, history)): (&String, &(Step, History))| {
-            let numbered = |number| history.revisions.iter().find(|it| it.number == number);
-            let (mut action, mut detail) = match *step {
-                Step::Restore(number) => {
-                    let then = numbered(number).map(origin).unwrap_or_default();
-                    let lifetime = match self.lifetimes.get(name) {
-                        Some(Lifetime::Becomes(None)) => ", with no lifetime".into(),
-                        Some(Lifetime::Becomes(Some(end))) => {
-                            format!(", until {}", timestamp(*end))
-                        }
-                        _ => String::new(),
-                    };
-                    ("restore", format!("to {then}{lifetime}"))
-                }
-                Step::Hide => ("hide", "it did not exist then".into()),
-                Step::Lost(loss) if loss.is_certain() => ("lost", loss.why().into()),
-                Step::Lost(loss) => ("perhaps_lost", loss.why().into()),
-            };
-            let outcome = outcomes.and_then(|it| it.get(name.as_str()));
-            match (outcome, current(history)) {
-                (Some(Err(error)), _) if error.code == Code::VersionMismatch => {
-                    (action, detail) = ("left_alone", "it was changed meanwhile".into());
-                }
-                (Some(Err(error)), _) => (action, detail) = ("failed", error.message.clone()),
-                (_, Some(now)) => detail += &format!("; it was at {}", origin(now)),
-                _ => {}
-            }
-            let version = outcome.and_then(|it| it.as_ref().ok());
-            json!({"name": name, "action": action, "detail": detail, "version": version})
-        };
-        let secrets = Vec::from_iter(self.entries.iter().map(describe));
-        let total = |action: &str| secrets.iter().filter(|it| it["action"] == action).count();
-        let cell = |it: &Value| it.as_str().unwrap_or_default().to_owned();
-        let row = |it: &Value| {
-            [
-                cell(&it["name"]),
-                cell(&it["action"]).replace('_', " "),
-                cell(&it["detail"]),
-            ]
-        };
-        let mut text = match secrets.is_empty() {
-            true => String::new(),
-            false => table(["NAME", "ACTION", "DETAIL"], secrets.iter().map(row)),
-        };
-        let lost = total("lost") + total("perhaps_lost");
-        let verbs = outcomes.map_or(["To restore", "to hide"], |_| ["Restored", "hidden"]);
-        text += &format!(
-            "{}: {}; {}: {}; can't be brought back: {}; as at {} already: {}.\n",
-            verbs[0],
-            total("restore"),
-            verbs[1],
-            total("hide"),
-            lost,
-            timestamp(1000 * u64::from(time_s)),
-            (self.unchanged).map_or("all the others".into(), |it| it.to_string()),
-        );
-        let (left_alone, failed) = (total("left_alone"), total("failed"));
-        if left_alone + failed > 0 {
-            text += &format!(
-                "Changed meanwhile: {left_alone}; failed: {failed}. To include them, run it again.\n"
-            );
-        }
-        let unknown = self
-            .lifetimes
-            .iter()
-            .filter(|it| *it.1 == Lifetime::Unknown);
-        let ending = Vec::from_iter(unknown.map(|it| it.0.clone()));
-        if !ending.is_empty() {
-            text += &format!(
-                "These keep a lifetime that they may not have had then, so put again any that must stay:{}\n",
-                examples(&ending)
-            );
-        }
-        if let Some(error) = &self.blind {
-            text += &format!(
-                "Secrets that were erased or undeleted since then may be missing here, and others misjudged: {error}."
-            );
-        }
-        let mut errors = outcomes
-            .into_iter()
-            .flatten()
-            .filter_map(|it| it.1.as_ref().err());
-        let exit = match (failed, left_alone) {
-            _ if errors.any(|it| it.code == Code::OutcomeUnknown) => exit::OUTCOME_UNKNOWN,
-            (1.., _) => exit::FAILED,
-            (_, 1..) => exit::CONFLICT,
-            _ if lost > 0 || self.blind.is_some() || !ending.is_empty() => exit::NOT_FOUND,
-            _ => 0,
-        };
-        let json = json!({
-            "to": time_s,
-            "done": outcomes.is_some(),
-            "secrets": secrets,
-            "unchanged": self.unchanged,
-            "unsure_lifetimes": ending,
-            "shows_all_erased": self.blind.is_none(),
-        });
-        Report { text, json, exit }
-    }
-}
-
 fn judge(time_s: u32) -> Judge {
     Judge {
         time_s,
@@ -514,19 +393,35 @@ fn judge(time_s: u32) -> Judge {
     }
 }
 
-fn is_hidden(history: &History, number: u64) -> bool {
-    (history.revisions.iter()).any(|it| it.number == number && it.deleted_s.is_some())
+fn changed() -> Error {
+    Error::new(Code::VersionMismatch, "its history has changed")
 }
 
-fn origin(it: &Kept) -> String {
-    let time =
-        (it.created_s > 0).then(|| format!(" of {}", timestamp(1000 * u64::from(it.created_s))));
-    let writer = it.writer.as_ref().map(|writer| format!(" by {writer}"));
-    format!(
-        "version {}{}",
-        it.version,
-        String::from_iter(time.into_iter().chain(writer))
+fn newest(history: &History) -> u64 {
+    history.revisions.last().map_or(0, |it| it.number)
+}
+
+fn numbered(history: &History, number: u64) -> Option<&Kept> {
+    history.revisions.iter().find(|it| it.number == number)
+}
+
+/// It then only has to be undeleted.
+fn is_hidden_on_top(history: &History, number: u64) -> bool {
+    number == newest(history) && current(history).is_none()
+}
+
+fn is_binary(history: &History, number: u64) -> Option<bool> {
+    kinds::is_binary(
+        &history.labels,
+        number,
+        numbered(history, number)?.created_s,
     )
+}
+
+/// Those that a copy of this version needs, if any.
+fn labels_for(history: &History, number: u64) -> Option<bytes::Bytes> {
+    is_binary(history, number).filter(|it| *it)?;
+    kinds::binary_after(history.clone(), newest(history))
 }
 
 fn now() -> Duration {

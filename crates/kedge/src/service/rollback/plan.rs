@@ -23,6 +23,8 @@ pub enum Loss {
     NoLongerKept,
     Destroyed,
     Erased,
+    Damaged,
+    NeedsFormat6,
     /// These three may be as they were.
     PerhapsErased,
     PerhapsHidden,
@@ -126,7 +128,7 @@ impl Judge {
         let is_dropped = next.is_some_and(|it| it.number > then.map_or(0, |it| it.number) + 1);
         let then = then.filter(|_| !is_dropped);
         match self.sees_all {
-            true => self.by_changes(history, (then, next), is_dropped, since?),
+            true => self.by_changes(history, then, is_dropped, since?),
             false => self.by_history(history, then, is_dropped, since),
         }
     }
@@ -192,18 +194,15 @@ impl Judge {
         restore(history, then)
     }
 
-    /// `then` and `next` are the kept versions on either side of the time.
     fn by_changes(
         &self,
         history: &History,
-        (then, next): (Option<&Kept>, Option<&Kept>),
+        then: Option<&Kept>,
         is_dropped: bool,
         since: &Since,
     ) -> Option<Step> {
         let has_kept = since.has_kept(history, self.latest_s);
         let then = then.filter(|it| has_kept && it.deleted_s.is_none_or(|at| at > self.time_s));
-        // An import of a version without its value does not tell what came before.
-        let is_first = |it: &Kept| it.is_destroyed && it.version == since.first_version;
         match then {
             _ if since.first.before == Some(Shown::Nothing) => hide(history),
             // A value that can be read is compared byte for byte instead.
@@ -211,9 +210,8 @@ impl Judge {
             Some(then) => restore(history, then),
             None if !has_kept => Some(Step::Lost(Loss::Erased)),
             None if is_dropped => Some(Step::Lost(Loss::NoLongerKept)),
-            None if since.first.after == Shown::Nothing && next.is_some_and(is_first) => {
-                hide(history)
-            }
+            // An import does not tell what came before its newest version, but its history does.
+            None if since.first.before.is_none() && !history.revisions.is_empty() => hide(history),
             None => Some(Step::Lost(Loss::Erased)),
         }
     }
@@ -246,7 +244,10 @@ fn is_live(version: &Kept) -> bool {
 
 impl Loss {
     pub fn is_certain(self) -> bool {
-        matches!(self, Self::NoLongerKept | Self::Destroyed | Self::Erased)
+        !matches!(
+            self,
+            Self::PerhapsErased | Self::PerhapsHidden | Self::Misdated
+        )
     }
 
     pub fn why(self) -> &'static str {
@@ -254,6 +255,10 @@ impl Loss {
             Self::NoLongerKept => "it has been overwritten more often than versions are kept",
             Self::Destroyed => "that version was destroyed",
             Self::Erased => "a delete or its lifetime has erased it since",
+            Self::Damaged => "no disk has that version's value any more",
+            Self::NeedsFormat6 => {
+                "that version is deleted; undelete it, or ask an admin to run `kedge format raise`, and run this again"
+            }
             Self::PerhapsErased => "a delete has erased it since, if it existed then",
             Self::PerhapsHidden => "nothing tells whether it was hidden then",
             Self::Misdated => {

@@ -145,15 +145,15 @@ impl Batch {
     }
 }
 
-/// For a new value with a lifetime on either side, and for a write that replaces or erases a hidden secret.
+/// For a new value with a lifetime on either side, and for what replaces, ends or erases a hidden secret.
 fn former(old: &Record, effect: &Effect) -> Option<Former> {
     let was_shown = old.current().is_some();
     let is_needed = match effect.record() {
-        Some(new) => {
+        Some(new) if !new.expired => {
             let has_lifetime = old.expires_ms.or(new.expires_ms).is_some();
             new.brought().is_some() && (has_lifetime || !was_shown)
         }
-        None => !was_shown,
+        _ => !was_shown,
     };
     (is_needed && effect.leaves_secret().is_some()).then(|| Former {
         version: effect.version(),

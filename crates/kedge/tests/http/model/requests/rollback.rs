@@ -125,8 +125,7 @@ impl Request for Rollback {
                 ("restore", Some(then)) => {
                     model.data.change(who, name, &[then.number], undelete);
                     if then.number < secret.newest_number() {
-                        let least = if secret.current().is_some() { 2 } else { 1 };
-                        model.add(who, name, then.value.as_ref().unwrap(), least);
+                        model.add(who, name, then.value.as_ref().unwrap(), 2);
                     }
                 }
                 _ => model

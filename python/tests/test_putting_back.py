@@ -1,0 +1,93 @@
+"""What AWS's readers and watchers see of a secret that is put back, or kept after its delete."""
+
+import itertools
+import subprocess
+import time
+
+import pytest
+from aws import connect
+from conftest import KEDGE, PATIENCE
+
+pytest_plugins = ["aws"]
+
+
+@pytest.fixture
+def manager(aws_settings):
+    return connect("secretsmanager")
+
+
+def run(profile, *arguments, code=0):
+    ran = subprocess.run(
+        [KEDGE, "--profile", profile, *arguments],
+        capture_output=True,
+        text=True,
+        timeout=PATIENCE,
+        check=False,
+    )
+    assert ran.returncode == code, ran.stdout + ran.stderr
+    return ran.stdout
+
+
+def rollback_to_now(cluster, folder):
+    then = int(time.time()) + 1
+    time.sleep(3)
+    profile = cluster["apps"]["demo"]["profile"]
+    return [profile, "rollback", folder, "--to", str(then), "--yes"]
+
+
+@pytest.mark.parametrize("tool", ["rollback", "restore"])
+def test_a_binary_secret_comes_back_as_one(manager, cluster, folder, tmp_path, tool):
+    manager.create_secret(Name=folder, SecretBinary=b"pem", Description="ours")
+    if tool == "rollback":
+        undo = rollback_to_now(cluster, folder)
+    else:
+        run(cluster["admin"], "backup", "--out", tmp_path / "file")
+        undo = [
+            cluster["admin"],
+            tool,
+            tmp_path / "file",
+            "--app=demo",
+            "--prefix",
+            folder,
+        ]
+    for bad in [{"SecretBinary": b"bad"}, {"SecretString": "pem"}]:
+        manager.put_secret_value(SecretId=folder, **bad)
+        run(*undo)
+        back = manager.get_secret_value(SecretId=folder)
+        assert back.get("SecretBinary") == b"pem"
+    run(*undo)
+    assert manager.get_secret_value(SecretId=folder)["VersionId"] == back["VersionId"]
+    assert manager.describe_secret(SecretId=folder)["Description"] == "ours"
+
+
+def test_a_rollback_names_a_stage_that_it_leaves(manager, cluster, folder):
+    manager.create_secret(Name=folder, SecretBinary=b"pem")
+    undo = rollback_to_now(cluster, folder)
+    pending = manager.put_secret_value(
+        SecretId=folder, SecretString="untried", VersionStages=["AWSPENDING"]
+    )
+    manager.put_secret_value(SecretId=folder, SecretString="bad")
+    assert "stage" in run(*undo, code=3)
+    assert manager.get_secret_value(SecretId=folder)["SecretBinary"] == b"pem"
+    manager.update_secret_version_stage(
+        SecretId=folder,
+        VersionStage="AWSPENDING",
+        RemoveFromVersionId=pending["VersionId"],
+    )
+    run(*undo)
+
+
+def test_watchers_hear_of_a_kept_delete_once(direct, cluster, folder):
+    quota = [cluster["admin"], "app", "quota", "demo", "--keep-deleted"]
+    run(*quota, "7d")
+    try:
+        changes = direct.watch(folder)
+        direct.put(folder, "mine", ttl=2)
+        direct.delete(folder)
+        direct.put(f"{folder}/later", "", ttl=4)
+        heard = itertools.takewhile(
+            lambda it: it.name == folder or not it.deleted, changes
+        )
+        assert [it.deleted for it in heard if it.name == folder] == [False, True]
+    finally:
+        run(*quota, "0s")
