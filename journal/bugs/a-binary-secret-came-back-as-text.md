@@ -11,6 +11,6 @@
 
 **Not taken.** Removing that stage. Labels have no history, so nothing tells where it was before, and a second rollback could not put it back.
 
-**Cost.** `restore --app` reads two histories for a binary secret. The restored version has a new id, as before. A deleted secret whose name was taken again has no labels any more, so its kind is lost unnoticed.
+**Cost.** `restore --app` reads two histories for a binary secret. The restored version has a new id, as before. A new secret on a deleted one's name notes which old versions are binary. If it expires, that note goes, and their kind is lost unnoticed.
 
 **Tests.** `test_a_binary_secret_comes_back_as_one` and `test_a_rollback_names_a_stage_that_it_leaves` in `python/tests/test_putting_back.py`.

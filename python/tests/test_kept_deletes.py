@@ -75,3 +75,19 @@ def test_a_secret_that_is_made_again_with_no_value_is_new(
     assert agent.secrets.kv.v2.read_secret_metadata(folder)["data"]["versions"] == {}
     made = manager.put_secret_value(SecretId=folder, SecretString="new")["VersionId"]
     assert manager.get_secret_value(SecretId=folder)["VersionId"] == made
+
+
+@pytest.mark.parametrize("maker", ["aws", "kedge"])
+def test_a_binary_value_outlasts_a_new_secret_of_its_name(
+    aws_settings, direct, folder, roll_back, maker
+):
+    manager = connect("secretsmanager")
+    manager.create_secret(Name=folder, SecretBinary=b"good")
+    roll_back()
+    direct.delete(folder)
+    if maker == "aws":
+        manager.create_secret(Name=folder, SecretString="bad")
+    else:
+        direct.put(folder, "bad")
+    roll_back()
+    assert manager.get_secret_value(SecretId=folder)["SecretBinary"] == b"good"

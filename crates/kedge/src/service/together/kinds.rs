@@ -8,6 +8,9 @@ use kedge_core::stages::{CURRENT, Note, Version};
 /// Whether this revision is a `SecretBinary`. `None` if the labels no longer tell.
 pub fn is_binary(labels: &[u8], number: u64, created_s: u32) -> Option<bool> {
     let note = Note::of(labels).unwrap_or_default();
+    if note.inherited_binaries.contains(&number) {
+        return Some(true);
+    }
     let own = note.versions.iter().find(|it| it.number == number);
     if own.is_some() || number > note.newest || note.versions.iter().all(|it| !it.is_binary) {
         return Some(own.is_some_and(|it| it.is_binary));
