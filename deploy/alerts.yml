@@ -81,6 +81,13 @@ groups:
         annotations:
           summary: Named keys are to be destroyed, with all data under them. `kedge status` names their apps.
 
+      - alert: KedgeKeyRotationOverdue
+        expr: max(kedge_cluster_overdue_apps) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: A named key has not rotated on its period. `kedge status` names its app.
+
       - alert: KedgeWritesSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(kedge_write_seconds_bucket[5m]))) > 1
         for: 10m

@@ -199,6 +199,9 @@ pub struct Report {
     pub lag: Option<std::time::Duration>,
     #[serde(with = "crate::format::since_5")]
     pub doomed_keys: Option<Box<DoomedKeys>>,
+    /// A few of the apps that have a named key whose rotation is overdue.
+    #[serde(with = "crate::format::since_6")]
+    pub overdue: Vec<crate::ids::AppId>,
 }
 
 impl Report {
@@ -210,6 +213,7 @@ impl Report {
         }
         self.lag.take_if(|_| format < Format::V5);
         self.doomed_keys.take_if(|_| format < Format::V5);
+        self.overdue.retain(|_| format >= Format::V6);
         self
     }
 }

@@ -446,3 +446,16 @@ fn a_node_imports_no_private_key_with_anothers_public_key() {
     }
     assert_eq!(import(rsa[0].clone()), Ok(()));
 }
+
+#[test]
+fn status_names_an_app_whose_key_cannot_rotate() {
+    let cluster = Cluster::start();
+    let profile = &cluster.manifest.apps["demo"].profile;
+    run(profile, "create k", "").ok();
+    (cluster.admin(&["app", "quota", "demo", "--max-bytes", "1"])).ok();
+    run(profile, "rotate k --every 1s", "").ok();
+    wait_until("the report", || cluster.status()["overdue_apps"] == 1);
+    assert!((cluster.admin(&["status"]).ok()).contains("overdue in app demo"));
+    run(profile, "rotate k --every 1d", "").ok();
+    wait_until("its end", || cluster.status()["overdue_apps"] == 0);
+}

@@ -8,11 +8,13 @@ use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 use kedge_core::{
     branches::Cause,
     format::Format,
+    ids::AppId,
     lease::Roster,
     status::{Refusal, Report, Served, Unheard, Waits},
     timing::OUT_OF_TOUCH,
     view::View,
 };
+use kedge_store::{Queue, Store};
 
 use self::company::Company;
 use super::Node;
@@ -21,6 +23,10 @@ use crate::{
     context::Context,
     serve::gate::{RightToDerive, RightToRead, RightToWrite, Standing},
 };
+
+/// A key's rotation is reported once it is this late, for so many apps.
+const OVERDUE_AFTER_MS: u64 = 10_000;
+const OVERDUE_APPS: usize = 16;
 
 pub(super) struct Published {
     /// `None` while the node serves everything from its own state.
@@ -159,6 +165,15 @@ impl Node {
         self.review_spare();
     }
 
+    fn overdue_apps(&self, store: &Store) -> Vec<AppId> {
+        let time_ms = (self.knowledge.stamp.time_ms).saturating_sub(OVERDUE_AFTER_MS);
+        let (due, _) = store.apps_due(Queue::Rotations, time_ms, AppId::default(), usize::MAX);
+        let apps = self.cx.view.policy.apps.iter().map(|(_, app)| app);
+        let found = apps.filter(|it| due.binary_search(&it.id).is_ok());
+        let active = found.take(due.len()).filter(|it| !it.revoked);
+        active.map(|it| it.id).take(OVERDUE_APPS).collect()
+    }
+
     pub(super) fn report(&self) -> Report {
         let served = self.cx.gate.served.load_full();
         let waits = self.disk.ledger().map(|it| Waits {
@@ -193,6 +208,7 @@ impl Node {
                 .ledger()
                 .and_then(|ledger| ledger.store.copy_progress()),
             doomed_keys: store.and_then(|it| it.doomed_keys().map(Box::new)),
+            overdue: store.map(|it| self.overdue_apps(it)).unwrap_or_default(),
             lost: store.and_then(|it| it.lost().map(Box::new)),
             asides: (store.filter(|it| it.is_whole())).map_or(0, |it| it.asides()),
             clock_ms: self.cx.unix_ms,

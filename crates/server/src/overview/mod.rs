@@ -50,6 +50,8 @@ pub struct Overview {
     pub drop_silent_above: Option<usize>,
     /// How many named keys are to be destroyed.
     pub doomed_keys: u64,
+    /// How many apps, up to 16, have a named key whose rotation is overdue.
+    pub overdue_apps: usize,
     pub clients: Clients,
     pub removal: Option<Removal>,
     pub regions: BTreeMap<String, Region>,
@@ -86,7 +88,8 @@ impl Overview {
         let more = clients
             .findings_on_apps()
             .chain(seen)
-            .chain(keys::of_doomed(status));
+            .chain(keys::of_doomed(status))
+            .chain(keys::of_overdue(status));
         let more = more.chain(findings::of_destructions(status)).collect();
         Self::with(status, clients, more)
     }
@@ -123,6 +126,7 @@ impl Overview {
             margin: status.margin.clone(),
             drop_silent_above: status.view.drop_floor(),
             doomed_keys: keys::count_doomed(status),
+            overdue_apps: keys::count_overdue_apps(status),
             clients,
             removal: status.removal.clone(),
             regions,

@@ -147,6 +147,11 @@ impl Collector for Newest {
                 overview.doomed_keys as i64,
             ),
             (
+                "cluster_overdue_apps",
+                "Apps, up to 16, that have a named key whose rotation is overdue",
+                overview.overdue_apps as i64,
+            ),
+            (
                 "cluster_backup_age_seconds",
                 "Since the last backup, or since 1970 if there is none",
                 (self.status.load().as_deref()).map_or(0, super::backups::age_ms) as i64 / 1000,

@@ -329,6 +329,16 @@ mod tests {
         assert!(first_version(0, monday_ms, u64::MAX) < 1 << 53);
     }
 
+    /// A known issue: see docs/known-issues.md. A recovery leaps further than the clock goes in an hour.
+    #[test]
+    #[should_panic(expected = "versions fall")]
+    fn known_issue_a_second_restore_can_begin_below_where_the_first_has_leapt_to() {
+        let monday_ms = 1_800_000_000_000;
+        let [first, second] = [0, 3_600_000].map(|it| first_version(0, monday_ms, monday_ms + it));
+        let after_a_recovery = ((first >> ERA_SHIFT) + 1) << ERA_SHIFT;
+        assert!(second > after_a_recovery, "versions fall");
+    }
+
     #[test]
     fn sixty_restores_of_restores_keep_versions_exact() {
         let (monday_ms, mut era) = (1_800_000_000_000, 0);

@@ -284,6 +284,7 @@ impl Node {
             let height = self.boot.stamp.map(|it| it.head.height);
             let report = Report {
                 doomed_keys: None,
+                overdue: Vec::new(),
                 seed: self.script.seed,
                 served: self.script.is_swamped.then(|| {
                     Box::new(kedge_core::status::Served {
