@@ -85,7 +85,9 @@ impl Verb {
     pub fn of(action: &Action) -> Self {
         match action {
             Action::Key(change) => Self::Key(*change),
-            Action::LabelKey { .. } => Self::Key(KeyChange::Label),
+            Action::LabelKey { creates, .. } => {
+                Self::Key(creates.map_or(KeyChange::Label, KeyChange::Create))
+            }
             Action::ImportKey(_) => Self::Key(KeyChange::Import),
             _ if action.removes() => Self::Delete,
             _ => Self::Put,

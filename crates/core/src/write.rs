@@ -15,7 +15,7 @@ use crate::{
     format::Format,
     ids::Nonce,
     limits,
-    named::{KeyChange, KeyImport, KeyRefusal},
+    named::{KeyChange, KeyImport, KeyRefusal, Kind},
     revise::{Added, Revise},
 };
 
@@ -46,6 +46,9 @@ pub enum Action {
         labels: Bytes,
         /// A [`History::version`](crate::query::History::version), or 0 for a name that is free.
         unchanged_since: u64,
+        /// It also makes the key, whose name must be free.
+        #[serde(with = "crate::format::since_6")]
+        creates: Option<Kind>,
     },
     /// One of [`KeyImport::parts`]. It needs format 5.
     ImportKey(Box<KeyImport>),
@@ -72,6 +75,9 @@ impl Action {
     pub fn format(&self) -> Format {
         match self {
             Self::Batch(parts) if parts.iter().any(|it| it.restore.is_some()) => Format::V6,
+            Self::LabelKey {
+                creates: Some(_), ..
+            } => Format::V6,
             Self::Key(change) if change.needs_format_6() => Format::V6,
             Self::ImportKey(import) if import.needs_format_6() => Format::V6,
             _ if self.needs_format_5() => Format::V5,

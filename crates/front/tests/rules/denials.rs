@@ -179,6 +179,7 @@ fn actions() -> Vec<Action> {
         Action::LabelKey {
             labels: "x".into(),
             unchanged_since: 0,
+            creates: None,
         },
     ]
 }

@@ -65,6 +65,7 @@ fn label(name: &str, labels: &'static str, unchanged_since: u64) -> Write {
         Action::LabelKey {
             labels,
             unchanged_since,
+            creates: None,
         },
         Condition::Always,
     )

@@ -77,6 +77,10 @@ impl Client {
         self.gate().check_date(clock_ms)?;
         let generated = match write.action {
             Action::Key(change) => Box::pin(self.generate(&write.name, change, call)).await?,
+            Action::LabelKey {
+                creates: Some(kind),
+                ..
+            } => Box::pin(self.generate(&write.name, KeyChange::Create(kind), call)).await?,
             Action::ImportKey(ref import) => Box::pin(self.check_import(import, call))
                 .await
                 .map(|()| None)?,

@@ -66,6 +66,7 @@ pub(super) async fn edit(
         let action = Action::LabelKey {
             labels: decide(&history)?,
             unchanged_since: history.version,
+            creates: None,
         };
         Ok((Some(action), ()))
     })

@@ -162,6 +162,7 @@ impl SavedKey {
             let label = Action::LabelKey {
                 labels,
                 unchanged_since,
+                creates: None,
             };
             client
                 .write(Write::new(name, label, Condition::Always))

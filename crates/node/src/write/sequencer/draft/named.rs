@@ -115,6 +115,20 @@ impl Draft {
             if facts.format >= Format::V5 {
                 self.reserve_numbers_of(&record, chance, facts);
             }
+        } else if let Some(labels) = job.hashed.write.action.value().filter(|it| !it.is_empty()) {
+            // An effect brings only one value.
+            let (version, len, hash) = (version + 1, labels.len() as u32, job.hashed.value_hash);
+            let mut labelled = Record {
+                version,
+                ..record.clone()
+            };
+            labelled.details.get_or_insert_default().labels =
+                Some(ValueRef { version, len, hash }.shortened());
+            let steps = vec![(record, value), (labelled, labels.clone())];
+            return Some(match self.store_all(quota, old, steps, facts) {
+                Outcome::Done { version } => Outcome::Added { version, added },
+                refused => refused,
+            });
         } else if !self.fits_beside_unasked(quota, old.as_ref(), &record, facts) {
             return Some(Outcome::QuotaExceeded);
         } else if !self.has_disk_for(old.as_ref(), &record, facts) {
