@@ -53,7 +53,7 @@ pub enum ToRegistry {
     },
     /// Removes this node, unless that would leave fewer than `min_nodes`.
     Leave,
-    /// Repeated until the node sees a higher era or [`ToNode::Unfence`].
+    /// Repeated until the node sees a higher era or [`ToNode::Unfence`]. Or an [appeal](Fenced::appeal).
     Fenced(Box<Fenced>),
     /// From the sequencer: anchors the blocks that continue the head, and holds them until an
     /// [`Anchor`] says that they are stored. Answered like an anchor, and never repeated.
@@ -77,7 +77,7 @@ pub enum ToRegistry {
     /// From a client, at format 3. Answered by [`ToNode::Ruling`], and never repeated.
     Petition(u64, Box<Petition>),
     /// At format 4: the node remembers this, and the registry does not. Repeated for each confirm.
-    /// A node that waits for a slot sends all that it remembers, and the registry decides.
+    /// A node that has no slot sends all that it remembers, and the registry decides.
     Object(Mark),
 }
 
@@ -142,6 +142,25 @@ pub struct Fenced {
     /// Unless its saved view leads to all of its disk's keys.
     #[serde(with = "since_4")]
     pub keying: Option<Keying>,
+}
+
+impl Fenced {
+    /// From a node that is told that it is revoked, and whose view may show a restoration since. It names no recovery,
+    /// and promises nothing. A replica of release 0.5.0 or earlier takes it for a late answer to one.
+    pub fn appeal(view: SignedView) -> Self {
+        Self {
+            attempt: Nonce::default(),
+            view: Some(view),
+            stamp: None,
+            disk: None,
+            unproven: None,
+            keying: None,
+        }
+    }
+
+    pub fn is_appeal(&self) -> bool {
+        self.attempt == Nonce::default()
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

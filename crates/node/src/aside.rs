@@ -14,7 +14,7 @@ use std::sync::Arc;
 use kedge_core::log::{Digest, ERA_SHIFT, Header};
 use kedge_store::{Disk, Store, is_store_file, set_aside};
 
-use crate::sealed_files::{KEYS_FILE, SECRET_FILE, VIEW_FILE};
+use crate::sealed_files::{KEYS_FILE, MARK_FILE, SECRET_FILE, VIEW_FILE};
 
 /// With these, what is set aside boots as a data folder.
 const OTHER_FILES: &[&str] = &[SECRET_FILE, VIEW_FILE, KEYS_FILE];
@@ -47,7 +47,9 @@ pub(crate) struct Tidying {
 /// † A store would set aside only the files that it has keys for, and the others may have the last writes.
 /// They can't stay either: a later revocation makes their key again, and the store would take them for its own.
 pub(crate) fn start_empty(disk: &dyn Disk, era: u32) -> std::io::Result<()> {
-    let (label, names) = (format!("recovery-{era}-unread"), disk.list()?);
+    let (label, mut names) = (format!("recovery-{era}-unread"), disk.list()?);
+    // It is overwritten where it lies, so a link to it would tell of the later history.
+    names.retain(|it| !it.starts_with(MARK_FILE));
     tracing::warn!("keeps its data in set-aside/{label}, since the recovery has given up its keys");
     move_aside(disk, &label, &names)
 }

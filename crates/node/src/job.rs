@@ -16,6 +16,7 @@ use zeroize::Zeroizing;
 use crate::{
     aside::Tidying,
     catch_up::{Outcome, Task},
+    mark_note::MarkNote,
     sealed_files,
     write::sequencer::{Batch, PackedBatch, RecallJob, Recalled},
 };
@@ -48,7 +49,7 @@ pub(crate) enum Work {
         tuning: Tuning,
         tolerate: Tolerate,
     },
-    Sync(SyncJob),
+    Sync(SyncJob, Option<Box<MarkNote>>),
     Maintain(MaintenanceJob),
     Tidy(Tidying),
     CatchUp(Task),
@@ -84,7 +85,7 @@ impl Work {
     pub fn uses_disk_keys(&self) -> bool {
         match self {
             Self::Keep { name, .. } => *name == sealed_files::SECRET_FILE,
-            work => matches!(work, Self::Open { .. } | Self::Sync(_) | Self::Maintain(_)),
+            work => matches!(work, Self::Open { .. } | Self::Sync(..) | Self::Maintain(_)),
         }
     }
 }
@@ -92,12 +93,12 @@ impl Work {
 impl Job {
     /// Whether writes wait for it, so that it must not queue behind the other kind.
     pub fn is_urgent(&self) -> bool {
-        matches!(self.0, Work::Sync(_) | Work::Recall(_) | Work::Pack(_))
+        matches!(self.0, Work::Sync(..) | Work::Recall(_) | Work::Pack(_))
     }
 
     /// Whether its time counts towards the node's [lag](kedge_core::lag).
     pub fn syncs_log(&self) -> bool {
-        matches!(self.0, Work::Sync(_))
+        matches!(self.0, Work::Sync(..))
     }
 
     /// Whether it reads the whole store, so that a simulation can make it take as long as a large one does.
@@ -161,7 +162,11 @@ impl Job {
                 read();
                 Finished::Reread
             }
-            Work::Sync(job) => Finished::Synced(job.run()),
+            Work::Sync(job, note) => {
+                let done = job.run();
+                note.into_iter().for_each(|it| it.run());
+                Finished::Synced(done)
+            }
             Work::Maintain(job) => Finished::Maintained(job.run()),
             Work::Recall(job) => Finished::Recalled(job.run()),
             Work::Pack(batch) => Finished::Packed(Box::new(batch.pack())),

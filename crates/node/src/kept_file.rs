@@ -9,7 +9,7 @@ use kedge_core::{crypto::SecretKey, wire};
 use kedge_store::{Disk, DiskError};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{context::Context, job::Work, sealed_files::read};
+use crate::{context::Context, job::Work, sealed_files};
 
 const CHECK_PERIOD: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(500);
@@ -19,8 +19,11 @@ const WORN_AFTER: u32 = 10;
 /// With the key that it is sealed under.
 type Found<T> = Result<Option<(T, Option<SecretKey>)>, DiskError>;
 
+type Read<T> = fn(&dyn Disk, &str, &[SecretKey]) -> Result<Option<T>, DiskError>;
+
 pub(crate) struct KeptFile<T> {
     name: &'static str,
+    read: Read<T>,
     disk: Arc<dyn Disk>,
     /// All under which this node may have sealed it, newest last.
     keys: Vec<SecretKey>,
@@ -43,8 +46,19 @@ pub(crate) struct KeptFile<T> {
 
 impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> KeptFile<T> {
     pub fn open(name: &'static str, disk: &Arc<dyn Disk>, keys: &[SecretKey]) -> Self {
+        Self::open_with(sealed_files::read, name, disk, keys)
+    }
+
+    /// For a file of another layout, which is only read through this.
+    pub fn open_with(
+        read: Read<T>,
+        name: &'static str,
+        disk: &Arc<dyn Disk>,
+        keys: &[SecretKey],
+    ) -> Self {
         let mut file = Self {
             name,
+            read,
             disk: disk.clone(),
             keys: keys.to_vec(),
             sealed_with: None,
@@ -59,13 +73,13 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> KeptFile<T> {
             reread: None,
             next_check: Duration::ZERO,
         };
-        file.take(Self::find(&**disk, name, keys));
+        file.look_again();
         file
     }
 
-    fn find(disk: &dyn Disk, name: &str, keys: &[SecretKey]) -> Found<T> {
+    fn find(read: Read<T>, disk: &dyn Disk, name: &str, keys: &[SecretKey]) -> Found<T> {
         let opens = |key: &&SecretKey| {
-            let alone = || read::<T>(disk, name, std::slice::from_ref(key));
+            let alone = || read(disk, name, std::slice::from_ref(key));
             keys.len() == 1 || matches!(alone(), Ok(Some(_)))
         };
         Ok(read(disk, name, keys)?.map(|value| (value, keys.iter().rfind(opens).cloned())))
@@ -115,9 +129,10 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> KeptFile<T> {
             // A mount that hangs must not stop the protocol's thread, which derives need.
             let (sender, receiver) = mpsc::channel();
             let (disk, name, keys) = (self.disk.clone(), self.name, self.keys.clone());
+            let read = self.read;
             self.reread = Some(receiver);
             cx.start(Work::Reread(Box::new(move || {
-                _ = sender.send(Self::find(&*disk, name, &keys))
+                _ = sender.send(Self::find(read, &*disk, name, &keys))
             })));
         }
         self.value.is_some()
@@ -128,8 +143,12 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> KeptFile<T> {
         if self.value.is_some() || self.changed || self.running || keys.len() <= self.keys.len() {
             return false;
         }
-        *self = Self::open(self.name, &self.disk, keys);
+        *self = Self::open_with(self.read, self.name, &self.disk, keys);
         self.value.is_some()
+    }
+
+    pub fn look_again(&mut self) {
+        self.take(Self::find(self.read, &*self.disk, self.name, &self.keys));
     }
 
     pub fn get(&self) -> Option<&T> {

@@ -10,6 +10,7 @@ use kedge_core::{
     ids::{Hash, NodeId, PublicKey},
     keying::Keying,
     log::{ERA_SHIFT, Head, Header},
+    policy::Subject,
     session::Stamp,
     timing::{MAX_REGISTRY_SILENCE, OUT_OF_TOUCH},
     trust::Succession,
@@ -19,7 +20,12 @@ use kedge_store::DiskError;
 use kedge_store::{Disk, Sealed, find_sealed};
 
 use crate::{
-    Setup, context::Context, kept_file::KeptFile, sealed_files::VIEW_FILE, serve::time::Reckoning,
+    Setup,
+    context::Context,
+    kept_file::KeptFile,
+    mark_note,
+    sealed_files::{MARK_FILE, VIEW_FILE},
+    serve::time::Reckoning,
 };
 
 /// From this on, every routine change waits for the pause, and not only a revocation.
@@ -36,6 +42,8 @@ pub(crate) struct Knowledge {
     file: KeptFile<SignedView>,
     /// A newer one, which waits for an anchor that bears it out.
     unkept: Option<SignedView>,
+    /// How far an earlier boot noted that the log went, until a confirm has found the registry not behind that.
+    noted: Option<KeptFile<Header>>,
     /// When the whole view may next be written, and shown.
     keep_at: Duration,
     /// Of the last view that is known to be on the disk.
@@ -87,6 +95,8 @@ pub(crate) struct Known {
     pub guards: usize,
     /// What the disk's log ended with at the boot.
     pub log_end: Option<Stamp>,
+    /// The same by its [note](mark_note), which needs no keys.
+    pub noted: Option<Stamp>,
     /// Once the store is open.
     pub store: Option<Stamp>,
 }
@@ -105,6 +115,8 @@ impl Knowledge {
         let file_key = file_key(&setup.sealing_key);
         let file =
             KeptFile::<SignedView>::open(VIEW_FILE, &setup.disk, std::slice::from_ref(&file_key));
+        let note_keys = [mark_note::file_key(&setup.sealing_key)];
+        let noted = KeptFile::open_with(mark_note::read, MARK_FILE, &setup.disk, &note_keys);
         let mut genesis = Genesis::Unknown;
         genesis.learn(file.get().and_then(|it| it.view.secret.anchored_hash()));
         Self {
@@ -112,6 +124,7 @@ impl Knowledge {
             file,
             genesis,
             unkept: None,
+            noted: Some(noted),
             keep_at: Duration::ZERO,
             saved_epoch: 0,
             show_at: Duration::ZERO,
@@ -132,9 +145,14 @@ impl Knowledge {
         }
     }
 
-    /// Why it waits for the saved view, which is what shows a rollback.
+    /// Why it waits for the saved view or the noted mark, which are what shows a rollback.
     pub fn awaited_file_error(&self) -> Option<&DiskError> {
-        self.file.error().filter(|_| self.file.is_awaited())
+        let noted = self.noted.as_ref().filter(|it| it.is_awaited());
+        (self.file.error().filter(|_| self.file.is_awaited())).or_else(|| noted?.error())
+    }
+
+    pub fn noted_log_end(&self) -> Option<Stamp> {
+        self.noted.as_ref()?.get().map(least_stamp_after)
     }
 
     /// What the data folder says comes first, since it says what the data there belongs to.
@@ -181,6 +199,19 @@ impl Knowledge {
             return [Some(newest), None];
         }
         [self.file.get().cloned(), Some(newest)]
+    }
+
+    /// For a registry that calls this node revoked: its view, if that has undone any server's revocation.
+    pub fn view_to_appeal_with(&mut self, now: Duration) -> Option<SignedView> {
+        let [view, _] = self.views_to_show(now);
+        let may_concern_it = |subject: &Subject| match subject {
+            Subject::Node(node) => *node == self.node,
+            other => matches!(other, Subject::Issuer(_) | Subject::Release(_)),
+        };
+        view.filter(|it| {
+            let mut words = it.view.policy.standings.iter();
+            words.any(|(subject, word)| !word.revoked && may_concern_it(subject))
+        })
     }
 
     fn newest_view(&self) -> Option<&SignedView> {
@@ -244,7 +275,7 @@ impl Knowledge {
 
     /// † Whether a confirmed stamp may be believed, given what was known when its round started.
     pub fn check(&mut self, stamp: &Stamp, known: &Known) -> bool {
-        if self.file.is_awaited() {
+        if self.awaited_file_error().is_some() {
             return false;
         }
         if let Some(seen) = self.marks(known).find(|seen| stamp.mark().is_behind(seen)) {
@@ -305,7 +336,7 @@ impl Knowledge {
         let saved = self.file.get().filter(|_| self.first_height.is_none());
         let is_kept = |epoch: u64| !self.abandoned.contains(&epoch);
         let memory = Some(known.memory).filter(|it| is_kept(it.epoch));
-        let stamps = [memory, known.log_end, known.store];
+        let stamps = [memory, known.log_end, known.noted, known.store];
         let stamps = stamps.map(|it| it.map(|it| self.place(it.mark(), known)));
         let stamps = stamps.into_iter().flatten();
         stamps
@@ -477,7 +508,10 @@ impl Knowledge {
     }
 
     /// A node that was cut off refuses until it has caught up, since its reads would only wait for that.
-    pub fn on_confirmed(&mut self, round_started_at: Duration, now: Duration) {
+    pub fn on_confirmed(&mut self, known: &Known, round_started_at: Duration, now: Duration) {
+        if known.noted == self.noted_log_end() {
+            self.noted.take_if(|it| !it.is_unread());
+        }
         let last = self.confirmed_at.replace(round_started_at);
         if last.is_some_and(|at| now >= at + MAX_REGISTRY_SILENCE) {
             self.first_height = Some(self.stamp.head.height);
@@ -515,7 +549,12 @@ impl Knowledge {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
+        if let Some(noted) = self.noted.as_mut().filter(|it| it.is_unread()) {
+            noted.retry(cx);
+        }
         if self.file.retry(cx) {
+            // Whatever hid the view until now may have hidden that too.
+            self.noted.iter_mut().for_each(KeptFile::look_again);
             let secret = self
                 .file
                 .get()

@@ -18,6 +18,7 @@ mod job;
 mod join;
 mod kept_file;
 mod knowledge;
+mod mark_note;
 mod message;
 mod node;
 mod opening;

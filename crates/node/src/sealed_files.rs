@@ -10,6 +10,8 @@ pub(crate) const VIEW_FILE: &str = "view";
 
 pub(crate) const KEYS_FILE: &str = "keys";
 
+pub(crate) const MARK_FILE: &str = "mark";
+
 pub(crate) const SECRET_FILE: &str = "secret";
 
 /// A host can plant any number.

@@ -8,7 +8,7 @@ use kedge_core::{
     session::Registration,
     status::Refusal,
     trust::{AdminSet, Succession, TrustRoot},
-    view::{Incarnation, View},
+    view::{Incarnation, SignedView, View},
 };
 use serde::{Deserialize, Serialize};
 
@@ -133,6 +133,13 @@ impl Candidate {
         (others.count() >= usize::from(*cap)).then_some(*cap)
     }
 
+    /// Whether the present admins stand behind its release, and behind its platform unless that `is_known`.
+    pub fn is_endorsed(&self, policy: &Policy, is_known: bool) -> bool {
+        (is_known || self.platform_lineage.is_current(policy))
+            && (policy.releases.contains_key(&self.incarnation.release)
+                || self.release_lineage.is_current(policy))
+    }
+
     /// Whether it may have a slot, the join window aside.
     pub fn check(&self, view: &View, was_member: bool) -> Result<(), Refusal> {
         let (policy, release) = (&view.policy, &self.incarnation.release);
@@ -168,6 +175,12 @@ impl Candidate {
         }
         Ok(())
     }
+}
+
+/// Whether the registry signed this view that a node shows, and admins its line of admins.
+pub(crate) fn is_genuine(SignedView { view, seal }: &SignedView, trust: &TrustRoot) -> bool {
+    (seal.verify(&trust.registry, &trust.cluster())).is_ok_and(|it| *it == view.seal())
+        && trust.admins_after(&view.policy.successions).is_ok()
 }
 
 /// Text from an unverified sender, made fit to show.

@@ -17,13 +17,14 @@ use kedge_core::{
         Confirm, Confirmed, FOLLOW_FOR, Fenced, Links, Registration, Stamp, ToNode, ToRegistry,
     },
     status::Refusal,
+    view::SignedView,
 };
 
 use self::updates::{Updates, drop_overtaken};
 use crate::{
     Admit, Clock, Output, Registry,
     admin::Outsider,
-    candidate::{Candidate, MAX_SLOTS, shown},
+    candidate::{Candidate, MAX_SLOTS, is_genuine, shown},
     census::MAX_OUTSIDERS,
     lead::Freshness,
     message::Errand,
@@ -128,7 +129,7 @@ impl Registry {
             }
             ToRegistry::Register(registration) => self.register(from, is_seated, registration),
             ToRegistry::Fenced(fenced) => self.fenced(from, is_seated, fenced),
-            ToRegistry::Object(seen) if is_seated || self.could_join(&from) => {
+            ToRegistry::Object(seen) if is_seated || self.is_believed(&from) => {
                 if let Some(node) = self
                     .platform_of(&from)
                     .filter(|it| self.state().heeds(it, &seen))
@@ -283,7 +284,11 @@ impl Registry {
     }
 
     fn fenced(&mut self, from: IncarnationId, is_seated: bool, fenced: Box<Fenced>) {
+        if let Some(shown) = fenced.view.as_ref().filter(|_| !is_seated) {
+            self.hear_appeal(&from, shown);
+        }
         match self.platform_of(&from) {
+            _ if fenced.is_appeal() => {}
             Some(node) if self.state().attempt() == Some(fenced.attempt) => {
                 // Without a slot, the leader would not know of a revoked issuer or release.
                 let applicant = self.nodes.applicants.get(&from).filter(|_| !is_seated);
@@ -297,6 +302,20 @@ impl Registry {
                 }
             }
             _ => self.ask(from, is_seated, Ask::Fence(fenced.attempt)),
+        }
+    }
+
+    /// A revoked node objects with a view that has its restoration. Nothing else that it says counts.
+    fn hear_appeal(&mut self, from: &IncarnationId, shown: &SignedView) {
+        let (state, view) = (self.state(), &shown.view);
+        if let Some(it) = self.fresh_candidate(from)
+            && state.knows_papers_of(&it)
+            && state.has_forgotten_restoration(it.node, Some(&it), view)
+            && (state.attempt().is_some()
+                || (state.may_have_gone_back_on(view) && state.heeds(&it.node, &view.mark())))
+            && is_genuine(shown, &self.trust)
+        {
+            self.tell_leader(Errand::Object(it.node, view.mark()));
         }
     }
 
@@ -429,9 +448,16 @@ impl Registry {
 
     /// Whether it has no slot, and only waits for one.
     fn could_join(&self, id: &IncarnationId) -> bool {
-        let applicant = self.nodes.applicants.get(id).filter(|it| it.is_fresh);
-        let state = self.state();
-        applicant.is_some_and(|it| state.could_join(&it.candidate(state.view.format)))
+        (self.fresh_candidate(id)).is_some_and(|it| self.state().could_join(&it))
+    }
+
+    fn is_believed(&self, id: &IncarnationId) -> bool {
+        (self.fresh_candidate(id)).is_some_and(|it| self.state().believes(&it))
+    }
+
+    fn fresh_candidate(&self, id: &IncarnationId) -> Option<Candidate> {
+        let applicant = self.nodes.applicants.get(id).filter(|it| it.is_fresh)?;
+        Some(applicant.candidate(self.state().view.format))
     }
 
     fn admit(&mut self, id: IncarnationId, time_ms: u64) {
@@ -469,6 +495,9 @@ impl Registry {
             None if applicant.is_some_and(|it| it.is_fresh) => Refusal::Waiting,
             None => Refusal::Registering,
         };
+        let has_objected = state.attempt().is_none()
+            && applicant
+                .is_some_and(|it| state.descent.objections.contains_key(&it.candidate.node));
         if let Some(Applicant { candidate, .. }) = applicant {
             self.note_outsider(Outsider {
                 node: candidate.node,
@@ -478,6 +507,12 @@ impl Registry {
                 age_ms: 0,
             });
         }
+        // It has left the check to the registry, and would otherwise say that it only waits for its turn.
+        let refusal = if has_objected {
+            Refusal::RegistryRolledBack
+        } else {
+            refusal
+        };
         self.tell(id, ToNode::Denied(refusal));
     }
 

@@ -98,9 +98,14 @@ fn reboots_do_not_hide_a_rolled_back_registry() -> Checked {
             );
             assert!(says_so, "{refusal:?}");
         }
-        let knows =
-            |pid: usize| world.processes[pid].refusal() == Some(Refusal::RegistryRolledBack);
-        assert!(world.in_service().any(knows), "seed {seed}");
+        let has_objection = |pid: &usize| {
+            let registry = world.processes[*pid].registry();
+            registry.is_some_and(|it| !it.status().objectors.is_empty())
+        };
+        assert!(
+            world.running_replicas().iter().all(has_objection),
+            "seed {seed}"
+        );
         order_recovery(&mut world, false);
         world.demand_progress(PATIENCE)?;
         world.run_for(SECOND)?;

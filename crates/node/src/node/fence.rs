@@ -105,11 +105,15 @@ impl Node {
         };
         let [view, unproven] = self.knowledge.views_to_show(self.cx.now);
         // A store that can't be opened still shows how far its log went.
-        let log_end = self
-            .disk
-            .unconfirmed_log_end()
+        let log_ends = [
+            self.disk.unconfirmed_log_end(),
+            self.knowledge.noted_log_end(),
+        ];
+        let log_ends = log_ends
+            .into_iter()
+            .flatten()
             .filter(|it| it.head.height > 0);
-        let stamps = log_end.into_iter().chain(self.knowledge.testimony());
+        let stamps = log_ends.chain(self.knowledge.testimony());
         let stamp = stamps.max_by_key(|it| (it.era, it.head.height));
         let report = ToRegistry::Fenced(Box::new(Fenced {
             attempt: fence.attempt,

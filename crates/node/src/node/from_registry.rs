@@ -8,7 +8,7 @@ use std::{
 use kedge_core::{
     branches::are_near,
     carry::CarriedBlock,
-    session::{Confirmed, Stamp, ToNode, ToRegistry},
+    session::{Confirmed, Fenced, Stamp, ToNode, ToRegistry},
     status::Refusal,
     view::{View, ViewUpdate},
 };
@@ -54,6 +54,7 @@ impl Node {
             keying: self.enrolment.key_note.get().cloned(),
             guards: self.enrolment.guards().len(),
             log_end: self.disk.unconfirmed_log_end(),
+            noted: self.knowledge.noted_log_end(),
             store: self
                 .disk
                 .ledger()
@@ -86,12 +87,7 @@ impl Node {
             ToNode::Disputed => self.knowledge.is_disputed = true,
             ToNode::Denied(refusal) => {
                 self.knowledge.is_disputed = false;
-                // † Without a slot it gets no confirm, so it leaves the check to the registry.
-                if refusal == Refusal::Waiting {
-                    for seen in self.knowledge.marks_to_tell(&self.known()) {
-                        self.cx.tell_registry(slot, ToRegistry::Object(seen));
-                    }
-                }
+                self.tell_what_it_remembers(slot, &refusal);
                 self.enrolment.on_denied(refusal)
             }
             ToNode::Confirmed(confirmed) => self.on_confirmed(slot, *confirmed),
@@ -118,6 +114,22 @@ impl Node {
                 if matches!(&self.role, Role::Fenced(fence) if fence.attempt == attempt) {
                     self.role = Role::Follower;
                 }
+            }
+        }
+    }
+
+    /// † Without a slot it gets no confirm, so it leaves the check to the registry. Whatever keeps it out may be
+    /// from the very state that went back.
+    fn tell_what_it_remembers(&mut self, slot: u8, refusal: &Refusal) {
+        if *refusal == Refusal::Revoked
+            && let Some(view) = self.knowledge.view_to_appeal_with(self.cx.now)
+        {
+            let appeal = Box::new(Fenced::appeal(view));
+            self.cx.tell_registry(slot, ToRegistry::Fenced(appeal));
+        }
+        if !refusal.is_stranger() {
+            for seen in self.knowledge.marks_to_tell(&self.known()) {
+                self.cx.tell_registry(slot, ToRegistry::Object(seen));
             }
         }
     }
@@ -165,7 +177,8 @@ impl Node {
         self.knowledge.correct_time(&stamp, &round.known.memory);
         (self.knowledge.time).on_confirmed((stamp.time_ms, now), round.started_at, self.cx.now);
         self.on_stamp(&stamp);
-        self.knowledge.on_confirmed(round.started_at, self.cx.now);
+        self.knowledge
+            .on_confirmed(&round.known, round.started_at, self.cx.now);
         self.borrower
             .on_confirmed(stamp.head.height, round.started_at);
         self.rounds.vouch(&round);

@@ -417,7 +417,8 @@ fn a_disk_whose_keys_a_recovery_gave_up_is_set_aside_whole() {
         script.commit();
         script.confirm();
         script.pass(6 * SECOND);
-        let before = script.disk.contents();
+        let mut before = script.disk.contents();
+        before.retain(|name, _| !name.starts_with("mark-"));
         (script.view, script.stamp, script.header) = (view, stamp, header);
         recover(&mut script, Cause::Loss);
         if reboots {

@@ -37,7 +37,7 @@ fn an_outage_leaves_the_secret_and_the_view_under_their_names() {
         script.disk.set_bad_reads(Some(reads));
         run(&mut script, 20, true);
         let mut names = small_files(&script);
-        names.retain(|it| !it.ends_with(".new"));
+        names.retain(|it| !it.ends_with(".new") && !it.starts_with("mark-"));
         assert_eq!(names, ["secret", "view"]);
     }
 }

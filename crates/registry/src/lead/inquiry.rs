@@ -112,6 +112,10 @@ impl Inquiry {
         }
     }
 
+    pub fn hear_appeal(&mut self, node: NodeId) {
+        self.witnesses.appellants.insert(node);
+    }
+
     /// Once it has ended: the nodes that are no members, and may have the head. A joiner may lose its slot at once.
     pub fn holders(&self, state: &State) -> Vec<NodeId> {
         let is_holder = |it: &&Witness| {
@@ -153,7 +157,16 @@ impl Review<'_> {
         if self.recovery.adopted.as_ref() != Some(source) || self.has_new_revocations(&choice) {
             self.adoption(&choice).map(Command::Adopt)
         } else {
+            // † A new leader has heard nobody, and all members can answer before a node that has no slot.
+            self.require_muster()?;
             Ok(Command::Resume(Box::new(self.resumption(&choice)?)))
+        }
+    }
+
+    fn require_muster(&self) -> Result<(), String> {
+        match self.cx.since(self.inquiry.began_at) < MUSTER {
+            true => Err("the key nodes are being fenced".into()),
+            false => Ok(()),
         }
     }
 
@@ -161,9 +174,7 @@ impl Review<'_> {
         let (source, view) = (choice.seal, choice.view);
         let has_view = |witness: &Witness| witness.view.is_some();
         self.require_members((view, view), "shown their view", |_| true, has_view)?;
-        if self.cx.since(self.inquiry.began_at) < MUSTER {
-            return Err(String::from("the key nodes are being fenced").into());
-        }
+        self.require_muster()?;
         // † Its admins would rule from now on, although nobody has agreed to give the other history up.
         if !choice.rivals.is_empty() && !self.inquiry.may_lose {
             self.accept_loss(TWO_HISTORIES.into())?;
@@ -278,16 +289,20 @@ impl Review<'_> {
     /// All that its disk needs. A guard of a dropped history's admins is left out, and what it guards stays shut.
     fn gets_keys(&self, witness: &Witness) -> bool {
         let state = self.cx.state();
-        let is_admitted = match self.cx.census.waiting.get(&witness.node) {
-            Some((candidate, _)) => state.may_seat(candidate).is_ok(),
-            None => state.view.seat_of_node(&witness.node).is_some(),
-        };
         let view = witness.view.and_then(|it| self.panel.view(&it));
         let mut needs = view
             .map(Keying::of)
             .into_iter()
             .chain(witness.keying.clone());
-        is_admitted && needs.all(|it| it.is_in(&state.view))
+        self.is_admitted(witness) && needs.all(|it| it.is_in(&state.view))
+    }
+
+    fn is_admitted(&self, witness: &Witness) -> bool {
+        let state = self.cx.state();
+        match self.cx.census.waiting.get(&witness.node) {
+            Some((candidate, _)) => state.may_seat(candidate).is_ok(),
+            None => state.view.seat_of_node(&witness.node).is_some(),
+        }
     }
 
     /// Passes once a majority can `vouch`, and every member has `answered` or no more are coming.

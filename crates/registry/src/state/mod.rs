@@ -9,6 +9,7 @@ mod anchors;
 mod audit;
 mod custody;
 mod descent;
+mod hearing;
 mod heirs;
 mod history;
 mod judging;

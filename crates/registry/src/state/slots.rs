@@ -59,13 +59,16 @@ impl State {
         self.check_candidate(candidate)
     }
 
-    fn check_candidate(&self, candidate: &Candidate) -> Result<(), Refusal> {
+    pub(super) fn was_member(&self, candidate: &Candidate) -> bool {
         let issuer = candidate.issuer.as_ref().map(|it| it.key);
-        let was_member = self.cut_off_members.get(&candidate.node) == Some(&issuer)
-            || (self.find_dropped(&candidate.node)).is_some_and(|it| it.issuer == issuer);
+        self.cut_off_members.get(&candidate.node) == Some(&issuer)
+            || (self.find_dropped(&candidate.node)).is_some_and(|it| it.issuer == issuer)
+    }
+
+    fn check_candidate(&self, candidate: &Candidate) -> Result<(), Refusal> {
         match self.departure(&candidate.incarnation.id) {
             Some(why) => Err(why.clone()),
-            None => candidate.check(&self.view, was_member),
+            None => candidate.check(&self.view, self.was_member(candidate)),
         }
     }
 

@@ -10,6 +10,7 @@ mod dropping;
 mod formats;
 mod foundings;
 mod given_up;
+mod hearing;
 mod held_orders;
 mod joining;
 mod losses;

@@ -42,6 +42,8 @@ fn a_revoked_node_with_the_first_root_cannot_give_a_recovery_its_view() {
     world.nodes[3].view = Some(SignedView { view, seal });
 
     let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "it is revoked here");
+    let order = world.recovery(|it| it.accept_loss = true);
     await_done(&mut world, &order);
     world.run(1000);
     let is_banned = world.view().policy.banned_platforms.contains(&id);
@@ -121,6 +123,8 @@ fn a_revoked_node_has_no_say_before_a_registry_that_has_forgotten_it() {
     stamp.head.height += 1_000_000;
     world.nodes[3].boot.stamp = Some(stamp);
     let order = world.recovery(|it| it.accept_empty = true);
+    stays_pending(&mut world, &order, "it is revoked here");
+    let order = world.recovery(|it| (it.accept_empty, it.accept_loss) = (true, true));
     await_done(&mut world, &order);
     assert!(world.view().branches.last().unwrap().after.epoch < forged);
 }
@@ -186,7 +190,7 @@ fn a_node_has_a_say_once_it_is_restored_during_the_recovery() {
 }
 
 /// A later view than the present one, as that node could sign with the first root.
-fn forged_restoration(world: &World, node: usize) -> kedge_core::view::SignedView {
+pub fn forged_restoration(world: &World, node: usize) -> kedge_core::view::SignedView {
     use kedge_core::{
         policy::{Moment, PolicyChange, Standing, Subject},
         view::{Change, SignedView, View},

@@ -2,6 +2,7 @@
 
 mod clients;
 mod foundings;
+mod hearing;
 mod rivals;
 
 use kedge_core::status::Refusal;
@@ -528,10 +529,10 @@ fn a_recovery_opens_a_disk_whose_keys_every_server_has_forgotten() -> Checked {
     stage.reads_back(write)
 }
 
-/// See docs/known-issues.md. Its node can read nothing that a registry could check.
+/// See docs/known-issues.md. Its node stops the cluster, and the admins are shown the loss.
 #[test]
 #[should_panic(expected = "the last write is gone")]
-fn known_issue_a_disk_that_has_lost_its_view_and_its_keys_passes_for_an_empty_one() {
+fn known_issue_no_recovery_opens_a_disk_that_has_lost_its_view_and_many_keys() {
     lose_what_leads_to_the_keys(&["view", "keys"], PAST_THE_TRIED_KEYS).unwrap();
 }
 

@@ -109,6 +109,7 @@ impl Review<'_> {
             verdict.lost.clear();
         }
         let risks = [
+            self.risk_of_a_revoked_witness(choice),
             self.risk_of_rivals(choice),
             self.risk_of_a_shut_disk(choice),
             risk_of_loss(&verdict, tip),
@@ -283,11 +284,37 @@ impl Review<'_> {
         Some(risk.into())
     }
 
-    /// † Its note is from a history that went further, and once it is turned away it can't even object.
+    /// † Nothing that a revoked node shows is taken, but its revocation may be what went back.
+    fn risk_of_a_revoked_witness(&self, choice: &Choice) -> Option<String> {
+        let state = self.cx.state();
+        let objections = state.descent.objections.iter().filter(|(node, seen)| {
+            [&state.view, &self.recovery.own_view]
+                .iter()
+                .all(|it| is_revoked(it, node))
+                && !has_passed(choice.view, seen.era, seen.epoch)
+        });
+        let objectors = objections.map(|it| it.0);
+        let is_heard = |node: &NodeId| {
+            self.panel.witnesses.contains_key(node)
+                || self.panel.strangers.iter().any(|it| it.0.node == *node)
+        };
+        let mut nodes = objectors.chain(self.inquiry.witnesses.all_appellants(state));
+        let node = nodes.find(|it| !is_heard(it))?;
+        Some(format!(
+            "node {node} remembers more than the registry, but it is revoked here, or its issuer or release is: \
+             if you trust it, undo that revocation and restart it"
+        ))
+    }
+
+    /// † Only its log could show that it has nothing more. A node that shows nothing at all is as one with an empty disk.
     fn risk_of_a_shut_disk(&self, choice: &Choice) -> Option<String> {
         let is_ahead = |it: &Keying| !has_passed(choice.view, it.given_at.era, it.given_at.epoch);
-        let is_shut =
-            |it: &&&Witness| it.keying.as_ref().is_some_and(is_ahead) && !self.gets_keys(it);
+        let is_shut = |it: &&&Witness| {
+            let has_past = it.view.is_some() || it.keying.is_some() || it.stamp.is_some();
+            let is_turned_away = has_past && !self.is_admitted(it) && !self.has_disk(it);
+            // An earlier recovery has given up any other keys that an admitted node lacks.
+            is_turned_away || (it.keying.as_ref().is_some_and(is_ahead) && !self.gets_keys(it))
+        };
         let Witness { node, .. } = self.panel.witnesses.values().find(is_shut)?;
         Some(format!(
             "node {node} may have later writes, and gets no keys to show them: if it is turned away, \

@@ -18,7 +18,7 @@ use kedge_core::{
 };
 
 use crate::{
-    candidate::MAX_SLOTS,
+    candidate::{MAX_SLOTS, is_genuine},
     lead::{chains::Chain, context::Context},
     state::State,
 };
@@ -34,6 +34,8 @@ pub(super) struct Witnesses {
     pub news_at: Duration,
     /// How often one has shown other keys than before.
     pub keyings: u64,
+    /// The revoked nodes that have shown a replica a view with their restoration.
+    pub appellants: BTreeSet<NodeId>,
 }
 
 pub(super) struct Witness {
@@ -80,6 +82,7 @@ impl Witnesses {
             met_at: now,
             news_at: now,
             keyings: 0,
+            appellants: BTreeSet::new(),
         }
     }
 
@@ -132,19 +135,14 @@ impl Witnesses {
         signed: SignedView,
         is_proven: bool,
     ) -> Option<Hash> {
-        let (view, seal) = (signed.view, signed.seal.unverified());
+        let seal = signed.seal.unverified();
         if let Some(known) = self.views.get_mut(&seal.hash) {
             known.by.insert(node);
             known.is_proven |= is_proven;
             return Some(seal.hash);
         }
         let count = self.views.values().filter(|it| it.by.contains(&node));
-        let is_signed = signed.seal.verify(&cx.trust.registry, &cx.trust.cluster());
-        if count.count() >= MAX_VIEWS_OF_A_NODE
-            || is_signed.is_err()
-            || view.seal() != *seal
-            || cx.trust.admins_after(&view.policy.successions).is_err()
-        {
+        if count.count() >= MAX_VIEWS_OF_A_NODE || !is_genuine(&signed, cx.trust) {
             return None;
         }
         let (seal, by) = (seal.clone(), BTreeSet::from([node]));
@@ -153,7 +151,7 @@ impl Witnesses {
             hash,
             Shown {
                 seal,
-                view,
+                view: signed.view,
                 by,
                 is_proven,
             },
@@ -197,6 +195,16 @@ impl Witnesses {
             revoked_views,
             trusted,
         }
+    }
+
+    /// With those that answered before an adopted view revoked them.
+    pub fn all_appellants<'a>(&'a self, state: &'a State) -> impl Iterator<Item = &'a NodeId> {
+        let shows_restoration = |it: &&Witness| {
+            let view = it.view.map(|hash| &self.views[&hash].view);
+            view.is_some_and(|view| state.has_forgotten_restoration(it.node, None, view))
+        };
+        let earlier = self.all.values().filter(shows_restoration);
+        self.appellants.iter().chain(earlier.map(|it| &it.node))
     }
 
     fn views_of(&self, witnesses: &BTreeMap<NodeId, &Witness>) -> Vec<&Shown> {

@@ -1,4 +1,4 @@
-//! What must hold after an accepted loss, and the two limits that no design can lift.
+//! What must hold after an accepted loss, and where it does not.
 
 use kedge_core::{named::KeyChange, status::Refusal};
 use kedge_registry::admin::{Action, Recover};
@@ -314,6 +314,16 @@ fn return_with_later_blocks(has_foreign_file: bool) -> Checked {
     Ok(())
 }
 
+fn the_first_node_alone_objects(stage: &mut Stage) -> Checked {
+    let node = stage.world.machines[stage.world.nodes().start].node;
+    assert_eq!(stage.status(0)?.unwrap().objectors, [node]);
+    // One that objects before it has its slot again leaves the check to the registry.
+    let own = stage.refusal_of(0).unwrap();
+    assert!([Refusal::RegistryRolledBack, Refusal::Disputed].contains(&own));
+    assert_eq!(stage.refusal_of(2), Some(Refusal::Disputed));
+    Ok(())
+}
+
 #[test]
 fn a_node_of_the_later_founding_objects_even_without_its_view() -> Checked {
     let mut stage = cluster(3, 0)?;
@@ -324,9 +334,7 @@ fn a_node_of_the_later_founding_objects_even_without_its_view() -> Checked {
     stage.lose_view_and_note(0, false);
     stage.strike_as(0, "... ro.");
     stage.pass(5 * SECOND)?;
-    let refusals = [0, 2].map(|it| stage.refusal_of(it).unwrap());
-    assert_eq!(refusals, [Refusal::RegistryRolledBack, Refusal::Disputed]);
-    Ok(())
+    the_first_node_alone_objects(&mut stage)
 }
 
 /// Of three foundings, the node has the first one's note and the third one's blocks. The registry has the second.
@@ -345,12 +353,7 @@ fn an_old_note_makes_no_stranger_of_a_later_foundings_node() -> Checked {
     disk.plant("keys", note);
     stage.strike_as(0, "... ro.");
     stage.pass(5 * SECOND)?;
-    let refusals = [0, 2].map(|it| stage.refusal_of(it));
-    assert_eq!(
-        refusals,
-        [Refusal::RegistryRolledBack, Refusal::Disputed].map(Some)
-    );
-    Ok(())
+    the_first_node_alone_objects(&mut stage)
 }
 
 /// A known issue: see docs/known-issues.md. Its blocks do not say which of the two foundings was the later.

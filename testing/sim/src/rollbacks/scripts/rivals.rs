@@ -33,7 +33,7 @@ impl Stage {
         self.pass(3 * SECOND)
     }
 
-    fn problems(&mut self) -> Checked<String> {
+    pub(super) fn problems(&mut self) -> Checked<String> {
         let status = self.best_status(self.office.present)?.unwrap();
         let findings = Overview::of(&status).findings.into_iter();
         Ok((findings.map(|it| format!("{}: {}\n", it.problem, it.remedy))).collect())
@@ -163,13 +163,6 @@ fn go_back_to_a_revocation(letters: &str) -> Checked {
 fn a_recovery_hears_a_node_that_old_disks_have_called_revoked() -> Checked {
     go_back_to_a_revocation("bbb bbbbbor")?;
     go_back_to_a_revocation("bbb bbbbbo.")
-}
-
-/// See docs/known-issues.md.
-#[test]
-#[should_panic(expected = "the last write is gone")]
-fn known_issue_a_node_that_alone_remembers_its_restoration_is_not_heard() {
-    go_back_to_a_revocation("bbb bbbbbbr").unwrap();
 }
 
 #[test]

@@ -1,0 +1,258 @@
+//! The file that says how far this disk's log went, under the platform's key alone.
+//!
+//! The log opens only with the registry's keys, and a registry that went back may refuse those, or have forgotten them.
+//!
+//! The file has three places, which are overwritten where they lie. One follows each sync of the log, and is not synced
+//! itself. The other two are synced in turn, so a power cut leaves one of them whole.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use kedge_core::{
+    crypto::{Cipher, SecretKey},
+    ids::Hash,
+    log::{ERA_SHIFT, Header},
+    wire,
+};
+use kedge_store::{Disk, DiskError, File};
+
+use crate::sealed_files::MARK_FILE;
+
+/// A sync for each mark would double the disk's work.
+const SYNC_PERIOD: Duration = Duration::from_secs(1);
+/// Begins each place, so that no other file is written through a link.
+const PREFIX: &[u8] = b"kedge mark\n";
+const PLACE_BYTES: usize = 512;
+const SYNCED_PLACES: [u64; 2] = [0, 4096];
+const PROMPT_PLACE: u64 = 8192;
+
+pub(crate) fn file_key(sealing_key: &SecretKey) -> SecretKey {
+    sealing_key.subkey("kedge mark note", &[])
+}
+
+/// Each platform has its own in each cluster, so that a folder which is mounted by mistake keeps its note.
+fn file_name(stem: &str, key: &SecretKey) -> String {
+    format!("{stem}-{:.8}", Hash(*key.subkey("name", &[]).expose()))
+}
+
+/// The last block that the file tells of. An error means that it is unknown.
+pub(crate) fn read(
+    disk: &dyn Disk,
+    stem: &str,
+    keys: &[SecretKey],
+) -> Result<Option<Header>, DiskError> {
+    let key = keys.last().expect("a kept file needs a key");
+    let file = match disk.open(&file_name(stem, key)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => file?,
+    };
+    let mut found = Vec::new();
+    for place in SYNCED_PLACES.into_iter().chain([PROMPT_PLACE]) {
+        found.extend(read_place(&*file, place, key)?);
+    }
+    Ok(found.into_iter().max_by_key(rank))
+}
+
+/// A recovery can lower the height, but raises the era.
+fn rank(header: &Header) -> (u64, u64) {
+    (header.version >> ERA_SHIFT, header.height)
+}
+
+fn read_place(file: &dyn File, place: u64, key: &SecretKey) -> io::Result<Option<Header>> {
+    if file.size()? < place + PLACE_BYTES as u64 {
+        return Ok(None);
+    }
+    let mut bytes = [0; PLACE_BYTES];
+    file.read_at(place, &mut bytes)?;
+    Ok(open(&bytes, key))
+}
+
+fn open(bytes: &[u8], key: &SecretKey) -> Option<Header> {
+    let ((salt, sealed), _) = wire::decode_prefix(bytes.strip_prefix(PREFIX)?).ok()?;
+    wire::decode(&cipher(key, &salt).open(0, &[], sealed)?).ok()
+}
+
+fn seal(header: &Header, key: &SecretKey) -> Vec<u8> {
+    let mut sealed = wire::encode(header);
+    // From the content, so that no clone or rollback uses one key for two headers.
+    let salt = *key.subkey("salt", &sealed).expose();
+    cipher(key, &salt).seal(0, &[], &mut sealed, 0);
+    let mut bytes = [PREFIX, &wire::encode(&(salt, sealed))].concat();
+    bytes.resize(PLACE_BYTES, 0);
+    bytes
+}
+
+fn cipher(key: &SecretKey, salt: &[u8; 32]) -> Cipher {
+    Cipher::new(&key.subkey("place", salt))
+}
+
+/// Decides what each sync of the log adds to the file.
+pub(crate) struct MarkWriter {
+    target: Arc<Target>,
+    /// The version and the floor of a block. One that changes neither has no write, and tells of no order.
+    written: Option<(u64, u64)>,
+    synced: Option<(u64, u64)>,
+    next_sync: Duration,
+}
+
+struct Target {
+    disk: Arc<dyn Disk>,
+    key: SecretKey,
+    has_failed: AtomicBool,
+}
+
+/// To be written once the log has that mark, and before any client is told of the block.
+pub(crate) struct MarkNote {
+    target: Arc<Target>,
+    header: Header,
+    syncs: bool,
+}
+
+impl MarkWriter {
+    pub fn new(disk: Arc<dyn Disk>, sealing_key: &SecretKey) -> Self {
+        Self {
+            target: Arc::new(Target {
+                disk,
+                key: file_key(sealing_key),
+                has_failed: AtomicBool::new(false),
+            }),
+            written: None,
+            synced: None,
+            next_sync: Duration::ZERO,
+        }
+    }
+
+    pub fn note(&mut self, anchored: &Header, now: Duration) -> Option<Box<MarkNote>> {
+        if self.target.has_failed.load(Relaxed) {
+            (self.written, self.synced) = (None, None);
+        }
+        let news = Some((anchored.version, anchored.floor));
+        let syncs = self.synced != news && now >= self.next_sync;
+        if syncs {
+            (self.synced, self.next_sync) = (news, now + SYNC_PERIOD);
+        }
+        (std::mem::replace(&mut self.written, news) != news || syncs).then(|| {
+            Box::new(MarkNote {
+                target: self.target.clone(),
+                header: anchored.clone(),
+                syncs,
+            })
+        })
+    }
+}
+
+impl MarkNote {
+    /// A failure stops nothing, since the log has the mark. The next sync tries again.
+    pub fn run(self) {
+        let result = self.write();
+        if !self.target.has_failed.swap(result.is_err(), Relaxed)
+            && let Err(error) = result
+        {
+            tracing::warn!("tries the file `{MARK_FILE}` again, since {error}");
+        }
+    }
+
+    fn write(&self) -> io::Result<()> {
+        let Target { disk, key, .. } = &*self.target;
+        let name = file_name(MARK_FILE, key);
+        let (file, is_new) = match disk.reopen(&name, PREFIX) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => (disk.create(&name)?, true),
+            file => (file?, false),
+        };
+        let bytes = seal(&self.header, key);
+        if !self.syncs && !is_new {
+            return file.write_at(PROMPT_PLACE, &bytes);
+        }
+        let [first, second] = SYNCED_PLACES.map(|place| {
+            let held = read_place(&*file, place, key);
+            held.ok().flatten().as_ref().map(rank)
+        });
+        file.write_at(SYNCED_PLACES[usize::from(second < first)], &bytes)?;
+        file.sync()?;
+        // Until both are in use, whoever made the file may have failed before this.
+        match first.and(second) {
+            Some(_) => Ok(()),
+            None => disk.sync(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_testkit::MemDisk;
+
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    fn key(byte: u8) -> SecretKey {
+        SecretKey::from_bytes([byte; 32])
+    }
+
+    fn block(height: u64, version: u64) -> Header {
+        Header {
+            height,
+            version,
+            term: u64::MAX,
+            floor: u64::MAX,
+            ..Header::genesis()
+        }
+    }
+
+    /// Each block comes at that many milliseconds.
+    fn disk_after(blocks: &[(u32, Header)]) -> Arc<MemDisk> {
+        let disk = MemDisk::new();
+        let mut writer = MarkWriter::new(disk.clone(), &key(1));
+        for (at, block) in blocks {
+            (writer.note(block, *at * MS).into_iter()).for_each(|it| it.run());
+        }
+        disk
+    }
+
+    fn height(disk: &MemDisk, platform: u8) -> Option<u64> {
+        let noted = read(disk, MARK_FILE, &[file_key(&key(platform))]);
+        noted.unwrap().map(|it| it.height)
+    }
+
+    #[test]
+    fn only_its_platform_reads_the_last_block_that_changed_anything() {
+        let disk = disk_after(&[(0, block(1, 1)), (1, block(2, 2)), (2, block(3, 2))]);
+        assert_eq!([1, 2].map(|it| height(&disk, it)), [Some(2), None]);
+    }
+
+    #[test]
+    fn another_platform_leaves_it_alone() {
+        let disk = disk_after(&[(0, block(1, 1))]);
+        let mut other = MarkWriter::new(disk.clone(), &key(2));
+        other.note(&block(2, 2), MS).unwrap().run();
+        assert_eq!([1, 2].map(|it| height(&disk, it)), [Some(1), Some(2)]);
+    }
+
+    #[test]
+    fn an_empty_block_makes_the_last_mark_durable() {
+        let disk = disk_after(&[(0, block(1, 1)), (1, block(2, 2)), (1000, block(3, 2))]);
+        disk.crash();
+        assert_eq!(height(&disk, 1), Some(3));
+    }
+
+    #[test]
+    fn a_later_era_counts_although_its_log_is_shorter() {
+        let disk = disk_after(&[(0, block(9, 1)), (1, block(2, 1 << ERA_SHIFT))]);
+        assert_eq!(height(&disk, 1), Some(2));
+    }
+
+    /// See docs/known-issues.md.
+    #[test]
+    #[should_panic(expected = "the last mark is gone")]
+    fn known_issue_a_power_cut_takes_the_last_second_of_noted_marks() {
+        let disk = disk_after(&[(0, block(1, 1)), (1, block(2, 2))]);
+        disk.crash();
+        assert_eq!(height(&disk, 1), Some(2), "the last mark is gone");
+    }
+}

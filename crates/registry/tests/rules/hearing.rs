@@ -1,0 +1,149 @@
+//! Whose memory counts against the registry, although it has no slot.
+
+use kedge_core::{
+    branches::Mark,
+    ids::Hash,
+    session::{Fenced, ToRegistry},
+    status::Refusal,
+    view::SignedView,
+};
+use kedge_registry::admin::*;
+use kedge_testkit::keys::{RELEASE, key};
+
+use crate::{
+    branches::{go_back, snapshot, write_up_to},
+    orders::replace_admins,
+    recovery::{await_done, stays_pending},
+    witnesses::forged_restoration,
+    world::World,
+};
+
+const OTHER_RELEASE: Hash = Hash([9; 32]);
+
+fn is_heard(world: &mut World, message: ToRegistry) -> bool {
+    world.send(3, message);
+    world.run(1000);
+    !world.status().objectors.is_empty()
+}
+
+fn objection() -> ToRegistry {
+    ToRegistry::Object(Mark::of_epoch(9, 0))
+}
+
+fn appeal(view: &SignedView) -> ToRegistry {
+    ToRegistry::Fenced(Box::new(Fenced::appeal(view.clone())))
+}
+
+/// Node 3 was a member, and may not join again.
+fn with_a_node_turned_away() -> World {
+    let mut world = World::serving(4);
+    world.must(Action::Remove(vec![world.nodes[3].id()]));
+    world.until(5000, |it| it.members() == 3);
+    world.must(Action::DeprecateRelease(RELEASE));
+    world.reboot(3);
+    world.until(2000, |it| {
+        matches!(it.denial(3), Some(Refusal::Rejected(_)))
+    });
+    world
+}
+
+fn its_platform(world: &World) -> Revocation {
+    Revocation::Node(world.nodes[3].id())
+}
+
+/// Node 3 is cut off and restored, and all others go back to between the two. Returns its view.
+fn with_a_forgotten_restoration(what: fn(&World) -> Revocation) -> (World, SignedView) {
+    let mut world = World::serving(4);
+    world.nodes[3].release = world.keys.release(OTHER_RELEASE);
+    world.must(Action::Revoke(what(&world)));
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    world.must(Action::Restore(what(&world)));
+    world.reboot(3);
+    write_up_to(&mut world, 20);
+    let view = world.nodes[3].view.clone().unwrap();
+    go_back(&mut world, &old, 0..3);
+    write_up_to(&mut world, 10);
+    world.reboot(3);
+    world.until(2000, |it| it.denial(3) == Some(Refusal::Revoked));
+    (world, view)
+}
+
+#[test]
+fn a_node_that_may_not_join_is_heard() {
+    assert!(is_heard(&mut with_a_node_turned_away(), objection()));
+}
+
+#[test]
+fn a_plain_recovery_waits_for_a_shut_disk_but_not_for_an_empty_one() {
+    let mut world = with_a_node_turned_away();
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "gets no keys");
+    world.nodes[3].view = None;
+    world.reboot(3);
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+}
+
+#[test]
+fn a_revoked_node_is_heard_only_with_a_signed_view_of_its_restoration() {
+    for what in [its_platform, |_: &World| Revocation::Release(OTHER_RELEASE)] {
+        let (mut world, view) = with_a_forgotten_restoration(what);
+        let unsigned = SignedView {
+            seal: key("node", 3).sign(&world.keys.trust.cluster(), view.view.seal()),
+            ..view.clone()
+        };
+        assert!(!is_heard(&mut world, objection()));
+        assert!(!is_heard(&mut world, appeal(&unsigned)));
+        assert!(is_heard(&mut world, appeal(&view)));
+    }
+}
+
+#[test]
+fn a_plain_recovery_waits_for_a_revoked_objector_that_has_stopped() {
+    for what in [its_platform, |_: &World| Revocation::Release(OTHER_RELEASE)] {
+        let (mut world, view) = with_a_forgotten_restoration(what);
+        assert!(is_heard(&mut world, appeal(&view)));
+        world.stop_nodes([3]);
+        let order = world.recovery(|_| {});
+        stays_pending(&mut world, &order, "--accept-loss");
+    }
+}
+
+#[test]
+fn a_restored_node_holds_up_a_recovery_that_began_first_until_a_loss_is_accepted() {
+    for what in [its_platform, |_: &World| Revocation::Release(OTHER_RELEASE)] {
+        let (mut world, view) = with_a_forgotten_restoration(what);
+        let order = world.recovery(|_| {});
+        stays_pending(&mut world, &order, "undo that revocation");
+        let order = world.recovery(|it| it.accept_loss = true);
+        await_done(&mut world, &order);
+        world.run(1000);
+        assert!(world.nodes[3].boot.keys.is_empty());
+        assert!(!is_heard(&mut world, appeal(&view)));
+    }
+}
+
+#[test]
+fn a_restoration_does_not_count_after_a_later_revocation_or_other_admins() {
+    let revoke_again = |world: &mut World| world.must(Action::Revoke(its_platform(world)));
+    for step in [revoke_again, replace_admins] {
+        let (mut world, view) = with_a_forgotten_restoration(its_platform);
+        world.script(0..3, |it| it.anchors = true);
+        world.run(3000);
+        step(&mut world);
+        assert!(!is_heard(&mut world, appeal(&view)));
+    }
+}
+
+#[test]
+fn a_revoked_node_with_the_first_root_does_not_stop_a_registry_that_has_run_on() {
+    let mut world = World::serving(4);
+    world.must(Action::Revoke(its_platform(&world)));
+    world.reboot(3);
+    world.run(1000);
+    let mut view = forged_restoration(&world, 3).view;
+    std::sync::Arc::make_mut(&mut view).epoch += 1 << 30;
+    let seal = (world.keys.root.signing_key()).sign(&world.keys.trust.cluster(), view.seal());
+    assert!(!is_heard(&mut world, appeal(&SignedView { view, seal })));
+}

@@ -1,0 +1,96 @@
+//! Nodes that alone remember a write, and that the registry's old state would not seat or give keys.
+
+use kedge_registry::admin::{Action, Recover, Revocation};
+use kedge_store::Disk;
+
+use super::{ANY, PAST_THE_TRIED_KEYS, SHOWN, cluster, write_under_new_keys};
+use crate::{
+    rollbacks::stage::{SECOND, Stage},
+    violation::Checked,
+};
+
+fn the_last_node_objects(stage: &mut Stage) -> Checked {
+    stage.pass(5 * SECOND)?;
+    let node = stage.world.machines[stage.world.nodes().end - 1].node;
+    assert_eq!(stage.status(0)?.unwrap().objectors, [node]);
+    Ok(())
+}
+
+fn a_plain_recovery_waits(stage: &mut Stage, because: &str) -> Checked {
+    let status = stage.status(0)?.unwrap();
+    stage.recover(0, Recover::default(), &status);
+    for _ in 0..25 {
+        stage.pursue_recovery()?;
+        stage.pass(SECOND)?;
+    }
+    let problems = stage.problems()?;
+    assert!(
+        stage.count(ANY) == 0 && problems.contains(because),
+        "{problems}"
+    );
+    Ok(())
+}
+
+/// Its view is in the history that is served, so only its log shows the loss.
+#[test]
+fn a_node_that_is_turned_away_tells_how_far_its_log_went() -> Checked {
+    let mut stage = cluster(4, 0)?;
+    let (old, machine) = (stage.mark(), stage.world.nodes().end - 1);
+    stage.write()?;
+    stage.pass(2 * SECOND)?;
+    stage.strike_as(old, "bbb bbbo");
+    stage.goes_on()?;
+    let view = stage.status(0)?.unwrap().view;
+    let release = *view.policy.releases.keys().next().unwrap();
+    let node = stage.world.machines[machine].node;
+    assert!(stage.order(0, Action::Remove(vec![node]))?);
+    assert!(stage.order(0, Action::DeprecateRelease(release))?);
+    stage.pass(3 * SECOND)?;
+    stage.start(machine);
+    the_last_node_objects(&mut stage)?;
+    a_plain_recovery_waits(&mut stage, "gets no keys")
+}
+
+#[test]
+fn a_node_without_view_and_keys_stops_the_cluster_and_its_loss_is_shown() -> Checked {
+    let mut stage = cluster(3, 0)?;
+    write_under_new_keys(&mut stage, PAST_THE_TRIED_KEYS)?;
+    let machine = stage.world.nodes().end - 1;
+    let disk = stage.world.machines[machine].disk.clone();
+    disk.remove("view").and(disk.remove("keys")).unwrap();
+    disk.sync().unwrap();
+    stage.world.forks().node_is_damaged(machine, true);
+    stage.world.forks().node_forgets_its_writes(machine);
+    stage.strike_as(0, "bbb bbo");
+    stage.world.boot(machine);
+    the_last_node_objects(&mut stage)?;
+    stage.demand_recovery()?;
+    assert_eq!(stage.count(SHOWN), 1);
+    Ok(())
+}
+
+#[test]
+fn a_node_that_alone_remembers_its_restoration_stops_the_cluster() -> Checked {
+    for letters in ["bbb bbbr", "bbb bbb."] {
+        let mut stage = cluster(4, 0)?;
+        let machine = stage.world.nodes().end - 1;
+        let node = Revocation::Node(stage.world.machines[machine].node);
+        assert!(stage.order(0, Action::Revoke(node.clone()))?);
+        stage.pass(2 * SECOND)?;
+        let revoked = stage.mark();
+        assert!(stage.order(0, Action::Restore(node.clone()))?);
+        stage.strike_as(0, "... ...r");
+        stage.goes_on()?;
+        stage.pass(3 * SECOND)?;
+        stage.are_writing = false;
+        let write = stage.write()?;
+        stage.pass(SECOND)?;
+        stage.strike_as(revoked, letters);
+        the_last_node_objects(&mut stage)?;
+        a_plain_recovery_waits(&mut stage, "undo that revocation")?;
+        assert!(stage.order(0, Action::Restore(node))?);
+        stage.demand_recovery()?;
+        stage.reads_back(write)?;
+    }
+    Ok(())
+}
