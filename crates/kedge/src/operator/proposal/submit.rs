@@ -17,6 +17,7 @@ use kedge_core::{
     wire,
 };
 use kedge_registry::admin::{self, Action, Destruction, Loss, Order, Revocation};
+use kedge_server::notary::overlap::check_revives_none;
 use kedge_server::overview::findings;
 use serde_json::json;
 
@@ -36,6 +37,10 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
     }
     let registry = Registry::connect(operator)?;
     let status = registry.status(operator)?;
+    if let Action::AddClientCa(ca) = action {
+        // Another CA may have been revoked since this was proposed.
+        check_revives_none(&status.view.policy, ca).map_err(anyhow::Error::msg)?;
+    }
     let before = origin::foresee(&registry, &status, action)?;
     // Even an order that changes nothing waits here until what it asks for holds.
     let epoch = registry.carry_out(order)?;
