@@ -60,7 +60,8 @@ class Files:
         self._paths = [os.path.abspath(it) for it in (ca, cert, key or cert)]
         self._stamps, self._looked = stamps(self._paths), time.monotonic()
         self._tls = tls_context(ca, cert, key)
-        self._looking = PerProcess(threading.Lock)
+        # A signal's handler may make a request too.
+        self._looking = PerProcess(threading.RLock)
 
     def current(self) -> ssl.SSLContext:
         return self._tls
