@@ -7,8 +7,8 @@ use std::{
 };
 
 use kedge_client::{
-    Action, Client, Code, Condition, DeriveRequest, Error, Key, RequestId, Secret, Which, Write,
-    Written,
+    Action, Client, Code, Condition, DeriveRequest, Error, Key, Reason, RequestId, Secret, Which,
+    Write, Written,
 };
 use kedge_core::{
     ids::Hash,
@@ -52,6 +52,7 @@ impl Turn {
     pub fn share<T>(&mut self, read: Result<T, Error>) -> Result<T, Error> {
         if let (Err(error), Some(outage)) = (&read, &mut self.0)
             && error.code == Code::Unavailable
+            && error.reason != Some(Reason::ClocksDisagree)
         {
             **outage = Some((Instant::now(), error.clone()));
         }
@@ -249,5 +250,16 @@ impl Backend {
             }
         }
         written
+    }
+}
+
+#[tokio::test]
+async fn one_callers_veto_is_not_passed_on_as_an_outage() {
+    for (reason, is_shared) in [(None, true), (Some(Reason::ClocksDisagree), false)] {
+        let line = Arc::<Mutex<Outage>>::default();
+        let mut error = Error::new(Code::Unavailable, "refused");
+        error.reason = reason;
+        let _ = Turn(Some(line.clone().lock_owned().await)).share::<()>(Err(error));
+        assert_eq!(line.lock().await.is_some(), is_shared);
     }
 }
