@@ -74,7 +74,8 @@ impl Recorder {
             Some((hash, version)) if hash == header.parent => {
                 version.max(header.version >> ERA_SHIFT << ERA_SHIFT)
             }
-            _ => (writes.first()).map_or(header.version, |first| first.version.saturating_sub(1)),
+            // A write that changes nothing for readers has no version.
+            _ => (writes.iter().find_map(|it| it.version.checked_sub(1))).unwrap_or(header.version),
         };
         for (place, write) in writes.iter().enumerate() {
             let through = match place + 1 == writes.len() {

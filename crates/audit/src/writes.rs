@@ -14,9 +14,20 @@ pub struct Writes(RangeInclusiveSet<u64>);
 
 impl Writes {
     pub fn note(&mut self, record: &Record<'_>) {
-        if let Event::Applied { after, through, .. } = record.event
-            && after < through
-        {
+        let Event::Applied {
+            after,
+            through,
+            write,
+        } = record.event
+        else {
+            return;
+        };
+        // † A stored trail may say 0 although it began much later. Those before would pass for shown.
+        let after = match write {
+            Some((.., version)) if after == 0 => version.checked_sub(1).unwrap_or(through),
+            _ => after,
+        };
+        if after < through {
             self.0.insert(after + 1..=through);
         }
     }
@@ -45,5 +56,37 @@ impl Writes {
                 era_start.max(*before.end()) + 1..=after.start() - 1
             })
             .filter(|gap| !gap.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_core::audit::Verb;
+
+    use super::*;
+
+    #[test]
+    fn a_trail_that_begins_with_a_write_of_no_version_accounts_for_no_earlier_ones() {
+        let span = |records: &[(u64, u64, u64)]| {
+            let mut writes = Writes::default();
+            for &(after, through, version) in records {
+                let write = Some((Verb::Delete, "name", version));
+                writes.note(&Record {
+                    time_ms: 5,
+                    app: "pay",
+                    instance: "web",
+                    request_id: "",
+                    event: Event::Applied {
+                        after,
+                        through,
+                        write,
+                    },
+                });
+            }
+            writes.span()
+        };
+        assert_eq!(span(&[(0, 40, 0), (40, 41, 41)]), Some(41..=41));
+        assert_eq!(span(&[(0, 0, 0), (0, 42, 41)]), Some(41..=42));
+        assert_eq!(span(&[(0, 1, 1), (1, 2, 2)]), Some(1..=2));
     }
 }

@@ -31,9 +31,10 @@ pub struct Mark {
     pub head: Head,
     /// The number of its node's last founding, if the node's view has [said so](crate::view::View::place).
     /// Release 0.4.0 gives the time at which its branch began, which lies between that number and the next.
+    #[serde(alias = "began_ms")]
     pub founding: Option<u64>,
     /// Blocks, stamps and leases name none. Theirs is the branch whose numbers are [near](are_near).
-    #[serde(with = "since_5")]
+    #[serde(default, with = "since_5")]
     pub branch: Option<BranchId>,
 }
 
@@ -47,6 +48,7 @@ pub enum Cause {
     Raise,
 }
 
+/// An audit export's cursor has it as JSON, so a later field within it needs a `default`, and a renamed one an `alias`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Branch {
     pub cause: Cause,
@@ -80,13 +82,14 @@ pub struct Weighed {
     /// The nodes that showed a view, if it is a founding.
     pub heard: Vec<NodeId>,
     /// Its number, if it is a founding. Release 0.4.0 noted the time of every recovery here.
+    #[serde(alias = "ordered_ms")]
     pub founding: u64,
     /// The kept blocks above this version may never have been anchored, and so may have rivals.
     pub sure_version: u64,
     /// The revocations and restorations that it has repeated or dropped, each by the start of its hash.
     pub orders: Vec<u64>,
     /// The last branch of its view, and each that it leaves out, if the kept chain is known to have any of its writes.
-    #[serde(with = "since_5")]
+    #[serde(default, with = "since_5")]
     pub kept: Vec<Kept>,
 }
 
@@ -109,7 +112,7 @@ pub struct TermEnd {
 pub struct Extent {
     pub epoch: u64,
     pub height: u64,
-    #[serde(with = "since_5")]
+    #[serde(default, with = "since_5")]
     pub branch: Option<BranchId>,
 }
 

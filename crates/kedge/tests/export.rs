@@ -200,3 +200,76 @@ fn a_removed_chain_shows_although_the_registry_has_no_head_for_it() {
     assert_eq!(verdict.code, Some(1));
     assert!(verdict.text().contains("missing"));
 }
+
+#[test]
+fn a_dropped_node_is_silent_until_it_returns_or_is_removed_and_unused_knows_of_it() {
+    let mut cluster = Cluster::with(&["--nodes", "4"]);
+    let admin = |cluster: &Cluster, line: &str| cluster.admin(&Vec::from_iter(line.split(' ')));
+    let long_ago = r#"{"time": "2020-01-01T00:00:00Z", "event": "list", "from_block": false}"#;
+    let mut trail = format!("{long_ago}\n").into_bytes();
+    let mut codes = |cluster: &Cluster| {
+        let exported = admin(cluster, "audit export --cursor place");
+        trail.extend(&exported.stdout);
+        fs::write(cluster.path("trail"), &trail).unwrap();
+        let unused = admin(cluster, "audit unused --app demo --since 1h trail");
+        [exported.code, unused.code].map(Option::unwrap)
+    };
+    admin(&cluster, "node minimum 3 --drop-silent").ok();
+    let node = cluster.manifest.nodes[3].clone();
+    let read_and_drop = |cluster: &mut Cluster| {
+        let anchored = |cluster: &Cluster| {
+            let verify = [
+                "audit",
+                "verify",
+                "--json",
+                "--node",
+                &node.id,
+                node.data.to_str().unwrap(),
+            ];
+            cluster.admin(&verify).json()["anchored"].as_u64()
+        };
+        let before = anchored(cluster);
+        cluster.curl("demo", 3).put("db", "1").ok();
+        wait_until("the registry to know of it", || anchored(cluster) > before);
+        cluster.stop(&cluster.manifest.nodes[3].clone(), Signal::TERM);
+        wait_until("the drop", || {
+            !cluster.status()["nodes"].to_string().contains(&node.id)
+        });
+    };
+    read_and_drop(&mut cluster);
+    assert_eq!(codes(&cluster), [5, 1]);
+    cluster.restart(&node);
+    wait_until("its return", || {
+        cluster.curl("demo", 3).get("db").status == 200
+    });
+    assert_eq!(codes(&cluster), [0, 0]);
+
+    wait_until("its membership", || {
+        let nodes = cluster.status()["nodes"].take();
+        nodes
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|it| it["state"] == "member")
+    });
+    read_and_drop(&mut cluster);
+    admin(&cluster, &format!("node remove {}", node.id)).ok();
+    assert_eq!(codes(&cluster), [1, 1]);
+}
+
+#[test]
+fn find_shows_a_repeated_write_once() {
+    let cluster = Cluster::start();
+    for node in 0..3 {
+        let curl = cluster.curl("demo", node);
+        (curl.request("PUT", "/v1/secrets/db", &["Idempotency-Key: once"], b"1")).ok();
+        curl.get("db").ok();
+    }
+    let mut find = vec!["audit", "find", "--json", "--name", "db"];
+    find.extend((cluster.manifest.nodes.iter()).map(|it| it.data.to_str().unwrap()));
+    let found = common::wait_for("each node's records", || {
+        let found = cluster.admin(&find).json()["found"].as_array().cloned();
+        found.filter(|it| of(it, "get").len() == 3)
+    });
+    assert_eq!(of(&found, "put").len(), 1);
+}

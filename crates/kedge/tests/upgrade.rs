@@ -205,8 +205,14 @@ fn roll_back_and_forth_and_raise(old: &Old, mut cluster: Cluster) -> Cluster {
         await_progress();
         facts.check(cluster);
 
-        let saying = "format version 6 is not known";
-        for index in [0, 1] {
+        let sayings = match old.format {
+            4 => ["format version 5 is not known"; 2],
+            _ => [
+                "can't read this cluster's format, 6",
+                "the log file has format 6",
+            ],
+        };
+        for (index, saying) in sayings.into_iter().enumerate() {
             await_log(&restart_as(cluster, index, &old.executable), saying);
             await_progress();
             restart_as(cluster, index, new);
@@ -255,4 +261,24 @@ fn clients_work_with_a_new_cluster(old: &Old) {
             fs::read_to_string(&log).unwrap().matches("passing").count() > 4
         });
     });
+}
+
+#[test]
+fn an_earlier_releases_audit_cursor_goes_on_after_a_cold_start() {
+    for old in [4, 5].map(Old::of_format) {
+        let mut cluster = Cluster::of_release(&old.executable);
+        cluster.run_again(&old.executable);
+        let export = ["audit", "export", "--cursor", "place"];
+        cluster.curl("demo", 0).put("before", "1").ok();
+        wait_until("its record", || {
+            old.admin(&cluster, &export).ok().contains("before")
+        });
+        cluster.run_again(KEDGE);
+        cluster.curl("demo", 0).put("after", "2").ok();
+        wait_until("the next record", || {
+            let lines = cluster.admin(&export).ok();
+            assert!(!lines.contains(r#""before""#));
+            lines.contains(r#""after""#)
+        });
+    }
 }

@@ -4,7 +4,7 @@ mod export;
 mod unused;
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, HashMap},
     path::PathBuf,
 };
 
@@ -73,17 +73,16 @@ struct Checked {
     writes: Option<Writes>,
 }
 
-/// The newest matching records. Every node has a copy of each write's, which is shown only once, and
-/// only if the record of the node that took the write is not there.
+/// The newest matching records. A write has a copy on every node, and a record for each repeat. It is shown
+/// once, by the earliest record of a node that took it if there is one.
 #[derive(Default)]
 struct Newest {
     limit: usize,
     matches: usize,
     /// By time, then by the order of reading.
     found: BTreeMap<(u64, usize), Value>,
-    writes: HashSet<(Verb, u64)>,
-    /// The writes that count by a copy so far, with that copy's place in `found`.
-    copies: BTreeMap<(Verb, u64), (u64, usize)>,
+    /// The record that stands for each write so far: whether it is a copy, and its place in `found`.
+    writes: HashMap<(Verb, u64), (bool, (u64, usize))>,
     read: usize,
 }
 
@@ -177,16 +176,18 @@ impl Newest {
         self.read += 1;
         if let Some((verb, _, version)) = entry.record.write() {
             let (write, is_copy) = ((verb, version), entry.record.is_copy());
-            match (self.writes.insert(write), is_copy) {
-                (true, true) => drop(self.copies.insert(write, place)),
-                (false, true) => return,
-                (_, false) => {
-                    if let Some(copy) = self.copies.remove(&write) {
-                        self.found.remove(&copy);
-                        self.matches -= 1;
-                    }
+            match self.writes.get(&write) {
+                // Writes with no version can't be told apart, or matched with their copies.
+                _ if version == 0 && is_copy => return,
+                Some(_) if version == 0 => {}
+                Some(&shown) if shown < (is_copy, place) => return,
+                Some((_, shown)) => {
+                    self.found.remove(shown);
+                    self.matches -= 1;
                 }
+                None => {}
             }
+            self.writes.insert(write, (is_copy, place));
         }
         self.matches += 1;
         let oldest = self.found.first_key_value();

@@ -38,6 +38,9 @@ pub struct Members {
     pub absent: Vec<NodeId>,
     #[serde(with = "kedge_core::format::since_5")]
     pub is_drill: bool,
+    /// Those that were dropped for their silence, and may come back.
+    #[serde(with = "kedge_core::format::since_6")]
+    pub dropped: Vec<NodeId>,
 }
 
 /// What it takes to tell the present replicas from former ones.

@@ -4,6 +4,7 @@ use kedge_core::{
     attest::{Platform, Role},
     crypto::Sealed,
     custody::Duty,
+    format::Format,
     ids::{IncarnationId, NodeId, PublicKey},
     trust::Endorsed,
 };
@@ -100,7 +101,10 @@ impl Registry {
         let absent = (view.slots.values())
             .filter(|it| it.incarnation.is_none())
             .filter(|it| !view.policy.banned_platforms.contains(&it.node));
+        let dropped = (self.state().dropped.iter().map(|it| it.node))
+            .filter(|it| view.format >= Format::V6 && !view.policy.banned_platforms.contains(it));
         Members {
+            dropped: dropped.collect(),
             absent: absent.map(|it| it.node).collect(),
             format: view.format,
             era: view.era,

@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use kedge_audit::{Chain, Entry, Event, Folder, Problem, Seen, Writes};
 use kedge_core::{
-    audit::Verb,
+    audit::{AuditHead, Verb},
     branches::Branches,
     error::Code,
     format::Format,
@@ -65,6 +65,9 @@ struct Cursor {
     /// After how many batches a chain ends in damage that has been reported. Its node sends that at each run.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     torn: BTreeMap<Nonce, u64>,
+    /// The nodes that have given no trail, and have not made up for it yet.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    silent: BTreeSet<NodeId>,
     /// Every node has a copy of each write's record, and only the first is shown.
     writes: Writes,
     /// Writes that were shown before any copy was seen.
@@ -104,7 +107,7 @@ impl Export {
         let members = registry.members()?;
         run.follow(&members.branches)?;
         run.actions(&registry)?;
-        let mut silent = 0;
+        let mut silent = BTreeSet::new();
         // The heads come first, so that a running node's files will soon be ahead of them.
         let nodes = members.nodes.iter().map(|it| it.node);
         let trails = registry.audit(nodes.chain(members.absent.iter().copied()).collect())?;
@@ -113,6 +116,7 @@ impl Export {
         let written_by = Instant::now() + DISK_PATIENCE;
         for trail in trails {
             let member = members.nodes.iter().find(|it| it.node == trail.node);
+            let absence = run.absence(&trail, &members);
             loop {
                 let may_wait = member.is_some() && Instant::now() < written_by;
                 let spool = tempfile::tempdir()?;
@@ -126,27 +130,27 @@ impl Export {
                         spool.path(),
                     )
                 };
-                let is_absent = members.absent.contains(&trail.node);
-                let absence = is_absent.then(|| Err("no process has its slot".to_owned()));
-                if let Some(Err(why)) = member.map(fetch).or(absence) {
+                if let Some(Err(why)) = member.map(fetch).or(absence.map(|it| Err(it.into()))) {
                     eprintln!(
                         "kedge: node {} gave no trail: {}",
                         trail.node,
                         one_line(&why)
                     );
-                    silent += 1;
+                    silent.insert(trail.node);
+                    run.note_silence(trail.node, Some(&why), &members)?;
                     break;
                 }
                 let mut files = fetched(&registry, &trail, seen, spool.path())?;
                 files.since_ms = since_ms;
                 if run.trail(&trail, &files, may_wait)? {
+                    run.note_silence(trail.node, None, &members)?;
                     break;
                 }
                 thread::sleep(DISK_PAUSE);
             }
             run.save(self.cursor.as_deref())?;
         }
-        if silent == 0 {
+        if silent.is_empty() {
             run.unrecorded_writes()?;
         }
         // The registry may have started cold meanwhile, and the last versions be of its new branch.
@@ -159,7 +163,7 @@ impl Export {
         if !run.gaps.is_empty() {
             eprintln!("kedge: the trail has gaps; the lines whose event is \"gap\" name them");
         }
-        Ok(Report::silent(match (run.gaps.len(), silent) {
+        Ok(Report::silent(match (run.gaps.len(), silent.len()) {
             (0, 0) => 0,
             (0, _) => exit::UNAVAILABLE,
             _ => 1,
@@ -242,6 +246,41 @@ impl Run {
         cursor.ahead.retain(|&it| it <= version);
         cursor.unrecorded = cursor.unrecorded.min(version);
         self.gap(json!({"detail": format!("the cluster has gone back: the writes shown after version {version} may be lost, and others have their versions")}))
+    }
+
+    /// Why a node that may yet give the rest of its trail can't be asked for it.
+    fn absence(
+        &self,
+        Trail { node, heads, .. }: &Trail,
+        members: &Members,
+    ) -> Option<&'static str> {
+        let is_unread = |head: &AuditHead| {
+            let read = self
+                .cursor
+                .trails
+                .get(node)
+                .and_then(|it| it.chains.get(&head.chain));
+            let reported = self.cursor.cut.get(&head.chain).copied();
+            read.map(|it| it.records).max(reported) < Some(head.records)
+        };
+        if members.dropped.contains(node) && heads.iter().any(is_unread) {
+            return Some(
+                "it was dropped for its silence; if it is gone for good, run `kedge node remove` with that id",
+            );
+        }
+        (members.absent.contains(node)).then_some("no process has its slot")
+    }
+
+    /// † Whoever reads the lines later sees neither the exit code nor standard error.
+    fn note_silence(&mut self, node: NodeId, why: Option<&str>, members: &Members) -> Result<()> {
+        let was_silent = self.cursor.silent.remove(&node);
+        self.cursor.silent.extend(why.and(Some(node)));
+        let event = match why {
+            Some(_) => "silent",
+            None if was_silent => "caught_up",
+            None => return Ok(()),
+        };
+        self.line(&json!({"time": timestamp(members.time_ms), "event": event, "node": node, "detail": why}))
     }
 
     fn actions(&mut self, registry: &Registry) -> Result<()> {

@@ -1,7 +1,7 @@
 //! `kedge audit unused`: an app's present secrets, less those that an exported trail shows to have been read.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     fs::File,
     io::{BufRead, BufReader, stdin},
     path::{Path, PathBuf},
@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use super::export::parse_since;
 use crate::{
     operator::{Operator, issue::Issue},
-    report::{Report, count, table, timestamp},
+    report::{Report, count, one_line, table, timestamp},
     service::with_client,
 };
 
@@ -43,6 +43,7 @@ pub struct Unused {
 struct Line {
     event: String,
     time: Option<String>,
+    node: Option<String>,
     app: Option<String>,
     name: Option<String>,
     result: Option<String>,
@@ -60,6 +61,16 @@ struct Uses {
     /// Of the last write.
     version: Option<u64>,
     gaps: usize,
+    /// The latest line about each node.
+    nodes: BTreeMap<String, (String, Word)>,
+}
+
+/// Within one second, a record may be from before a silence, and a catching up follows it.
+#[derive(PartialEq, PartialOrd)]
+enum Word {
+    Record,
+    Silent,
+    CaughtUp,
 }
 
 impl Unused {
@@ -109,11 +120,19 @@ impl Unused {
                 uses.gaps
             );
         }
-        let is_whole = *first <= since && !is_stale && uses.gaps == 0;
+        let unheard = uses.nodes.iter().filter(|(_, last)| last.1 == Word::Silent);
+        let unheard = Vec::from_iter(unheard.map(|(node, _)| node));
+        for node in &unheard {
+            text += &format!(
+                "Node {} gave no trail at its last export, so its reads may be missing; export again.\n",
+                one_line(node)
+            );
+        }
+        let is_whole = *first <= since && !is_stale && uses.gaps == 0 && unheard.is_empty();
         let describe = |&name: &&String| json!({"name": name, "last_read": uses.read.get(name), "last_written": uses.written.get(name)});
         let json = json!({
             "unused": Value::from_iter(unused.iter().map(describe)), "secrets": names.len(), "newer": newer,
-            "from": first, "to": last, "gaps": uses.gaps, "whole": is_whole,
+            "from": first, "to": last, "gaps": uses.gaps, "silent": unheard, "whole": is_whole,
         });
         Ok(Report {
             text,
@@ -169,6 +188,17 @@ impl Uses {
     fn note(&mut self, line: Line, app: &AppName, shared: &str) -> Option<()> {
         let time = humantime::parse_rfc3339_weak(&line.time?).ok()?;
         let time = humantime::format_rfc3339_seconds(time).to_string();
+        if let Some(node) = line.node {
+            let word = match &line.event[..] {
+                "silent" => Word::Silent,
+                "caught_up" => Word::CaughtUp,
+                _ => Word::Record,
+            };
+            let last = (time.clone(), word);
+            if self.nodes.get(&node) < Some(&last) {
+                self.nodes.insert(node, last);
+            }
+        }
         if matches!(&line.event[..], "put" | "delete") {
             self.version = self.version.max(line.detail.and_then(|it| it.as_u64()));
         }
