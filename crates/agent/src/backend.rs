@@ -21,7 +21,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{cache::Cache, token};
+use crate::{cache::Cache, doubts::Doubts, token};
 
 /// At most 64 MiB of the longest keys.
 const CACHED_KEYS: usize = 65_536;
@@ -70,6 +70,7 @@ pub(crate) struct Backend {
     histories: Cached<String, Option<History>>,
     aliases: Arc<Cache<String, String>>,
     turns: Arc<parking_lot::Mutex<HashMap<String, Weak<Mutex<Outage>>>>>,
+    doubts: Arc<Doubts>,
     stopped: watch::Receiver<bool>,
 }
 
@@ -106,6 +107,7 @@ impl Backend {
             stopped,
             aliases: Cache::new(ALIAS_LIFETIME, CACHED_ALIASES).into(),
             turns: Default::default(),
+            doubts: Default::default(),
         }
     }
 
@@ -223,7 +225,8 @@ impl Backend {
         let names = kedge_core::audit::Verb::each(&write).map(|(_, name)| name.to_owned());
         let cached = caches.map(|caches| (caches, Vec::from_iter(names)));
         let alias = matches!(write.action, Action::LabelKey { .. }).then(|| write.name.clone());
-        let written = match self.client.write(write).await {
+        let send = |write, nonce| self.client.write_under(write, Some(nonce));
+        let written = match self.doubts.write(&self.client, write, send).await {
             Err(error)
                 if error.code == Code::Unavailable && age_s >= IDEMPOTENCY_WINDOW.as_secs() =>
             {

@@ -10,6 +10,8 @@ pub mod aws;
 mod backend;
 mod cache;
 pub mod document;
+#[doc(hidden)]
+pub mod doubts;
 mod duties;
 mod editing;
 mod folders;

@@ -29,7 +29,7 @@ use crate::{
     Credential, Error, Key, Keys, Listing, Login, Notary, Profile, ProfileError, Secret, Status,
     Written,
     config::Config,
-    driver::{self, Answer, Asker, Command, Derive, Learnt, Operation},
+    driver::{self, Answer, Asker, Command, Derive, Learnt, Operation, SharedNonce},
     pin,
     renewal::{self, Session},
     sightings,
@@ -294,6 +294,16 @@ impl Client {
 
     /// Any write. It is applied at most once, however often the client has to retry it.
     pub async fn write(&self, write: Write) -> Result<Written, Error> {
+        self.write_under(write, None).await
+    }
+
+    /// Once one write under this nonce is decided, no other that was sent before it can be.
+    #[doc(hidden)]
+    pub async fn write_under(
+        &self,
+        write: Write,
+        nonce: Option<SharedNonce>,
+    ) -> Result<Written, Error> {
         write.check()?;
         if let Action::Batch(_) = write.action {
             Box::pin(self.needs_format_5("a write of several secrets")).await?;
@@ -302,7 +312,7 @@ impl Client {
         }
         let is_of_key = matches!(write.action, Action::Key(_) | Action::ImportKey(_));
         self.writes.fetch_add(1, Relaxed);
-        let answer = self.call(Operation::write(write)).await;
+        let answer = self.call(Operation::write(write, nonce)).await;
         if (answer.as_ref()).is_err_and(|it| it.code != Code::OutcomeUnknown) {
             self.writes.fetch_sub(1, Relaxed);
         }

@@ -31,6 +31,7 @@ pub(crate) use asker::Asker;
 pub(crate) use connection::{explain, open_tcp};
 use kedge_core::{format::Format, lease::LEASE_LIFETIME};
 pub(crate) use login::{Kept, LoginCredit, Staying, Wish};
+pub use operation::SharedNonce;
 pub(crate) use operation::{Answer, Derive, Operation};
 use parking_lot::Mutex;
 pub(crate) use pool::replicas_among;

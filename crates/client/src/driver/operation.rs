@@ -1,13 +1,16 @@
 //! What callers ask for, kept so that it can be sent more than once, and what they get back.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use kedge_core::{
     derive::DeriveRequest,
     format::Format,
     frames::{Reply, Request, Which},
-    ids::NodeId,
+    ids::{NodeId, Nonce},
     limits::MAX_VALUE_BYTES,
     query::{Found, Query},
     write::{Action, Write, WriteId},
@@ -52,9 +55,13 @@ pub(crate) enum Operation {
     Format(Duration),
 }
 
+/// The first attempt of any write that has it fills it in.
+pub type SharedNonce = Arc<OnceLock<Nonce>>;
+
 pub(crate) struct Identified {
     /// Made at the first attempt, and the same for all.
     pub id: Option<WriteId>,
+    nonce: Option<SharedNonce>,
     write: Write,
 }
 
@@ -105,8 +112,12 @@ impl Derive {
 }
 
 impl Operation {
-    pub fn write(write: Write) -> Self {
-        Self::Write(Box::new(Identified { id: None, write }))
+    pub fn write(write: Write, nonce: Option<SharedNonce>) -> Self {
+        Self::Write(Box::new(Identified {
+            id: None,
+            nonce,
+            write,
+        }))
     }
 
     pub(super) fn pace(&self) -> Pace {
@@ -202,8 +213,11 @@ impl Operation {
                 id: *write.id.get_or_insert_with(|| {
                     let now_ms = unix_ms();
                     let clock_ms = date_ms.or(now_ms);
-                    random(|mut rng| WriteId::new(lease.height(), clock_ms, &mut rng))
-                        .attempted_at(now_ms.filter(|_| tells_time))
+                    let id = random(|mut rng| WriteId::new(lease.height(), clock_ms, &mut rng))
+                        .attempted_at(now_ms.filter(|_| tells_time));
+                    let shared = write.nonce.as_ref();
+                    let nonce = shared.map_or(id.nonce, |it| *it.get_or_init(|| id.nonce));
+                    WriteId { nonce, ..id }
                 }),
                 write: write.write.clone(),
             },

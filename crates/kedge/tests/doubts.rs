@@ -1,0 +1,62 @@
+//! A write that the agent has answered with 504 reaches the cluster after later ones.
+
+mod common;
+
+use std::cell::Cell;
+
+use common::Cluster;
+use kedge_agent::doubts::Doubts;
+use kedge_client::{Action, Client, Code, Condition, Error, KeyChange, Profile, Revise, Write};
+
+/// Sends `late` and then `next`, but holds the former back until the latter is done. Says whether it still applies.
+fn applies_late(cluster: &Cluster, agents: [&Doubts; 2], late: Write, next: Action) -> bool {
+    let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (client, held) = (Client::from_profile(&profile).unwrap(), Cell::new(None));
+        let send = |write, nonce| client.write_under(write, Some(nonce));
+        let hold = |write, nonce| {
+            held.set(Some((write, nonce)));
+            async { Err(Error::new(Code::OutcomeUnknown, "it is held")) }
+        };
+        let next = Write::new(&late.name, next, Condition::Always);
+        assert!(agents[0].write(&client, late, hold).await.is_err());
+        agents[1].write(&client, next, send).await.unwrap();
+        let (write, nonce) = held.take().unwrap();
+        match send(write, nonce).await {
+            Err(error) if error.code == Code::IdempotencyKeyReused => false,
+            written => written.unwrap().version > 0,
+        }
+    })
+}
+
+fn always(name: &str, action: Action) -> Write {
+    Write::new(name, action, Condition::Always)
+}
+
+#[test]
+fn a_write_in_doubt_never_applies_after_the_agents_next_to_that_name() {
+    let (cluster, agent) = (Cluster::start(), Doubts::default());
+    let configure = Action::Revise(Revise::ConfigureApp(Default::default()));
+    let create = Action::Key(KeyChange::Create(Default::default()));
+    for (late, next) in [
+        (
+            always("db", Action::Revise(Revise::Purge)),
+            Action::put("new"),
+        ),
+        (always("", configure.clone()), configure),
+        (always("key", Action::Key(KeyChange::Disable)), create),
+    ] {
+        assert!(!applies_late(&cluster, [&agent; 2], late, next));
+    }
+}
+
+#[test]
+#[should_panic(expected = "it undid a later write")]
+fn known_issue_a_write_in_doubt_can_apply_after_its_repeat_at_another_agent() {
+    let agents = [&Doubts::default(), &Doubts::default()];
+    let (late, next) = (always("db", Action::put("old")), Action::put("new"));
+    assert!(
+        !applies_late(&Cluster::start(), agents, late, next),
+        "it undid a later write"
+    );
+}
