@@ -8,6 +8,8 @@
 
 **Fix.** Any node that answers, remembers anything, and is turned away makes the recovery need `--accept-loss`. Its [noted mark](a-node-without-keys-could-not-tell.md) lets the recovery name the loss.
 
+That was too wide: an older test on real processes, with four removed nodes beside the rest, then waited for ever. A node is exempt if its own branch is the kept one and has taken its slot, since a branch does not fork.
+
 **A second cause.** With that fix, the new test's recovery still ended after 3 s. The registry had changed its leader. The new one knew of the adoption, had heard nobody, and ended the recovery as soon as every *member* had answered.
 The second in which all running nodes answer was awaited only before an adoption. It is now awaited before the last step too.
 
@@ -15,4 +17,4 @@ The second in which all running nodes answer was awaited only before an adoption
 
 **Cost.** A recovery beside a former member that is turned away needs the flag, or that node certified. One more second after a change of leader. No format.
 
-**Test.** `a_plain_recovery_waits_for_a_shut_disk_but_not_for_an_empty_one`, in the registry's `hearing.rs`, fails without either fix.
+**Test.** `a_plain_recovery_waits_for_a_shut_disk_but_not_for_an_empty_one`, and for the second cause `a_plain_recovery_weighs_the_last_block_of_a_node_that_is_turned_away`, in the registry's `hearing.rs`.

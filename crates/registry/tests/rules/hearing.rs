@@ -13,7 +13,7 @@ use kedge_testkit::keys::{RELEASE, key};
 use crate::{
     branches::{go_back, snapshot, write_up_to},
     orders::replace_admins,
-    recovery::{await_done, stays_pending},
+    recovery::{await_done, disks, restart_from, stays_pending},
     witnesses::forged_restoration,
     world::World,
 };
@@ -75,8 +75,28 @@ fn a_node_that_may_not_join_is_heard() {
 }
 
 #[test]
+fn a_plain_recovery_does_without_a_node_that_lost_its_slot_on_the_kept_branch() {
+    let mut world = with_a_node_turned_away();
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+}
+
+#[test]
+fn a_plain_recovery_weighs_the_last_block_of_a_node_that_is_turned_away() {
+    let mut world = with_a_node_turned_away();
+    let mut stamp = world.stamp();
+    stamp.head.height += 1000;
+    world.nodes[3].boot.stamp = Some(stamp);
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "was anchored");
+}
+
+#[test]
 fn a_plain_recovery_waits_for_a_shut_disk_but_not_for_an_empty_one() {
     let mut world = with_a_node_turned_away();
+    let same = disks(&world);
+    restart_from(&mut world, same);
+    write_up_to(&mut world, 10);
     let order = world.recovery(|_| {});
     stays_pending(&mut world, &order, "gets no keys");
     world.nodes[3].view = None;

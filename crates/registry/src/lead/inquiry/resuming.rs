@@ -311,7 +311,8 @@ impl Review<'_> {
         let is_ahead = |it: &Keying| !has_passed(choice.view, it.given_at.era, it.given_at.epoch);
         let is_shut = |it: &&&Witness| {
             let has_past = it.view.is_some() || it.keying.is_some() || it.stamp.is_some();
-            let is_turned_away = has_past && !self.is_admitted(it) && !self.has_disk(it);
+            let may_have_more = has_past && !self.was_outlived(it, choice);
+            let is_turned_away = may_have_more && !self.is_admitted(it) && !self.has_disk(it);
             // An earlier recovery has given up any other keys that an admitted node lacks.
             is_turned_away || (it.keying.as_ref().is_some_and(is_ahead) && !self.gets_keys(it))
         };
@@ -320,6 +321,19 @@ impl Review<'_> {
             "node {node} may have later writes, and gets no keys to show them: if it is turned away, \
              have the present admins certify it, and restart it"
         ))
+    }
+
+    /// Whether the kept history took its slot on the node's own branch. A branch does not fork, so it stored nothing else.
+    fn was_outlived(&self, witness: &Witness, choice: &Choice) -> bool {
+        let Some(own) = witness.view.and_then(|it| self.panel.view(&it)) else {
+            return false;
+        };
+        [choice.view, &self.recovery.own_view].iter().any(|later| {
+            later.branches == own.branches
+                && later.epoch > own.epoch
+                && later.seat_of_node(&witness.node).is_none()
+                && choice.view.has_been_through(later.epoch)
+        })
     }
 
     fn chains(
