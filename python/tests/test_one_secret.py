@@ -60,3 +60,14 @@ def test_a_write_beside_a_plain_secrets_first_put_keeps_it_plain(direct, agent, 
             direct.put(name, "first")
             if vaults.result()["data"]["version"] == 2:
                 assert direct.get(name).value == b"second"
+
+
+def test_a_repeated_forced_delete_applies_once(manager, direct, folder):
+    def mark(request, **_):
+        request.headers["amz-sdk-invocation-id"] = folder
+
+    manager.meta.events.register("before-send", mark)
+    for value in ["old", "new"]:
+        direct.put(folder, value)
+        manager.delete_secret(SecretId=folder, ForceDeleteWithoutRecovery=True)
+    assert direct.get(folder).value == b"new"

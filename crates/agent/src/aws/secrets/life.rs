@@ -1,6 +1,6 @@
 //! Deleting and restoring. A delete hides every value, so no interface reads one.
 
-use kedge_client::{Action, Revise, Values};
+use kedge_client::{Action, Condition, Revise, Values, Write};
 use serde_json::json;
 
 use super::{
@@ -30,11 +30,14 @@ pub(super) async fn delete(call: &Call<'_>, mut input: Input) -> Answer {
                 "give RecoveryWindowInDays or ForceDeleteWithoutRecovery, not both",
             ));
         }
-        (None, true) => call
-            .backend
-            .revise(&id.stored, Revise::Purge)
-            .await
-            .map(|_| now_s())?,
+        (None, true) => {
+            // It has no condition, so only this stops a first attempt that comes after the SDK's retry.
+            let purge = Write {
+                idempotency_key: Some(format!("aws-{:x}", call.identity())),
+                ..Write::new(&id.stored, Action::Revise(Revise::Purge), Condition::Always)
+            };
+            call.backend.write(purge).await.map(|_| now_s())?
+        }
         (None | Some(7..=30), false) => {
             let deleted_s = store::edit(call, &id, Values::None, |secret| {
                 let secret = secret.ok_or_else(no_secret)?;
