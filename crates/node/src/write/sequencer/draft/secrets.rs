@@ -6,6 +6,7 @@ use kedge_core::{
     ids::AppId,
     limits::MAX_VALUE_BYTES,
     log::{Effect, Key, Record, Revision, Settings, ValueRef},
+    named::KeyChange,
     policy::Quota,
     revise::{Added, MAX_KEPT, Revise, copy_name},
     status::DiskSpace,
@@ -50,6 +51,10 @@ impl Draft {
         }
         let key = match write.action {
             Action::Key(change) => return self.change_key((app, quota), change, job, facts),
+            Action::LabelKey {
+                creates: Some(kind),
+                ..
+            } => return self.change_key((app, quota), KeyChange::Create(kind), job, facts),
             Action::LabelKey {
                 unchanged_since, ..
             } => return Some(self.label_key((app, quota), unchanged_since, job, facts)),
