@@ -88,6 +88,7 @@ async fn settle(client: &Client, subject: &Subject, nonce: &SharedNonce) -> Resu
             let label = Action::LabelKey {
                 labels: Default::default(),
                 unchanged_since: no_version,
+                creates: None,
             };
             Write::new(name, label, Condition::Always)
         }
