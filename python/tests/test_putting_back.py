@@ -91,3 +91,18 @@ def test_watchers_hear_of_a_kept_delete_once(direct, cluster, folder):
         assert [it.deleted for it in heard if it.name == folder] == [False, True]
     finally:
         run(*quota, "0s")
+
+
+@pytest.mark.parametrize("value", [{"SecretString": "pem"}, {"SecretBinary": b"pem"}])
+def test_an_erased_secret_comes_back_with_its_tags(
+    manager, cluster, folder, tmp_path, value
+):
+    about = {"Description": "ours", "Tags": [{"Key": "team", "Value": "pay"}]}
+    manager.create_secret(Name=folder, **value, **about)
+    run(cluster["admin"], "backup", "--out", tmp_path / "file")
+    manager.delete_secret(SecretId=folder, ForceDeleteWithoutRecovery=True)
+    run(
+        cluster["admin"], "restore", tmp_path / "file", "--app=demo", "--prefix", folder
+    )
+    assert value.items() <= manager.get_secret_value(SecretId=folder).items()
+    assert about.items() <= manager.describe_secret(SecretId=folder).items()

@@ -295,6 +295,11 @@ fn a_script_must_declare_a_drill_and_no_client_moves_to_it_by_mistake() {
         by("checker.toml", "get name").text() == "value"
     });
     assert!(drill("status").text().contains("restored as a drill"));
+    drill("backup --out rehearsed").ok();
+    drill("backup share rehearsed --out share").ok();
+    let put_back = "restore rehearsed --share share --app demo --prune";
+    admin(&old, put_back).fails(1, "of a drill");
+    drill(put_back).ok();
 
     let profile = || fs::read(old.path("dev/apps/demo.toml")).unwrap();
     let before = profile();

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use clap::Args;
 use futures_util::{StreamExt, stream};
 use kedge_backup::Saved;
-use kedge_client::{Client, Code, Condition, Error, Profile, Values, patiently};
+use kedge_client::{Client, Code, Condition, Error, History, Profile, Values, patiently};
 use kedge_core::{
     format::Format,
     ids::{AppName, Hash},
@@ -64,6 +64,8 @@ struct Wanted {
     value: Bytes,
     expires_ms: Option<u64>,
     is_binary: bool,
+    /// Its tags and its description.
+    labels: Bytes,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -278,7 +280,11 @@ impl Selection {
         let fate = current.as_ref().map_or(Fate::Created, |_| Fate::Replaced);
         let has_value = current.is_some_and(|it| it.value.as_ref() == Some(&wanted.value));
         let mut part = Part::put(name, wanted.value.clone()).only_if(condition);
-        if !has_value && wanted.expires_ms.is_none() && !wanted.is_binary {
+        if !has_value
+            && wanted.expires_ms.is_none()
+            && !wanted.is_binary
+            && wanted.labels.is_empty()
+        {
             return Ok((fate, Some(part)));
         }
 
@@ -293,12 +299,20 @@ impl Selection {
             .revisions
             .last()
             .map_or((0, 0), |it| (it.number, it.created_s));
-        let labels = match wanted.is_binary && format >= Format::V6 {
-            // A new secret does not get the labels of a deleted one.
-            true => kinds::binary_after(history(Values::None).await?, newest),
-            false => None,
-        };
-        let as_text = (wanted.is_binary && labels.is_none()).then_some(Fate::AsText);
+        let (mut labels, mut binary) = (None, None);
+        if format >= Format::V6
+            && (wanted.is_binary || (fate == Fate::Created && !wanted.labels.is_empty()))
+        {
+            // This read does not find a deleted secret, whose labels a new one does not get.
+            let base = client.history(name, Values::None).await?;
+            labels = Some(wanted.labels.clone()).filter(|it| base.is_none() && !it.is_empty());
+            let base = base.unwrap_or_else(|| History {
+                labels: wanted.labels.clone(),
+                ..History::default()
+            });
+            binary = kinds::binary_after(base, newest).filter(|_| wanted.is_binary);
+        }
+        let as_text = (wanted.is_binary && binary.is_none()).then_some(Fate::AsText);
         let has_kind = kinds::is_binary(&all.labels, newest, created_s) == Some(wanted.is_binary);
         let has_end = match (wanted.expires_ms, all.expires_ms) {
             (Some(then), Some(now)) => then.abs_diff(now) <= SAME_END_MS,
@@ -314,7 +328,7 @@ impl Selection {
             to: To::Given,
             unchanged_since: all.version,
             expires_ms: wanted.expires_ms,
-            labels,
+            labels: binary.or(labels),
         }));
         Ok((as_text.unwrap_or(fate), Some(part)))
     }
@@ -340,12 +354,13 @@ impl Wanted {
         };
         let value = newest.readable()?;
         let labels = record.details.as_ref().and_then(|it| stored(it.labels?));
-        let is_binary =
-            kinds::is_binary(&labels.unwrap_or_default(), newest.number, newest.created_s);
+        let labels = labels.unwrap_or_default();
+        let is_binary = kinds::is_binary(&labels, newest.number, newest.created_s);
         Some(Self {
             value: value.split(stored(value).expect("it is live")).0,
             expires_ms: record.expires_ms,
             is_binary: is_binary == Some(true),
+            labels: kinds::without_versions(labels),
         })
     }
 

@@ -95,6 +95,12 @@ impl Restore {
         if let Some(app) = &self.app {
             self.selection.asks = asks;
             let profile = crate::exit::required(profile)?;
+            // A drill has the real cluster's master secret, so nothing else would tell them apart.
+            ensure!(
+                !opened.contents.policy.custody.is_drill
+                    || opened.contents.label.cluster == profile.trust_root.cluster(),
+                "the backup is of a drill, whose writes are thrown away; nothing was changed. Use one of the real cluster"
+            );
             return match &self.one_key.named_key {
                 Some(name) => {
                     (self.one_key).restore((app, name), opened, profile, self.selection.dry_run)

@@ -44,6 +44,18 @@ pub fn binary_after(mut history: History, newest: u64) -> Option<Bytes> {
     secret.into_action().ok()?.value().cloned()
 }
 
+/// The tags and the description in these labels, which fit a secret with any versions.
+pub fn without_versions(labels: Bytes) -> Bytes {
+    let bare = |Note { description, .. }| {
+        Note {
+            description,
+            ..Note::default()
+        }
+        .within(&labels)
+    };
+    Note::of(&labels).and_then(bare).unwrap_or(labels)
+}
+
 /// Whether a readable version from after this time has a stage that a put does not move.
 pub fn is_staged_since(history: &History, time_s: u32) -> bool {
     let Some(note) = Note::of(&history.labels) else {
