@@ -11,6 +11,9 @@ An import is now one change to watchers, so `rollback` gets what came before fro
 
 **Not taken.** Having the command hide and undelete by itself. Each of those is a dated change, by which `rollback` would have hidden the secret.
 
-**Cost.** A secret that `--overwrite` gives over 10 versions, or 192 KiB, can't be read between those writes, nor after a failure until the command is repeated.
+**What failed.** That alone hid a live secret while `--overwrite` gave it over 10 versions, and for good if a write was refused. A model found this as the fix's tester.
+Such a secret now gets one write, which may have 100 values and 1 MiB. Writing the newest first and filling in the rest was dropped, since dates and versions would then not rise with the numbers.
 
-**Tests.** `test_a_failed_import_shows_nothing_until_it_is_repeated` and `test_a_rollback_goes_by_an_imported_history` in `python/tests/test_mounts.py`.
+**Cost.** A live secret with more than that to add is a conflict, and must be deleted here first.
+
+**Tests.** `test_a_later_import_never_hides_a_secret`, `test_a_failed_import_shows_nothing_until_it_is_repeated` and `test_a_rollback_goes_by_an_imported_history` in `python/tests/test_mounts.py`.

@@ -16,6 +16,8 @@ Below format 6 the command does only what one write can: a hide, a put of a read
 
 It also judged its success by its plan, so a secret that was spoilt while it asked for a yes went unnamed. It now plans again afterwards, and names what is left.
 
+**What failed.** Below format 6 the undelete first named only the newest version. An undelete had just been made to open no others, so `previous` and AWS's stages stayed gone. The fix's tester found that. It now names all that went with the secret.
+
 **Not taken.** Undeleting one version first below format 6. A sequencer of 0.5.0 then opens the others, and no client can tell which release decides its write.
 
 **Cost.** Until the raise, a secret that was overwritten and then deleted needs an undelete first. The second plan reads each changed history once more. A change of tags after the plan now leaves that secret alone.

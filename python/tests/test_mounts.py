@@ -341,3 +341,20 @@ def test_a_rollback_goes_by_an_imported_history(
     command(*before_all)
     with pytest.raises(kedge.NotFound):
         direct.get(name)
+
+
+def test_a_later_import_never_hides_a_secret(real_vault, direct, copy, folder):
+    there, name = real_vault.secrets.kv.v2, f"{folder}/a"
+    there.update_metadata(name, max_versions=200)
+
+    def bring(numbers, code=0):
+        for number in numbers:
+            there.create_or_update_secret(name, {"n": number})
+        return copy("--history", "--overwrite", code=code)
+
+    changes = direct.watch(folder)
+    bring([1])
+    bring(range(2, 27))
+    assert [next(changes).deleted for _ in range(2)] == [False, False]
+    assert "too much" in bring(range(27, 128), code=4)["said"]
+    assert json.loads(direct.get(name).value) == {"n": 26}

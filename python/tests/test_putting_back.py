@@ -106,3 +106,18 @@ def test_an_erased_secret_comes_back_with_its_tags(
     )
     assert value.items() <= manager.get_secret_value(SecretId=folder).items()
     assert about.items() <= manager.describe_secret(SecretId=folder).items()
+
+
+def test_a_rollback_names_a_staged_version_that_stays_deleted(
+    manager, agent, cluster, folder
+):
+    manager.create_secret(Name=folder, SecretString="good")
+    manager.put_secret_value(
+        SecretId=folder, SecretString="next", VersionStages=["AWSPENDING"]
+    )
+    undo = rollback_to_now(cluster, folder)
+    agent.secrets.kv.v2.delete_secret_versions(folder, [2])
+    manager.put_secret_value(SecretId=folder, SecretString="bad")
+    assert "stage" in run(*undo, code=3)
+    agent.secrets.kv.v2.undelete_secret_versions(folder, [2])
+    run(*undo)

@@ -110,7 +110,7 @@ pub struct CopiedRevision {
 impl Copied {
     /// Also the `deleted_s` of the values that an unfinished import has brought. Its last write undeletes them.
     pub const UNFINISHED: u32 = 0;
-    /// Vault's usual history is then one write.
+    /// What a node of release 0.5.0 takes, with [`Amendment::MAX_BYTES`]. Vault's usual history is then one write.
     pub const MAX_VALUES: usize = KEPT_BY_REVISE as usize;
 }
 
@@ -119,7 +119,7 @@ impl Amendment {
     pub const MAX_SPARED: usize = 20;
     pub const MAX_BYTES: usize = Self::MAX_VALUES * limits::MAX_VALUE_BYTES;
 
-    fn check(&self) -> Result<(), Error> {
+    pub fn check(&self) -> Result<(), Error> {
         (self.values.iter()).try_for_each(|it| limits::check_value_len(it.len()))?;
         let (count, bytes) = (
             self.values.len(),
@@ -130,12 +130,12 @@ impl Amendment {
                 "one write adds at most 3 values, and spares at most 20"
             }
             Some(all)
-                if count > Copied::MAX_VALUES
-                    || bytes > Self::MAX_BYTES
+                if count > limits::MAX_PARTS
+                    || bytes + self.labels.len() > limits::MAX_ANSWER_BYTES
                     || all.len() > MAX_KEPT as usize
                     || !self.spared.is_empty() =>
             {
-                "one write copies at most 1,000 versions, with 10 values of 192 KiB in all, and spares none"
+                "one write copies at most 1,000 versions, with 100 values of 1 MiB in all, and spares none"
             }
             Some(all)
                 if all.iter().filter(|it| !it.is_destroyed).count() != count

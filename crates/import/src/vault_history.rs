@@ -113,12 +113,21 @@ impl Secret {
 
     /// They bring the metadata, and the versions after this one. Each still needs its `unchanged_since`.
     pub fn writes(&self, after: u64) -> Vec<Amendment> {
+        self.writes_of(after, Copied::MAX_VALUES, Amendment::MAX_BYTES)
+    }
+
+    /// The same as one write, which may be too large.
+    pub fn one_write(&self, after: u64) -> Amendment {
+        self.writes_of(after, usize::MAX, usize::MAX).remove(0)
+    }
+
+    fn writes_of(&self, after: u64, most_values: usize, most_bytes: usize) -> Vec<Amendment> {
         let mut parts = vec![(Vec::new(), Vec::<Bytes>::new())];
         for (&number, version) in self.versions.iter().filter(|it| u64::from(*it.0) > after) {
             let (_, values) = parts.last().expect("there is one");
             let with_it = || values.iter().chain(&version.value);
-            if with_it().count() > Copied::MAX_VALUES
-                || with_it().map(Bytes::len).sum::<usize>() > Amendment::MAX_BYTES
+            if with_it().count() > most_values
+                || with_it().map(Bytes::len).sum::<usize>() > most_bytes
             {
                 parts.push(Default::default());
             }

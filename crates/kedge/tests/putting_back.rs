@@ -2,7 +2,10 @@
 
 mod common;
 
-use common::{Cluster, Ran, Run, old::Old};
+use common::{
+    Cluster, Ran, Run,
+    old::{self, Old},
+};
 use serde_json::Value;
 
 fn admin(cluster: &Cluster, line: &str) -> Ran {
@@ -96,6 +99,27 @@ fn below_format_6_what_would_take_two_writes_is_left_alone() {
     assert_eq!(demo(&cluster, "list db/").ok(), "db/deleted\ndb/replaced\n");
     assert_eq!(demo(&cluster, "get db/replaced").ok(), "good");
     demo(&cluster, &format!("get db/both --version {}", versions[0])).fails(3, "");
+}
+
+#[test]
+fn below_format_6_a_deleted_secret_comes_back_with_its_older_versions() {
+    let mut cluster = keeping_deletes(Cluster::of_release(&Old::of_format(5).executable));
+    old::hand_out(
+        &cluster,
+        &cluster.admin(&["--json", "release", "allow", common::KEDGE]),
+    );
+    for server in old::servers(&cluster) {
+        cluster.kill(&server);
+        old::start_as(&mut cluster, &server, common::KEDGE);
+        cluster.await_safe();
+    }
+    put(&cluster, "db/a", "former");
+    put(&cluster, "db/a", "good");
+    let rollback = rollback_to_now(&cluster);
+    demo(&cluster, "delete db/a").ok();
+    // Nodes that have just started may not vouch for every change, so its exit code can be 3.
+    demo(&cluster, &rollback);
+    assert_eq!(demo(&cluster, "get db/a --version previous").ok(), "former");
 }
 
 #[test]

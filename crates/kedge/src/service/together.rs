@@ -4,7 +4,7 @@ pub mod kinds;
 
 use std::time::SystemTime;
 
-use kedge_client::{Client, Code, Error, Part, Write, Written};
+use kedge_client::{Action, Client, Code, Error, Part, Write, Written};
 use kedge_core::{
     format::Format,
     write::{To, fitting, of_part, which_part},
@@ -71,19 +71,32 @@ impl<'a> Writer<'a> {
     }
 
     async fn send(&self, parts: &[Part]) -> Result<Written, Error> {
-        let key = rand::random::<u128>();
-        let attempt = || async move {
+        let make = || {
             let parts = match self.format < Format::V6 {
                 true => with_ttls(parts, now_ms())?,
                 false => parts.to_vec(),
             };
-            // With other lifetimes it is another request.
-            let ttl = parts.iter().find_map(|it| it.ttl_seconds).unwrap_or(0);
-            let mut write = match &parts[..] {
+            Ok(match &parts[..] {
                 [part] if part.restore.is_none() || self.format < Format::V6 => part.alone(),
                 _ => Write::batch(parts),
+            })
+        };
+        self.persist(make).await
+    }
+
+    /// `make` gives each attempt's write.
+    pub async fn persist(&self, make: impl Fn() -> Result<Write, Error>) -> Result<Written, Error> {
+        let key = rand::random::<u128>();
+        let attempt = || async {
+            let mut write = make()?;
+            // With other lifetimes it is another request.
+            let ttl = match &write.action {
+                Action::Put { ttl_seconds, .. } => *ttl_seconds,
+                Action::Batch(parts) => parts.iter().find_map(|it| it.ttl_seconds),
+                _ => None,
             };
-            write.idempotency_key = self.is_keyed.then(|| format!("rollback-{key:032x}-{ttl}"));
+            let key = format!("rollback-{key:032x}-{}", ttl.unwrap_or(0));
+            write.idempotency_key = self.is_keyed.then_some(key);
             self.client.write(write).await
         };
         self.patience.persist(attempt).await

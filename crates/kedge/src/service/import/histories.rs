@@ -1,14 +1,14 @@
 //! Writing secrets with the histories that they have in Vault. No number here ever gets a second value.
 
 use futures_util::{StreamExt, stream};
-use kedge_client::{Action, Client, Code, Condition, Error, History, Revise, Values, Write};
+use kedge_client::{Action, Client, Code, Condition, Error, History, Kept, Revise, Values, Write};
 use kedge_core::{revise::Copied, stages::Note};
 use kedge_import::vault_history::Secret;
 
 use super::load::{Fate, Policy, Report, tally};
 use crate::service::patience::{MAX_RACES, Patience};
 
-/// Each write is at most 256 KiB.
+/// Each write is at most 1 MiB.
 const SECRETS_AT_ONCE: usize = 64;
 
 struct Copier<'a> {
@@ -79,14 +79,29 @@ impl Copier<'_> {
             (.., false) => return Ok(Fate::Conflict),
             _ => Fate::Replaced,
         };
+        // Several writes would hide it from its readers until the last.
+        let is_shown = |it: &Kept| it.deleted_s.is_none() && !it.is_destroyed;
+        let mut writes = match here.revisions.last().is_some_and(is_shown) {
+            true => vec![self.source.one_write(newest)],
+            false => self.source.writes(newest),
+        };
+        for write in &mut writes {
+            let brought = write.copied.iter().flat_map(|it| &it.revisions).last();
+            note.imported = Some(brought.map_or(newest, |it| it.number.into()));
+            write.labels = note.within(&write.labels).expect("they are texts");
+            if let Err(error) = write.check() {
+                eprintln!(
+                    "{:?} has too much that is new, so delete it here first: {error}",
+                    self.name
+                );
+                return Ok(Fate::Conflict);
+            }
+        }
         if policy.dry_run {
             return Ok(fate);
         }
         let mut version = here.version;
-        for mut write in self.source.writes(newest) {
-            let brought = write.copied.iter().flat_map(|it| &it.revisions).last();
-            note.imported = Some(brought.map_or(newest, |it| it.number.into()));
-            write.labels = note.within(&write.labels).expect("they are texts");
+        for mut write in writes {
             write.unchanged_since = version;
             version = self.revise(Revise::Amend(write.into())).await?;
         }

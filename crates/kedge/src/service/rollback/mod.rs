@@ -8,6 +8,7 @@ mod report;
 
 use std::{
     collections::BTreeMap,
+    ops::ControlFlow::{Break, Continue},
     process::ExitCode,
     time::{Duration, SystemTime},
 };
@@ -15,11 +16,14 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures_util::{StreamExt as _, TryStreamExt as _, stream};
-use kedge_client::{Client, Code, Condition, Error, History, Kept, Part, Values};
+use kedge_client::{
+    Action, Client, Code, Condition, Error, History, Kept, Part, Revise, Values, Write,
+};
 use kedge_core::{
     format::Format,
     query::{CLOCK_SLACK_S, Found, Period, Query},
     revise::COPIES_FOLDER,
+    stages::Note,
     write::{Restore, To},
 };
 
@@ -186,7 +190,7 @@ impl Asker<'_> {
                 if !self.keeps_kind(&history, number, step.is_some()) {
                     plan.as_text.insert(name.clone());
                 }
-                if kinds::is_staged_since(&history, time_s) {
+                if kinds::is_restaged_since(&history, time_s, step.is_none()) {
                     plan.staged.insert(name.clone());
                 }
             }
@@ -311,8 +315,16 @@ impl Asker<'_> {
     }
 
     async fn carry_out(&self, plan: &Plan) -> Outcomes {
+        let writer = Writer::new(self.client, &self.patience, self.format).keyed();
         let prepare = async |(name, (step, history)): (&str, &(Step, History))| {
-            (name.to_owned(), self.part(name, *step, history).await)
+            let is_undelete = matches!(*step, Step::Restore(it) if is_hidden_on_top(history, it));
+            let prepared = match self.part(name, *step, history).await {
+                Ok(_) if is_undelete && self.format < Format::V6 => {
+                    self.undelete(&writer, name, history).await.map(Break)
+                }
+                part => part.map(Continue),
+            };
+            (name.to_owned(), prepared)
         };
         let (mut outcomes, mut parts) = (Outcomes::new(), Vec::new());
         let mut prepared = stream::iter(plan.writes())
@@ -320,11 +332,11 @@ impl Asker<'_> {
             .buffer_unordered(AT_ONCE);
         while let Some((name, part)) = prepared.next().await {
             match part {
-                Ok(part) => parts.push(part),
+                Ok(Continue(part)) => parts.push(part),
+                Ok(Break(version)) => _ = outcomes.insert(name, Ok(version)),
                 Err(error) => _ = outcomes.insert(name, Err(error)),
             }
         }
-        let writer = Writer::new(self.client, &self.patience, self.format).keyed();
         for Groups { groups, at_once } in writer.groups(parts, AT_ONCE) {
             let written = stream::iter(groups).map(|it| writer.write(it));
             outcomes.extend(written.buffer_unordered(at_once).concat().await);
@@ -334,6 +346,34 @@ impl Asker<'_> {
             *outcome = Err(changed());
         }
         outcomes
+    }
+
+    /// Below format 6 it must name the versions that went with the whole secret.
+    async fn undelete(
+        &self,
+        writer: &Writer<'_>,
+        name: &str,
+        history: &History,
+    ) -> Result<u64, Error> {
+        let (note, all) = (
+            Note::of(&history.labels).unwrap_or_default(),
+            &history.revisions,
+        );
+        let deletion = all.last().and_then(|it| note.deletion_at(it.version));
+        let is_binned = self.history(name, Values::None).await?.version == 0;
+        let binned_s = all.iter().filter_map(|it| it.deleted_s).max();
+        let went_along = |it: &&Kept| {
+            it.number == newest(history)
+                || deletion.is_some_and(|whole| whole.numbers.contains(&it.number))
+                || (deletion.is_none() && is_binned && it.deleted_s == binned_s)
+        };
+        let numbers = all.iter().filter(went_along).map(|it| it.number).collect();
+        let write = Write::new(
+            name,
+            Action::Revise(Revise::Undelete(numbers)),
+            Condition::Absent,
+        );
+        Ok(writer.persist(|| Ok(write.clone())).await?.version)
     }
 
     /// The one write that takes this step.

@@ -21,7 +21,7 @@ pub struct Plan {
     pub lifetimes: BTreeMap<String, Lifetime>,
     /// Of the same, those that AWS's readers get as text, although they may have been binary.
     pub as_text: BTreeSet<String>,
-    /// And those with a later version that keeps one of AWS's stages.
+    /// And those with one of AWS's stages on a version that was made or deleted since.
     pub staged: BTreeSet<String>,
     /// Why it can't say which secrets have been erased or undeleted.
     pub blind: Option<Error>,
@@ -141,7 +141,7 @@ impl Plan {
             ),
             (
                 &staged,
-                "keep one of AWS's stages on a later version, so move or remove that stage",
+                "have one of AWS's stages on a version that was made or deleted since, so move or remove that stage, or undelete its version",
             ),
         ];
         let differences = differences.iter().filter(|it| !it.0.is_empty());

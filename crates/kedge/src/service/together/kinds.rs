@@ -56,18 +56,24 @@ pub fn without_versions(labels: Bytes) -> Bytes {
     Note::of(&labels).and_then(bare).unwrap_or(labels)
 }
 
-/// Whether a readable version from after this time has a stage that a put does not move.
-pub fn is_staged_since(history: &History, time_s: u32) -> bool {
+/// Whether a stage that no put moves gives a version from after this time. Once nothing more is to be undeleted, one
+/// that has been deleted since counts too.
+pub fn is_restaged_since(history: &History, time_s: u32, is_settled: bool) -> bool {
     let Some(note) = Note::of(&history.labels) else {
         return false;
     };
-    let is_later = |kept: &Kept| {
+    let differs = |kept: &Kept| {
         let version = note.versions.iter().find(|it| it.number == kept.number);
-        let created_s = version.and_then(|it| it.created_s);
-        kept.deleted_s.is_none()
-            && !kept.is_destroyed
-            && created_s.unwrap_or(kept.created_s) > time_s
+        let is_later = version
+            .and_then(|it| it.created_s)
+            .unwrap_or(kept.created_s)
+            > time_s;
+        match kept.deleted_s {
+            _ if kept.is_destroyed => false,
+            Some(deleted_s) => is_settled && !is_later && deleted_s > time_s,
+            None => is_later,
+        }
     };
     (note.staying())
-        .any(|number| (history.revisions.iter()).any(|it| it.number == number && is_later(it)))
+        .any(|number| (history.revisions.iter()).any(|it| it.number == number && differs(it)))
 }
