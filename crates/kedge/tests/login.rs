@@ -470,6 +470,26 @@ fn an_issuer_keeps_its_audience_when_its_keys_are_listed_again() {
 
 /// A listener that accepts nothing is what a paused node's port is. The best of ten leaves out this machine's stalls.
 #[test]
+fn a_policy_file_names_a_mapping_that_is_dead_or_that_shadows_another() {
+    let (cluster, _) = with_issuer(MAP);
+    let plan = |first: &str| {
+        let mappings = json!([first, MAP.trim_start_matches("--map ")]);
+        fs::write(
+            cluster.path("policy.toml"),
+            format!("[cas.ci]\nmappings = {mappings}"),
+        )
+        .unwrap();
+        admin(&cluster, "policy plan policy.toml --json")
+    };
+    plan("oidc://ci/team/api/*,app=demo").fails(1, "no client could match");
+    let losses = |first| plan(first).json()["takes_away"].as_array().unwrap().len();
+    assert_eq!(losses("oidc://ci/*/7,app=demo"), 1);
+    assert_eq!(losses("oidc://ci/*/7,app=other,write"), 1);
+    assert_eq!(losses("oidc://ci/*/7,app=demo,write"), 0);
+    assert_eq!(losses("oidc://ci/web/*,app=demo"), 0);
+}
+
+#[test]
 fn a_login_hardly_waits_for_a_paused_node() {
     let (cluster, _) = with_issuer(MAP);
     let paused = std::net::TcpListener::bind("127.0.0.1:0").unwrap();

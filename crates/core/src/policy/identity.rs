@@ -10,8 +10,8 @@ use rustls_pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Access, Caller, ClientCa, ClientId, Policy, Scope, Tokens, UriScheme,
-    pattern::{matches, segments, split_uri},
+    Access, Caller, ClientCa, ClientId, Policy, Scope, Tokens, UriMapping, UriScheme,
+    pattern::{matches, overlap, segments, split_uri},
 };
 use crate::{
     error::{Code, Error, Reason},
@@ -242,6 +242,17 @@ impl ClientId {
     pub fn serial_name(serial: &[u8]) -> String {
         let digits = hex::encode(serial);
         format!("{SERIAL_PREFIX}{}", digits.trim_start_matches('0'))
+    }
+}
+
+impl UriMapping {
+    /// Whether, by coming first, it could give a client of `later` another app or other rights.
+    pub fn overrides(&self, later: &Self) -> bool {
+        let terms = |it: &Self| {
+            let names_app = it.pattern.split('/').position(|it| it == "{app}");
+            (names_app, it.app.clone(), it.may_write, it.role.clone())
+        };
+        overlap(&self.pattern, &later.pattern) && terms(self) != terms(later)
     }
 }
 

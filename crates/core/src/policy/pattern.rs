@@ -14,6 +14,13 @@ pub(super) fn matches(pattern: &str, uri: &str) -> bool {
         && pattern.split('/').count() == uri.split('/').count()
 }
 
+/// Whether some URI could match both.
+pub(super) fn overlap(one: &str, other: &str) -> bool {
+    let is_open = |segment| matches!(segment, "*" | "{app}");
+    segments(one, other).all(|(a, b)| a == b || is_open(a) || is_open(b))
+        && one.split('/').count() == other.split('/').count()
+}
+
 pub(super) fn segments<'a>(
     pattern: &'a str,
     uri: &'a str,

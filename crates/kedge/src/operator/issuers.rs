@@ -85,18 +85,7 @@ impl AddIssuer {
             true => KUBERNETES_CLAIMS.map(String::from).into(),
             false => self.claims,
         };
-        let prefix = uri_prefix(&self.name) + "/";
-        let is_possible = |it: &str| it == "*" || it == "{app}" || Tokens::is_segment(it);
-        for UriMapping { pattern, .. } in &self.mappings {
-            let segments = pattern
-                .strip_prefix(&prefix)
-                .map(|it| it.split('/').count());
-            ensure!(
-                segments == Some(claims.len()) && pattern.split('/').all(is_possible),
-                "no client could match {pattern}: give {prefix} and then one segment for each of {claims:?}, \
-                 with all but letters, digits and -._:@ percent-encoded, as %2F for a slash"
-            );
-        }
+        (self.mappings.iter()).try_for_each(|it| check_can_match(&self.name, &claims, it))?;
         let anchors = read(&self.keys, anchors::of_issuer)?;
         let status = Registry::connect(operator)?.status(operator)?;
         operator.check_genesis(&status.view)?;
@@ -166,6 +155,20 @@ impl WriteProfile {
             json!({"profile": std::path::absolute(&out)?.to_string_lossy()}),
         ))
     }
+}
+
+pub fn check_can_match(issuer: &CaName, claims: &[String], mapping: &UriMapping) -> Result<()> {
+    let (prefix, pattern) = (uri_prefix(issuer) + "/", &mapping.pattern);
+    let is_possible = |it: &str| it == "*" || it == "{app}" || Tokens::is_segment(it);
+    let segments = pattern
+        .strip_prefix(&prefix)
+        .map(|it| it.split('/').count());
+    ensure!(
+        segments == Some(claims.len()) && pattern.split('/').all(is_possible),
+        "no client could match {pattern}: give {prefix} and then one segment for each of {claims:?}, \
+         with all but letters, digits and -._:@ percent-encoded, as %2F for a slash"
+    );
+    Ok(())
 }
 
 pub fn read(path: &Path, parse: fn(&str) -> Result<Anchors>) -> Result<Anchors> {

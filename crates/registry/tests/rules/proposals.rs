@@ -4,7 +4,7 @@ use kedge_core::{
     custody::{CustodyChange, Duty},
     ids::AppName,
     login::Publication,
-    policy::{Anchors, ClientCa, ClientId, ClientUri, Expiry, Named, Quota, Scope},
+    policy::{Anchors, ClientCa, ClientId, ClientUri, Expiry, Named, Quota, Scope, UriScheme},
     trust::Endorsed,
 };
 use kedge_registry::admin::*;
@@ -161,4 +161,49 @@ fn a_leftover_proposal_gives_a_dismissed_delegate_no_duty() {
     world.must(grant());
     world.must(Action::Custody(CustodyChange::Dismiss(key)));
     assert_eq!(refusal(&mut world, &stale).unwrap(), CHANGED_SINCE);
+}
+
+#[test]
+fn no_leftover_proposal_undoes_a_destruction_or_its_calling_off() {
+    let mut world = with_app();
+    world.must(Action::Revoke(Revocation::App(pay())));
+    let announce = |wait_ms| {
+        Action::Destroy(
+            pay(),
+            Destruction::Announce {
+                wait_ms,
+                clock_ms: 0,
+            },
+        )
+    };
+    let restore = propose(&mut world, Action::Restore(Revocation::App(pay())));
+    let before = propose(&mut world, announce(5000));
+    world.must(announce(DAY_MS));
+    assert_eq!(refusal(&mut world, &restore).unwrap(), CHANGED_SINCE);
+    let during = propose(&mut world, announce(6000));
+    world.must(Action::Destroy(pay(), Destruction::CallOff));
+    for leftover in [before, during] {
+        assert_eq!(refusal(&mut world, &leftover).unwrap(), CHANGED_SINCE);
+    }
+    world.must(announce(DAY_MS));
+}
+
+#[test]
+fn a_full_list_refuses_only_growth() {
+    let mut world = with_app();
+    let ca = |number, uris| Action::AddClientCa(ClientCa::new(vec![number], uris));
+    for number in 1..64 {
+        world.must(ca(number, UriScheme::Native));
+    }
+    world.must_refuse(ca(64, UriScheme::Native), "already 64");
+    world.must(ca(1, UriScheme::Mapped(Vec::new())));
+
+    world.must(create(&["ops", "web"]));
+    let share = |with: &str, count| {
+        let prefixes = (0..count).map(|it| format!("{it:1024}"));
+        Action::Share(pay(), with.parse().unwrap(), prefixes.collect())
+    };
+    world.must(share("ops", 64));
+    world.must_refuse(share("web", 1), "at most 64 KiB");
+    world.must(share("ops", 1));
 }

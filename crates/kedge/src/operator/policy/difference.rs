@@ -243,7 +243,13 @@ impl Difference {
         {
             return Ok(());
         }
-        let mappings = parse_each(&entry.mappings, parse_mapping)?;
+        let mappings = parse_each(&entry.mappings, |text| {
+            let mapping = parse_mapping(text)?;
+            if let Some((issuer, tokens)) = now.named.as_ref().zip(now.tokens()) {
+                crate::operator::issuers::check_can_match(&issuer.name, &tokens.claims, &mapping)?;
+            }
+            anyhow::Ok(mapping)
+        })?;
         if mappings.is_empty() {
             return Err(Mistake::new(
                 id,
@@ -331,7 +337,10 @@ fn set_of(texts: &Texts) -> BTreeSet<String> {
     texts.iter().map(|it| it.get_ref().clone()).collect()
 }
 
-fn parse_each<T>(texts: &Texts, parse: fn(&str) -> anyhow::Result<T>) -> Result<Vec<T>, Mistake> {
+fn parse_each<T>(
+    texts: &Texts,
+    parse: impl Fn(&str) -> anyhow::Result<T>,
+) -> Result<Vec<T>, Mistake> {
     let parse =
         |text: &Spanned<String>| parse(text.get_ref()).map_err(|why| Mistake::new(text, why));
     texts.iter().map(parse).collect()

@@ -2,6 +2,7 @@
 
 use kedge_core::{
     custody::Duty,
+    format::Format,
     ids::Hash,
     policy::{ClientCa, PolicyChange, Subject, UriMapping, UriScheme},
 };
@@ -28,7 +29,8 @@ impl Planner<'_> {
         self.takes_away(is_revoked.then(|| format!("the revocation of {subject}")));
         self.state.check_named(new)?;
         require(
-            policy.client_cas.len() < MAX_CLIENT_CAS,
+            policy.client_cas.len() < MAX_CLIENT_CAS
+                || (now.is_some() && self.view.format >= Format::V6),
             "there are already 64 client CAs: revoke one first",
         )?;
         let mut steps = Vec::from_iter(is_revoked.then(|| self.pronounce(subject, false)));
@@ -84,6 +86,15 @@ fn losses(now: &ClientCa, new: &ClientCa) -> Vec<String> {
     if let (UriScheme::Mapped(old), UriScheme::Mapped(kept)) = (&now.uris, &new.uris) {
         let gone = old.iter().filter(|it| !kept.contains(it));
         lost.extend(gone.map(|it| format!("the mapping {it}")));
+        for mapping in old.iter().filter(|it| kept.contains(it)) {
+            let [were_first, are_first] =
+                [old, kept].map(|all| all.split(|it| it == mapping).next().unwrap_or_default());
+            let shadows = |it: &&UriMapping| !were_first.contains(it) && it.overrides(mapping);
+            let first = are_first.iter().filter(shadows);
+            lost.extend(
+                first.map(|it| format!("the mapping {mapping}, where {it} would match first")),
+            );
+        }
     } else if now.uris != new.uris {
         lost.push(format!("the mapping {}", now.uris));
     }

@@ -1,6 +1,7 @@
 //! Destroying an app: two orders of the threshold, with a wait between them.
 
 use kedge_core::{
+    format::Format,
     ids::AppName,
     policy::{Fate, PolicyChange, Subject},
 };
@@ -15,8 +16,16 @@ use crate::admin::Destruction;
 const MIN_WAIT_MS: u64 = 5000;
 
 impl Planner<'_> {
+    /// † An announcement leaves the app's standing alone, yet must end older proposals to destroy or restore it.
+    pub(super) fn about_fate(&mut self, name: &AppName) {
+        if self.view.format >= Format::V6 {
+            self.about(format!("fate {name}"));
+        }
+    }
+
     pub(super) fn destroy(&mut self, name: &AppName, step: &Destruction) -> Planned {
         self.rests_on(self.policy.standings.get(&Subject::App(name.clone())), true);
+        self.about_fate(name);
         let (app, time_ms) = (self.app(name)?, self.state.time_ms);
         let fate = match (step.clone(), app.fate) {
             (_, Fate::Destroyed) => return Err(format!("app {name} was destroyed").into()),
@@ -31,7 +40,11 @@ impl Planner<'_> {
                     from_ms: clock_ms.max(time_ms).saturating_add(wait_ms),
                 }
             }
-            (Destruction::Announce { .. }, Fate::Doomed { .. }) => {
+            (Destruction::Announce { .. }, Fate::Doomed { order, .. }) => {
+                // One admin's orders set no topic, so this must not come to life when that one is called off.
+                if self.view.format >= Format::V6 {
+                    self.rests_on(order, true);
+                }
                 return Err(format!("the destruction of {name} is announced already").into());
             }
             (Destruction::CallOff, Fate::Doomed { .. }) => Fate::Kept,

@@ -68,7 +68,15 @@ impl Planner<'_> {
             Target::Subject(subject) => {
                 let mut steps = vec![self.pronounce(subject.clone(), false)];
                 match &subject {
-                    Subject::App(name) => self.check_not_destroyed(name)?,
+                    Subject::App(name) => {
+                        self.about_fate(name);
+                        let fate = policy.apps.get(name).map(|it| it.fate);
+                        let is_doomed = matches!(fate, Some(Fate::Doomed { .. }));
+                        self.takes_away(
+                            is_doomed.then(|| format!("the announced destruction of app {name}")),
+                        );
+                        self.check_not_destroyed(name)?
+                    }
                     Subject::ClientCa(hash) => steps.extend(self.restore_ca(hash)?),
                     Subject::Node(_) | Subject::Issuer(_) | Subject::Release(_) => {}
                 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use kedge_core::{
+    format::Format,
     ids::AppName,
     limits::MAX_PATH_BYTES,
     policy::{App, Apps, PolicyChange, Right, Role, RoleName},
@@ -12,6 +13,7 @@ use super::{
     plan::{Planned, Planner, Step},
     signed::require,
 };
+use crate::admin::Action;
 
 /// A request is checked against each in turn.
 const MAX_PREFIXES: usize = 64;
@@ -36,11 +38,13 @@ impl Planner<'_> {
         self.rests_on(now, now != new);
         self.takes_away(lost.map(|grant| format!("role {name}'s right to {grant}")));
         self.app(app)?;
+        let change = PolicyChange::Role(app.clone(), name.clone(), new.cloned());
         match new {
-            Some(Role(grants)) => self.check_room(app, grants.iter().map(|it| &it.prefix))?,
+            Some(Role(grants)) => {
+                self.check_room(app, &change, grants.iter().map(|it| &it.prefix))?
+            }
             None => require(now.is_some(), format!("app {app} has no role {name}"))?,
         }
-        let change = PolicyChange::Role(app.clone(), name.clone(), new.cloned());
         Ok(vec![Step::Set(change)])
     }
 
@@ -58,14 +62,14 @@ impl Planner<'_> {
         self.takes_away(lost.map(|it| format!("app {with}'s right to read {it:?}")));
         self.app(with)?;
         require(owner != with, "an app shares with other apps only")?;
+        let change = PolicyChange::Share(owner.clone(), with.clone(), new.clone());
         match new.is_empty() {
             true => require(
                 self.app(owner)?.shares.contains_key(with),
                 format!("app {owner} shares nothing with {with}"),
             )?,
-            false => self.check_room(owner, new.iter())?,
+            false => self.check_room(owner, &change, new.iter())?,
         }
-        let change = PolicyChange::Share(owner.clone(), with.clone(), new.clone());
         Ok(vec![Step::Set(change)])
     }
 
@@ -73,16 +77,17 @@ impl Planner<'_> {
         self.about(format!("leased decrypts {app}"));
         self.replaces(self.policy.apps.get(app).map(|it| &it.leased_decrypts), new);
         self.app(app)?;
-        if !new.is_empty() {
-            self.check_room(app, new.iter())?;
-        }
         let change = PolicyChange::LeasedDecrypts(app.clone(), new.clone());
+        if !new.is_empty() {
+            self.check_room(app, &change, new.iter())?;
+        }
         Ok(vec![Step::Set(change)])
     }
 
     fn check_room<'a>(
         &self,
         app: &AppName,
+        change: &PolicyChange,
         mut prefixes: impl ExactSizeIterator<Item = &'a String>,
     ) -> Result<(), String> {
         require(
@@ -91,10 +96,17 @@ impl Planner<'_> {
             "give 1 to 64 prefixes, of at most 1,024 bytes each",
         )?;
         let all = self.policy.apps.rights_bytes();
-        require(
-            self.app(app)?.rights_bytes() < MAX_BYTES_AN_APP && all < MAX_BYTES,
-            NO_ROOM,
-        )
+        if self.app(app)?.rights_bytes() < MAX_BYTES_AN_APP && all < MAX_BYTES {
+            return Ok(());
+        }
+        require(self.view.format >= Format::V6, NO_ROOM)?;
+        // A policy is judged as a whole.
+        if matches!(self.signed.order.action, Action::ApplyPolicy(_)) {
+            return Ok(());
+        }
+        let mut after = self.policy.clone();
+        after.apply(change.clone());
+        check_growth([&self.policy.apps, &after.apps], [app])
     }
 }
 
