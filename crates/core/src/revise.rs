@@ -205,7 +205,7 @@ impl Revise {
     /// The reverse of [`Self::whole`].
     pub fn whole_since(&self) -> Option<u64> {
         match *self.numbers() {
-            [_, last] if last > MAX_NUMBER => Some(!last),
+            [.., last] if last > MAX_NUMBER => Some(!last),
             _ => None,
         }
     }
