@@ -6,7 +6,7 @@
 
 **Cause.** The agent made each call of two changes, and a kill or a rival could come between them.
 
-**Fix.** Two new changes make both or neither. Where a step follows an AWS call's write, as in `CreateKey`, its failure now says that the outcome is unknown, and is no refusal.
+**Fix.** Two new changes make both or neither.
 
 **What did not work.** Cancelling first and disabling second needs no format, but lets the key work for a moment, or for good after a kill.
 

@@ -157,7 +157,7 @@ pub struct KeyInfo {
     pub versions: Vec<KeyVersion>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyVersion {
     pub number: u32,
     pub created_s: u32,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use kedge_client::{
     Action, Code, Condition, KeyChange, KeyInfo, KeyOp, KeyState, KeyUse, Used, Write,
 };
-use kedge_core::named::UNFINISHED;
+use kedge_core::{named::UNFINISHED, revise::Added};
 
 use super::{
     ids::KeyId,
@@ -77,17 +77,25 @@ impl<'a> Key<'a> {
         Ok(self.call.backend.client.key(&self.id.name).await?)
     }
 
+    pub async fn change(&self, change: KeyChange) -> Result<Option<Added>, Failure> {
+        self.change_by(change, Action::Key(change)).await
+    }
+
     /// An SDK's retry does not make the change again.
-    pub async fn change(&self, change: KeyChange) -> Result<(), Failure> {
+    pub async fn change_by(
+        &self,
+        change: KeyChange,
+        action: Action,
+    ) -> Result<Option<Added>, Failure> {
         let write = Write {
             idempotency_key: Some(format!(
                 "aws-{:x}-{}",
                 self.call.identity(),
                 <&str>::from(change)
             )),
-            ..Write::new(&self.id.name, Action::Key(change), Condition::Always)
+            ..Write::new(&self.id.name, action, Condition::Always)
         };
-        Ok(self.call.backend.write(write).await.map(drop)?)
+        Ok(self.call.backend.write(write).await?.added)
     }
 
     /// The cluster has one code for several of AWS's exceptions, so after a refusal the key's state tells which.

@@ -1,7 +1,7 @@
 //! Making and changing keys.
 
 use bytes::Bytes;
-use kedge_client::{Code, Error, History, KeyChange, Kind};
+use kedge_client::{Action, Code, Error, History, KeyChange, KeyInfo, KeyState, KeyVersion, Kind};
 use kedge_core::{format::Format, limits::check_value_len, named::KeyRefusal};
 use serde_json::json;
 
@@ -36,19 +36,42 @@ pub(super) async fn create(call: &Call<'_>, mut input: Input) -> Answer {
     if has_labels || kind.needs_format_5() {
         call.needs_format_5(NEED_LABELS).await?;
     }
-    // The labels take a write of their own, which must not be refused once the key is made.
-    check_value_len(new_labels(&History::default(), Some(&description), &tags)?.len())?;
+    let labels = new_labels(&History::default(), Some(&description), &tags)?;
+    check_value_len(labels.len())?;
     // A retry arrives at the same name, and so finishes what a failed attempt began.
-    let key = Key::named(call, &uuid(call.identity()));
-    key.change(KeyChange::Create(kind)).await?;
-    let rest = async {
+    let (key, create) = (
+        Key::named(call, &uuid(call.identity())),
+        KeyChange::Create(kind),
+    );
+    let added = if has_labels && call.backend.client.has_format(Format::V6).await? {
+        let action = Action::LabelKey {
+            labels,
+            unchanged_since: 0,
+            creates: Some(kind),
+        };
+        key.change_by(create, action).await?
+    } else {
+        let added = key.change(create).await?;
         if has_labels {
-            relabel(call, &key, Some(description), tags).await?;
+            let labelled = relabel(call, &key, Some(description.clone()), tags).await;
+            labelled.map_err(|it| after(&format!("the key {} is made", key.id.name), it))?;
         }
-        views::metadata(call, &key).await
+        added
     };
-    rest.await
-        .map_err(|it| after(&format!("the key {} is made", key.id.name), it))
+    // It is not read back, since a read can be refused.
+    let first = added.map(|it| KeyVersion {
+        number: it.number as u32,
+        created_s: it.created_s,
+        ..KeyVersion::default()
+    });
+    let info = KeyInfo {
+        state: KeyState {
+            kind,
+            ..KeyState::default()
+        },
+        versions: Vec::from_iter(first),
+    };
+    Ok(views::metadata(&key, &info, &description))
 }
 
 /// A refusal would say that the call did nothing.
@@ -112,14 +135,15 @@ pub(super) async fn schedule_deletion(call: &Call<'_>, mut input: Input) -> Answ
         .optional()?
         .unwrap_or(30);
     let key = Key::to_manage(call, input)?;
-    key.change(KeyChange::Destroy(days as u32 * DAY_S)).await?;
-    let info = key
-        .info()
-        .await
-        .map_err(|it| after("the deletion is scheduled", it))?;
+    let added = key.change(KeyChange::Destroy(days as u32 * DAY_S)).await?;
+    // The change stands, whatever becomes of this read. The app's least wait may have lengthened it.
+    let end_s = key.info().await.ok().and_then(|it| it.state.doomed_from_s);
+    let days = end_s
+        .zip(added)
+        .map(|(end_s, it)| end_s.saturating_sub(it.created_s) / DAY_S);
     Ok(json!({
         "KeyId": key.id.arn(),
-        "DeletionDate": info.state.doomed_from_s,
+        "DeletionDate": end_s,
         "KeyState": "PendingDeletion",
         "PendingWindowInDays": days,
     }))
@@ -136,7 +160,7 @@ pub(super) async fn cancel_deletion(call: &Call<'_>, input: Input) -> Answer {
         match key.change(KeyChange::Cancel).await {
             // Somebody else has just cancelled it, so the key is as this call promises.
             Err(Failure::Kedge(error)) if error.code == Code::VersionMismatch => {}
-            cancelled => cancelled.map_err(|it| after("the key is disabled", it))?,
+            cancelled => _ = cancelled.map_err(|it| after("the key is disabled", it))?,
         }
     }
     Ok(json!({"KeyId": key.id.arn()}))

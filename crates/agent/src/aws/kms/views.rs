@@ -24,18 +24,23 @@ use crate::{
 pub(super) const DAY_S: u32 = 24 * 60 * 60;
 
 pub(super) async fn describe(call: &Call<'_>, input: Input) -> Answer {
-    metadata(call, &Key::to_use(call, input).await?).await
+    let key = Key::to_use(call, input).await?;
+    let (info, labels) = tokio::try_join!(key.info(), notes::read(call, &key.id.name))?;
+    Ok(metadata(
+        &key,
+        &info,
+        &Labels::of(&labels).note::<KeyNote>().description,
+    ))
 }
 
-pub(super) async fn metadata(call: &Call<'_>, key: &Key<'_>) -> Answer {
-    let (info, labels) = tokio::try_join!(key.info(), notes::read(call, &key.id.name))?;
-    let KeyInfo { state, versions } = &info;
+pub(super) fn metadata(key: &Key<'_>, info: &KeyInfo, description: &str) -> serde_json::Value {
+    let KeyInfo { state, versions } = info;
     let described = json!({
         "AWSAccountId": key.id.scope.account,
         "KeyId": key.id.id(),
         "Arn": key.id.arn(),
         "CreationDate": versions.first().map(|it| it.created_s),
-        "Description": Labels::of(&labels).note::<KeyNote>().description,
+        "Description": description,
         "Enabled": state.check_usable().is_ok() && !info.is_unfinished(),
         "KeyState": match (state.doomed_from_s, state.is_disabled) {
             (Some(_), _) => "PendingDeletion",
@@ -48,7 +53,7 @@ pub(super) async fn metadata(call: &Call<'_>, key: &Key<'_>) -> Answer {
         "KeyManager": "CUSTOMER",
         "MultiRegion": false,
     });
-    Ok(json!({"KeyMetadata": specs::describe(state.kind, described)}))
+    json!({"KeyMetadata": specs::describe(state.kind, described)})
 }
 
 pub(super) async fn public_key(call: &Call<'_>, input: Input) -> Answer {
