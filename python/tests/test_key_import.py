@@ -272,6 +272,13 @@ def test_an_aes_key_is_the_same_in_any_encoding_and_opens_plain_gcm(keys, size):
     assert [it["imported"] for it in versions] == [False, True]
 
 
+def test_a_disabled_key_shows_no_public_key(keys, here):
+    here.ask("keys", type="ecdsa-p256")
+    for change, is_shown in ("disable", False), ("enable", True):
+        keys(change)
+        assert ("PUBLIC KEY" in str(here.read())) == is_shown
+
+
 def test_an_hmac_key(keys):
     key = b"whsec_0123456789abcdef"
     keys("import", "--hmac=-", "--encoding=raw", feed=key)

@@ -422,8 +422,9 @@ fn a_chain_of_backups_that_0_3_0_took_past_a_change_of_holders_ends() {
     let old = Old::of_format(3);
     let mut cluster = Cluster::of_release(&old.executable);
     old.admin(&cluster, &["status", "--wait", "2m"]).ok();
-    let [key, full, second, third, fourth] = ["key", "full", "second", "third", "fourth"]
-        .map(|name| cluster.path(name).display().to_string());
+    let [key, full, second, third, fourth, fifth] =
+        ["key", "full", "second", "third", "fourth", "fifth"]
+            .map(|name| cluster.path(name).display().to_string());
     old.admin(&cluster, &["backup", "--out", &full]).ok();
     let holder = old.admin(&cluster, &["key", "new", &key, "--json"]).json();
     let holder = holder["key"].as_str().unwrap();
@@ -436,5 +437,5 @@ fn a_chain_of_backups_that_0_3_0_took_past_a_change_of_holders_ends() {
         !taken.json()["after"].is_null()
     };
     assert!(!follows(&third, &second));
-    assert!(follows(&fourth, &third));
+    assert!(follows(&fourth, &third) && follows(&fifth, &fourth));
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use kedge_client::{Client, Code, KeyChange, KeyInfo, KeyVersion, Kind};
+use kedge_client::{Client, Code, KeyChange, KeyInfo, KeyState, KeyVersion, Kind};
 use kedge_core::format::Format;
 use kedge_core::named::KeyRefusal;
 use kedge_core::named::{Algorithm, ContextUse, DEFAULT_WAIT_SECONDS};
@@ -210,7 +210,7 @@ fn show(name: &str, info: KeyInfo) -> Answer {
     info.check_finished()?;
     let KeyInfo { state, versions } = info;
     let live = versions.iter().filter(|it| !it.is_retired);
-    let keys = BTreeMap::from_iter(live.map(|it| (it.number, describe(state.kind, it))));
+    let keys = BTreeMap::from_iter(live.map(|it| (it.number, describe(state, it))));
     let encrypts = state.kind.encrypts();
     let scheme = versions.last().and_then(|it| it.scheme);
     let is_derived = scheme.is_some_and(|it| it.context == ContextUse::Derives);
@@ -252,7 +252,7 @@ fn type_of(kind: Kind) -> &'static str {
     }
 }
 
-fn describe(kind: Kind, version: &KeyVersion) -> Value {
+fn describe(state @ KeyState { kind, .. }: KeyState, version: &KeyVersion) -> Value {
     let Some(public) = &version.public_key else {
         return version.created_s.into();
     };
@@ -262,6 +262,8 @@ fn describe(kind: Kind, version: &KeyVersion) -> Value {
         Kind::P384 => ("P-384", public_key_pem(kind, public)),
         _ => (type_of(kind), public_key_pem(kind, public)),
     };
+    // As in its JWKS, so that nobody goes on trusting it.
+    let text = if state.is_disabled { "" } else { &text };
     json!({"name": name, "public_key": text, "creation_time": time(version.created_s), "certificate_chain": ""})
 }
 
