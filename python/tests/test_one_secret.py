@@ -2,8 +2,10 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import hvac
 import pytest
 from aws import connect, refused
+from conftest import agent_for
 from hvac.exceptions import InvalidRequest
 from test_aws_secrets import promote, put, text
 
@@ -71,3 +73,21 @@ def test_a_repeated_forced_delete_applies_once(manager, direct, folder):
         direct.put(folder, value)
         manager.delete_secret(SecretId=folder, ForceDeleteWithoutRecovery=True)
     assert direct.get(folder).value == b"new"
+
+
+def test_version_1_gives_leases_and_lists_as_vault_does(
+    cluster, token_file, agent, real_vault, folder
+):
+    real_vault.sys.enable_secrets_engine("kv", "plain", options={"version": "1"})
+    agent.secrets.kv.v2.create_or_update_secret(f"{folder}/hidden", {})
+    agent.secrets.kv.v2.delete_latest_version_of_secret(f"{folder}/hidden")
+
+    def answers(client):
+        for fields in [{"lease": "5m"}, {"ttl": 0}, {"ttl": "x", "lease": 9}]:
+            client.adapter.post(f"/v1/plain/{folder}/db", json=fields)
+            yield client.read(f"plain/{folder}/db")["lease_duration"]
+        yield client.adapter.get(f"/v1/plain/{folder}?list=TRUE")["data"]
+
+    options = ["--listen=127.0.0.1:0", "--token-file", token_file, "--mount=plain=kv1"]
+    with agent_for(cluster, *options) as url:
+        assert [*answers(hvac.Client(url, agent.token))] == [*answers(real_vault)]

@@ -83,7 +83,7 @@ pub(super) fn check_headers(head: &Parts) -> Result<(), Failure> {
 }
 
 pub(super) fn asks_to_list(list: Option<&str>) -> bool {
-    matches!(list, Some("true" | "True" | "1"))
+    matches!(list, Some("true" | "True" | "TRUE" | "t" | "T" | "1"))
 }
 
 pub(super) fn invalid(why: impl Into<String>) -> Failure {

@@ -25,7 +25,7 @@ pub(super) async fn answer(
     let write = |action, condition| backend.write(Write::new(name, action, condition));
     match method {
         "LIST" | "GET" if method == "LIST" || asks_to_list(list.as_deref()) => {
-            return metadata::list(backend, name).await;
+            return metadata::list(backend, name, false).await;
         }
         "GET" if name.is_empty() || name.ends_with('/') => return Err(missing()),
         "GET" => return read(backend, name).await,
@@ -43,9 +43,13 @@ pub(super) async fn answer(
     Ok(answer::done())
 }
 
-/// A field `ttl` ends nothing. It only tells readers when to look again.
+/// A field `ttl`, or else `lease`, ends nothing. It only tells readers when to look again.
 async fn read(backend: &Backend, name: &str) -> Answer {
     let document = document::from_value(&backend.get(name, Which::Current).await?.value);
-    let ttl = Fields::from(document.clone()).seconds("ttl").ok().flatten();
+    let field = ["ttl", "lease"]
+        .into_iter()
+        .find(|it| document.contains_key(*it));
+    let seconds = |field| Fields::from(document.clone()).seconds(field).ok();
+    let ttl = field.and_then(seconds).map(Option::unwrap_or_default);
     Ok(answer::lasting(&document, ttl.unwrap_or(USUAL_REFRESH_S)))
 }

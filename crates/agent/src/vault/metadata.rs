@@ -129,27 +129,39 @@ pub(super) async fn write_config(backend: &Backend, fields: Fields) -> Answer {
     Ok(answer::done())
 }
 
-/// One level of names, with a `/` after each folder. As in Vault, deleted secrets are among them.
-pub(super) async fn list(backend: &Backend, folder: &str) -> Answer {
+/// One level of names, with a `/` after each folder. KV version 2 has the deleted secrets too.
+pub(super) async fn list(backend: &Backend, folder: &str, has_deleted: bool) -> Answer {
     let prefix = match folder.trim_end_matches('/') {
         "" => String::new(),
         folder => format!("{folder}/"),
     };
     let (mut keys, mut after) = (Vec::<String>::new(), None::<String>);
     loop {
-        let ask = || backend.client.names(&prefix, after.as_deref());
-        let page = match after {
+        let (client, from) = (&backend.client, after.as_deref());
+        let ask = || async {
+            match has_deleted {
+                true => client
+                    .names(&prefix, from)
+                    .await
+                    .map(|it| (it.secrets, it.next)),
+                false => client
+                    .list_page(&prefix, from, limits::MAX_PAGE)
+                    .await
+                    .map(|it| (it.secrets, it.next)),
+            }
+        };
+        let (secrets, next) = match from {
             None => ask().await?,
             Some(_) => patiently(ask).await?,
         };
-        for secret in &page.secrets {
+        for secret in &secrets {
             let rest = secret.name.strip_prefix(&prefix).unwrap_or_default();
             let key = rest.split_inclusive('/').next().unwrap_or_default();
             if keys.last().is_none_or(|last| last != key) {
                 keys.push(key.into());
             }
         }
-        let Some(next) = page.next else { break };
+        let Some(next) = next else { break };
         // Skips the rest of a folder, however much it holds.
         let folder = keys.last().filter(|last| last.ends_with('/'));
         let past = folder.map(|folder| format!("{prefix}{folder}{}", char::MAX));

@@ -134,7 +134,7 @@ async fn read(backend: &Backend, head: &Parts, section: &str, name: &str) -> Ans
     let (version, depth) = (number(version)?, number(depth)?);
     let lists = head.method == "LIST" || asks_to_list(list.as_deref());
     match (section, lists) {
-        ("metadata", true) => metadata::list(backend, name).await,
+        ("metadata", true) => metadata::list(backend, name, true).await,
         ("metadata", false) => metadata::read(backend, name).await,
         ("config", false) if name.is_empty() => metadata::read_config(backend).await,
         ("data", false) => data::read(backend, name, version).await,
