@@ -18,9 +18,22 @@ Three designs were weighed and not built:
 - Copies that share one stored value. 0.5.0's store has never had a record with a value twice, and a copy would name the wrong writer.
 - Telling what `DeleteSecret` hid by its date. Another delete in the same second has the same one.
 
+## What a tester then found
+A model that tested this fix beside 0.5.0 found that it had made four bugs, and left one.
+
+| Symptom | Fix |
+|---|---|
+| `RestoreSecret` through an agent of 0.5.0 brought back only `AWSCURRENT` | An undelete of the newest version undoes all of `DeleteSecret` |
+| So it did at a sequencer of 0.5.0 | The agent names every number that the delete hid |
+| There, `DeleteSecret` did nothing if the newest version was destroyed | Below format 6 that delete is a note, as in 0.5.0, and other interfaces still read the older versions |
+| A `rollback` across `DeleteSecret` and a put left the staged versions hidden | The deletion counts for a restore while its last revision is as it left it |
+| A new secret on a kept name forgot which old revisions were copies, so a destroyed one came back by `rollback` | The sequencer notes them in the new labels. They are forgotten if that secret expires |
+
+An agent of 0.5.0 sends the same request for `DeleteSecret` as for Vault's delete, so it still hides only the current value. That is a known issue.
+
 ## Cost
 No format. A write to a secret that has labels decrypts and parses them on the sequencer's thread, and waits for a job if they are not cached. That was not measured. Secrets without labels pay nothing.
 If the labels are lost on every node, copies are not known. Two of AWS's versions with the same bytes can be taken for each other's copies. Copies of what 0.5.0 has already destroyed stay until one of them is named.
 
 ## Tests
-`node/tests/rules/lifetimes/stages.rs`, the first four, and `python/tests/test_one_secret.py`.
+`node/tests/rules/lifetimes/stages.rs`, `a_restore_undoes_all_of_a_delete_that_a_put_has_followed`, and `python/tests/test_one_secret.py`.

@@ -33,6 +33,9 @@ pub struct Note {
     /// Which of the revisions from a deleted secret of this name are binary. The sequencer writes it.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub inherited_binaries: Vec<u64>,
+    /// Likewise each copy among them, with its version's revision.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub inherited_copies: Vec<(u64, u64)>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,7 +53,7 @@ pub struct Version {
 /// What a [delete of the whole secret](crate::revise::Revise::whole) has done. The sequencer writes it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deletion {
-    /// It stands for as long as the newest revision has this version.
+    /// It stands for as long as the newest revision has this version. A rollback can undo it later too.
     pub version: u64,
     pub time_s: u32,
     /// The revisions that it hid, and that nobody has deleted besides.

@@ -1,6 +1,7 @@
 //! Deleting and restoring. A delete hides every value, so no interface reads one.
 
 use kedge_client::{Action, Condition, Revise, Values, Write};
+use kedge_core::{format::Format, revise::MAX_KEPT};
 use serde_json::json;
 
 use super::{
@@ -39,10 +40,11 @@ pub(super) async fn delete(call: &Call<'_>, mut input: Input) -> Answer {
             call.backend.write(purge).await.map(|_| now_s())?
         }
         (None | Some(7..=30), false) => {
+            let has_format_6 = call.backend.client.has_format(Format::V6).await?;
             let deleted_s = store::edit(call, &id, Values::None, |secret| {
                 let secret = secret.ok_or_else(no_secret)?;
                 let deleted_s = secret.deleted_s().unwrap_or(now_s() as u32);
-                Ok((set_deleted(secret, Some(deleted_s))?, deleted_s))
+                Ok((deleting(secret, deleted_s, has_format_6)?, deleted_s))
             });
             u64::from(deleted_s.await?) + days.unwrap_or(30) as u64 * DAY_S
         }
@@ -54,26 +56,47 @@ pub(super) async fn delete(call: &Call<'_>, mut input: Input) -> Answer {
 pub(super) async fn restore(call: &Call<'_>, input: Input) -> Answer {
     let id = store::named(call, input)?;
     store::edit(call, &id, Values::None, |secret| {
-        Ok((set_deleted(secret.ok_or_else(no_secret)?, None)?, ()))
+        Ok((restoring(secret.ok_or_else(no_secret)?)?, ()))
     })
     .await?;
     Ok(id.describe(json!({})))
 }
 
-fn set_deleted(mut secret: Secret, deleted_s: Option<u32>) -> Result<Option<Action>, Failure> {
-    let history = &secret.history;
-    let whole = (history.revisions.last()).map(|it| Revise::whole(it.number, history.version));
-    Ok(match (whole, deleted_s) {
-        (whole @ Some(_), Some(_)) if secret.has_live_value() => {
-            Some(Action::Revise(Revise::Delete(whole)))
-        }
-        _ if secret.deleted_s().is_some() == deleted_s.is_some() => None,
-        (Some(whole), None) if secret.newest().is_some() || secret.deletion_s().is_some() => {
-            Some(Action::Revise(Revise::Undelete(whole)))
-        }
-        _ => {
-            secret.note.deleted_s = deleted_s;
-            Some(secret.into_action()?)
-        }
-    })
+fn deleting(secret: Secret, time_s: u32, has_format_6: bool) -> Result<Option<Action>, Failure> {
+    // A sequencer of 0.5.0 would do nothing if the newest is destroyed.
+    if secret.has_live_value() && (has_format_6 || secret.newest().is_some()) {
+        return Ok(Some(Action::Revise(Revise::Delete(Some(whole(&secret))))));
+    }
+    secret
+        .deleted_s()
+        .is_none()
+        .then(|| noting(secret, Some(time_s)))
+        .transpose()
+}
+
+fn restoring(secret: Secret) -> Result<Option<Action>, Failure> {
+    if secret.deleted_s().is_none() {
+        return Ok(None);
+    } else if secret.newest().is_none() && secret.deletion().is_none() {
+        return noting(secret, None).map(Some);
+    }
+    // A sequencer of 0.5.0 opens only those that are named.
+    let hidden = secret
+        .deletion()
+        .into_iter()
+        .flat_map(|it| it.numbers.clone());
+    let numbers = hidden.take(MAX_KEPT as usize - 2).chain(whole(&secret));
+    Ok(Some(Action::Revise(Revise::Undelete(numbers.collect()))))
+}
+
+fn whole(Secret { history, .. }: &Secret) -> Vec<u64> {
+    Revise::whole(
+        history.revisions.last().map_or(0, |it| it.number),
+        history.version,
+    )
+}
+
+fn noting(mut secret: Secret, deleted_s: Option<u32>) -> Result<Action, Failure> {
+    secret.note.deleted_s = deleted_s;
+    secret.into_action()
 }

@@ -6,8 +6,8 @@
 
 use bytes::Bytes;
 use kedge_client::{Action, History, Kept, Revise};
-use kedge_core::revise::Amendment;
 pub use kedge_core::stages::{CURRENT, Note, Version};
+use kedge_core::{revise::Amendment, stages::Deletion};
 
 use crate::{
     aws::{arn::uuid, failure::Failure, tags::Form},
@@ -50,8 +50,6 @@ impl Secret {
             note.deleted_s = None;
         }
         note.newest = history.revisions.last().map_or(0, |it| it.number);
-        let newest = history.revisions.last().map(|it| it.version);
-        note.deletion.take_if(|it| Some(it.version) != newest);
         note.versions.retain_mut(|version| {
             let kept = revision(&history, version).filter(|it| !it.is_destroyed);
             version.created_s = version.created_s.or(kept.map(|it| it.created_s));
@@ -68,13 +66,13 @@ impl Secret {
     /// A secret is deleted while its newest value is hidden, whichever interface hid it.
     pub fn deleted_s(&self) -> Option<u32> {
         let hidden_s = self.newest().map_or(self.note.deleted_s, |it| it.deleted_s);
-        self.deletion_s().or(hidden_s)
+        self.deletion().map(|it| it.time_s).or(hidden_s)
     }
 
-    /// That of a delete of the whole secret, which outlasts the destruction of its newest value.
-    pub fn deletion_s(&self) -> Option<u32> {
+    /// A delete of the whole secret, which outlasts the destruction of its newest value.
+    pub fn deletion(&self) -> Option<&Deletion> {
         let newest = self.history.revisions.last()?;
-        Some(self.note.deletion_at(newest.version)?.time_s)
+        self.note.deletion_at(newest.version)
     }
 
     pub fn has_live_value(&self) -> bool {

@@ -53,6 +53,23 @@ fn a_restore_brings_back_a_deleted_secrets_value_with_its_end_and_labels() {
 }
 
 #[test]
+fn a_restore_undoes_all_of_a_delete_that_a_put_has_followed() {
+    for is_forced in [false, true] {
+        let mut scene = Scene::keeping_deletes();
+        scene.begin_rotation();
+        let whole = Revise::whole(5, scene.history(Values::None).version);
+        scene.revise(match is_forced {
+            true => Revise::Purge,
+            false => Revise::Delete(Some(whole)),
+        });
+        scene.put_all(&["bad"]);
+        let good = restore(&mut scene, To::Kept(5));
+        scene.write(beside_a_put(good));
+        assert!(scene.readable().contains(&"pending".into()));
+    }
+}
+
+#[test]
 fn a_restore_that_is_stale_ended_or_of_a_destroyed_value_stops_its_batch() {
     let mut scene = Scene::keeping_deletes();
     scene.put_all(&["a", "b", "c"]);

@@ -114,10 +114,43 @@ fn a_pending_put_is_one_change_and_leaves_the_lifetime_and_the_previous_value() 
 
 #[test]
 fn no_lifetime_begins_on_a_secret_that_is_deleted_whole() {
+    for is_of_old_agent in [false, true] {
+        let mut scene = rotating();
+        let whole = Revise::whole(5, scene.history(Values::None).version);
+        scene.revise(Revise::Delete((!is_of_old_agent).then_some(whole)));
+        assert_eq!(scene.write(put("db", Some(60))), Outcome::Restorable);
+        scene.act(Action::Delete);
+        assert!(scene.write(put("db", Some(60))).into_result().is_ok());
+    }
+}
+
+#[test]
+fn an_undelete_of_the_newest_undoes_all_of_a_whole_delete_once() {
     let mut scene = rotating();
     let whole = Revise::whole(5, scene.history(Values::None).version);
     scene.revise(Revise::Delete(Some(whole)));
-    assert_eq!(scene.write(put("db", Some(60))), Outcome::Restorable);
+    scene.revise(Revise::Undelete(vec![5]));
+    assert_eq!(scene.readable().len(), 5);
+    scene.revise(Revise::Delete(Some(vec![3, 5])));
+    scene.revise(Revise::Undelete(vec![5]));
+    assert!(!scene.readable().contains(&"pending".into()));
+}
+
+#[test]
+fn a_destroy_finds_the_copies_that_a_new_secret_has_inherited() {
+    let mut scene = rotating();
     scene.act(Action::Delete);
-    assert!(scene.write(put("db", Some(60))).into_result().is_ok());
+    scene.put_all(&["new"]);
+    scene.revise(Revise::Destroy(vec![5]));
+    scene.revise(Revise::Undelete(vec![2, 3]));
+    assert_eq!(scene.readable(), ["pending", "new"]);
+}
+
+/// Its request is the same as Vault's delete of the newest version.
+#[test]
+#[should_panic(expected = "other versions are read")]
+fn known_issue_aws_delete_through_an_agent_of_0_5_0_hides_only_the_current_value() {
+    let mut scene = rotating();
+    scene.revise(Revise::Delete(None));
+    assert!(scene.readable().is_empty(), "other versions are read");
 }

@@ -69,11 +69,12 @@ pub(super) fn heir(kept: Option<&Record>, now_s: u32) -> Option<Record> {
     Some(heir)
 }
 
-/// An heir's labels, if they must be changed to say that these revisions are binary. A rollback needs that.
-pub(super) fn noting(inherited_binaries: Vec<u64>, labels: &[u8]) -> Option<Bytes> {
-    inherited_binaries.first()?;
+/// An heir's labels with what it must know of the old revisions, if anything.
+pub(super) fn noting(bequest: Option<Note>, labels: &[u8]) -> Option<Bytes> {
+    let bequest = bequest?;
     let note = Note {
-        inherited_binaries,
+        inherited_binaries: bequest.inherited_binaries,
+        inherited_copies: bequest.inherited_copies,
         ..Note::of(labels).unwrap_or_default()
     };
     note.within(labels).filter(|it| it.len() <= MAX_VALUE_BYTES)

@@ -31,6 +31,10 @@ impl Edit {
                 }
             }
             (Revise::Undelete(_), None) => {
+                // It ends AWS's delete, and is what an agent of 0.5.0 sends for that.
+                if named.contains(&newest[0]) && self.record.binned_s().is_none() {
+                    self.reopen_whole(newest[0]);
+                }
                 if named.iter().any(|it| self.record.value(*it).is_some()) {
                     self.unbin(0);
                     self.undelete(&all);
@@ -43,11 +47,14 @@ impl Edit {
         (!is_unnamed || self.record.revisions.last() == before.as_ref()).then_some(())
     }
 
-    /// Whether it is deleted as a whole, and has no lifetime.
+    /// Whether AWS's interface has it as deleted, and it has no lifetime.
     pub fn is_restorable(&self) -> bool {
         let newest = self.record.revisions.last();
         let deletion = newest.and_then(|it| self.note.deletion_at(it.version));
-        deletion.is_some() && self.record.expires_ms.is_none()
+        // An agent of 0.5.0 hides only the newest.
+        let is_hidden = newest.is_some_and(|it| it.value.is_some() && !it.is_live());
+        let is_deleted = deletion.is_some() || (is_hidden && !self.note.versions.is_empty());
+        is_deleted && self.record.expires_ms.is_none()
     }
 
     /// The numbers of the revisions that AWS's readers get as binary.
@@ -62,10 +69,42 @@ impl Edit {
     /// Undeletes this revision, and those before it that went only with the secret as a whole.
     pub fn reopen(&mut self, number: u64) {
         let mut numbers = self.with_copies(&[number]);
-        let hidden = self.take_deletion().into_iter().flat_map(|it| it.numbers);
-        numbers.extend(hidden.filter(|it| *it < number));
+        let inherited = self.record.details.as_ref().and_then(|it| it.inherited);
+        if let Some((_, binned_s)) = inherited.filter(|it| number <= it.0) {
+            let earlier = self.record.revisions.iter().filter(|it| it.number < number);
+            numbers.extend(
+                earlier
+                    .filter(|it| it.deleted_s == Some(binned_s))
+                    .map(|it| it.number),
+            );
+        }
+        numbers.extend(self.hidden_with(number));
+        self.take_deletion();
         self.unbin(number);
         self.undelete(&numbers);
+    }
+
+    fn reopen_whole(&mut self, newest: u64) {
+        if self.record.value(newest).is_some() {
+            self.change(&self.hidden_with(newest), |it| it.deleted_s = None);
+        }
+    }
+
+    /// The revisions before this one that the last delete of the whole secret hid, unless that was undone.
+    fn hidden_with(&self, number: u64) -> Vec<u64> {
+        let (Some(deletion), Some(newest)) = (&self.note.deletion, self.record.revisions.last())
+        else {
+            return Vec::new();
+        };
+        let is_its = |it: &Revision| it.number == number && it.deleted_s == Some(deletion.time_s);
+        let was_newest = |it: &Revision| it.version == deletion.version;
+        // An undelete of the newest gives that another version, and a put does not.
+        let all = || self.record.revisions.iter();
+        let is_below_puts =
+            all().any(was_newest) && all().any(is_its) && deletion.numbers.contains(&number);
+        let stands = was_newest(newest) || is_below_puts;
+        let numbers = deletion.numbers.iter().copied();
+        numbers.filter(|it| stands && *it < number).collect()
     }
 
     fn undelete(&mut self, numbers: &[u64]) {
@@ -93,7 +132,7 @@ impl Edit {
         deletion.numbers.sort_unstable();
         deletion.numbers.dedup();
         self.hide(&deletion.numbers);
-        self.note.deletion = Some(deletion);
+        (self.note.deletion, self.note.deleted_s) = (Some(deletion), None);
     }
 
     fn take_deletion(&mut self) -> Option<Deletion> {
@@ -103,6 +142,16 @@ impl Edit {
 
     /// These numbers, and those of all other revisions that hold the same one of AWS's versions, in order.
     fn with_copies(&self, numbers: &[u64]) -> Vec<u64> {
+        let (pairs, mut all) = (self.copies(), BTreeSet::from_iter(numbers.iter().copied()));
+        let back = pairs.iter().map(|&(copy, version)| (version, copy));
+        for (from, to) in pairs.iter().copied().chain(back) {
+            all.extend(all.contains(&from).then_some(to));
+        }
+        Vec::from_iter(all)
+    }
+
+    /// The number of each copy, with that of its version's revision.
+    pub fn copies(&self) -> Vec<(u64, u64)> {
         let inherited = self.record.details.as_ref().and_then(|it| it.inherited);
         let known = inherited.map_or(0, |it| it.0) + 1..=self.note.newest;
         let mut named = Vec::from_iter(self.note.versions.iter().map(|it| it.number));
@@ -123,12 +172,12 @@ impl Edit {
             let version = version.or(copies.get(copies.partition_point(|it| it.0 < copy.0)));
             Some((copy.1, version?.1))
         };
-        let pairs = Vec::from_iter(copies.iter().filter_map(with_version));
-        let mut all = BTreeSet::from_iter(numbers.iter().copied());
-        let back = pairs.iter().map(|&(copy, version)| (version, copy));
-        for (from, to) in pairs.iter().copied().chain(back) {
-            all.extend(all.contains(&from).then_some(to));
-        }
-        Vec::from_iter(all)
+        let older = self.note.inherited_copies.iter().copied();
+        let older = older.filter(|it| self.record.value(it.0).is_some());
+        copies
+            .iter()
+            .filter_map(with_version)
+            .chain(older)
+            .collect()
     }
 }

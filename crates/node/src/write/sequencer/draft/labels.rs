@@ -62,20 +62,24 @@ impl Draft {
         ValueRef { version, len, hash }
     }
 
-    /// The binary revisions of a binned secret whose name this write takes. `labels` are that secret's.
+    /// What an heir must know of a binned secret whose name this write takes. `labels` are that secret's.
     pub(super) fn bequeathed(
         &self,
         old: Option<&Record>,
         labels: &[u8],
         action: &Action,
         quota: Quota,
-    ) -> Vec<u64> {
+    ) -> Option<Note> {
         let takes_name =
             !action.removes() && !matches!(action, Action::Revise(Revise::Undelete(_)));
         let binned = old.filter(|it| takes_name && !it.expired && it.binned_s().is_some());
-        binned.map_or_else(Vec::new, |it| {
-            self.edit(it.clone(), 0, labels, quota).binaries()
-        })
+        let binned = self.edit(binned?.clone(), 0, labels, quota);
+        let bequest = Note {
+            inherited_binaries: binned.binaries(),
+            inherited_copies: binned.copies(),
+            ..Note::default()
+        };
+        Some(bequest).filter(|it| *it != Note::default())
     }
 
     /// Gives a record that this write has just made any other labels, since an effect brings only one value.

@@ -128,8 +128,8 @@ impl Draft {
             };
             self.count(it.old.as_ref(), &effect, facts);
             let given = it.part.restore.as_ref().and_then(|it| it.labels.clone());
-            let binaries = self.bequeathed(it.old.as_ref(), &it.labels, &it.write.action, quota);
-            let labels = bin::noting(binaries, given.as_deref().unwrap_or_default()).or(given);
+            let bequest = self.bequeathed(it.old.as_ref(), &it.labels, &it.write.action, quota);
+            let labels = bin::noting(bequest, given.as_deref().unwrap_or_default()).or(given);
             Ok((it.place, labels, it.old, effect))
         });
         let plans: Result<Vec<_>, Outcome> = plans.collect();

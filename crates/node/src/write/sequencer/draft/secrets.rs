@@ -21,7 +21,13 @@ use crate::{HashedWrite, message::ClientWrite};
 pub(super) use super::revisions::REVISION_BYTES;
 
 /// Roughly what a record takes on disk, besides its values.
-const RECORD_BYTES: u64 = 256;
+pub(super) const RECORD_BYTES: u64 = 256;
+
+/// What counts against an app's share of the disks, with one more record.
+pub(super) fn disk_bytes(usage: &Usage) -> u64 {
+    let records = usage.secrets + usage.expired + usage.idempotency_keys + 1;
+    usage.stored_bytes.max(usage.bytes + usage.expired_bytes) + RECORD_BYTES * records
+}
 
 /// What is left to do once a record is edited.
 enum Verdict {
@@ -73,12 +79,12 @@ impl Draft {
             return Some(Outcome::VersionMismatch { current });
         }
         let labels = self.labels(old.as_ref(), &write.action, facts)?;
-        let binaries = self.bequeathed(old.as_ref(), &labels, &write.action, quota);
+        let bequest = self.bequeathed(old.as_ref(), &labels, &write.action, quota);
         if let Action::Revise(Revise::Amend(amendment)) = &write.action {
             let mut outcome =
                 self.amend((key.clone(), old, &labels), quota, amendment, job, facts)?;
             if let Outcome::Done { version } = &mut outcome {
-                self.relabel(&key, bin::noting(binaries, &amendment.labels), facts);
+                self.relabel(&key, bin::noting(bequest, &amendment.labels), facts);
                 *version = self.header.version;
             }
             return Some(outcome);
@@ -94,11 +100,7 @@ impl Draft {
             Action::Revise(Revise::Configure { labels, .. }) => labels.as_deref(),
             _ => None,
         };
-        self.relabel(
-            &key,
-            bin::noting(binaries, given.unwrap_or_default()),
-            facts,
-        );
+        self.relabel(&key, bin::noting(bequest, given.unwrap_or_default()), facts);
         if let Action::Revise(Revise::Adopt { version, .. }) = write.action {
             let copy = Key::secret(app, &copy_name(&write.name, version));
             self.delete(copy.clone(), self.record(&copy, facts), facts);
@@ -177,7 +179,8 @@ impl Draft {
             verdict = Verdict::Store(Outcome::Done { version });
         }
         // A deletion ends by itself when the newest revision comes back.
-        let is_noted = edit.note.deletion != deletion && edit.record.current().is_none();
+        let is_back = edit.record.current().is_some() && old.and_then(Record::current).is_none();
+        let is_noted = edit.note.deletion != deletion && !is_back;
         // If there is no room for it, a restore brings back only the newest version.
         if is_noted
             && let Some(noted) = edit
@@ -405,10 +408,7 @@ impl Draft {
         if facts.disk_room == u64::MAX {
             return true;
         }
-        let usage = *self.usage(app, facts);
-        let records = usage.secrets + usage.expired + usage.idempotency_keys + 1;
-        let taken =
-            usage.stored_bytes.max(usage.bytes + usage.expired_bytes) + RECORD_BYTES * records;
+        let taken = disk_bytes(self.usage(app, facts));
         // An app that may not grow can still rotate its secrets, until garbage takes the last room.
         let share = match is_no_larger {
             true => 4 * DiskSpace::SHARE,
