@@ -7,6 +7,7 @@
 **Cause.** One bad name failed the whole render.
 
 **Fix.** That secret is left out, and the rest are installed. The agent logs why and is not ready, and `--once` fails after its work. Of `a` and `a/b`, the one that has a file keeps it.
+The first fix did not render again when a file that was in the way had gone, as the next model tester found.
 
 **Cost.** A folder can lack one secret of a write of several, while the agent is not ready.
 

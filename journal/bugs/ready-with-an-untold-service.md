@@ -8,8 +8,8 @@
 
 **Fix.** A failed notice of a change makes the agent not ready until one works.
 
-**Not chosen.** Counting a service's very first notice too would stop every such service at its first start.
+**What failed.** The first fix also counted the notice at an agent's start, if the service had been told before. The next model tester showed that a service which starts only once its agent is ready then waits for ever.
 
-**Cost.** A service that has been told before, starts only once its agent is ready, and has a command that fails while it is down, would now wait for ever after a change. Its command must succeed then.
+**Cost.** An agent that restarts is ready even if that first notice fails.
 
 **Test.** `test_an_agent_is_not_ready_while_it_cannot_tell_of_a_change` in `python/tests/test_rendering.py`.

@@ -1,10 +1,11 @@
 """A caching agent serves nothing older than it has written or returned."""
 
+import subprocess
 from contextlib import closing
 
 import kedge
 import pytest
-from conftest import PATIENCE, agent_for
+from conftest import KEDGE, PATIENCE, agent_for, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -25,6 +26,7 @@ def watch(client, name):
 
 LOOKS = {
     "read": lambda client, name: client.read([name]),
+    "prefix": lambda client, name: client.read(prefix=name),
     "list": lambda client, name: client.list(name),
     "history": lambda client, name: client.history(name),
     "vault": lambda client, name: client._json("GET", f"/v1/secret/data/{name}"),
@@ -42,11 +44,40 @@ def test_a_value_goes_once_any_answer_has_shown_a_newer(caching, direct, folder,
     assert caching.get(folder).text == "new"
 
 
-def test_a_value_goes_once_an_answer_has_called_it_missing(caching, direct, folder):
+@pytest.mark.parametrize("look", ["read", "prefix", "list"])
+def test_a_value_goes_once_an_answer_has_shown_it_gone(caching, direct, folder, look):
     direct.put(folder, "new")
     caching.get(folder)
     direct.delete(folder)
     assert caching.get(folder).text == "new"
-    assert caching.read([folder]).missing
+    LOOKS[look](caching, folder)
     with pytest.raises(kedge.NotFound):
         caching.get(folder)
+
+
+def test_a_cached_key_goes_when_the_policy_changes(cluster, folder, tmp_path):
+    def admin(line):
+        subprocess.run(
+            [KEDGE, "--profile", cluster["admin"], *line.split()], check=True
+        )
+
+    def is_refused():
+        try:
+            client.derive("db")
+        except kedge.Forbidden:
+            return True
+
+    profile, options = (
+        tmp_path / "own.toml",
+        ["--socket", tmp_path / "socket", "--cache-keys", "3600"],
+    )
+    admin(f"app role demo r{folder} --derive db")
+    admin(f"app issue demo --role r{folder} --out {profile}")
+    with (
+        agent_for(cluster, *options, profile=profile) as url,
+        kedge.Client.agent(url, timeout=PATIENCE) as client,
+    ):
+        wait_until(lambda: not is_refused())
+        client.derive("db")
+        admin(f"app role demo r{folder} --derive mail")
+        wait_until(is_refused)

@@ -1,6 +1,7 @@
 """`batched_after`, with which a read of several pages ends."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 from urllib.request import Request, urlopen
 
 from kedge import Delete, Put
@@ -39,3 +40,15 @@ def test_a_write_of_several_takes_the_token_as_vaults_clients_send_it(
     token = {"X-Vault-Token": token_file.read_text().strip()}
     with urlopen(Request(f"{http_url}/v1/write", body, token)) as answer:
         assert json.load(answer)["version"] > 0
+
+
+def test_many_plain_deletes_do_not_fail_it(direct, folder):
+    def come_and_go(number):
+        direct.put(f"{folder}/{number}", "x")
+        direct.delete(f"{folder}/{number}")
+
+    version = direct.put(folder, "x")
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(come_and_go, range(1001)))
+    direct.write([Put(folder, "y")])
+    assert batched_after(direct, folder, version)[0] == [folder]

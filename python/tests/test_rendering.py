@@ -129,3 +129,40 @@ def test_a_folder_follows_a_new_prefix_that_had_the_same_files(
                 command(cluster, "--render", f"{prefix}={tmp_path}/db", "--once"),
                 check=True,
             )
+
+
+def test_a_restarted_agent_is_ready_before_its_service_runs(
+    cluster, direct, folder, tmp_path
+):
+    options = ["--render", f"{folder}/=db", "--on-change", "echo >>tries; rm runs"]
+    (tmp_path / "runs").touch()
+    with agent_in(tmp_path, cluster, *options):
+        wait_until(lambda: any(tmp_path.glob("db/..told-*")))
+    direct.put(f"{folder}/password", "new")
+    with agent_in(tmp_path, cluster, *options) as is_ready:
+        wait_until(lambda: len(text(tmp_path / "tries")) > 2 and is_ready())
+
+
+def test_a_secret_gets_its_file_once_the_one_in_its_way_has_gone(
+    cluster, direct, folder, tmp_path
+):
+    direct.put(f"{folder}/password", "stored")
+    (file := tmp_path / "db/password").parent.mkdir()
+    file.write_text("another's")
+    with agent_in(tmp_path, cluster, "--render", f"{folder}/=db") as is_ready:
+        wait_until((tmp_path / "db/..data").exists)
+        file.unlink()
+        wait_until(lambda: text(file) == "stored" and is_ready())
+
+
+def test_a_value_that_comes_back_leaves_a_trace_for_slower_renderers(
+    cluster, direct, folder, tmp_path
+):
+    def render():
+        direct.put(f"{folder}/password", "same")
+        subprocess.run(
+            command(cluster, "--render", f"{folder}/={tmp_path}", "--once"), check=True
+        )
+        return (tmp_path / "..data").readlink()
+
+    assert render() != render()

@@ -13,7 +13,8 @@ from urllib.parse import urlsplit
 
 import kedge
 import pytest
-from conftest import KEDGE, PATIENCE, agent_for, wait_until
+from conftest import KEDGE, PATIENCE, agent_for, reserved_port, wait_until
+from kedge._servers import Server
 from kedge._transport import Transport
 
 HEAD = b'HTTP/1.1 200 OK\r\netag: "12"\r\n'
@@ -135,6 +136,8 @@ def test_a_refused_certificate_does_not_replace_one_that_works(
         changes = client.watch(folder)
         os.replace(tmp_path / "bad.pem", pem)
         time.sleep(1.1)
+        dead = Server(f"https://127.0.0.1:{reserved_port()}")
+        client._transport._servers._order.insert(0, dead)
         version = client.put(folder, "value")
         assert next(changes).version == version
         changes.close()

@@ -86,15 +86,9 @@ impl Backend {
             (Arc::new(secrets), Arc::new(histories))
         });
         if let Some((secrets, histories)) = caches.clone() {
-            client.observe(move |name, version| match version {
-                Some(version) => {
-                    secrets.note_version(name, version);
-                    histories.note_version(name, version);
-                }
-                None => {
-                    secrets.invalidate(name);
-                    histories.invalidate(name);
-                }
+            client.observe(move |it| {
+                secrets.note(it);
+                histories.note(it);
             });
         }
         let (secrets, histories) = caches.unzip();
@@ -143,8 +137,9 @@ impl Backend {
         let fetch = self.client.derive_request(request);
         match &self.keys {
             Some(keys) if request.generation != kedge_client::NEWEST => {
-                keys.get_or(self.for_app(Hash::of("kedge cached key", request)), fetch)
-                    .await
+                // A new policy may have retired its generation, or taken the right to it.
+                let key = Hash::of("kedge cached key", &(request, self.client.epoch()));
+                keys.get_or(self.for_app(key), fetch).await
             }
             _ => fetch.await,
         }

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_client::surroundings::uptime;
+use kedge_client::{Sighting, surroundings::uptime};
 use parking_lot::Mutex;
 
 pub(crate) struct Cache<K, V> {
@@ -114,22 +114,26 @@ impl<K: Hash + Eq + Clone, V: Clone> Cache<K, V> {
         self.state.lock().places.remove(key);
     }
 
-    pub fn note_version<Q: Hash + Eq + ?Sized>(&self, key: &Q, version: u64)
-    where
-        K: Borrow<Q>,
-    {
-        if let Some(place) = self.state.lock().places.get_mut(key)
-            && version > place.least_version
-        {
-            (place.value, place.least_version) = (None, version);
-        }
-    }
-
     pub fn bar(&self, key: &K) {
         let mut state = self.state.lock();
         let hash = state.short_hash(key);
         state.barred.insert(hash);
         state.places.remove(key);
+    }
+}
+
+impl<V: Clone> Cache<String, V> {
+    pub fn note(&self, sighting: Sighting<'_>) {
+        let places = &mut self.state.lock().places;
+        match sighting {
+            Sighting::Reached(name, version) => {
+                if let Some(place) = places.get_mut(name).filter(|it| version > it.least_version) {
+                    (place.value, place.least_version) = (None, version);
+                }
+            }
+            Sighting::Gone(name) => drop(places.remove(name)),
+            Sighting::AllGone(is_gone) => places.retain(|name, _| !is_gone(name)),
+        }
     }
 }
 

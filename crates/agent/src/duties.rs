@@ -115,7 +115,6 @@ impl Duties {
                                 }
                             }
                             None if !it.untold().is_news_to(&service) => Novelty::Known,
-                            None if it.untold().has_heard_of_any(&service) => Novelty::Change,
                             None => Novelty::First,
                         };
                         if has_service {

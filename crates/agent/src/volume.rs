@@ -61,6 +61,8 @@ pub(crate) struct Installed {
     pub found: Option<String>,
     /// Why some secrets have no file.
     pub left_out: Option<String>,
+    /// The names of others' files that were in the way.
+    taken: Vec<String>,
     source: String,
     folder: PathBuf,
     names: Vec<String>,
@@ -124,14 +126,16 @@ impl Volume {
     /// `source` stands for the secrets' names and versions, and goes into the name of a new version.
     pub fn install(&self, mut files: Files, source: Hash) -> Result<Installed> {
         let (folder, source) = (&self.folder, format!("-{source:.16}{}", self.ending));
+        let taken = tops(&files)
+            .into_iter()
+            .filter(|it| is_taken(folder, it))
+            .map(String::from)
+            .collect();
         let left_out = leave_out_misfits(folder, &mut files);
         let tops = tops(&files);
         let mut old = Files::new();
-        // Another prefix's version would keep its name, and this agent's claim on it would shut this agent out.
-        let is_own = self
-            .found
-            .as_ref()
-            .is_some_and(|it| it.ends_with(&self.ending));
+        // Equal files are not enough. The name says whose prefix they are, and tells a slower renderer of this one.
+        let is_own = self.found.as_ref().is_some_and(|it| it.ends_with(&source));
         let holds = read_all(&folder.join(CURRENT), "", &mut old).is_ok() && old == files && is_own;
         let (is_new, was_empty) = (!holds, !folder.join(CURRENT).exists());
         if is_new {
@@ -157,6 +161,7 @@ impl Volume {
             version,
             found: self.found.clone(),
             left_out,
+            taken,
             source,
             // The path may lead elsewhere by now, so the first look is a close one.
             stamps: Stamps::new(),
@@ -232,8 +237,8 @@ impl Installed {
         let mut names = self.names.iter().map(String::as_str).chain([CURRENT]);
         match names.all(|it| !matches!(self.folder.join(it).try_exists(), Ok(false))) {
             _ if self.is_replaced() => Condition::Replaced,
-            true => Condition::Intact,
-            false => Condition::LacksFiles,
+            true if self.taken.iter().all(|it| is_taken(&self.folder, it)) => Condition::Intact,
+            _ => Condition::LacksFiles,
         }
     }
 
@@ -250,10 +255,6 @@ impl Untold {
     /// Also if the service has no note at all, since it may have read an earlier version.
     pub fn is_news_to(&self, service: &str) -> bool {
         !self.note(service).exists()
-    }
-
-    pub fn has_heard_of_any(&self, service: &str) -> bool {
-        self.former_notes(service).next().is_some()
     }
 
     /// If the note can't be made, the service is only told once more.
@@ -330,6 +331,10 @@ fn is_own_link(folder: &Path, name: &str) -> bool {
     fs::read_link(folder.join(name)).is_ok_and(|it| it.starts_with(CURRENT))
 }
 
+fn is_taken(folder: &Path, name: &str) -> bool {
+    !is_own_link(folder, name) && fs::symlink_metadata(folder.join(name)).is_ok()
+}
+
 fn stamps(folders: &BTreeSet<PathBuf>) -> Stamps {
     let stamp = |path: &PathBuf| {
         let found = path.metadata().ok()?;
@@ -367,7 +372,7 @@ fn misfit(folder: &Path, name: &str) -> Option<&'static str> {
         Some("a part of a name starts with two dots")
     } else if name.split('/').any(|it| it.len() > NAME_MAX) {
         Some("a part of a name has over 255 bytes")
-    } else if !is_own_link(folder, top) && fs::symlink_metadata(folder.join(top)).is_ok() {
+    } else if is_taken(folder, top) {
         Some("a file that is not Kedge's has a secret's name, so give a folder of its own")
     } else {
         None

@@ -29,7 +29,7 @@ use crate::{
     Credential, Error, Key, Keys, Listing, Login, Notary, Profile, ProfileError, Secret, Status,
     Written,
     config::Config,
-    driver::{self, Answer, Asker, Command, Derive, Learnt, Operation, SharedNonce},
+    driver::{self, Answer, Asker, Command, Derive, Learnt, Operation, SharedNonce, Sighting},
     pin,
     renewal::{self, Session},
     sightings,
@@ -114,6 +114,12 @@ impl Client {
         self.learnt.app_changes.load(SeqCst)
     }
 
+    /// Its lease's. It rises with each change to what the client may do, among others.
+    #[doc(hidden)]
+    pub fn epoch(&self) -> u64 {
+        self.learnt.epoch.load(SeqCst)
+    }
+
     /// The least that the cluster has: it may have been raised since the last lease. It is known once a read has been answered.
     #[doc(hidden)]
     pub fn format(&self) -> Option<Format> {
@@ -176,7 +182,7 @@ impl Client {
 
     /// `observer` hears of each secret in any clone's reads and watches, before their caller does. Only the first counts.
     #[doc(hidden)]
-    pub fn observe(&self, observer: impl Fn(&str, Option<u64>) + Send + Sync + 'static) {
+    pub fn observe(&self, observer: impl Fn(Sighting<'_>) + Send + Sync + 'static) {
         self.learnt.observer.get_or_init(|| Box::new(observer));
     }
 
@@ -432,7 +438,7 @@ impl Client {
         sent.map_err(|_| stopped(Code::Unavailable))?;
         let answer = answer.await.map_err(|_| stopped(if_lost))?;
         if let Some((observer, subject)) = observed {
-            sightings::report(observer, subject.as_deref(), &answer);
+            sightings::report(observer, &subject, &answer);
         }
         (answer.inspect_err(|error| self.session.doubt(error)))
             .map_err(|error| self.session.explain(error))

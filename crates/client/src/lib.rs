@@ -38,7 +38,7 @@ pub use answers::{Changes, Error, Key, Keys, Listing, Secret, Status, Written};
 pub use client::{Client, patiently};
 pub use config::Config;
 #[doc(hidden)]
-pub use driver::SharedNonce;
+pub use driver::{SharedNonce, Sighting};
 pub use kedge_core::{
     derive::DeriveRequest,
     error::{Code, Reason},

@@ -1,44 +1,74 @@
 //! What answers show of secrets' versions, for a cache that must never fall behind them.
 
-use kedge_core::query::{Found, Query};
+use kedge_core::{
+    frames::Listed,
+    query::{Found, Query, Selection},
+};
 
 use crate::{
     Code, Error,
-    driver::{Answer, Observer, Operation},
+    driver::{Answer, Observer, Operation, Sighting},
 };
 
-/// The secret whose answer will not name it.
-pub(crate) fn subject(operation: &Operation) -> Option<Box<str>> {
+/// The secrets that it asks about.
+pub(crate) fn subject(operation: &Operation) -> Selection {
+    let under = |prefix: &str, after: Option<&str>| Selection {
+        after: after.map(String::from),
+        ..Selection::prefix(prefix)
+    };
     match operation {
-        Operation::Get { name, .. } => Some(name.clone()),
-        Operation::Query(query) if let Query::History { name, .. } = &**query => {
-            Some(name[..].into())
-        }
-        _ => None,
+        Operation::Get { name, .. } => Selection::names([&**name]),
+        Operation::List { prefix, after, .. } => under(prefix, after.as_deref()),
+        Operation::Query(query) => match &**query {
+            Query::History { name, .. } => Selection::names([name]),
+            Query::Names { prefix, after } => under(prefix, after.as_deref()),
+            Query::Secrets(selection) => selection.clone(),
+            _ => Selection::default(),
+        },
+        _ => Selection::default(),
     }
 }
 
-pub(crate) fn report(observer: &Observer, subject: Option<&str>, answer: &Result<Answer, Error>) {
-    match (answer, subject) {
-        (Err(error), Some(name)) if error.code == Code::NotFound => observer(name, None),
-        (Ok(Answer::Secret(secret)), Some(name)) => observer(name, Some(secret.version)),
-        (Ok(Answer::Listing(page)), _) => page
-            .secrets
+pub(crate) fn report(observer: &Observer, asked: &Selection, answer: &Result<Answer, Error>) {
+    let one = |version: Option<u64>| {
+        for name in &asked.names {
+            observer(version.map_or(Sighting::Gone(name), |it| Sighting::Reached(name, it)));
+        }
+    };
+    let page = |shown: Vec<(&str, u64)>, next: &Option<String>| {
+        shown
             .iter()
-            .for_each(|it| observer(&it.name, Some(it.version))),
-        (Ok(Answer::Found(found)), _) => match (&**found, subject) {
-            (Found::History(history), Some(name)) => {
-                observer(name, history.as_ref().map(|it| it.version))
-            }
-            (Found::Names(page), _) => page
-                .secrets
-                .iter()
-                .for_each(|it| observer(&it.name, Some(it.version))),
-            (Found::Secrets(page), _) => {
-                page.secrets
+            .for_each(|it| observer(Sighting::Reached(it.0, it.1)));
+        let is_left_out = |name: &str| {
+            asked.prefixes.iter().any(|it| name.starts_with(it))
+                && asked.after.as_deref() < Some(name)
+                && next.as_deref().is_none_or(|last| name <= last)
+                && shown.binary_search_by_key(&name, |it| it.0).is_err()
+        };
+        if !asked.prefixes.is_empty() {
+            observer(Sighting::AllGone(&is_left_out));
+        }
+    };
+    let listing =
+        |all: &[Listed], next| page(all.iter().map(|it| (&*it.name, it.version)).collect(), next);
+    match answer {
+        Err(error) if error.code == Code::NotFound => one(None),
+        Ok(Answer::Secret(secret)) => one(Some(secret.version)),
+        Ok(Answer::Listing(it)) => listing(&it.secrets, &it.next),
+        Ok(Answer::Found(found)) => match &**found {
+            Found::History(history) => one(history.as_ref().map(|it| it.version)),
+            Found::Names(it) => listing(&it.secrets, &it.next),
+            Found::Secrets(read) => {
+                page(
+                    read.secrets
+                        .iter()
+                        .map(|it| (&*it.name, it.version))
+                        .collect(),
+                    &read.next,
+                );
+                read.missing
                     .iter()
-                    .for_each(|it| observer(&it.name, Some(it.version)));
-                page.missing.iter().for_each(|name| observer(name, None));
+                    .for_each(|it| observer(Sighting::Gone(it)));
             }
             _ => {}
         },

@@ -9,7 +9,7 @@ use tokio::{sync::mpsc, time::Instant};
 use crate::{
     Client, Code, Error, Reason,
     answers::Changes,
-    driver::{Answer, Operation},
+    driver::{Answer, Operation, Sighting},
 };
 
 /// How many heartbeats a node may miss before the watch asks again.
@@ -123,7 +123,7 @@ impl Watch {
                 if let Some(observer) = self.client.learnt.observer.get() {
                     next.changes
                         .iter()
-                        .for_each(|it| observer(&it.name, Some(it.version)));
+                        .for_each(|it| observer(Sighting::Reached(&it.name, it.version)));
                 }
                 return Ok(next);
             }

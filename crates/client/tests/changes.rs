@@ -53,7 +53,8 @@ async fn no_retry_goes_back_to_the_former_app() {
 #[tokio::test]
 async fn a_write_that_may_have_applied_is_not_repeated_in_the_next_app() {
     let (cluster, client) = client_of_pay().await;
-    script(&cluster, &[Step::Silence]);
+    let unknown = kedge_core::error::Error::new(Code::OutcomeUnknown, "as told");
+    script(&cluster, &[Step::Fail(unknown)]);
     let change = async {
         until("it is sent", async || {
             !cluster.state.lock().writers.is_empty()
@@ -63,6 +64,25 @@ async fn a_write_that_may_have_applied_is_not_repeated_in_the_next_app() {
     };
     let (written, _) = tokio::join!(client.put("name", "value"), change);
     assert_eq!(written.unwrap_err().code, Code::OutcomeUnknown);
+    assert!(!cluster.state.lock().writers.contains(&"shop"));
+}
+
+#[tokio::test]
+async fn a_write_that_is_under_way_at_the_change_gets_its_outcome() {
+    let (cluster, client) = client_of_pay().await;
+    let set = |mood| cluster.nodes.iter().for_each(|it| it.set(mood));
+    set(Mood::Far(Duration::from_secs(2)));
+    let change = async {
+        until("it is sent", async || {
+            !cluster.state.lock().writers.is_empty()
+        })
+        .await;
+        set(Mood::Well);
+        move_to_shop(&cluster, &client).await;
+    };
+    let job = client.for_one_app(None);
+    tokio::join!(job.put("name", "value"), change).0.unwrap();
+    assert_eq!(job.only_app(), Some("pay"));
     assert!(!cluster.state.lock().writers.contains(&"shop"));
 }
 

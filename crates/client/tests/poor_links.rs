@@ -5,8 +5,8 @@ mod fake;
 
 use std::time::Duration;
 
-use fake::{Cluster, LONG_PAGE_BYTES, Mood, until};
-use kedge_client::{Client, Config};
+use fake::{Cluster, LONG_PAGE_BYTES, Mood, Script, Step, until};
+use kedge_client::{Client, Config, Part};
 
 /// With a connection to every node. It gives up before it would close silent ones.
 async fn connected() -> (Cluster, Client) {
@@ -39,4 +39,20 @@ async fn a_client_dials_its_own_nodes_anew_when_all_its_streams_are_silent() {
         seen.forgotten = seen.dials;
     }
     client.derive("path", "", 16).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_long_write_that_has_left_is_hedged_like_any_other() {
+    let cluster = Cluster::start(&["a", "a"]).await;
+    // Less than it would need to leave over a narrow link.
+    let timeout = Duration::from_millis(2500);
+    let client = Client::new(Config {
+        timeout,
+        ..cluster.config()
+    });
+    until("it has a spare", async || cluster.connections() == 2).await;
+    let (steps, attempts) = (vec![Step::Silence, Step::Serve], 0);
+    cluster.state.lock().script = Script { steps, attempts };
+    let parts = (0..16).map(|it| Part::put(&it.to_string(), vec![0; 65_536]));
+    client.write_all(parts.collect()).await.unwrap();
 }

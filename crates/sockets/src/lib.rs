@@ -10,4 +10,4 @@ mod race;
 pub use listening::socket_for;
 pub use names::{Found, look_up, look_up_any};
 pub use race::{connect, source_for};
-pub use socket2::Type;
+pub use socket2::{SockRef, Type};

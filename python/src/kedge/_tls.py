@@ -66,7 +66,7 @@ class Files:
     def current(self) -> ssl.SSLContext:
         return self._tls
 
-    def look(self, is_refused: Callable[[ssl.SSLContext], bool]) -> None:
+    def look(self, works: Callable[[ssl.SSLContext], bool]) -> None:
         """Other threads wait for the outcome, since the old certificate may have ended."""
         with self._looking.get():
             if time.monotonic() < self._looked + LOOK:
@@ -75,7 +75,7 @@ class Files:
             now = stamps(self._paths)
             if now != self._stamps and all(now):
                 with suppress(Invalid, OSError):
-                    if not is_refused(tls := tls_context(*self._paths)):
+                    if works(tls := tls_context(*self._paths)):
                         self._tls, self._stamps = tls, now
             self._looked = time.monotonic()
 

@@ -186,21 +186,27 @@ class Transport:
         source = self._files or self._directory
         return source.current() if source else None
 
-    def _refuses(self, deadline: float, tls: ssl.SSLContext) -> bool:
-        """A node that does not answer has not refused."""
-        server = self._servers.next([], "status") or self._servers.all()[0]
+    def _accepts(self, deadline: float, tls: ssl.SSLContext) -> bool:
+        """By the first node that can judge this certificate."""
         limit = self._limit(
-            _ATTEMPT_TIMEOUT, min(deadline, time.monotonic() + _ATTEMPT_TIMEOUT)
+            _ATTEMPT_TIMEOUT, min(deadline, time.monotonic() + 2 * _ATTEMPT_TIMEOUT)
         )
-        try:
-            with closing(Connection(server.url, lambda: tls)) as connection:
-                connection.timeout = limit.next_wait()
-                connection.connect()
-                send(connection, limit, "GET", "/v1/status", None, {})
-                with connection.getresponse() as response:
-                    return response.status == 403
-        except (OSError, HTTPException) as error:
-            return isinstance(self._explain(error, Unavailable, server), Forbidden)
+        for server in sorted(self._servers.all(), key=lambda it: it.is_silent):
+            try:
+                with closing(Connection(server.url, lambda: tls)) as connection:
+                    connection.timeout = limit.next_wait()
+                    connection.connect()
+                    send(connection, limit, "GET", "/v1/status", None, {})
+                    with connection.getresponse() as response:
+                        if response.status in (200, 403):
+                            return response.status == 200
+            except (OSError, HTTPException) as error:
+                if isinstance(self._explain(error, Unavailable, server), Forbidden):
+                    break
+                self._fail(server, isinstance(error, TimeoutError))
+            if time.monotonic() >= limit.deadline:
+                break
+        return False
 
     def lines(
         self, target: Callable[[], str], app: App, waits_out_outages: bool = True
@@ -292,7 +298,7 @@ class Transport:
 
     def _begin(self, deadline: float = math.inf) -> None:
         if self._files:
-            self._files.look(partial(self._refuses, deadline))
+            self._files.look(partial(self._accepts, deadline))
         if self._directory:
             self._servers.give(self._directory.urls)
         is_due = time.monotonic() >= self._upkept + self._upkeep_pause

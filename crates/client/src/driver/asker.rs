@@ -18,6 +18,13 @@ impl Asker {
         self.app.as_ref()?.get().map(|it| &**it)
     }
 
+    /// Unless it has one already.
+    pub fn settle_on(&self, app: Option<&Arc<str>>) {
+        if let (Some(only), Some(app)) = (&self.app, app) {
+            only.get_or_init(|| app.clone());
+        }
+    }
+
     pub fn may_be(&self, app: Option<&str>) -> bool {
         self.app().zip(app).is_none_or(|(meant, app)| meant == app)
     }

@@ -22,7 +22,7 @@ use kedge_core::{
     limits::DEADLINE,
     login,
 };
-use kedge_sockets::{Found, connect, look_up};
+use kedge_sockets::{Found, SockRef, connect, look_up};
 use rustix::net::sockopt::set_socket_linger;
 use rustls::{AlertDescription as Alert, ClientConfig, server::ParsedCertificate};
 use tokio::{
@@ -43,6 +43,8 @@ const DIAL_TIMEOUT: Duration = DEADLINE;
 const BEFORE_TCP_REPEATS: Duration = Duration::from_millis(950);
 /// The most that is read before other connections and callers get a turn.
 const READ_BYTES: usize = 256 << 10;
+/// The kernel would otherwise take a whole long write at once, and hide whether it is moving.
+const UNSENT_BYTES: u32 = 64 << 10;
 /// What an idle connection keeps of each buffer.
 const IDLE_BYTES: usize = 512;
 
@@ -64,6 +66,9 @@ pub(super) struct Connection {
     pub inbox: Vec<u8>,
     pub outbox: Vec<u8>,
     written: usize,
+    is_full: bool,
+    /// When the stream last took more, after it had been full.
+    pub drained: Option<Instant>,
 }
 
 pub(super) struct Undialled {
@@ -147,6 +152,7 @@ impl Connection {
         let (tcp, tls) = stream.get_ref();
         // Whatever else listens there is left in the usual way.
         let incarnation = identify(tls).inspect_err(|_| _ = set_socket_linger(tcp, None))?;
+        SockRef::from(tcp).set_tcp_notsent_lowat(UNSENT_BYTES)?;
         let (local, node) = (tcp.local_addr()?, tcp.peer_addr()?);
         let keys = tls.export_keying_material([0; _], EXPORTER_LABEL, None);
         let keys = Zeroizing::new(keys.map_err(io::Error::other)?);
@@ -177,6 +183,8 @@ impl Connection {
             inbox: Vec::new(),
             outbox: Vec::new(),
             written: 0,
+            is_full: false,
+            drained: None,
         })
     }
 
@@ -219,9 +227,14 @@ impl Connection {
             self.outbox.drain(..std::mem::take(&mut self.written));
         }
         while let unwritten @ [_, ..] = &self.outbox[self.written..] {
+            let was_full = std::mem::replace(&mut self.is_full, true);
             match ready!(Pin::new(&mut *stream).poll_write(cx, unwritten))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 count => self.written += count,
+            }
+            self.is_full = false;
+            if was_full {
+                self.drained = Some(Instant::now());
             }
         }
         self.outbox.clear();

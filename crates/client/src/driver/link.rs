@@ -113,6 +113,8 @@ pub(super) enum Whose {
     Unknown,
     Own,
     Anothers,
+    /// It stays only for the outcomes of the writes that it has.
+    Former,
 }
 
 /// A node in the leased roster.
@@ -246,7 +248,7 @@ impl Link {
     /// `None` if it may not serve.
     pub fn node(&self) -> Option<NodeId> {
         let node = self.member.map(|member| member.node).or(self.vouched);
-        node.filter(|_| self.whose != Whose::Anothers)
+        node.filter(|_| matches!(self.whose, Whose::Unknown | Whose::Own))
     }
 
     /// How long a ping has gone without any reply.

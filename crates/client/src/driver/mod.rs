@@ -63,14 +63,24 @@ pub(crate) enum Command {
     Share(Arc<Learnt>),
 }
 
-/// Hears that a secret has reached a version, or is gone.
-pub(crate) type Observer = Box<dyn Fn(&str, Option<u64>) + Send + Sync>;
+/// What an answer shows of secrets.
+#[derive(Clone, Copy)]
+pub enum Sighting<'a> {
+    Reached(&'a str, u64),
+    Gone(&'a str),
+    /// Those whose names pass this test.
+    AllGone(&'a dyn Fn(&str) -> bool),
+}
+
+pub(crate) type Observer = Box<dyn Fn(Sighting<'_>) + Send + Sync>;
 
 /// What the driver shares with a client's handles. It changes before the answer that shows the change.
 #[derive(Default)]
 pub(crate) struct Learnt {
     /// How often the client has become another app.
     pub app_changes: AtomicU64,
+    /// The lease's. It rises with each change of policy.
+    pub epoch: AtomicU64,
     pub format: Mutex<Option<Format>>,
     pub observer: OnceLock<Observer>,
 }
@@ -288,6 +298,8 @@ impl Driver {
             if call.is_over(now) {
                 let error = call.timed_out(&self.pool, &self.lease);
                 self.finish(id, Err(error), now);
+            } else if call.stranded && call.open().next().is_none() {
+                self.finish(id, Err(asker::another_app()), now);
             } else {
                 call.advance(id, now, &mut self.pool, &mut self.lease);
             }

@@ -142,7 +142,7 @@ impl Operation {
         matches!(self, Self::List { .. } | Self::Query(_)) && !self.uses_keys()
     }
 
-    /// How much longer than a put it may take to leave. The kernel's buffers hide how far it has got.
+    /// How much longer than a put it may take to leave, while it keeps moving.
     pub(super) fn time_to_send(&self) -> Duration {
         let bytes = match self {
             Self::Write(it) if let Action::Batch(parts) = &it.write.action => {

@@ -52,6 +52,7 @@ impl Driver {
             more = true;
         }
         self.follow_app();
+        self.close_former_links();
         // A node may have taken a datagram, and then have refused the certificate of a new stream.
         for link in self.pool.links.iter().filter(|it| it.broken.is_some()) {
             for (&id, call) in self.calls.iter_mut().filter(|it| it.1.awaits(link.id)) {
@@ -68,31 +69,52 @@ impl Driver {
         if self.pool.links.iter().all(|it| it.whose != Whose::Anothers) {
             return;
         }
-        let (now, had_one) = (Instant::now(), self.pool.app.is_some());
+        let (now, former) = (Instant::now(), self.pool.app.clone());
         if !self.pool.follow_app(now) {
             return;
         }
         self.learnt.app_changes.fetch_add(1, SeqCst);
         let app = self.pool.app.as_deref();
         // † One write would otherwise apply in both apps.
-        let former = (self.calls.iter()).filter(|it| it.1.is_of_former_app(app));
-        for id in Vec::from_iter(former.map(|it| *it.0)) {
+        for call in self.calls.values_mut().filter(|it| it.is_a_sent_write()) {
+            call.stranded = true;
+            call.asker.settle_on(former.as_ref());
+        }
+        let ended = (self.calls.iter()).filter(|(_, it)| !it.stranded && !it.asker.may_be(app));
+        for id in Vec::from_iter(ended.map(|it| *it.0)) {
             self.finish(id, Err(another_app()), now);
         }
         // No node serves under the next lease's epoch until it has heard of the new mapping.
-        if had_one {
+        if former.is_some() {
             self.lease.retry_now(now);
         }
         self.wake_starved(now);
+    }
+
+    /// A write that ended as unknown would be repeated by its caller, in the new app.
+    fn close_former_links(&mut self) {
+        for link in self
+            .pool
+            .links
+            .iter_mut()
+            .filter(|it| it.whose == Whose::Former)
+        {
+            let is_awaited = self
+                .calls
+                .values()
+                .any(|it| it.stranded && it.awaits(link.id));
+            // A new stream may be the new app's.
+            if !is_awaited || link.connection.wants_stream() {
+                link.retire();
+            }
+        }
     }
 
     pub(super) fn finish(&mut self, id: u64, result: Result<Answer, Error>, now: Instant) {
         let Some(mut call) = self.calls.remove(&id) else {
             return;
         };
-        if let (Some(only), Some(app)) = (&call.asker.app, &self.pool.app) {
-            only.get_or_init(|| app.clone());
-        }
+        call.asker.settle_on(self.pool.app.as_ref());
         match (call.caller.take(), result) {
             (Some(caller), Err(error)) if call.may_have_applied() => {
                 let why =
@@ -175,7 +197,13 @@ impl Driver {
             link.wrote = Some(now);
         }
         // Only a node in a roster that is leased now may answer.
-        let member = link.node().filter(|_| self.lease.is_good());
+        let member = match link.whose {
+            Whose::Former if self.calls.get(&id).is_some_and(|it| it.stranded) => {
+                link.member.map(|it| it.node)
+            }
+            _ => link.node(),
+        };
+        let member = member.filter(|_| self.lease.is_good());
         let link = link.id;
         if member.is_some() {
             self.lease.note(&reply);
@@ -311,6 +339,7 @@ impl Driver {
                     None => self.lease.retry_now(now),
                 }
                 *self.learnt.format.lock() = self.lease.format;
+                self.learnt.epoch.store(self.lease.epoch(), SeqCst);
                 self.finish(id, Ok(Answer::Nothing), now);
                 if member.is_some() {
                     self.tell_format(now);

@@ -44,7 +44,9 @@ impl Client {
             all.version = page.version;
             read_at.extend(names.into_iter().map(|name| (name, page.version)));
             all.lay_over(page);
-            if all.secrets.iter().map(|it| it.value.len()).sum::<usize>() > MAX_ANSWER_BYTES {
+            if all.secrets.iter().map(|it| it.value.len()).sum::<usize>() > MAX_ANSWER_BYTES
+                || read_at.len() > MAX_PAGE
+            {
                 return Err(unsettled());
             }
             while self.lane.service.history.through() < all.version
@@ -103,12 +105,10 @@ impl Client {
             }
         }
         // A batch's delete leaves no trace if the secret went just before, and an earlier page may still show that.
-        if !batched.is_empty() {
+        // Such a delete changes nothing, so a prefix with many plain deletes is not worth a read that never ends.
+        if !batched.is_empty() && batched.len() + deleted.len() <= MAX_PAGE / 2 {
             deleted.retain(|name, version| Some(&*version) > batched.get(name));
             batched.append(&mut deleted);
-        }
-        if batched.len() > MAX_PAGE {
-            return Err(unsettled());
         }
         batched.retain(|name, version| Some(&*version) > read_at.get(name));
         Ok(batched.into_keys().collect())

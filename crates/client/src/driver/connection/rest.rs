@@ -205,6 +205,8 @@ mod tests {
             inbox: Vec::new(),
             outbox: Vec::new(),
             written: 0,
+            is_full: false,
+            drained: None,
         };
         connection.settle(true, Instant::now());
         assert!(sent.try_recv().is_err());

@@ -14,6 +14,7 @@ impl Pool {
     pub fn note_app(&mut self, index: usize) -> bool {
         let link = &mut self.links[index];
         let whose = match link.app == self.app {
+            _ if link.whose == Whose::Former => Whose::Former,
             true => Whose::Own,
             false => Whose::Anothers,
         };
@@ -44,8 +45,7 @@ impl Pool {
                 link.whose = Whose::Own;
             // † A hedge would take a former app's link, however low its rank.
             } else if link.whose == Whose::Own || !is_kept(&link.tls) {
-                link.whose = Whose::Anothers;
-                link.retire();
+                link.whose = Whose::Former;
                 self.upkeep_at = now;
             }
         }
