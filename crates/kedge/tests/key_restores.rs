@@ -176,3 +176,19 @@ fn a_key_that_ignores_a_context_does_so_after_rotations_and_a_restore() {
         assert_eq!(runtime.block_on(opened).unwrap(), "4242");
     }
 }
+
+/// A known issue: see docs/numbers.md. An import must keep its numbers, and nothing tells it from the old key's restore.
+#[test]
+#[should_panic(expected = "one number for two keys")]
+fn known_issue_an_import_takes_the_numbers_of_a_destroyed_key_of_its_name() {
+    let cluster = Cluster::start();
+    keys(&cluster, "create k", "").ok();
+    destroy(&cluster);
+    keys(
+        &cluster,
+        "import k --aes - --encoding hex",
+        &"1f".repeat(32),
+    );
+    let hmac = keys(&cluster, "hmac k", "m").text();
+    assert!(!hmac.starts_with("1:"), "one number for two keys");
+}
