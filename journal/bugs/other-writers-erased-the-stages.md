@@ -10,6 +10,7 @@ To the sequencer, labels were bytes. A write of metadata whose read had found no
 ## Fix
 The sequencer [reads the note](a-deleted-password-had-a-copy.md). Labels that would drop it fail as a condition does, so today's agent reads again, and an old one gives up. Every put spares the versions that keep a stage.
 A condition for "absent" was the suggested fix. It would not have stopped old agents, and a sequencer of 0.5.0 would have refused every first write of metadata.
+At first it also guarded the note that an import leaves, and a tester found that this shut old agents out of every imported secret. That note is safe to lose.
 
 ## Cost
 An agent of 0.4.0 can't replace the `custom_metadata` of a secret that Secrets Manager has written or deleted. Staged versions count in the quota, beyond the number that is kept.

@@ -74,6 +74,14 @@ impl Note {
         Some([&serde_json::to_vec(&fields).ok()?, mark].concat().into())
     }
 
+    /// Without what may be lost. An import that finds no number of its own goes by values and dates.
+    pub fn essence(&self) -> Self {
+        Self {
+            imported: None,
+            ..self.clone()
+        }
+    }
+
     /// For a secret whose newest revision has this version.
     pub fn deletion_at(&self, version: u64) -> Option<&Deletion> {
         self.deletion.as_ref().filter(|it| it.version == version)

@@ -70,6 +70,19 @@ fn a_restore_undoes_all_of_a_delete_that_a_put_has_followed() {
 }
 
 #[test]
+fn a_backups_lifetime_does_not_begin_on_a_secret_that_is_deleted_whole() {
+    let mut scene = Scene::new();
+    scene.put_all(&["lasting"]);
+    let whole = Revise::whole(1, scene.history(Values::None).version);
+    scene.revise(Revise::Delete(Some(whole)));
+    let brief = Restore {
+        expires_ms: Some(START + DAY),
+        ..restore(&mut scene, To::Given)
+    };
+    assert_eq!(scene.write(beside_a_put(brief)), Outcome::Restorable);
+}
+
+#[test]
 fn a_restore_that_is_stale_ended_or_of_a_destroyed_value_stops_its_batch() {
     let mut scene = Scene::keeping_deletes();
     scene.put_all(&["a", "b", "c"]);

@@ -99,6 +99,26 @@ fn labels_that_would_erase_the_stages_are_refused() {
 }
 
 #[test]
+fn labels_may_replace_a_note_that_only_an_import_left() {
+    let (mut scene, imported) = (Scene::new(), Some(1));
+    let amendment = Amendment {
+        labels: Note {
+            imported,
+            ..Note::default()
+        }
+        .within(&[])
+        .unwrap(),
+        ..Amendment::default()
+    };
+    scene
+        .revise(Revise::Amend(amendment.into()))
+        .into_result()
+        .unwrap();
+    scene.revise(configure(None, Some("{}".into())));
+    assert_eq!(scene.history(Values::None).labels, "{}");
+}
+
+#[test]
 fn a_pending_put_is_one_change_and_leaves_the_lifetime_and_the_previous_value() {
     for former in [&["former"][..], &[]] {
         let mut scene = Scene::new();

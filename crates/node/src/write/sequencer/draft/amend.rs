@@ -60,7 +60,7 @@ impl Draft {
                     || brought.is_empty()
                     || note.newest == edit.newest_number()
             }
-            None => edit.note == Note::default(),
+            None => edit.note.essence() == Note::default(),
         };
         // † Or AWS's versions and stages would be erased, or name other values.
         if !is_in_step {

@@ -46,6 +46,9 @@ impl Draft {
         let mut edit = self.edit(record.unwrap_or(Record::empty(key)), version, labels, quota);
         match restore.to {
             To::Kept(number) => edit.reopen(number),
+            To::Given if restore.expires_ms.is_some() && edit.is_restorable() => {
+                return Err(Outcome::Restorable);
+            }
             To::Given => {}
             To::Hidden => _ = edit.turn(&Revise::Delete(None)),
         }

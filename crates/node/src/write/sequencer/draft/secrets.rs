@@ -278,7 +278,7 @@ impl Draft {
                     let note = std::mem::take(&mut edit.note);
                     edit.relabel(labels, (!labels.is_empty()).then_some(value));
                     // † Its writer has not seen AWS's versions and stages, or does not know of them.
-                    if edit.note != note {
+                    if edit.note.essence() != note.essence() {
                         return mismatch;
                     }
                 }
