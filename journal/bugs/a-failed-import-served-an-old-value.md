@@ -13,7 +13,8 @@ An import is now one change to watchers, so `rollback` gets what came before fro
 
 **What failed.** That alone hid a live secret while `--overwrite` gave it over 10 versions, and for good if a write was refused. A model found this as the fix's tester.
 Such a secret now gets one write, which may have 100 values and 1 MiB. Writing the newest first and filling in the rest was dropped, since dates and versions would then not rise with the numbers.
+The same tester finished an import under a sequencer of 0.5.0, which does not open the hidden values. The command now looks afterwards, and undeletes what is left.
 
 **Cost.** A live secret with more than that to add is a conflict, and must be deleted here first.
 
-**Tests.** `test_a_later_import_never_hides_a_secret`, `test_a_failed_import_shows_nothing_until_it_is_repeated` and `test_a_rollback_goes_by_an_imported_history` in `python/tests/test_mounts.py`.
+**Tests.** `crates/kedge/tests/old_imports.rs`; `test_a_later_import_never_hides_a_secret`, `test_a_failed_import_shows_nothing_until_it_is_repeated` and `test_a_rollback_goes_by_an_imported_history` in `python/tests/test_mounts.py`.

@@ -11,6 +11,8 @@ A copy that has since been given a lifetime is a conflict too, as in a plain imp
 
 **Not taken.** Telling by dates, which a second import replaces with the day's. Telling by the writer's name, which one profile gives to both. A field in the history's answer, which older clients could not decode.
 
-**Cost.** About 100 bytes of labels for each imported secret. One that 0.5.0 imported, and whose newest value Vault no longer gives, is now a conflict.
+**Cost.** About 100 bytes of labels for each imported secret. An agent of 0.4.0 shows that note as `custom_metadata`.
+A secret that 0.5.0 imported has no note. At first that made it a conflict once Vault had deleted its newest version, as the fix's tester found. Such a version now counts as a copy if it has Vault's date.
+It is still a conflict if `--overwrite` had brought that version, or if Vault has dropped it and it is not the first.
 
-**Test.** `test_a_write_here_stays_although_vault_has_dropped_its_number` in `python/tests/test_mounts.py`.
+**Tests.** `crates/kedge/tests/old_imports.rs`, and `test_a_write_here_stays_although_vault_has_dropped_its_number` in `python/tests/test_mounts.py`.

@@ -121,3 +121,16 @@ def test_a_rollback_names_a_staged_version_that_stays_deleted(
     assert "stage" in run(*undo, code=3)
     agent.secrets.kv.v2.undelete_secret_versions(folder, [2])
     run(*undo)
+
+
+def test_a_restored_lifetime_erases_no_deleted_secret(
+    manager, direct, cluster, folder, tmp_path
+):
+    direct.put(folder, "token", ttl=900)
+    run(cluster["admin"], "backup", "--out", tmp_path / "file")
+    manager.put_secret_value(SecretId=folder, SecretString="lasting")
+    manager.delete_secret(SecretId=folder)
+    restore = ["restore", tmp_path / "file", "--app=demo", "--prefix", folder]
+    assert "RestoreSecret" in run(cluster["admin"], *restore, code=3)
+    manager.restore_secret(SecretId=folder)
+    assert direct.get(folder).value == b"lasting"

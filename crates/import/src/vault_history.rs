@@ -72,6 +72,10 @@ impl Time {
 }
 
 impl Version {
+    pub fn created_s(&self) -> u32 {
+        self.created_time.known()
+    }
+
     pub fn is_to_be_deleted(&self) -> bool {
         self.value.is_some() && self.deletion_time.0.is_some()
     }

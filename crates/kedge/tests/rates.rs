@@ -1,17 +1,17 @@
 //! Long jobs under a rate: the app's own, and that of a Vault from which it imports.
 
 mod common;
+#[path = "common/vault.rs"]
+mod vault;
 
 use std::{
     fs,
-    io::{BufRead as _, BufReader, Write as _},
-    net::TcpListener,
-    thread,
     time::{Duration, Instant},
 };
 
-use common::{Cluster, Ran, Run, wait_until};
+use common::{Cluster, Run, wait_until};
 use serde_json::{Value, json};
+use vault::from_vault;
 
 fn import(cluster: &Cluster, count: usize) -> Value {
     let lines: String = (0..count).map(|it| format!("N{it}=v{it}\n")).collect();
@@ -48,36 +48,6 @@ fn an_import_writes_only_what_is_left_and_a_long_read_waits_between_pages() {
     assert_eq!(read.ok().lines().count(), 3400);
     let report = import(&cluster, 3405);
     assert_eq!([&report["created"], &report["unchanged"]], [5, 3400]);
-}
-
-/// Imports `path` from a KV mount of version 1. `answer` gives the rest of a status line, and data.
-fn from_vault(
-    cluster: &Cluster,
-    path: &str,
-    mut answer: impl FnMut(&str) -> (&'static str, Value) + Send + 'static,
-) -> Ran {
-    let vault = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = format!("http://{}", vault.local_addr().unwrap());
-    thread::spawn(move || {
-        for mut caller in vault.incoming().flatten() {
-            let lines = BufReader::new(&caller).lines().map_while(Result::ok);
-            let head: String = lines.take_while(|line| !line.is_empty()).collect();
-            let (status, data) = match head.split(' ').nth(1).unwrap_or_default() {
-                target if target.starts_with("/v1/sys/") => {
-                    ("200 OK", json!({"path": "old/", "type": "kv"}))
-                }
-                target => answer(target.trim_start_matches("/v1/old/")),
-            };
-            let body = json!({"data": data});
-            let _ = write!(
-                caller,
-                "HTTP/1.1 {status}\r\nConnection: close\r\n\r\n{body}"
-            );
-        }
-    });
-    let mut command = cluster.kedge("demo");
-    command.env("VAULT_ADDR", address).env("VAULT_TOKEN", "t");
-    command.args(["import", "--vault", path]).run()
 }
 
 #[test]

@@ -16,6 +16,7 @@ use kedge_core::{
     format::Format,
     ids::{AppName, Hash},
     log::Space,
+    stages::Note,
     write::{Part, Restore, To, fitting},
 };
 
@@ -82,6 +83,8 @@ enum Fate {
     Shadowed,
     /// It has its value, but not as a `SecretBinary`.
     AsText,
+    /// AWS's `DeleteSecret` keeps versions of it, which the end of its lifetime would erase.
+    Restorable,
     /// It was changed after it was compared, so it is compared again.
     Raced,
 }
@@ -118,7 +121,8 @@ impl Selection {
             self.write(client, &wanted, &lacking).await
         })?;
         let with = |fate| fates.iter().filter(move |it| *it.1 == fate).map(|it| it.0);
-        let [shadowed, as_text] = [Fate::Shadowed, Fate::AsText].map(|it| Vec::from_iter(with(it)));
+        let [shadowed, as_text, restorable] =
+            [Fate::Shadowed, Fate::AsText, Fate::Restorable].map(|it| Vec::from_iter(with(it)));
         let [created, replaced, unchanged, expired, deleted, newer] = {
             use Fate::*;
             [Created, Replaced, Unchanged, Expired, Deleted, Newer].map(|fate| with(fate).count())
@@ -136,34 +140,33 @@ impl Selection {
         if newer > 0 {
             text += &format!(" The backup lacks {newer} more, which --prune would delete.");
         }
-        if !lacking.is_empty() {
-            let names = Vec::from_iter(lacking.iter().map(|it| format!("{it:?}")));
-            text += &format!(
-                "\nThese stay as they are, since their values were lost or destroyed before the backup; try an earlier one:{}",
-                examples(&names)
-            );
+        let (lacking, mut exit) = (Vec::from_iter(&lacking), 0);
+        for (names, why) in [
+            (
+                &lacking,
+                "stay as they are, since their values were lost or destroyed before the backup; try an earlier one",
+            ),
+            (
+                &shadowed,
+                "can't be written, since their names now lead into a share",
+            ),
+            (
+                &as_text,
+                "were a SecretBinary, and come as text; run `kedge format raise` and then this again, or put them through AWS's interface",
+            ),
+            (
+                &restorable,
+                "stay deleted, since their lifetimes would erase what DeleteSecret keeps; use RestoreSecret or `kedge delete` first",
+            ),
+        ] {
+            if !names.is_empty() {
+                let names = Vec::from_iter(names.iter().map(|it| format!("{it:?}")));
+                text += &format!("\nThese {why}:{}", examples(&names));
+                exit = exit::NOT_FOUND;
+            }
         }
-        if !shadowed.is_empty() {
-            let names = Vec::from_iter(shadowed.iter().map(|it| format!("{it:?}")));
-            text += &format!(
-                "\nThese can't be written, since their names now lead into a share:{}",
-                examples(&names)
-            );
-        }
-        if !as_text.is_empty() {
-            let names = Vec::from_iter(as_text.iter().map(|it| format!("{it:?}")));
-            text += &format!(
-                "\nThese were a SecretBinary, and come as text; run `kedge format raise` and then this again, or put them through AWS's interface:{}",
-                examples(&names)
-            );
-        }
-        let exit = if lacking.is_empty() && shadowed.is_empty() && as_text.is_empty() {
-            0
-        } else {
-            exit::NOT_FOUND
-        };
         let json = json!({
-            "lacking": lacking, "shadowed": shadowed, "as_text": as_text,
+            "lacking": lacking, "shadowed": shadowed, "as_text": as_text, "restorable": restorable,
             "backup": backup_json, "dry_run": self.dry_run, "created": created, "replaced": replaced,
             "unchanged": unchanged, "deleted": deleted, "expired": expired, "newer": newer,
         });
@@ -299,6 +302,16 @@ impl Selection {
             .revisions
             .last()
             .map_or((0, 0), |it| (it.number, it.created_s));
+        let deletion = Note::of(&all.labels)
+            .and_then(|it| it.deletion)
+            .map(|it| it.version);
+        let is_restorable = all
+            .revisions
+            .last()
+            .is_some_and(|it| Some(it.version) == deletion);
+        if is_restorable && wanted.expires_ms.is_some() && all.expires_ms.is_none() {
+            return Ok((Fate::Restorable, None));
+        }
         let (mut labels, mut binary) = (None, None);
         if format >= Format::V6
             && (wanted.is_binary || (fate == Fate::Created && !wanted.labels.is_empty()))

@@ -3,7 +3,7 @@
 use futures_util::{StreamExt, stream};
 use kedge_client::{Action, Client, Code, Condition, Error, History, Kept, Revise, Values, Write};
 use kedge_core::{revise::Copied, stages::Note};
-use kedge_import::vault_history::Secret;
+use kedge_import::vault_history::{Secret, Version};
 
 use super::load::{Fate, Policy, Report, tally};
 use crate::service::patience::{MAX_RACES, Patience};
@@ -69,7 +69,7 @@ impl Copier<'_> {
             .all(|it| u64::from(*it) <= newest)
             && here.settings == Some(self.source.settings())
             && tags(&here.labels) == tags(&self.source.labels())
-            && (here.revisions.iter()).all(|it| it.deleted_s != Some(Copied::UNFINISHED))
+            && !here.revisions.iter().any(is_unfinished)
             && to_hide.is_empty();
         let fate = match (is_new, is_current, policy.overwrite) {
             (true, ..) => Fate::Created,
@@ -100,34 +100,56 @@ impl Copier<'_> {
         if policy.dry_run {
             return Ok(fate);
         }
+        let is_in_parts = writes.len() > 1 || here.revisions.iter().any(is_unfinished);
         let mut version = here.version;
         for mut write in writes {
             write.unchanged_since = version;
             version = self.revise(Revise::Amend(write.into())).await?;
         }
         if !to_hide.is_empty() {
-            self.revise(Revise::Delete(Some(to_hide))).await?;
+            self.revise(Revise::Delete(Some(to_hide.clone()))).await?;
+        }
+        if is_in_parts {
+            // The last write has opened them, unless a sequencer of release 0.5.0 decided it.
+            let all = self
+                .history(Values::None)
+                .await?
+                .unwrap_or_default()
+                .revisions;
+            let left = all
+                .iter()
+                .filter(|it| is_unfinished(it) && !to_hide.contains(&it.number));
+            let left = Vec::from_iter(left.map(|it| it.number));
+            if !left.is_empty() {
+                self.revise(Revise::Undelete(left)).await?;
+            }
         }
         Ok(fate)
     }
 
     /// The numbers that can be read here, and no longer there. `None` if this is no earlier copy of the source.
-    /// `copied` is the newest number that an import has brought.
+    /// `noted` is the newest number that an import has brought, if the labels tell.
     async fn gone_from_source(
         &self,
         here: &History,
-        mut copied: Option<u64>,
+        noted: Option<u64>,
     ) -> Result<Option<Vec<u64>>, Error> {
         let (mut gone, oldest) = (Vec::new(), self.source.versions.keys().next());
         // Once Vault has dropped every version that is here, only the date shows that it is the same secret.
         let mut is_same = here.created_s == self.source.created_s() || here.revisions.is_empty();
+        let mut copied = noted;
         for kept in &here.revisions {
             let number = kept.number.try_into().unwrap_or(u32::MAX);
-            let is_unfinished = kept.deleted_s == Some(Copied::UNFINISHED) && !kept.is_destroyed;
+            let is_unfinished = is_unfinished(kept);
             let is_live = is_unfinished || (kept.deleted_s.is_none() && !kept.is_destroyed);
             let agrees = match self.source.versions.get(&number).map(|it| &it.value) {
                 None if Some(&number) >= oldest => false,
                 None | Some(None) => {
+                    let there = self.source.versions.get(&number).map(Version::created_s);
+                    let date = there.or((number == 1).then(|| self.source.created_s()));
+                    if noted.is_none() && is_same && date == Some(kept.created_s) {
+                        copied = Some(kept.number);
+                    }
                     gone.extend(is_live.then_some(kept.number));
                     continue;
                 }
@@ -146,7 +168,8 @@ impl Copier<'_> {
             (is_same, copied) = (true, copied.max(Some(kept.number)));
         }
         // A version that Vault no longer gives can't be compared, and may have been written here.
-        let is_copy = here.revisions.last().map(|it| it.number) <= copied;
+        let is_copy =
+            (here.revisions.iter()).all(|it| it.is_destroyed || Some(it.number) <= copied);
         Ok((is_copy && (is_same || gone.is_empty())).then_some(gone))
     }
 
@@ -169,4 +192,8 @@ impl Copier<'_> {
             .await?
             .version)
     }
+}
+
+fn is_unfinished(kept: &Kept) -> bool {
+    kept.deleted_s == Some(Copied::UNFINISHED) && !kept.is_destroyed
 }
