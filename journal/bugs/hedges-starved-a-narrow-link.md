@@ -9,6 +9,7 @@
 **Fix.** A link notes how a long frame is arriving. A read is not hedged while that moves and will end in time. A first hedge can leave before the first byte comes, so of two copies that have taken 200 ms, the slower one's link is closed.
 Fewer pages go together if the first was slow. A long write is not hedged while its stream keeps taking more, which `TCP_NOTSENT_LOWAT` shows.
 At first it simply waited by its size. The next model tester showed that this made it 2.4 s late at a paused node on a wide link.
+That tester also showed that pages which had timed out kept coming, and failed their retries. Their link is now closed.
 
 **Cost.** A page's node that pauses mid-answer is hedged after 0.5 s. A write's wait on a narrow link and the number of pages have no test.
 

@@ -56,3 +56,18 @@ async fn a_long_write_that_has_left_is_hedged_like_any_other() {
     let parts = (0..16).map(|it| Part::put(&it.to_string(), vec![0; 65_536]));
     client.write_all(parts.collect()).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_page_that_nobody_awaits_any_more_leaves_the_link_free() {
+    let cluster = Cluster::start(&["a"]).await;
+    let (timeout, node) = (Duration::from_secs(1), &cluster.nodes[0]);
+    let client = Client::new(Config {
+        timeout,
+        ..cluster.config()
+    });
+    until("it is served", async || client.ready().await.is_ok()).await;
+    node.set(Mood::Narrow(Duration::ZERO));
+    assert!(client.list("").await.is_err());
+    until("it is served", async || client.ready().await.is_ok()).await;
+    assert!(node.seen.lock().bytes_sent < LONG_PAGE_BYTES);
+}

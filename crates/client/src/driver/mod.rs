@@ -297,6 +297,7 @@ impl Driver {
             };
             if call.is_over(now) {
                 let error = call.timed_out(&self.pool, &self.lease);
+                call.abandon_pages(&mut self.pool, now);
                 self.finish(id, Err(error), now);
             } else if call.stranded && call.open().next().is_none() {
                 self.finish(id, Err(asker::another_app()), now);
