@@ -10,7 +10,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    format::since_5,
+    format::{since_5, since_6},
     ids::NodeId,
     log::{ERA_SHIFT, Head, Header},
 };
@@ -91,6 +91,9 @@ pub struct Weighed {
     /// The last branch of its view, and each that it leaves out, if the kept chain is known to have any of its writes.
     #[serde(default, with = "since_5")]
     pub kept: Vec<Kept>,
+    /// For the admins: the revocations and rotations that it knew of, and went on without.
+    #[serde(default, with = "since_6")]
+    pub dropped: Vec<String>,
 }
 
 /// A recovery's chain has every write that the branch of this epoch had, up to this version.
@@ -195,7 +198,7 @@ impl Extent {
 }
 
 impl Branch {
-    fn is_recovery(&self) -> bool {
+    pub fn is_recovery(&self) -> bool {
         matches!(self.cause, Cause::Recovery | Cause::Loss)
     }
 

@@ -137,6 +137,10 @@ impl RevokedClients {
         self.next_lapse <= by
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = ClientId> {
+        self.entries().map(|it| it.id)
+    }
+
     pub fn is_outline(&self) -> bool {
         self.leaves.is_empty() && self.count > 0
     }

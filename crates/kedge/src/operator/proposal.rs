@@ -5,6 +5,7 @@
 
 mod accounts;
 pub(super) mod carry_out;
+mod recovered;
 pub(super) mod saved;
 pub(super) mod submit;
 mod withdraw;

@@ -2,6 +2,7 @@
 //! enough to adopt a view, and then to resume from a block.
 
 mod admins;
+mod dropped;
 mod evidence;
 mod extents;
 mod histories;

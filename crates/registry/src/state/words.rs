@@ -88,6 +88,12 @@ impl State {
             .collect()
     }
 
+    /// All that this registry was told meanwhile, by whomever, and that the history of `view` has not passed.
+    pub fn words_beside(&self, view: &View) -> Vec<PolicyChange> {
+        let words = self.descent.words.iter().filter(|it| !it.is_past_in(view));
+        words.flat_map(|it| it.changes.clone()).collect()
+    }
+
     /// Those that the admins of `view` stand behind, oldest first. `judges` took the ones from before format 4.
     pub(super) fn words_for(
         &self,

@@ -6,6 +6,7 @@ mod beacon;
 mod branches;
 mod confirms;
 mod custody;
+mod dropped_orders;
 mod dropping;
 mod formats;
 mod foundings;

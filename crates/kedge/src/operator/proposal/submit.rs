@@ -21,7 +21,7 @@ use kedge_server::notary::overlap::check_revives_none;
 use kedge_server::overview::findings;
 use serde_json::json;
 
-use super::{propose, saved::await_saved};
+use super::{propose, recovered, saved::await_saved};
 use crate::{
     operator::{Operator, Registry, migration, origin, proposal::Change},
     report::{Report, count},
@@ -107,19 +107,7 @@ pub(super) fn submit_recovery(
         "the registry runs again, but no key node has shown it a master secret; if the cluster ever \
          served, start the key nodes that have their disks, and run `kedge recover` again"
     );
-    let action = &order.statement.action;
-    let height = status.stamp.head.height;
-    let flags = Action::Recover(admin::Recover {
-        told: None,
-        ..recover.clone()
-    });
-    let lost = (recover.told).map_or(String::new(), |it| format!(", and lose {}", it.explain()));
-    let text = format!(
-        "Done: {flags}{lost}\nThe log is at block {height}. `kedge status` says whether the cluster serves; \
-         if most key nodes are gone for good, it needs `kedge node remove` first."
-    );
-    let json = json!({"done": action.to_string(), "epoch": epoch, "lost": recover.told});
-    Ok(Report::new(text, json))
+    Ok(recovered::report(recover, &status, epoch))
 }
 
 fn agree(
@@ -129,7 +117,7 @@ fn agree(
     loss: Loss,
 ) -> Result<Report> {
     eprintln!(
-        "kedge: going on loses {}. A key node that has any of that keeps it in its set-aside folder.",
+        "kedge: going on loses {}, and whatever only silent nodes or lost disks had. A key node that has any of that keeps it in its set-aside folder.",
         loss.explain()
     );
     let mut typed = String::new();

@@ -89,6 +89,7 @@ impl Review<'_> {
                 founding: self.founding(),
                 sure_version,
                 orders: state.word_ids(),
+                dropped: self.dropped_orders(choice),
                 kept: chain.map_or(Vec::new(), |it| self.kept(it, choice.view, &evidence)),
             };
             self.resume(choice, tip, onset, weighed)
@@ -239,7 +240,7 @@ impl Review<'_> {
     }
 
     /// Also the strangers', whose numbers are in use.
-    fn all_views(&self) -> impl Iterator<Item = &View> {
+    pub(super) fn all_views(&self) -> impl Iterator<Item = &View> {
         let shown = self.panel.views.iter().map(|it| &*it.view);
         let own = [&*self.recovery.own_view, &*self.cx.state().view];
         shown
