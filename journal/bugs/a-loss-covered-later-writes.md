@@ -1,21 +1,19 @@
-# An accepted loss covered writes that were made after it
+# An accepted loss covered writes that were acknowledged afterwards
 
-**Found by** the simulator's rounds of rollbacks.
+**Found by** a model, in an audit of what 0.5.0 had loosened. A passing test of 0.4.0 had become an expected failure.
 
-**How it showed.** Two nodes were off during `recover --accept-loss`. The hosts then took the registry back, let those two acknowledge writes, and brought the recovered disks again. Both set their writes aside, and nobody was asked.
+**How it showed.** The admins accepted the loss of two nodes. Those later served with replicas on old disks, and acknowledged a write. When the true disks returned, the two were strangers, and the cluster served on without it.
 
-**Cause.** A loss covered whatever a silent node had, also on a branch that its recovery had never heard of.
+**Cause.** [Foundings](../foundings.md) stopped asking clocks which came first, since slow ones had let later writes be set aside. That made the worst case of the old rule the only case.
 
-**Only time tells.** Take two runs. In one, the node's unknown branch came before the loss, and the admins meant to give it up. In the other it came after. But for their clocks, the node and the registry are the same in both.
+**Fix.** Clocks are asked again, but only to add a refusal. A node whose saved view is of a branch that began after every founding that it is offered is no stranger. It objects, and a recovery asks which history to keep.
+It puts that time where a mark has its founding, as 0.4.0 did, so replicas of every release heed it. A founding's time is the latest of the replicas' clocks, the admin's and its own number. So an admin's slow clock does not let a node of an earlier try stop the cluster.
 
-**What failed.** I made the node object in both, since a stop can be mended and a silent loss can't. A known case then failed, in which no disk goes back: a site is lost, the admins accept the loss, and one of its machines is mended. It stopped the healthy cluster.
+**Not done.** Letting every stranger with writes object. That needs no clock, but each mended machine would stop the cluster for a loss that was accepted.
 
-**Fix.** Each branch notes when it began by the latest clock, of the replicas' and the admin's, and a loss notes its order by the earliest. A node dates what it remembers by its own view, and a loss covers only what is older than its order. A node that can't date it objects.
-So while one clock is right, a wrong one can only add an objection. At first the admin's clock alone dated a recovery, and a model tester showed that a fast one hid later writes.
+**What stays.** The write is still lost if the old replicas' clocks were all behind, or one of the founding's was ahead. So too if the node has lost its view, or is turned away and so sees no view.
+And a founding covers the whole of a branch that it knew, even one that runs on out of the admins' reach: a block's header has no time.
 
-**Why the clocks went again.** With every replica's clock set back, the two runs were the same once more, and the writes were set aside. And a node of an earlier try stopped a later one. With [foundings](../foundings.md) there is a third outcome for both runs:
-the node keeps its disk, stops nothing, and `status` names it. The admins can still go back to it with `--keep`.
+**Cost.** One fast clock in a history that was given up can stop the cluster, until one more `--accept-loss`. No format. The oracle's rule that a given-up node stops nothing now leaves out a node that has been on a later branch.
 
-A running client follows any accepted loss. It can't stop the cluster, and would otherwise refuse until its restart after every `kedge restore`.
-
-**Test.** `a_silent_nodes_unknown_branch_stops_nothing_and_stays_on_its_disk_whatever_the_clocks_say` in `registry/tests/rules/branches.rs`.
+**Test.** `a_loss_does_not_cover_what_its_silent_nodes_write_later_elsewhere`, in the simulator's scripts.

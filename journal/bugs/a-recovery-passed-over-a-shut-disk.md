@@ -16,5 +16,6 @@ The second in which all running nodes answer was awaited only before an adoption
 **Not done.** Giving that node its keys: the recovery could then go on from a block whose only holder can't join.
 
 **Cost.** A recovery beside a former member that is turned away needs the flag, or that node certified. One more second after a change of leader. No format.
+In seed 8002277 the simulated admins met that wait and went for the flag, although `status` first says to certify the node. They now do that.
 
 **Test.** `a_plain_recovery_waits_for_a_shut_disk_but_not_for_an_empty_one`, and for the second cause `a_plain_recovery_weighs_the_last_block_of_a_node_that_is_turned_away`, in the registry's `hearing.rs`.

@@ -167,6 +167,12 @@ impl Mark {
         }
     }
 
+    /// As if a founding had been made at that time, so that no earlier one gives it up.
+    pub fn dated(self, began_ms: Option<u64>) -> Self {
+        let founding = self.founding.max(began_ms);
+        Self { founding, ..self }
+    }
+
     /// Whether it tells of an epoch alone, and of no block.
     pub fn is_of_view(&self) -> bool {
         self.head.height == 0

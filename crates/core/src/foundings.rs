@@ -13,6 +13,9 @@ use crate::{
     view::View,
 };
 
+/// So that no clock or order, a former admin's included, leaves later foundings without a higher number.
+pub const MAX_FOUNDING_BY_CLOCK: u64 = 1 << 62;
+
 /// How something that a node remembers stands to a view's history.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Relation {
@@ -71,6 +74,18 @@ impl View {
     /// up nothing, since former admins could have ordered the recovery on old copies.
     pub fn has_given_up_admins(&self, seen: &Mark, line: &[Succession]) -> bool {
         !extends(&self.policy.successions, line) && self.has_left(seen)
+    }
+
+    /// † When the branch of `served`, a view that a majority bore out, began: if that was after every founding here, and
+    /// this history lacks it. The admins can't have given up its writes. Only clocks tell, so this only ever adds a refusal.
+    pub fn later_start_of(&self, served: &View) -> Option<u64> {
+        let began_ms = served.branches.last()?.began_ms.min(MAX_FOUNDING_BY_CLOCK);
+        let foundings = self
+            .branches
+            .foundings()
+            .map(|it| it.began_ms.max(it.weighed.founding));
+        let is_later = began_ms > foundings.max()? && !self.has_been_on(served.epoch);
+        is_later.then_some(began_ms)
     }
 
     /// For a node that knew this line of admins at `seen`.

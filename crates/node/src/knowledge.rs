@@ -61,6 +61,8 @@ pub(crate) struct Knowledge {
     abandoned: Range<u64>,
     /// That of the last whole view that the registry has offered, whether or not this node took it.
     pub offered_format: Format,
+    /// When the saved view's branch began, if that was after the foundings in that last whole view.
+    served_since_ms: Option<u64>,
     /// Whether the registry's last word was that another node has objected.
     pub is_disputed: bool,
     /// The head at the first confirm of this era or after a silence, which this node must apply before it serves.
@@ -135,6 +137,7 @@ impl Knowledge {
             objection: None,
             abandoned: 0..0,
             offered_format: Format::V4,
+            served_since_ms: None,
             is_disputed: false,
             first_height: None,
             term_epoch: 0,
@@ -243,12 +246,17 @@ impl Knowledge {
     /// † A registry that has gone back to release 0.4.0 must still be able to read an objection.
     fn to_tell(&self, seen: Mark) -> Mark {
         let branch = seen.branch.filter(|_| self.offered_format >= Format::V5);
-        Mark { branch, ..seen }
+        Mark {
+            branch,
+            ..seen.dated(self.served_since_ms)
+        }
     }
 
     pub fn on_offered(&mut self, update: Option<&ViewUpdate>) {
         if let Some(ViewUpdate::Whole(signed)) = update {
             self.offered_format = signed.view.format;
+            self.served_since_ms =
+                (self.file.get()).and_then(|it| signed.view.later_start_of(&it.view));
         }
     }
 
@@ -264,7 +272,7 @@ impl Knowledge {
         if !are_near(offered.epoch, stamp.epoch) || offered.epoch == 0 {
             return;
         }
-        let seen = objection.seen;
+        let seen = objection.seen.dated(self.served_since_ms);
         objection.is_void = offered.is_stranger(&self.node, &seen, &objection.line);
         let has_it = !stamp.mark().is_behind(&seen) && !offered.has_dropped(&seen);
         if has_it && !objection.is_void && self.genesis.admits(&offered.secret) {
@@ -346,7 +354,7 @@ impl Knowledge {
 
     /// A joiner that refuses loses its slot, and may get no further view to tell that it is a stranger.
     fn object_to(&mut self, view: &View, seen: Mark, line: Vec<Succession>) {
-        let is_void = view.is_stranger(&self.node, &seen, &line);
+        let is_void = view.is_stranger(&self.node, &seen.dated(self.served_since_ms), &line);
         self.object(
             view.era,
             Objection {

@@ -32,8 +32,8 @@ fn revoke_both(world: &mut World) {
     world.must(Action::Revoke(Revocation::App(pay())));
 }
 
-/// Only node 2, which is off, has a rotation and two revocations. The others have gone on without them.
-fn with_orders_on_one_node() -> World {
+#[test]
+fn a_rival_historys_rotation_is_listed_and_its_revocations_stay() {
     let mut world = with_app(3);
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
@@ -46,12 +46,6 @@ fn with_orders_on_one_node() -> World {
     write_up_to(&mut world, 20);
     go_back(&mut world, &old, 0..2);
     write_up_to(&mut world, 30);
-    world
-}
-
-#[test]
-fn a_rival_historys_rotation_is_listed_and_its_revocations_stay() {
-    let mut world = with_orders_on_one_node();
     world.reboot(2);
     keep(&mut world, 0);
     assert_eq!(dropped(&world), [GENERATION]);
@@ -59,12 +53,21 @@ fn a_rival_historys_rotation_is_listed_and_its_revocations_stay() {
 
 #[test]
 fn a_strangers_revocations_are_listed_once_it_answers() {
-    let mut world = with_orders_on_one_node();
+    let mut world = with_app(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    restart_from(&mut world, old.registry.clone());
+    write_up_to(&mut world, 20);
+    world.script(0..3, |it| it.anchors = true);
+    revoke_both(&mut world);
+    world.run(1000);
+    go_back(&mut world, &old, 0..2);
+    write_up_to(&mut world, 30);
     keep(&mut world, 0);
     assert!(dropped(&world).is_empty());
     world.reboot(2);
     keep(&mut world, 0);
-    assert_eq!(dropped(&world), [GENERATION, CLIENT, APP]);
+    assert_eq!(dropped(&world), [CLIENT, APP]);
 }
 
 #[test]

@@ -33,6 +33,7 @@ impl Stage {
     pub fn tend_nodes(&mut self, status: &Status) -> Checked {
         let text = &self.office.incident.last_status;
         let asks_for_papers = text.contains("no member that answers")
+            || text.contains("have the present admins certify it")
             || text.contains("start them with an allowed release");
         let lacks_values = text.contains("kedge node remove --accept-loss");
         let needs_the_leavers = text.contains("only members that are being removed still run");

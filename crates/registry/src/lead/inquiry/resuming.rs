@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use kedge_core::{
     branches::{Cause, Extent, Kept, Mark, TermEnd, Version, Weighed, are_near},
     format::Format,
-    foundings::Relation,
+    foundings::{MAX_FOUNDING_BY_CLOCK, Relation},
     generations::TERM_GAP,
     ids::NodeId,
     keying::Keying,
@@ -29,9 +29,6 @@ use crate::{
 
 /// Versions of later eras are no longer exact as JSON's numbers.
 const LAST_ERA: u32 = (1 << (53 - ERA_SHIFT)) - 1;
-
-/// So that no order, a former admin's included, leaves later foundings without a higher number.
-const MAX_ORDERED_FOUNDING: u64 = 1 << 62;
 
 /// More than clocks that are kept right differ by.
 const FAR_AHEAD_MS: u64 = 60_000;
@@ -258,7 +255,7 @@ impl Review<'_> {
         let known =
             (self.all_views().map(View::founding)).chain(marks.filter_map(|it| it.founding));
         let ordered = terms.clock_ms.max(terms.known.founding.saturating_add(1));
-        (known.map(|it| it.saturating_add(1))).fold(ordered.min(MAX_ORDERED_FOUNDING), u64::max)
+        (known.map(|it| it.saturating_add(1))).fold(ordered.min(MAX_FOUNDING_BY_CLOCK), u64::max)
     }
 
     /// † Admins' orders can't be merged, so a history that key nodes have served is not dropped unasked.

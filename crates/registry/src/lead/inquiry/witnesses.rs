@@ -280,7 +280,8 @@ impl Witness {
         let by_note = |seen| self.keying.as_ref().map_or(seen, |it| it.place(seen));
         let applied = applied.map(|seen| (by_note(seen), &[][..]));
         let mut marks = [saved, noted, applied].into_iter().flatten();
-        marks.any(|(seen, line)| judge.is_stranger(&self.node, &seen, line))
+        let began_ms = own.and_then(|it| judge.later_start_of(it));
+        marks.any(|(seen, line)| judge.is_stranger(&self.node, &seen.dated(began_ms), line))
     }
 
     pub fn applied(&self) -> Option<&Header> {

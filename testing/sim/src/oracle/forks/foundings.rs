@@ -100,14 +100,26 @@ impl Forks {
         })
     }
 
-    /// The admins did without this node, and its disk has been through no founding since.
+    /// The admins did without this node, and its disk has been through no founding since, nor on a later branch.
     pub(super) fn was_done_without(&self, machine: MachineId, view: &View) -> bool {
         let own = self.nodes[&machine]
             .newest
             .iter()
             .map(|it| it.founding())
             .max();
-        let later = foundings_of(view).filter(|it| own < Some(*it));
+        // In these runs the replicas' clocks are right.
+        let branches = self.nodes[&machine]
+            .newest
+            .iter()
+            .filter_map(|it| it.branches.last());
+        let began_ms = branches.map(|it| it.began_ms).max();
+        let later = view
+            .branches
+            .foundings()
+            .filter(|it| began_ms <= Some(it.began_ms));
+        let later = later
+            .map(|it| it.weighed.founding)
+            .filter(|it| own < Some(*it));
         (later.filter_map(|it| self.foundings.get(&it))).any(|it| it.absent.contains(&machine))
     }
 
