@@ -122,16 +122,20 @@ impl Account {
 
     /// False if the app has had its share of this budget.
     pub fn spend_keys(&self, count: usize, budget: Budget, now: Instant) -> Result<bool, Error> {
-        let (spending, left) = (&mut *self.spending.lock(), budget.left - count as i64);
-        let (refills, spent) = spending.keys;
-        let spent = count as i64 + if refills == budget.refills { spent } else { 0 };
-        // † An app leaves most of the budget's end to others. When all is spent, the gate says why.
-        if left >= 0 && spent > (8 * (left - RESERVED_KEYS)).max(left / 2) {
+        let spending = &mut *self.spending.lock();
+        let Some(after) = spending.keys_after(count, budget) else {
             return Ok(false);
-        }
+        };
         spending.spend(Rate::Derives, count, now)?;
-        spending.keys = (budget.refills, spent);
+        spending.keys = after;
         Ok(true)
+    }
+
+    /// Takes one from the app's share of this budget, for a write, which has its own rate.
+    pub fn spend_share(&self, budget: Budget) -> bool {
+        let spending = &mut *self.spending.lock();
+        let after = spending.keys_after(1, budget);
+        after.inspect(|&it| spending.keys = it).is_some()
     }
 
     /// For keys that were granted and not asked for.
@@ -156,6 +160,17 @@ impl Account {
 }
 
 impl Spending {
+    /// What `keys` would be after so many more, unless that is past the app's share.
+    fn keys_after(&self, count: usize, budget: Budget) -> Option<(u64, i64)> {
+        let ((refills, spent), left) = (self.keys, budget.left - count as i64);
+        let spent = count as i64 + if refills == budget.refills { spent } else { 0 };
+        // † An app leaves most of the budget's end to others. When all is spent, the gate says why.
+        if left >= 0 && spent > (8 * (left - RESERVED_KEYS)).max(left / 2) {
+            return None;
+        }
+        Some((budget.refills, spent))
+    }
+
     /// The last request may overdraw, so that a batch larger than a second's worth can pass.
     fn spend(&mut self, rate: Rate, count: usize, now: Instant) -> Result<(), Error> {
         let (limit, paid_at) = (self.rates[rate as usize], self.paid_at[rate as usize]);

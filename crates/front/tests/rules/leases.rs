@@ -158,7 +158,17 @@ struct Plain {
 
 impl Plain {
     fn start() -> Self {
+        Self::at(Port::start())
+    }
+
+    fn with_rates(rates: Rates) -> Self {
         let mut port = Port::start();
+        (port.script).change_policy(PolicyChange::Rates(caller().app, rates));
+        port.script.confirm();
+        Self::at(port)
+    }
+
+    fn at(mut port: Port) -> Self {
         port.script.unix_ms = u64::MAX / 2;
         port.store_under(
             [Key::named(caller().app.id(), "k")],
@@ -262,4 +272,50 @@ fn a_stamped_write_needs_no_confirm_only_within_a_leases_time() {
         let next = plain.port.next_request();
         assert_eq!(matches!(next, Request::Write { .. }), is_leased, "{header}");
     }
+}
+
+#[test]
+fn a_stamped_write_spends_none_of_the_derives_rate() {
+    let mut plain = Plain::with_rates(Rates {
+        derives: Some(1),
+        ..Rates::default()
+    });
+    plain.confirms_of("encrypt", "Kedge-Time: 1000");
+    // This uses the rate up for long, and the write must not lose its lease by that.
+    let batch = serde_json::json!({"requests": vec![serde_json::json!({"path": "a"}); 100]});
+    let mut keys = (plain.port).ask_with("POST /v1/derive/batch", "", &batch.to_string());
+    assert_eq!(
+        plain.port.while_confirming(|| keys.next()).unwrap(),
+        "HTTP/1.1 200 OK"
+    );
+    plain.send("PUT /v1/secrets/a", "Kedge-Time: 1001", "value");
+    assert!(matches!(plain.port.next_request(), Request::Write { .. }));
+}
+
+#[test]
+fn a_revoked_clients_open_connection_spends_nothing_of_its_apps_rate() {
+    let mut plain = Plain::with_rates(Rates {
+        reads: Some(50),
+        ..Rates::default()
+    });
+    plain.confirms_of("encrypt", "Accept: */*");
+    let script = &mut plain.port.script;
+    script.change_policy(PolicyChange::RevokeInstance(
+        caller().app,
+        caller().instance,
+    ));
+    script.commit();
+    script.confirm();
+    let names = serde_json::json!({"names": Vec::from_iter((0..1000).map(|it| it.to_string()))});
+    plain.send("POST /v1/read", "Accept: */*", &names.to_string());
+    let Plain { port, stream, .. } = &mut plain;
+    let denied = port.while_confirming(|| stream.lines().next().unwrap().unwrap());
+    assert_eq!(denied, "HTTP/1.1 403 Forbidden");
+
+    port.credential = issue_as(&port.ca, "kedge://pay/good/read", 1);
+    let mut read = port.ask("GET /v1/secrets/a");
+    assert_eq!(
+        port.while_confirming(|| read.next()).unwrap(),
+        "HTTP/1.1 404 Not Found"
+    );
 }

@@ -139,8 +139,7 @@ impl Layout {
 pub fn restore(folder: &Path, plan: &Plan, opened: Opened<'_>) -> Result<Report> {
     let nodes = (0..plan.nodes).map(|index| plan.node(index));
     let nodes = nodes.map(|(region, address)| (region, node_options(address, plan.nodes), None));
-    // It listens only on loopback, so no other machine's client can move to it.
-    let purpose = restore::Purpose::Replacement;
+    let purpose = restore::Purpose::Development;
     restore::cluster::restore(
         &init(&folder.join(CLUSTER), plan),
         nodes.collect(),

@@ -1,8 +1,8 @@
 //! `kedge repoint`: moves clients' profiles to a cluster that was restored from a backup, or to its newest root.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use kedge_client::Profile;
 use kedge_core::beacon::SEED_PREFIX;
@@ -19,7 +19,7 @@ pub struct Repoint {
     profiles: Vec<PathBuf>,
     // Lets a drill rehearse this step. Off, since a drill's writes are thrown away. Use it only on copies of
     // profiles. See journal/bugs/old-cluster-after-a-restore.md.
-    /// Move them to a cluster that was restored as a drill. Give only copies of profiles
+    /// Move them to a cluster that was restored as a drill. Give only copies of profiles. Each gets its own copy of its certificate
     #[arg(long)]
     to_drill: bool,
 }
@@ -52,6 +52,9 @@ impl Repoint {
         root::note_moved(operator, &roots)?;
         for (path, mut profile) in profiles {
             if profile.trust_root != new.trust_root {
+                if self.to_drill {
+                    copy_credential(&mut profile, &path)?;
+                }
                 (profile.seeds, profile.trust_root) = (new.seeds.clone(), new.trust_root.clone());
             }
             // So that a profile outlives its nodes, also one from before profiles named replicas.
@@ -73,4 +76,19 @@ impl Repoint {
             json!({"moved": moved, "cluster": cluster, "root": roots.newest()}),
         ))
     }
+}
+
+/// A profile's copy names the real certificate's file, which the drill's renewals would replace.
+fn copy_credential(profile: &mut Profile, path: &Path) -> Result<()> {
+    if profile.credential.is_some() {
+        let own = path.with_added_extension("drill.pem");
+        files::write_private(&own, profile.credential_pem()?.1.as_bytes())?;
+        profile.key = None;
+        profile.credential = Some(
+            own.to_str()
+                .context("a profile's path must be UTF-8")?
+                .into(),
+        );
+    }
+    Ok(())
 }

@@ -1,5 +1,7 @@
 //! The audit records of forbidden requests. Each names what was asked for.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use kedge_audit::Event;
 use kedge_core::{
     audit::Verb,
@@ -24,6 +26,7 @@ impl Client {
         if error.code != Code::Forbidden {
             return;
         }
+        self.was_denied.store(true, Relaxed);
         match request {
             Request::Ping | Request::Status => self.denied("status", "", error),
             Request::Lease(_) => self.denied("lease", "", error),
@@ -68,7 +71,7 @@ impl Client {
                 match asked.names.len() + asked.prefixes.len() {
                     0 => self.denied("read", "", error),
                     // A record costs a read, as it does when the request is allowed.
-                    records => self.app.account.owe(Rate::Reads, records - 1),
+                    records => self.payer().account.owe(Rate::Reads, records - 1),
                 }
                 asked.names.iter().for_each(|name| self.denied_get(name));
                 asked

@@ -207,7 +207,7 @@ impl Client {
             .as_ref()
             .is_some_and(|keys| !asked.iter().all(|it| keys.knows(it)))
         {
-            self.app.account.refund_keys(asked.len());
+            self.payer().account.refund_keys(asked.len());
             return Ok(None);
         }
         Ok(keys)
@@ -222,16 +222,26 @@ impl Client {
         if lease == 0 || !self.admit_keys(count)? {
             return Ok(None);
         }
-        let confirm = || drop(self.lane.rounds.confirm(Need::View));
-        let rounds = self.gate().rounds();
-        let keys = match self.allowance.lock().spend(count, rounds, confirm) {
-            true => self.gate().leased(&self.caller, lease, count, unix_ms),
-            false => Ok(None),
-        };
+        let keys = self.allowed(lease, count, unix_ms);
         if !matches!(keys, Ok(Some(_))) {
-            self.app.account.refund_keys(count);
+            self.payer().account.refund_keys(count);
         }
         keys
+    }
+
+    /// Spends the instance's allowance and the node's budget.
+    pub(super) fn allowed(
+        &self,
+        lease: u64,
+        count: usize,
+        unix_ms: u64,
+    ) -> Result<Option<Keys<'_>>, Error> {
+        let confirm = || drop(self.lane.rounds.confirm(Need::View));
+        let rounds = self.gate().rounds();
+        match self.allowance.lock().spend(count, rounds, confirm) {
+            true => self.gate().leased(&self.caller, lease, count, unix_ms),
+            false => Ok(None),
+        }
     }
 
     async fn await_share_of_keys(&self, count: usize, call: Call) -> Result<(), Error> {
@@ -247,14 +257,14 @@ impl Client {
 
     fn admit_keys(&self, count: usize) -> Result<bool, Error> {
         let (budget, now) = (self.gate().budget(), Step::current().began);
-        self.app.account.spend_keys(count, budget, now)
+        self.payer().account.spend_keys(count, budget, now)
     }
 }
 
 impl Drop for Grant<'_> {
     fn drop(&mut self) {
         if self.left > 0 {
-            self.client.app.account.refund_keys(self.left);
+            self.client.payer().account.refund_keys(self.left);
         }
     }
 }

@@ -59,13 +59,13 @@ impl Client {
     pub(super) fn spend_reads(&self, reads: usize) -> Result<(), Error> {
         match self.is_guest || reads == 0 {
             true => Ok(()),
-            false => (self.app.account).spend(Rate::Reads, reads, Step::current().began),
+            false => (self.payer().account).spend(Rate::Reads, reads, Step::current().began),
         }
     }
 
     pub(super) fn owe_reads(&self, reads: usize) {
         if !self.is_guest && reads > 0 {
-            self.app.account.owe(Rate::Reads, reads);
+            self.payer().account.owe(Rate::Reads, reads);
         }
     }
 

@@ -19,11 +19,12 @@ mod watch;
 mod writes;
 
 use std::{
+    borrow::Cow,
     future::poll_fn,
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicU8, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed},
     },
     task::{Poll, Waker},
 };
@@ -74,6 +75,8 @@ pub struct Client {
     app: Arc<App>,
     /// At its handshake.
     was_barred: bool,
+    /// Since then. Until it is, no request looks whether it has been barred before it pays.
+    was_denied: AtomicBool,
     is_a_sessions: bool,
     /// Whether it is another node's client, for which this one does a read.
     is_guest: bool,
@@ -141,6 +144,7 @@ impl Client {
             allowance: app.account.allowances.of(&caller.instance),
             app,
             was_barred,
+            was_denied: AtomicBool::new(false),
             is_a_sessions: false,
             is_guest: false,
             format: Format::V4,
@@ -154,6 +158,14 @@ impl Client {
             caller,
             lane,
             _place,
+        }
+    }
+
+    /// Whose rates a request spends. A revoked client must not get its app's good ones refused.
+    fn payer(&self) -> Cow<'_, Arc<App>> {
+        match self.was_denied.load(Relaxed) && view_for(self.gate(), &self.caller).is_err() {
+            true => Cow::Owned(self.lane.app(None)),
+            false => Cow::Borrowed(&self.app),
         }
     }
 

@@ -56,7 +56,7 @@ impl Client {
         if let (Action::Put { .. }, Some((name, _))) = (&write.action, copied_from(&write.name)) {
             Box::pin(self.spare_history(name, call)).await?;
         }
-        (self.app.account).spend(Rate::Writes, 1, Step::current().began)?;
+        (self.payer().account).spend(Rate::Writes, 1, Step::current().began)?;
         if let Some(body) = body.take() {
             trace::enter(Phase::Body);
             write.action = body.await?;
@@ -68,7 +68,7 @@ impl Client {
                 floor = self.floor(call).await?;
                 self.allow_write(write)?;
             }
-            (self.app.account).owe(Rate::Writes, parts.len().saturating_sub(1));
+            (self.payer().account).owe(Rate::Writes, parts.len().saturating_sub(1));
         }
         if id.is_none() {
             self.check_plain(write, call)?;
@@ -142,7 +142,11 @@ impl Client {
             .epoch;
         self.check_branch(call).ok()?;
         // It counts as a leased key, which bounds what a frozen node takes from a client whose stamps stand still.
-        self.leased(call.lease, 1, self.unix_ms()).ok()??;
+        self.payer()
+            .account
+            .spend_share(self.gate().budget())
+            .then_some(())?;
+        self.allowed(call.lease, 1, self.unix_ms()).ok()??;
         Some(call.lease)
     }
 

@@ -6,7 +6,7 @@ use std::{
     thread,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use kedge_backup::Saved;
 use kedge_core::{
     attest::{Role, sealing_key},
@@ -53,6 +53,10 @@ pub fn restore(
     mut opened: Opened<'_>,
     purpose: Purpose,
 ) -> Result<Report> {
+    ensure!(
+        purpose != Purpose::Replacement || !opened.contents.policy.custody.is_drill,
+        "nothing was restored, since the backup is of a drill, whose writes are thrown away. Use one of the real cluster"
+    );
     let mut secrets = 0;
     let made = init.found(|founding, beginning| {
         secrets = begin(founding, beginning, &nodes, &mut opened, purpose)?;
@@ -63,7 +67,9 @@ pub fn restore(
     let folders = Vec::from_iter((0..nodes.len()).map(|it| folder.join(node_folder(it))));
     let next = match purpose {
         Purpose::Replacement => "Then move the clients with `kedge repoint`, and take a backup",
-        Purpose::Drill => "This is a drill, so check it with a new client from `kedge app issue`",
+        Purpose::Drill | Purpose::Development => {
+            "This is a drill, so check it with a new client from `kedge app issue`"
+        }
     };
     let text = format!(
         "{backup}\nRestored {} to {}. Start each on its machine:\n  kedge serve node {}\n{}\n\
@@ -96,9 +102,9 @@ fn begin(
         label.time_ms,
     );
     let policy = Arc::make_mut(&mut view.policy);
-    policy.custody.edit().is_drill = purpose == Purpose::Drill;
+    policy.custody.edit().is_drill = purpose != Purpose::Replacement;
     // † A plain HTTP client is moved by hand, where `repoint` can't refuse.
-    if policy.custody.is_drill {
+    if purpose == Purpose::Drill {
         let (at, revoked) = (Moment::default(), true);
         for &ca in opened.contents.policy.client_cas.keys() {
             policy.apply(PolicyChange::Standing(

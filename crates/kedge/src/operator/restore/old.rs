@@ -57,6 +57,8 @@ fn by_any_replica(
 pub enum Purpose {
     Replacement,
     Drill,
+    /// A drill on loopback, which may be tried with the old cluster's certificates.
+    Development,
 }
 
 impl Purpose {
