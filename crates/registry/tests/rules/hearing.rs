@@ -152,6 +152,10 @@ fn a_restoration_does_not_count_after_a_later_revocation_or_other_admins() {
         world.script(0..3, |it| it.anchors = true);
         world.run(3000);
         step(&mut world);
+        // So that its papers are not what keeps it from being heard.
+        world.nodes[3].release = world.keys.release(OTHER_RELEASE);
+        world.reboot(3);
+        world.until(2000, |it| it.denial(3) == Some(Refusal::Revoked));
         assert!(!is_heard(&mut world, appeal(&view)));
     }
 }

@@ -1,5 +1,6 @@
 //! Nodes that alone remember a write, and that the registry's old state would not seat or give keys.
 
+use kedge_core::ids::Hash;
 use kedge_registry::admin::{Action, Recover, Revocation};
 use kedge_store::Disk;
 
@@ -54,14 +55,24 @@ fn a_node_that_is_turned_away_tells_how_far_its_log_went() -> Checked {
 #[test]
 fn a_node_without_view_and_keys_stops_the_cluster_and_its_loss_is_shown() -> Checked {
     let mut stage = cluster(3, 0)?;
-    write_under_new_keys(&mut stage, PAST_THE_TRIED_KEYS)?;
+    // Its files under the old keys must show nothing.
     let machine = stage.world.nodes().end - 1;
+    stage.stop(machine);
+    stage.pass(3 * SECOND)?;
+    let old = stage.mark();
+    for _ in 0..PAST_THE_TRIED_KEYS {
+        let unused = Revocation::Release(Hash::of("release", &stage.world.now));
+        assert!(stage.order(0, Action::Revoke(unused))?);
+    }
+    stage.start(machine);
+    stage.pass(3 * SECOND)?;
+    write_under_new_keys(&mut stage, 0)?;
     let disk = stage.world.machines[machine].disk.clone();
     disk.remove("view").and(disk.remove("keys")).unwrap();
     disk.sync().unwrap();
     stage.world.forks().node_is_damaged(machine, true);
     stage.world.forks().node_forgets_its_writes(machine);
-    stage.strike_as(0, "bbb bbo");
+    stage.strike_as(old, "bbb bbo");
     stage.world.boot(machine);
     the_last_node_objects(&mut stage)?;
     stage.demand_recovery()?;
