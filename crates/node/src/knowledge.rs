@@ -103,7 +103,7 @@ pub(crate) struct Known {
     pub store: Option<Stamp>,
 }
 
-fn file_key(sealing_key: &SecretKey) -> SecretKey {
+pub(crate) fn file_key(sealing_key: &SecretKey) -> SecretKey {
     sealing_key.subkey("kedge view file", &[])
 }
 

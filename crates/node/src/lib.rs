@@ -31,7 +31,7 @@ mod write;
 pub use api::*;
 pub use job::{Done, Job};
 pub use join::disk_keys::{DiskKeys, disk_key};
-pub use join::restored::restored_store;
+pub use join::restored::{restored_store, write_first_view};
 pub use join::secret::{exchange_binding, stored_secret};
 pub use knowledge::has_foreign_view;
 pub use message::*;
