@@ -19,15 +19,17 @@ Three designs were weighed and not built:
 - Telling what `DeleteSecret` hid by its date. Another delete in the same second has the same one.
 
 ## What a tester then found
-A model that tested this fix beside 0.5.0 found that it had made four bugs, and left one.
+A model that tested this fix beside 0.5.0 found that it had made four bugs, and left three.
 
 | Symptom | Fix |
 |---|---|
 | `RestoreSecret` through an agent of 0.5.0 brought back only `AWSCURRENT` | An undelete of the newest version undoes all of `DeleteSecret` |
 | So it did at a sequencer of 0.5.0 | The agent names every number that the delete hid |
-| There, `DeleteSecret` did nothing if the newest version was destroyed | Below format 6 that delete is a note, as in 0.5.0, and other interfaces still read the older versions |
+| There, `DeleteSecret` did nothing if the newest version was destroyed | The agent reads again, and notes the delete if nothing happened. Noting it whenever the format was below 6 left the older versions readable, as the tester then showed |
 | A `rollback` across `DeleteSecret` and a put left the staged versions hidden | The deletion counts for a restore while its last revision is as it left it |
 | A new secret on a kept name forgot which old revisions were copies, so a destroyed one came back by `rollback` | The sequencer notes them in the new labels. They are forgotten if that secret expires |
+| An agent of 0.5.0 wrote the note back without that | The sequencer adds its own fields to every amendment's note |
+| A `destroy` of a version that had been dropped left its copies | Each amendment notes every copy, and up to 256 dropped numbers stay while a copy does |
 
 An agent of 0.5.0 sends the same request for `DeleteSecret` as for Vault's delete, so it still hides only the current value. That is a known issue.
 

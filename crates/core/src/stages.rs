@@ -33,9 +33,9 @@ pub struct Note {
     /// Which of the revisions from a deleted secret of this name are binary. The sequencer writes it.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub inherited_binaries: Vec<u64>,
-    /// Likewise each copy among them, with its version's revision.
+    /// Likewise the number of each copy and of its version's revision, for when one is dropped or inherited.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub inherited_copies: Vec<(u64, u64)>,
+    pub copies: Vec<(u64, u64)>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,10 +1,11 @@
 //! Deleting and restoring. A delete hides every value, so no interface reads one.
 
 use kedge_client::{Action, Condition, Revise, Values, Write};
-use kedge_core::{format::Format, revise::MAX_KEPT};
+use kedge_core::revise::MAX_KEPT;
 use serde_json::json;
 
 use super::{
+    names::SecretId,
     secret::Secret,
     store::{self, bad_parameter, no_secret},
 };
@@ -40,13 +41,7 @@ pub(super) async fn delete(call: &Call<'_>, mut input: Input) -> Answer {
             call.backend.write(purge).await.map(|_| now_s())?
         }
         (None | Some(7..=30), false) => {
-            let has_format_6 = call.backend.client.has_format(Format::V6).await?;
-            let deleted_s = store::edit(call, &id, Values::None, |secret| {
-                let secret = secret.ok_or_else(no_secret)?;
-                let deleted_s = secret.deleted_s().unwrap_or(now_s() as u32);
-                Ok((deleting(secret, deleted_s, has_format_6)?, deleted_s))
-            });
-            u64::from(deleted_s.await?) + days.unwrap_or(30) as u64 * DAY_S
+            u64::from(hide(call, &id).await?) + days.unwrap_or(30) as u64 * DAY_S
         }
         (Some(_), false) => return Err(bad_parameter("RecoveryWindowInDays must be 7 to 30")),
     };
@@ -62,16 +57,30 @@ pub(super) async fn restore(call: &Call<'_>, input: Input) -> Answer {
     Ok(id.describe(json!({})))
 }
 
-fn deleting(secret: Secret, time_s: u32, has_format_6: bool) -> Result<Option<Action>, Failure> {
-    // A sequencer of 0.5.0 would do nothing if the newest is destroyed.
-    if secret.has_live_value() && (has_format_6 || secret.newest().is_some()) {
-        return Ok(Some(Action::Revise(Revise::Delete(Some(whole(&secret))))));
-    }
-    secret
-        .deleted_s()
-        .is_none()
-        .then(|| noting(secret, Some(time_s)))
-        .transpose()
+/// Returns when it was deleted.
+async fn hide(call: &Call<'_>, id: &SecretId) -> Result<u32, Failure> {
+    let edit = |may_hide: bool| {
+        store::edit(call, id, Values::None, move |secret| {
+            let secret = secret.ok_or_else(no_secret)?;
+            let time_s = secret.deleted_s().unwrap_or(now_s() as u32);
+            if may_hide && secret.has_live_value() {
+                let delete = Action::Revise(Revise::Delete(Some(whole(&secret))));
+                return Ok((Some(delete), (time_s, secret.newest().is_some())));
+            }
+            let note = secret
+                .deleted_s()
+                .is_none()
+                .then(|| noting(secret, Some(time_s)));
+            Ok((note.transpose()?, (time_s, true)))
+        })
+    };
+    // A sequencer of 0.5.0 does nothing if the newest version is destroyed.
+    let (time_s, is_sure) = edit(true).await?;
+    Ok(if is_sure {
+        time_s
+    } else {
+        edit(false).await?.0
+    })
 }
 
 fn restoring(secret: Secret) -> Result<Option<Action>, Failure> {

@@ -8,6 +8,18 @@ fn rotating() -> Scene {
     scene
 }
 
+fn renote(scene: &mut Scene, note: Note) {
+    let amendment = Amendment {
+        labels: note.within(&[]).unwrap(),
+        unchanged_since: scene.history(Values::None).version,
+        ..Amendment::default()
+    };
+    scene
+        .revise(Revise::Amend(amendment.into()))
+        .into_result()
+        .unwrap();
+}
+
 fn configure(keep: Option<u32>, labels: Option<Bytes>) -> Revise {
     let must_follow = None;
     Revise::Configure {
@@ -32,6 +44,30 @@ fn a_delete_or_a_destroy_takes_a_versions_copies_along() {
         Vec::from_iter(states),
         [gone, hidden, (false, false), gone, hidden]
     );
+}
+
+#[test]
+fn a_destroy_finds_the_copies_of_a_version_that_is_no_longer_kept() {
+    let mut scene = rotating();
+    scene.put_all(&["later"; 7]);
+    assert_eq!(scene.readable()[..3], ["pending", "former", "current"]);
+    scene.revise(Revise::Destroy(vec![1, 2]));
+    assert_eq!(scene.readable()[..2], ["pending", "later"]);
+}
+
+#[test]
+fn no_lifetime_begins_on_a_secret_that_is_only_noted_as_deleted() {
+    let mut scene = rotating();
+    scene.revise(Revise::Destroy(vec![5]));
+    renote(
+        &mut scene,
+        Note {
+            deleted_s: Some(1),
+            newest: 5,
+            ..Note::default()
+        },
+    );
+    assert_eq!(scene.write(put("db", Some(60))), Outcome::Restorable);
 }
 
 #[test]
@@ -101,19 +137,13 @@ fn labels_that_would_erase_the_stages_are_refused() {
 #[test]
 fn labels_may_replace_a_note_that_only_an_import_left() {
     let (mut scene, imported) = (Scene::new(), Some(1));
-    let amendment = Amendment {
-        labels: Note {
+    renote(
+        &mut scene,
+        Note {
             imported,
             ..Note::default()
-        }
-        .within(&[])
-        .unwrap(),
-        ..Amendment::default()
-    };
-    scene
-        .revise(Revise::Amend(amendment.into()))
-        .into_result()
-        .unwrap();
+        },
+    );
     scene.revise(configure(None, Some("{}".into())));
     assert_eq!(scene.history(Values::None).labels, "{}");
 }
@@ -161,6 +191,8 @@ fn a_destroy_finds_the_copies_that_a_new_secret_has_inherited() {
     let mut scene = rotating();
     scene.act(Action::Delete);
     scene.put_all(&["new"]);
+    // An agent of 0.5.0 writes the note back without the sequencer's fields.
+    renote(&mut scene, Note::default());
     scene.revise(Revise::Destroy(vec![5]));
     scene.revise(Revise::Undelete(vec![2, 3]));
     assert_eq!(scene.readable(), ["pending", "new"]);

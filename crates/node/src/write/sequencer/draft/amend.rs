@@ -66,9 +66,10 @@ impl Draft {
         if !is_in_step {
             return mismatch;
         }
-        let labels = self.labels_at(version, &amendment.labels);
+        let bytes = edit.completing(&amendment.labels, &start.revisions);
+        let labels = self.labels_at(version, &bytes);
         edit.configure(Default::default()).labels = labels;
-        brought.splice(..0, labels.map(|it| (it, amendment.labels.clone())));
+        brought.splice(..0, labels.map(|it| (it, bytes)));
         let is_shown = edit.record.current().is_some();
         if !is_shown && edit.record.version > version {
             // A watch would take an effect that has the newest revision's version for a delete.

@@ -74,7 +74,7 @@ pub(super) fn noting(bequest: Option<Note>, labels: &[u8]) -> Option<Bytes> {
     let bequest = bequest?;
     let note = Note {
         inherited_binaries: bequest.inherited_binaries,
-        inherited_copies: bequest.inherited_copies,
+        copies: bequest.copies,
         ..Note::of(labels).unwrap_or_default()
     };
     note.within(labels).filter(|it| it.len() <= MAX_VALUE_BYTES)

@@ -1,14 +1,19 @@
 //! Deleting, undeleting and destroying versions, together with the copies that AWS's stages have made of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use kedge_core::{
+    limits::MAX_VALUE_BYTES,
     log::{Revision, ValueRef},
     revise::Revise,
-    stages::Deletion,
+    stages::{Deletion, Note},
 };
 
 use super::revisions::Edit;
+
+/// How many numbers of dropped revisions still lead to their copies.
+const MAX_DROPPED: usize = 256;
 
 impl Edit {
     /// For the three writes that name versions. `None` if one would change the newest, and names only its copy.
@@ -54,7 +59,8 @@ impl Edit {
         // An agent of 0.5.0 hides only the newest.
         let is_hidden = newest.is_some_and(|it| it.value.is_some() && !it.is_live());
         let is_deleted = deletion.is_some() || (is_hidden && !self.note.versions.is_empty());
-        is_deleted && self.record.expires_ms.is_none()
+        let is_noted = self.note.deleted_s.is_some() && self.note.newest >= self.newest_number();
+        (is_deleted || is_noted) && self.record.expires_ms.is_none()
     }
 
     /// The numbers of the revisions that AWS's readers get as binary.
@@ -172,12 +178,46 @@ impl Edit {
             let version = version.or(copies.get(copies.partition_point(|it| it.0 < copy.0)));
             Some((copy.1, version?.1))
         };
-        let older = self.note.inherited_copies.iter().copied();
-        let older = older.filter(|it| self.record.value(it.0).is_some());
-        copies
-            .iter()
-            .filter_map(with_version)
-            .chain(older)
-            .collect()
+        let mut pairs = BTreeMap::from_iter(copies.iter().filter_map(with_version));
+        let mut noted = BTreeMap::<u64, Vec<u64>>::new();
+        for &(copy, version) in &self.note.copies {
+            noted.entry(version).or_insert(vec![version]).push(copy);
+        }
+        let (is_kept, mut room) = (|it: &u64| self.record.value(*it).is_some(), 0..MAX_DROPPED);
+        for numbers in noted.into_values() {
+            let Some(kept) = numbers.iter().copied().find(is_kept) else {
+                continue;
+            };
+            let version = pairs.get(&kept).copied().unwrap_or(kept);
+            for number in numbers.into_iter().filter(|it| *it != version) {
+                if is_kept(&number) || room.next().is_some() {
+                    pairs.entry(number).or_insert(version);
+                }
+            }
+        }
+        Vec::from_iter(pairs)
+    }
+
+    /// An amendment's labels, with the parts of the note that the sequencer keeps. `before` are the former revisions.
+    pub fn completing(&mut self, labels: &Bytes, before: &[Revision]) -> Bytes {
+        let Some(given) = Note::of(labels) else {
+            return labels.clone();
+        };
+        let stored = std::mem::take(&mut self.note);
+        self.note = Note {
+            deletion: stored.deletion,
+            inherited_binaries: stored.inherited_binaries,
+            copies: stored.copies,
+            ..given.clone()
+        };
+        // Those that this write drops may have copies too.
+        let all = before.iter().chain(&self.record.revisions);
+        let all = BTreeMap::from_iter(all.map(|it| (it.number, *it))).into_values();
+        let kept = std::mem::replace(&mut self.record.revisions, all.collect());
+        self.note.copies = self.copies();
+        self.record.revisions = kept;
+        let whole = (self.note != given).then(|| self.note.within(labels));
+        let whole = whole.flatten().filter(|it| it.len() <= MAX_VALUE_BYTES);
+        whole.unwrap_or_else(|| labels.clone())
     }
 }

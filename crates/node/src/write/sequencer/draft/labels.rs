@@ -76,7 +76,7 @@ impl Draft {
         let binned = self.edit(binned?.clone(), 0, labels, quota);
         let bequest = Note {
             inherited_binaries: binned.binaries(),
-            inherited_copies: binned.copies(),
+            copies: binned.copies(),
             ..Note::default()
         };
         Some(bequest).filter(|it| *it != Note::default())
