@@ -23,6 +23,7 @@ An agent that restarts, or another one, does not know the nonce, and Vault's req
 
 ## Cost
 One more write after each that is in doubt, which the audit trail shows as a refused put. The agent keeps about 100 bytes for each, until that name's next write. A forced delete takes one of the app's idempotency keys.
+A tester found that this got it refused when the app had none left, so it then goes without one.
 
 ## Tests
 `crates/kedge/tests/doubts.rs`, which also has what stays as a known issue, and `test_a_repeated_forced_delete_applies_once`.

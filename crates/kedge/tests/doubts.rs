@@ -4,7 +4,8 @@ mod common;
 
 use std::cell::Cell;
 
-use common::Cluster;
+use common::{Cluster, Curl, Running, wait_until};
+use futures_util::{StreamExt as _, stream};
 use kedge_agent::doubts::Doubts;
 use kedge_client::{Action, Client, Code, Condition, Error, KeyChange, Profile, Revise, Write};
 
@@ -59,4 +60,40 @@ fn known_issue_a_write_in_doubt_can_apply_after_its_repeat_at_another_agent() {
         !applies_late(&Cluster::start(), agents, late, next),
         "it undid a later write"
     );
+}
+
+#[test]
+fn a_forced_delete_needs_no_spare_idempotency_key() {
+    let cluster = Cluster::start();
+    (cluster.admin(&["app", "quota", "demo", "--max-secrets", "10"])).ok();
+    let (mut command, socket) = (cluster.kedge("demo"), cluster.path("socket"));
+    command.args(["agent", "--socket"]).arg(&socket);
+    let _running = Running::start(&mut command, &cluster.path("agent.log"));
+    let agent = Curl::through(&socket);
+    wait_until("the agent", || agent.put("db", "leaked").status == 200);
+    let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::from_profile(&profile).unwrap();
+        let keyed = |key: u32| {
+            client.write(Write {
+                idempotency_key: Some(key.to_string()),
+                ..always("other", Action::Delete)
+            })
+        };
+        let written = stream::iter(0..1_000_000).map(keyed).buffer_unordered(512);
+        let has_none = async |it: Result<_, Error>| {
+            it.is_err_and(|it| it.message.contains("idempotency keys"))
+        };
+        assert!(written.any(has_none).await);
+    });
+    let body = br#"{"SecretId": "db", "ForceDeleteWithoutRecovery": true}"#;
+    wait_until("the delete", || {
+        agent.request(
+            "POST",
+            "/",
+            &["X-Amz-Target: secretsmanager.DeleteSecret"],
+            body,
+        );
+        agent.get("db").status == 404
+    });
 }

@@ -1,7 +1,7 @@
 //! Deleting and restoring. A delete hides every value, so no interface reads one.
 
 use kedge_client::{Action, Condition, Revise, Values, Write};
-use kedge_core::revise::MAX_KEPT;
+use kedge_core::{revise::MAX_KEPT, write::Outcome};
 use serde_json::json;
 
 use super::{
@@ -32,14 +32,7 @@ pub(super) async fn delete(call: &Call<'_>, mut input: Input) -> Answer {
                 "give RecoveryWindowInDays or ForceDeleteWithoutRecovery, not both",
             ));
         }
-        (None, true) => {
-            // It has no condition, so only this stops a first attempt that comes after the SDK's retry.
-            let purge = Write {
-                idempotency_key: Some(format!("aws-{:x}", call.identity())),
-                ..Write::new(&id.stored, Action::Revise(Revise::Purge), Condition::Always)
-            };
-            call.backend.write(purge).await.map(|_| now_s())?
-        }
+        (None, true) => purge(call, &id).await.map(|()| now_s())?,
         (None | Some(7..=30), false) => {
             u64::from(hide(call, &id).await?) + days.unwrap_or(30) as u64 * DAY_S
         }
@@ -55,6 +48,24 @@ pub(super) async fn restore(call: &Call<'_>, input: Input) -> Answer {
     })
     .await?;
     Ok(id.describe(json!({})))
+}
+
+async fn purge(call: &Call<'_>, id: &SecretId) -> Result<(), Failure> {
+    let plain = Write::new(&id.stored, Action::Revise(Revise::Purge), Condition::Always);
+    // It has no condition, so only this stops a first attempt that comes after a retry at another agent.
+    let keyed = Write {
+        idempotency_key: Some(format!("aws-{:x}", call.identity())),
+        ..plain.clone()
+    };
+    let has_no_key = Outcome::TooManyIdempotencyKeys.into_result();
+    match call.backend.write(keyed).await {
+        // A delete goes on whatever the app has used up.
+        Err(error) if has_no_key.is_err_and(|it| error.message.contains(&it.message)) => {
+            call.backend.write(plain).await?
+        }
+        written => written?,
+    };
+    Ok(())
 }
 
 /// Returns when it was deleted.
