@@ -80,28 +80,52 @@ fn a_node_without_view_and_keys_stops_the_cluster_and_its_loss_is_shown() -> Che
     Ok(())
 }
 
+/// The last node is revoked and restored before a write. Returns a snapshot from between the two orders, and that write.
+fn write_after_a_restoration(stage: &mut Stage) -> Checked<(usize, usize)> {
+    assert!(stage.order(0, Action::Revoke(the_last_node(stage)))?);
+    stage.pass(2 * SECOND)?;
+    let revoked = stage.mark();
+    assert!(stage.order(0, Action::Restore(the_last_node(stage)))?);
+    stage.strike_as(0, "... ...r");
+    stage.goes_on()?;
+    stage.pass(3 * SECOND)?;
+    stage.are_writing = false;
+    let write = stage.write()?;
+    stage.pass(SECOND)?;
+    Ok((revoked, write))
+}
+
+fn the_last_node(stage: &Stage) -> Revocation {
+    Revocation::Node(stage.world.machines[stage.world.nodes().end - 1].node)
+}
+
 #[test]
 fn a_node_that_alone_remembers_its_restoration_stops_the_cluster() -> Checked {
     for letters in ["bbb bbbr", "bbb bbb."] {
         let mut stage = cluster(4, 0)?;
-        let machine = stage.world.nodes().end - 1;
-        let node = Revocation::Node(stage.world.machines[machine].node);
-        assert!(stage.order(0, Action::Revoke(node.clone()))?);
-        stage.pass(2 * SECOND)?;
-        let revoked = stage.mark();
-        assert!(stage.order(0, Action::Restore(node.clone()))?);
-        stage.strike_as(0, "... ...r");
-        stage.goes_on()?;
-        stage.pass(3 * SECOND)?;
-        stage.are_writing = false;
-        let write = stage.write()?;
-        stage.pass(SECOND)?;
+        let (revoked, write) = write_after_a_restoration(&mut stage)?;
         stage.strike_as(revoked, letters);
         the_last_node_objects(&mut stage)?;
         a_plain_recovery_waits(&mut stage, "undo that revocation")?;
-        assert!(stage.order(0, Action::Restore(node))?);
+        assert!(stage.order(0, Action::Restore(the_last_node(&stage)))?);
         stage.demand_recovery()?;
         stage.reads_back(write)?;
     }
     Ok(())
+}
+
+/// See docs/known-issues.md. Only its view could show the restoration.
+#[test]
+#[should_panic(expected = "the last write is gone")]
+fn known_issue_a_restored_node_that_has_lost_its_view_is_not_heard() {
+    let play = || {
+        let mut stage = cluster(4, 0)?;
+        let (revoked, write) = write_after_a_restoration(&mut stage)?;
+        stage.strike_as(0, "ooo oooo");
+        stage.lose_view(3);
+        stage.strike_as(revoked, "bbb bbbr");
+        stage.pass(5 * SECOND)?;
+        stage.reads_back(write)
+    };
+    play().unwrap();
 }
