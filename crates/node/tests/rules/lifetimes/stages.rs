@@ -71,6 +71,19 @@ fn no_lifetime_begins_on_a_secret_that_is_only_noted_as_deleted() {
 }
 
 #[test]
+fn a_lifetime_is_refused_after_awss_delete_and_not_after_vaults_of_a_tagged_secret() {
+    for is_awss in [true, false] {
+        let (mut scene, mut note) = (Scene::new(), Note::default());
+        scene.write(put("db", is_awss.then_some(9000)));
+        note.push("id", 1, false);
+        renote(&mut scene, note);
+        let whole = Revise::whole(1, scene.history(Values::None).version);
+        scene.revise(Revise::Delete(is_awss.then_some(whole)));
+        assert_eq!(is_mismatch(scene.write(put("db", Some(60)))), is_awss);
+    }
+}
+
+#[test]
 fn a_later_put_of_the_same_value_is_no_copy() {
     let mut scene = rotating();
     scene.put_all(&["current"]);

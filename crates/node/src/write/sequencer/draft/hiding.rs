@@ -52,15 +52,15 @@ impl Edit {
         (!is_unnamed || self.record.revisions.last() == before.as_ref()).then_some(())
     }
 
-    /// Whether AWS's interface has it as deleted, and it has no lifetime.
+    /// Whether AWS's interface has deleted it, or may have.
     pub fn is_restorable(&self) -> bool {
         let newest = self.record.revisions.last();
         let deletion = newest.and_then(|it| self.note.deletion_at(it.version));
         // An agent of 0.5.0 hides only the newest.
         let is_hidden = newest.is_some_and(|it| it.value.is_some() && !it.is_live());
-        let is_deleted = deletion.is_some() || (is_hidden && !self.note.versions.is_empty());
+        let is_awss = self.note.creation.is_some() || self.note.staying().next().is_some();
         let is_noted = self.note.deleted_s.is_some() && self.note.newest >= self.newest_number();
-        (is_deleted || is_noted) && self.record.expires_ms.is_none()
+        deletion.is_some() || is_noted || (is_hidden && is_awss && self.record.expires_ms.is_none())
     }
 
     /// The numbers of the revisions that AWS's readers get as binary.
