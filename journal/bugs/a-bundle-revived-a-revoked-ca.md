@@ -21,3 +21,12 @@ A bundle that 0.5.0 took stays as it is; the changelog has the step.
 
 ## Test
 `login::revivals::no_bundle_gains_a_revoked_ca_or_one_under_it` and `a_revoked_issuers_tokens_have_no_other_way_in`. Both fail on 0.5.0's executable.
+
+## What a second tester found
+A model that tested the fix found one new bug in it, and three more ways in that 0.5.0 has too.
+- **New:** a CA that was retired in good order stopped its successor's rotation. A CA that already overlaps the revoked one may now go on.
+- `ca restore` of a bundle brought back a CA that was revoked after it. A revoked listing now keeps only the overlaps that it had when the other was revoked. Two that are alike may come back in either order, or neither could.
+- A stolen intermediate's replacement under the same name took the revoked listing's place, so the thief came in by the root. That now needs a new name.
+- A leftover proposal under another name, or with other claims, brought back a withdrawn key. From format 6 it rests on the issuer's other listings too.
+
+The tests are in `login::revivals`.

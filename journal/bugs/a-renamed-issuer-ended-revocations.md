@@ -21,3 +21,7 @@ Before the raise, two trusted names part once they have no key in common. Where 
 
 ## Test
 `login::revivals::a_revoked_client_stays_out_under_each_name_of_its_issuer` and `an_issuer_with_the_same_url_and_other_keys_is_another_until_it_replaces_the_first`. Both fail on 0.5.0's executable.
+
+## What a second tester found
+Twins were not transitive, and went by a key's id, so a third name or another `kid` let the client in. From format 6 a twin's twins count, and the command finds twins by thumbprint.
+It also showed that restoring a revoked name with other keys frees its clients under the second name. That stays: remembering the link would let one admin's revocation merge two Kubernetes clusters for good.

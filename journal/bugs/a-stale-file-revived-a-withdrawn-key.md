@@ -15,3 +15,6 @@ Adding a second Kubernetes cluster with the same `iss` can need a `touch`, as th
 
 ## Test
 `login::revivals::a_stale_file_is_refused_also_for_a_revoked_issuer_or_under_a_new_name`, which fails on 0.5.0's executable. `a_revoked_issuers_tokens_have_no_other_way_in` covers the audience.
+
+## What a second tester found
+After a renaming, the old file passed under the *former* name, since the look-up stopped at the revoked namesake. A name that is not trusted is now checked against every listing of its issuer: `a_stale_file_is_refused_under_a_former_name`.

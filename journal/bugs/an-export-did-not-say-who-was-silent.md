@@ -20,3 +20,8 @@ A dropped node that is dead for good, with records that were not exported, now g
 
 ## Test
 `export::a_dropped_node_is_silent_until_it_returns_or_is_removed_and_unused_knows_of_it`.
+
+## What a second tester found
+- **New:** the cursor's new field made 0.5.0 refuse it after going back. It is now inside each node's entry, where 0.5.0 passes over it.
+- **New:** a paused node was called `caught_up` once it was dropped. It now stays silent: `a_silent_node_has_not_caught_up_by_being_dropped`.
+- Any later record ended a silence, which is wrong for exports by `--since`. That now holds only for a silence from before the time asked about.

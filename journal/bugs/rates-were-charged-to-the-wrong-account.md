@@ -8,3 +8,6 @@ The test is `leases::a_revoked_clients_open_connection_spends_nothing_of_its_app
 
 **A write with `Kedge-Time` counted as a derive.** It takes one of the node's leased keys, which bounds what a frozen node accepts, and the one function for that also spent the derives' rate. The two are now apart.
 The test is `leases::a_stamped_write_spends_none_of_the_derives_rate`.
+
+## What a second tester found
+What a first refused request pays in advance can be 1,000 derives. They are now refunded: `a_revoked_clients_batch_spends_nothing_of_its_apps_rate`.

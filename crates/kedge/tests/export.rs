@@ -258,6 +258,39 @@ fn a_dropped_node_is_silent_until_it_returns_or_is_removed_and_unused_knows_of_i
 }
 
 #[test]
+fn a_silent_node_has_not_caught_up_by_being_dropped() {
+    let mut cluster = Cluster::with(&["--nodes", "4"]);
+    let (node, export) = (
+        cluster.manifest.nodes[3].clone(),
+        ["audit", "export", "--cursor", "place"],
+    );
+    cluster.curl("demo", 3).get("last");
+    wait_until("its record", || {
+        cluster.admin(&export).ok().contains(r#""last""#)
+    });
+    let verify = [
+        "audit",
+        "verify",
+        "--json",
+        "--node",
+        &node.id,
+        node.data.to_str().unwrap(),
+    ];
+    wait_until("the registry to know of it", || {
+        cluster.admin(&verify).json()["anchored"] != 0
+    });
+    cluster.kill(&node);
+    cluster.admin(&export).fails(5, "gave no trail");
+    cluster
+        .admin(&["node", "minimum", "3", "--drop-silent"])
+        .ok();
+    wait_until("the drop", || {
+        !cluster.status()["nodes"].to_string().contains(&node.id)
+    });
+    cluster.admin(&export).fails(5, "dropped for its silence");
+}
+
+#[test]
 fn find_shows_a_repeated_write_once() {
     let cluster = Cluster::start();
     for node in 0..3 {

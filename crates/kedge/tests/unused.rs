@@ -61,6 +61,11 @@ fn a_secret_is_unused_unless_someone_got_its_value_and_a_doubtful_trail_says_so(
     for doubt in [
         &old.to_string().replace('Z', "+02:00"),
         r#"{"event": "gap"}"#,
+        concat!(
+            r#"{"event": "silent", "node": "a", "time": "2099-01-01T00:00:00Z"}"#,
+            "\n",
+            r#"{"event": "list", "node": "a", "time": "2099-01-02T00:00:00Z"}"#,
+        ),
         r#"{"event": "get", "na"#,
     ] {
         assert_eq!(unused(&format!("{old}\n{doubt}"), "30d")[0], 1);

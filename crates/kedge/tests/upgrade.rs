@@ -280,5 +280,10 @@ fn an_earlier_releases_audit_cursor_goes_on_after_a_cold_start() {
             assert!(!lines.contains(r#""before""#));
             lines.contains(r#""after""#)
         });
+        if old.format == 5 {
+            cluster.kill(&cluster.manifest.nodes[2].clone());
+            cluster.admin(&export).fails(5, "gave no trail");
+            old.admin(&cluster, &export).fails(5, "gave no trail");
+        }
     }
 }

@@ -43,7 +43,7 @@ pub struct Named {
     /// A pattern for the URIs of the clients that may replace them.
     pub keeper: Option<String>,
     pub tokens: Option<Tokens>,
-    /// The other listings of its `iss` with which it has had a key in common. The registry fills it in.
+    /// The other listings of its `iss` with which it has had a key in common. The registry adds to it.
     #[serde(with = "since_6")]
     pub twins: BTreeSet<Hash>,
 }

@@ -55,7 +55,22 @@ impl Policy {
         };
         let found = self.listings().filter(|it| it.0 != hash && is_twin(it.1));
         let known = old.into_iter().flat_map(|it| it.twins.iter().copied());
-        new.twins = found.map(|it| it.0).chain(known).collect();
+        let near = Vec::from_iter(
+            found
+                .map(|it| it.0)
+                .chain(known)
+                .chain(new.twins.iter().copied()),
+        );
+        // A twin's twins are its own.
+        for (its_hash, other) in self.listings() {
+            if near
+                .iter()
+                .any(|it| *it == its_hash || other.twins.contains(it))
+            {
+                new.twins.extend(other.twins.iter().chain([&its_hash]));
+            }
+        }
+        new.twins.remove(&hash);
     }
 
     /// Kubernetes clusters often have one `iss`. So two listings are of different issuers

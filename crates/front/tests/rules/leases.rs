@@ -319,3 +319,32 @@ fn a_revoked_clients_open_connection_spends_nothing_of_its_apps_rate() {
         "HTTP/1.1 404 Not Found"
     );
 }
+
+#[test]
+fn a_revoked_clients_batch_spends_nothing_of_its_apps_rate() {
+    let mut plain = Plain::with_rates(Rates {
+        derives: Some(20),
+        ..Rates::default()
+    });
+    plain.confirms_of("encrypt", "Accept: */*");
+    let script = &mut plain.port.script;
+    script.change_policy(PolicyChange::RevokeInstance(
+        caller().app,
+        caller().instance,
+    ));
+    script.commit();
+    script.confirm();
+    let key = serde_json::json!({"path": "a"});
+    let batch = serde_json::json!({"requests": vec![&key; 1000]});
+    plain.send("POST /v1/derive/batch", "Accept: */*", &batch.to_string());
+    let Plain { port, stream, .. } = &mut plain;
+    let denied = port.while_confirming(|| stream.lines().next().unwrap().unwrap());
+    assert_eq!(denied, "HTTP/1.1 403 Forbidden");
+
+    port.credential = issue_as(&port.ca, "kedge://pay/good/read", 1);
+    let mut derive = port.ask_with("POST /v1/derive", "", &key.to_string());
+    assert_eq!(
+        port.while_confirming(|| derive.next()).unwrap(),
+        "HTTP/1.1 200 OK"
+    );
+}

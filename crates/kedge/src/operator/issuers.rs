@@ -8,13 +8,18 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use kedge_client::{Login, files::read_text};
-use kedge_core::policy::{
-    Anchors, CaName, ClientCa, Named, Policy, Tokens, UriMapping, uri_prefix,
+use kedge_core::{
+    format::Format,
+    policy::{Anchors, CaName, ClientCa, Named, Policy, Tokens, UriMapping, uri_prefix},
 };
 use kedge_registry::admin::{Action, Status};
 use kedge_server::{
     files,
-    notary::{anchors, overlap::check_revives_none, tokens::KUBERNETES_CLAIMS},
+    notary::{
+        anchors,
+        overlap::{check_revives_none, twins_of},
+        tokens::KUBERNETES_CLAIMS,
+    },
 };
 use serde_json::json;
 
@@ -90,7 +95,7 @@ impl AddIssuer {
         let status = Registry::connect(operator)?.status(operator)?;
         operator.check_genesis(&status.view)?;
         let policy = &status.view.policy;
-        let listed = last_listing(policy, |it| it.name == self.name);
+        let listed = last_listing(policy, &self.name);
         let listed = listed.and_then(|it| Some(it.tokens.as_ref()?.audience.clone()));
         // † With one default for all, whoever saw a token for one cluster could log in at another.
         let own = || format!("kedge-{:.16}", operator.trust().cluster().to_string());
@@ -182,29 +187,37 @@ pub fn check_not_outdated(path: &Path, ca: &ClientCa, policy: &Policy) -> Result
     let Some((new, file)) = ca.named.as_ref().zip(file) else {
         return Ok(());
     };
-    // Under a new name, an issuer still has the keys of its old one.
-    let is_it = |it: &Named| it.has_iss_of(new) && it.keeper.is_some();
-    let listed = last_listing(policy, |it| it.name == new.name)
-        .or_else(|| last_listing(policy, |it| is_it(it) && it.anchors == new.anchors))
-        .or_else(|| last_listing(policy, is_it));
-    let Some(listed) = listed else {
-        return Ok(());
-    };
-    let listed_at = SystemTime::UNIX_EPOCH + Duration::from_millis(listed.as_of_ms);
-    let is_older = file.modified()? < listed_at;
-    // † It would bring back keys that the keeper has withdrawn, and cut off the clients of its new ones.
-    ensure!(
-        listed.keeper.is_none() || listed.anchors == new.anchors || !is_older,
-        "{} has other keys, which are newer than {}: fetch that file again, or if it is right, `touch` it",
-        listed.name,
-        quoted(path)
+    let trusted = Vec::from_iter(
+        policy
+            .client_cas
+            .values()
+            .filter_map(|it| it.named.as_deref()),
     );
+    let is_current =
+        |it: &&&Named| it.has_iss_of(new) && it.keeper.is_some() && it.anchors == new.anchors;
+    let own = (trusted.iter().find(|it| it.name == new.name)).or(trusted.iter().find(is_current));
+    // An issuer that is not listed under this name has the keys of its other names.
+    let kin = policy.listings().map(|it| it.1).filter(|it| match own {
+        Some(own) => it == own,
+        None => it.name == new.name || it.has_iss_of(new),
+    });
+    for listed in kin {
+        let listed_at = SystemTime::UNIX_EPOCH + Duration::from_millis(listed.as_of_ms);
+        let is_older = file.modified()? < listed_at;
+        // † It would bring back keys that the keeper has withdrawn, and cut off the clients of its new ones.
+        ensure!(
+            listed.keeper.is_none() || listed.anchors == new.anchors || !is_older,
+            "{} has other keys, which are newer than {}: fetch that file again, or if it is right, `touch` it",
+            listed.name,
+            quoted(path)
+        );
+    }
     Ok(())
 }
 
 /// A trusted one if there is any, and otherwise a revoked one. Of several, that with the newest keys.
-fn last_listing(policy: &Policy, fits: impl Fn(&Named) -> bool) -> Option<&Named> {
-    let listings = policy.listings().filter(|it| fits(it.1));
+fn last_listing<'a>(policy: &'a Policy, name: &CaName) -> Option<&'a Named> {
+    let listings = policy.listings().filter(|it| it.1.name == *name);
     let last = listings.max_by_key(|it| (policy.client_cas.contains_key(&it.0), it.1.as_of_ms));
     last.map(|it| it.1)
 }
@@ -230,7 +243,15 @@ pub fn named(
     ))
 }
 
-pub fn order(operator: &mut Operator, ca: ClientCa, status: &Status) -> Result<Report> {
+pub fn order(operator: &mut Operator, mut ca: ClientCa, status: &Status) -> Result<Report> {
+    let twins = twins_of(&status.view.policy, &ca);
+    if let Some(named) = ca
+        .named
+        .as_mut()
+        .filter(|_| status.view.format >= Format::V6)
+    {
+        named.twins = twins;
+    }
     check_revives_none(&status.view.policy, &ca).map_err(anyhow::Error::msg)?;
     proposal::order_at(operator, Action::AddClientCa(ca), status)
 }

@@ -32,6 +32,13 @@ fn publish(cluster: &Cluster, name: &str, file: &str) -> Ran {
     .run()
 }
 
+fn withdraw_the_files_key(cluster: &Cluster, name: &str) {
+    fs::rename(cluster.path("keys.json"), cluster.path("old.json")).unwrap();
+    write_keys(cluster, &[&new_key()]);
+    publish(cluster, name, "keys.json").ok();
+    fs::rename(cluster.path("old.json"), cluster.path("keys.json")).unwrap();
+}
+
 #[test]
 fn a_revoked_client_stays_out_under_each_name_of_its_issuer() {
     let (cluster, key) = with_issuer(MAP);
@@ -54,7 +61,17 @@ fn a_revoked_client_stays_out_under_each_name_of_its_issuer() {
     let next = new_key();
     write_keys(&cluster, &[&next]);
     add(&cluster, "new", "--claim run --claim repo").ok();
-    log_in(&cluster, "new", &next, "own").fails(7, why);
+    add(&cluster, "third", "--audience own --claim run").ok();
+    let keys = fs::read_to_string(cluster.path("keys.json")).unwrap();
+    fs::write(
+        cluster.path("keys.json"),
+        keys.replace(r#""kty""#, r#""kid":"2","kty""#),
+    )
+    .unwrap();
+    add(&cluster, "other-id", "--audience own --claim run").ok();
+    for name in ["new", "third", "other-id"] {
+        log_in(&cluster, name, &next, "own").fails(7, why);
+    }
     admin(&cluster, &format!("app restore demo --instance {uri}")).ok();
     log_in(&cluster, "new", &next, "own").ok();
 }
@@ -95,10 +112,7 @@ fn a_revoked_issuers_tokens_have_no_other_way_in() {
 #[test]
 fn a_stale_file_is_refused_also_for_a_revoked_issuer_or_under_a_new_name() {
     let (cluster, _) = with_issuer(&format!("{MAP} {KEEPER}"));
-    fs::rename(cluster.path("keys.json"), cluster.path("old.json")).unwrap();
-    write_keys(&cluster, &[&new_key()]);
-    publish(&cluster, "ci", "keys.json").ok();
-    fs::rename(cluster.path("old.json"), cluster.path("keys.json")).unwrap();
+    withdraw_the_files_key(&cluster, "ci");
     let terms = "--claim repo --claim run";
     add(&cluster, "new", terms).fails(1, "ci has other keys");
     admin(&cluster, "ca revoke ci").ok();
@@ -137,7 +151,65 @@ fn no_bundle_gains_a_revoked_ca_or_one_under_it() {
         add(&format!("{name}.pem --name other")).fails(1, why);
         add(&format!("{name}.crt")).fails(1, why);
     }
+    add("good.crt --name stolen").fails(1, "choose another name");
     publish(&cluster, "corp", "good.pem").ok();
     admin(&cluster, "ca restore stolen").ok();
     publish(&cluster, "corp", "stolen.pem").ok();
+
+    admin(&cluster, "ca revoke corp --only").ok();
+    admin(&cluster, "ca revoke stolen").ok();
+    admin(&cluster, "ca restore corp").fails(1, "(stolen) is revoked");
+    add("stolen.pem --name corp").fails(1, "(stolen) is revoked");
+}
+
+#[test]
+fn a_retired_cas_successor_goes_on_rotating() {
+    let (cluster, key) = with_issuer(&format!("{MAP} {KEEPER}"));
+    add(
+        &cluster,
+        "new",
+        &format!("--audience own --claim run {KEEPER}"),
+    )
+    .ok();
+    write_keys(&cluster, &[&key, &new_key()]);
+    publish(&cluster, "ci", "keys.json").ok();
+    admin(&cluster, "ca revoke ci").ok();
+    publish(&cluster, "new", "keys.json").ok();
+
+    certify(&cluster, "root", "-days 2");
+    certify(&cluster, "first", "-CA root.crt -CAkey root.key");
+    for name in ["root", "first"] {
+        admin(
+            &cluster,
+            &format!("ca add {name}.crt --name {name} --map spiffe://corp/{{app}} {KEEPER}"),
+        )
+        .ok();
+    }
+    admin(&cluster, "ca revoke root --only").ok();
+    certify(&cluster, "next", "-CA root.crt -CAkey root.key");
+    publish(&cluster, "first", "next.crt").ok();
+}
+
+#[test]
+fn a_leftover_proposal_brings_back_no_key_under_a_new_name() {
+    let (cluster, _) = with_issuer(&format!("{MAP} {KEEPER}"));
+    let key_of = |name| admin(&cluster, &format!("admin new --json --out {name}")).json();
+    let [a, b] = ["a", "b"].map(|it| key_of(it)["key"].as_str().unwrap().to_owned());
+    admin(&cluster, &format!("admin set {a} {b} --threshold 2")).ok();
+    let rename =
+        "ca add-issuer new --issuer https://ci --keys keys.json --map oidc://new/*,app=demo --json";
+    let proposal = run(&cluster, "a", rename).json()["proposal"].take();
+    write_keys(&cluster, &[&new_key()]);
+    publish(&cluster, "ci", "keys.json").ok();
+    let name = proposal.as_str().unwrap().rsplit('/').next().unwrap();
+    run(&cluster, "b", &format!("proposal sign {name}")).fails(1, "has changed since");
+}
+
+#[test]
+fn a_stale_file_is_refused_under_a_former_name() {
+    let (cluster, _) = with_issuer(MAP);
+    add(&cluster, "new", &format!("--claim run {KEEPER}")).ok();
+    admin(&cluster, "ca revoke ci").ok();
+    withdraw_the_files_key(&cluster, "new");
+    add(&cluster, "ci", "--claim repo --claim run").fails(1, "new has other keys");
 }

@@ -1,9 +1,11 @@
 //! When one listed CA admits the clients of another, so that revoking that one alone stops nobody.
 
+use std::collections::BTreeSet;
+
 use jsonwebtoken::jwk::{Jwk, ThumbprintHash};
 use kedge_core::{
     ids::Hash,
-    policy::{ClientCa, ClientId, Policy},
+    policy::{CaName, ClientCa, ClientId, Policy, Subject},
 };
 use x509_parser::parse_x509_certificate;
 
@@ -42,6 +44,10 @@ impl Anchor<'_> {
         }
     }
 
+    fn is_among(&self, others: &[Self]) -> bool {
+        others.iter().any(|it| self.has_key_of(it))
+    }
+
     fn is_issued_by(&self, other: &Self) -> bool {
         let (Self::Root(issued), Self::Root(issuer)) = (self, other) else {
             return false;
@@ -73,24 +79,41 @@ pub fn other_way_in(policy: &Policy, id: &Hash) -> Option<String> {
     })
 }
 
-/// † Only an order that names a revoked CA lets its clients back in. So `new` may gain no key of one, and no root under one.
+/// The other listings of its issuer that have one of its keys, under whichever id.
+pub fn twins_of(policy: &Policy, new: &ClientCa) -> BTreeSet<Hash> {
+    let keys = Anchor::all_of(new);
+    let cas = policy.client_cas.iter().chain(&policy.revoked_cas);
+    let others = cas.filter(|(_, it)| it.tokens().is_some() && it.der != new.der);
+    let twins = others.filter(|(_, it)| Anchor::all_of(it).iter().any(|key| key.is_among(&keys)));
+    twins.map(|(&hash, _)| hash).collect()
+}
+
+/// † Only an order that names a revoked CA lets its clients back in. `new` is to be added, replaced or restored.
 pub fn check_revives_none(policy: &Policy, new: &ClientCa) -> Result<(), String> {
-    let name = |ca: &ClientCa| ca.named.as_ref().map(|it| it.name.clone());
-    let is_it = |ca: &ClientCa| ca.der == new.der || (ca.named.is_some() && name(ca) == name(new));
-    let had = match policy.client_cas.values().find(|it| is_it(it)) {
-        Some(listed) => Anchor::all_of(listed),
-        None => (policy.revoked_cas.values().filter(|it| is_it(it)))
-            .flat_map(|it| Anchor::all_of(it))
-            .collect(),
+    let is_it =
+        |ca: &ClientCa| ca.der == new.der || name_of(ca).is_some_and(|it| Some(it) == name_of(new));
+    let revoked_at = |id: &Hash| {
+        policy
+            .standings
+            .get(&Subject::ClientCa(*id))
+            .map(|it| it.at)
     };
-    let is_new = |anchor: &Anchor<'_>| !had.iter().any(|it| it.has_key_of(anchor));
-    let gained = Vec::from_iter(Anchor::all_of(new).into_iter().filter(is_new));
+    let anchors = Anchor::all_of(new);
+    let trusted = policy.client_cas.values().find(|it| is_it(it));
     for (id, revoked) in &policy.revoked_cas {
-        // `ca revoke --only` has left it the keys that it has.
-        let mut barred = Anchor::all_of(revoked).into_iter().filter(is_new);
-        let overlap = |barred| gained.iter().find_map(|it| it.overlap_with(&barred));
-        if let Some(relation) = barred.find_map(overlap) {
-            let name = name(revoked).map_or(String::new(), |it| format!(" ({it})"));
+        let barred = Anchor::all_of(revoked);
+        if trusted.is_none() && is_it(revoked) {
+            check_forgets_none(&barred, &anchors)?;
+            continue;
+        }
+        // What it was left with at that revocation. Of two that are alike, either may come back first.
+        let mut listings = (policy.revoked_cas.iter()).filter(|(_, it)| is_it(it));
+        let is_alike = anchors.iter().all(|it| it.is_among(&barred));
+        let outlasted = listings.find(|it| is_alike || revoked_at(it.0) > revoked_at(id));
+        let had =
+            (trusted.or(outlasted.map(|it| it.1))).map_or(Vec::new(), |it| Anchor::all_of(it));
+        if let Some(relation) = new_overlap(&had, &anchors, &barred) {
+            let name = name_of(revoked).map_or(String::new(), |it| format!(" ({it})"));
             return Err(format!(
                 "client CA {id}{name} is revoked, and one of these roots or keys {relation}: \
                  leave that one out, unless the admins first restore that CA or add it again"
@@ -98,4 +121,39 @@ pub fn check_revives_none(policy: &Policy, new: &ClientCa) -> Result<(), String>
         }
     }
     Ok(())
+}
+
+/// A CA that was left to serve a revoked one's clients is its successor, and may go on rotating.
+fn new_overlap(
+    had: &[Anchor<'_>],
+    anchors: &[Anchor<'_>],
+    barred: &[Anchor<'_>],
+) -> Option<&'static str> {
+    let is_renamed = |it: &Anchor<'_>| matches!(it, Anchor::TokenKey { .. }) && it.is_among(barred);
+    if had.iter().any(is_renamed) {
+        return None;
+    }
+    let mut gained = anchors.iter().filter(|it| !it.is_among(had));
+    gained.find_map(|anchor| {
+        let is_news = |key: &&Anchor<'_>| {
+            anchor.has_key_of(key) || had.iter().all(|it| it.overlap_with(key).is_none())
+        };
+        barred
+            .iter()
+            .filter(is_news)
+            .find_map(|key| anchor.overlap_with(key))
+    })
+}
+
+/// Only its revoked listing keeps an intermediate's clients from coming in by way of its root.
+fn check_forgets_none(barred: &[Anchor<'_>], anchors: &[Anchor<'_>]) -> Result<(), String> {
+    let is_intermediate = |it: &&Anchor<'_>| matches!(it, Anchor::Root(_)) && !it.is_issued_by(it);
+    match barred.iter().filter(is_intermediate).all(|it| it.is_among(anchors)) {
+        true => Ok(()),
+        false => Err("this would end the revocation of an intermediate CA that has this name: choose another name".into()),
+    }
+}
+
+fn name_of(ca: &ClientCa) -> Option<&CaName> {
+    ca.named.as_ref().map(|it| &it.name)
 }

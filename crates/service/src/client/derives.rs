@@ -173,7 +173,7 @@ impl Client {
         if !self.admit_keys(keys)? {
             Box::pin(self.await_share_of_keys(keys, call)).await?;
         }
-        permit.keys(&self.caller, keys)
+        (permit.keys(&self.caller, keys)).inspect_err(|_| self.payer().account.refund_keys(keys))
     }
 
     async fn derive_all(

@@ -59,15 +59,12 @@ struct Cursor {
     /// The number of the last admin action, and its hash.
     actions: u64,
     action: Hash,
-    trails: BTreeMap<NodeId, Seen>,
+    trails: BTreeMap<NodeId, Place>,
     /// The last record of each chain whose loss has been reported.
     cut: BTreeMap<Nonce, u64>,
     /// After how many batches a chain ends in damage that has been reported. Its node sends that at each run.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     torn: BTreeMap<Nonce, u64>,
-    /// The nodes that have given no trail, and have not made up for it yet.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    silent: BTreeSet<NodeId>,
     /// Every node has a copy of each write's record, and only the first is shown.
     writes: Writes,
     /// Writes that were shown before any copy was seen.
@@ -77,6 +74,16 @@ struct Cursor {
     /// The history that those versions are of.
     #[serde(default, skip_serializing_if = "Branches::is_empty")]
     branches: Branches,
+}
+
+/// Earlier releases refuse a new field of the cursor, and pass over one here.
+#[derive(Default, Serialize, Deserialize)]
+struct Place {
+    #[serde(flatten)]
+    seen: Seen,
+    /// Whether its node gave no trail at the last run.
+    #[serde(default)]
+    was_silent: bool,
 }
 
 struct Run {
@@ -120,7 +127,7 @@ impl Export {
             loop {
                 let may_wait = member.is_some() && Instant::now() < written_by;
                 let spool = tempfile::tempdir()?;
-                let seen = run.cursor.trails.entry(trail.node).or_default();
+                let seen = &mut run.cursor.trails.entry(trail.node).or_default().seen;
                 let fetch = |it| {
                     fetch(
                         operator,
@@ -259,11 +266,12 @@ impl Run {
                 .cursor
                 .trails
                 .get(node)
-                .and_then(|it| it.chains.get(&head.chain));
+                .and_then(|it| it.seen.chains.get(&head.chain));
             let reported = self.cursor.cut.get(&head.chain).copied();
             read.map(|it| it.records).max(reported) < Some(head.records)
         };
-        if members.dropped.contains(node) && heads.iter().any(is_unread) {
+        let was_silent = self.cursor.trails.get(node).is_some_and(|it| it.was_silent);
+        if members.dropped.contains(node) && (was_silent || heads.iter().any(is_unread)) {
             return Some(
                 "it was dropped for its silence; if it is gone for good, run `kedge node remove` with that id",
             );
@@ -273,8 +281,8 @@ impl Run {
 
     /// † Whoever reads the lines later sees neither the exit code nor standard error.
     fn note_silence(&mut self, node: NodeId, why: Option<&str>, members: &Members) -> Result<()> {
-        let was_silent = self.cursor.silent.remove(&node);
-        self.cursor.silent.extend(why.and(Some(node)));
+        let place = self.cursor.trails.entry(node).or_default();
+        let was_silent = std::mem::replace(&mut place.was_silent, why.is_some());
         let event = match why {
             Some(_) => "silent",
             None if was_silent => "caught_up",
@@ -320,7 +328,7 @@ impl Run {
         may_wait: bool,
     ) -> Result<bool> {
         let (mut is_settled, mut written) = (true, Ok(()));
-        let from = self.cursor.trails[node].chains.clone();
+        let from = self.cursor.trails[node].seen.chains.clone();
         let chains = files.read_after(from.into_values(), *node, keys, heads, |entry| {
             let (is_new, record) = (self.is_new(&entry), &entry.record);
             if (is_new || !record.request_id.is_empty())
@@ -346,7 +354,7 @@ impl Run {
         } in chains
         {
             self.cursor.unrecorded = passed_version.max(self.cursor.unrecorded);
-            let seen = self.cursor.trails.entry(*node).or_default();
+            let seen = &mut self.cursor.trails.entry(*node).or_default().seen;
             seen.chains.insert(chain, end);
             seen.kept.retain(|it| !unfinished.contains(it));
             let torn = self.cursor.torn.get(&chain).copied();

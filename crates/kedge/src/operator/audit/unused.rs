@@ -61,16 +61,23 @@ struct Uses {
     /// Of the last write.
     version: Option<u64>,
     gaps: usize,
-    /// The latest line about each node.
-    nodes: BTreeMap<String, (String, Word)>,
+    nodes: BTreeMap<String, Latest>,
 }
 
-/// Within one second, a record may be from before a silence, and a catching up follows it.
-#[derive(PartialEq, PartialOrd)]
-enum Word {
-    Record,
-    Silent,
-    CaughtUp,
+/// The times of a node's latest lines of each kind.
+#[derive(Default)]
+struct Latest {
+    record: Option<String>,
+    silent: Option<String>,
+    caught_up: Option<String>,
+}
+
+impl Latest {
+    /// A later record shows that it is back, but not that its earlier ones were exported.
+    fn may_hide_reads(&self, since: &str) -> bool {
+        let is_past = self.silent.as_deref() < Some(since) && self.silent < self.record;
+        self.silent > self.caught_up && !is_past
+    }
 }
 
 impl Unused {
@@ -120,11 +127,14 @@ impl Unused {
                 uses.gaps
             );
         }
-        let unheard = uses.nodes.iter().filter(|(_, last)| last.1 == Word::Silent);
+        let unheard = uses
+            .nodes
+            .iter()
+            .filter(|(_, last)| last.may_hide_reads(&since));
         let unheard = Vec::from_iter(unheard.map(|(node, _)| node));
         for node in &unheard {
             text += &format!(
-                "Node {} gave no trail at its last export, so its reads may be missing; export again.\n",
+                "Node {} gave no trail at an export, so its reads may be missing; export again with the same cursor, or whole in that one's place.\n",
                 one_line(node)
             );
         }
@@ -189,15 +199,13 @@ impl Uses {
         let time = humantime::parse_rfc3339_weak(&line.time?).ok()?;
         let time = humantime::format_rfc3339_seconds(time).to_string();
         if let Some(node) = line.node {
-            let word = match &line.event[..] {
-                "silent" => Word::Silent,
-                "caught_up" => Word::CaughtUp,
-                _ => Word::Record,
+            let latest = self.nodes.entry(node).or_default();
+            let last = match &line.event[..] {
+                "silent" => &mut latest.silent,
+                "caught_up" => &mut latest.caught_up,
+                _ => &mut latest.record,
             };
-            let last = (time.clone(), word);
-            if self.nodes.get(&node) < Some(&last) {
-                self.nodes.insert(node, last);
-            }
+            *last = last.take().max(Some(time.clone()));
         }
         if matches!(&line.event[..], "put" | "delete") {
             self.version = self.version.max(line.detail.and_then(|it| it.as_u64()));

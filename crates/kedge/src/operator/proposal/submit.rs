@@ -37,7 +37,14 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
     }
     let registry = Registry::connect(operator)?;
     let status = registry.status(operator)?;
-    if let Action::AddClientCa(ca) = action {
+    let trusted = match action {
+        Action::AddClientCa(ca) => Some(ca),
+        Action::Restore(Revocation::ClientCa(id)) => {
+            status.view.policy.revoked_cas.get(id).map(|it| &**it)
+        }
+        _ => None,
+    };
+    if let Some(ca) = trusted {
         // Another CA may have been revoked since this was proposed.
         check_revives_none(&status.view.policy, ca).map_err(anyhow::Error::msg)?;
     }

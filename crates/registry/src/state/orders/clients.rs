@@ -4,7 +4,7 @@ use kedge_core::{
     custody::Duty,
     format::Format,
     ids::Hash,
-    policy::{ClientCa, PolicyChange, Subject, UriMapping, UriScheme},
+    policy::{ClientCa, Named, PolicyChange, Subject, UriMapping, UriScheme},
 };
 
 use super::{
@@ -25,6 +25,17 @@ impl Planner<'_> {
         );
         self.about(format!("ca {hash}"));
         self.rests_on((now, policy.standings.get(&subject)), changes);
+        // Its keys may have been withdrawn or revoked meanwhile under another listing.
+        let is_kin = |other: &Named| {
+            (new.named.as_ref()).is_some_and(|it| it.name == other.name || it.has_iss_of(other))
+        };
+        let kin = policy.listings().filter(|it| it.0 != hash && is_kin(it.1));
+        let kin = Vec::from_iter(
+            kin.map(|(id, it)| (&it.anchors, policy.standings.get(&Subject::ClientCa(id)))),
+        );
+        if self.view.format >= Format::V6 && !kin.is_empty() {
+            self.rests_on((self.plan.outlook.basis, kin), changes);
+        }
         self.takes_away(now.into_iter().flat_map(|now| losses(now, new)));
         self.takes_away(is_revoked.then(|| format!("the revocation of {subject}")));
         self.state.check_named(new)?;
