@@ -12,7 +12,7 @@ use kedge_core::{
     attest::{Role, sealing_key},
     log::{ERA_SHIFT, Header},
     policy::{Moment, Policy, PolicyChange, Standing, Subject, UriScheme},
-    view::{SecretState, Slot, SlotState, View},
+    view::{SecretState, SignedView, Slot, SlotState, View},
 };
 use kedge_registry::Beginning;
 use kedge_store::{FsDisk, Store};
@@ -120,7 +120,7 @@ fn begin(
         hash: label.secret,
     };
     founding.operator.memory()?.note(view);
-    let mut stores = Vec::new();
+    let (mut stores, mut disks) = (Vec::new(), Vec::new());
     for (seat, (region, options, key_file)) in (0..).zip(nodes) {
         let (own, custodian) = match key_file {
             Some(path) => (
@@ -140,6 +140,7 @@ fn begin(
         let sealing_key = sealing_key(&own.0, &founding.operator.trust().cluster());
         let key = kedge_node::disk_key(&sealing_key, &founding.root.node_keys(&node, 0)[0]);
         let disk = Arc::new(FsDisk::new(folder.join(machine::DATA))?);
+        disks.push((disk.clone(), sealing_key));
         let secret = &opened.contents.secret;
         stores.push(kedge_node::restored_store(
             disk,
@@ -161,6 +162,13 @@ fn begin(
         view.slots.insert(seat, Arc::new(slot));
     }
     let (secrets, header) = load(stores, opened, version)?;
+    let seal = (founding.root.signing_key())
+        .sign(&founding.operator.trust().cluster(), beginning.view.seal());
+    let view = Arc::new(beginning.view.clone());
+    let signed = SignedView { view, seal };
+    for (disk, key) in disks {
+        kedge_node::write_first_view(&*disk, &key, &signed, &mut rand::rng())?;
+    }
     (beginning.head, beginning.time_ms) = (Some(header), label.time_ms);
     Ok(secrets)
 }
