@@ -18,3 +18,6 @@ A development copy's backup can no longer be restored into the real cluster.
 
 ## Test
 `drills::a_development_copy_takes_no_real_profile_or_certificate_and_replaces_no_cluster`.
+
+## What a second tester found
+`--to-drill` also copied the certificate when the cluster was no drill, so a real profile no longer followed its file. It now goes by the cluster's mark. The tester's script passes; that has no test of its own.

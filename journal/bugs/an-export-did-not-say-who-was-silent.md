@@ -25,3 +25,4 @@ A dropped node that is dead for good, with records that were not exported, now g
 - **New:** the cursor's new field made 0.5.0 refuse it after going back. It is now inside each node's entry, where 0.5.0 passes over it.
 - **New:** a paused node was called `caught_up` once it was dropped. It now stays silent: `a_silent_node_has_not_caught_up_by_being_dropped`.
 - Any later record ended a silence, which is wrong for exports by `--since`. That now holds only for a silence from before the time asked about.
+- **New:** a silent node with no records was never asked about after its removal, so its silence never ended.

@@ -291,6 +291,20 @@ fn a_silent_node_has_not_caught_up_by_being_dropped() {
 }
 
 #[test]
+fn a_silence_ends_when_a_node_that_made_no_record_is_removed() {
+    let mut cluster = Cluster::with(&["--nodes", "4"]);
+    let (node, export) = (
+        cluster.manifest.nodes[3].clone(),
+        ["audit", "export", "--cursor", "place"],
+    );
+    cluster.kill(&node);
+    cluster.admin(&export).fails(5, "gave no trail");
+    cluster.admin(&["node", "minimum", "3"]).ok();
+    cluster.admin(&["node", "remove", &node.id]).ok();
+    assert!(cluster.admin(&export).text().contains("caught_up"));
+}
+
+#[test]
 fn find_shows_a_repeated_write_once() {
     let cluster = Cluster::start();
     for node in 0..3 {

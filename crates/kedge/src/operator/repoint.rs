@@ -38,10 +38,12 @@ impl Repoint {
         }
         let roots = Registry::roots(operator)?;
         let is_new_to = |(_, it): &(_, Profile)| it.trust_root != operator.profile.trust_root;
-        if !self.to_drill && profiles.iter().any(is_new_to) {
+        let is_drill =
+            profiles.iter().any(is_new_to) && Registry::connect(operator)?.members()?.is_drill;
+        if !self.to_drill {
             // † What a client writes to a drill is lost with it.
             ensure!(
-                !Registry::connect(operator)?.members()?.is_drill,
+                !is_drill,
                 "no profile was moved, since this cluster is a drill. To replace the old cluster, restore again with --old-is-dead. To rehearse on copies of profiles, add --to-drill"
             );
         }
@@ -52,7 +54,7 @@ impl Repoint {
         root::note_moved(operator, &roots)?;
         for (path, mut profile) in profiles {
             if profile.trust_root != new.trust_root {
-                if self.to_drill {
+                if is_drill {
                     copy_credential(&mut profile, &path)?;
                 }
                 (profile.seeds, profile.trust_root) = (new.seeds.clone(), new.trust_root.clone());

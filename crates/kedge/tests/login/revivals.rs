@@ -213,3 +213,22 @@ fn a_stale_file_is_refused_under_a_former_name() {
     withdraw_the_files_key(&cluster, "new");
     add(&cluster, "ci", "--claim repo --claim run").fails(1, "new has other keys");
 }
+
+/// Nothing tells the two from different issuers with one URL.
+#[test]
+#[should_panic(expected = "it logs in")]
+fn known_issue_a_revoked_client_returns_where_name_and_keys_change_at_once() {
+    let (cluster, _) = with_issuer(MAP);
+    admin(
+        &cluster,
+        "app revoke demo --instance oidc://ci/team%2Fapi/7",
+    )
+    .ok();
+    let next = new_key();
+    write_keys(&cluster, &[&next]);
+    add(&cluster, "new", "--audience own --claim repo --claim run").ok();
+    assert!(
+        log_in(&cluster, "new", &next, "own").code != Some(0),
+        "it logs in"
+    );
+}

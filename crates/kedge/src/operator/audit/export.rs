@@ -116,7 +116,8 @@ impl Export {
         run.actions(&registry)?;
         let mut silent = BTreeSet::new();
         // The heads come first, so that a running node's files will soon be ahead of them.
-        let nodes = members.nodes.iter().map(|it| it.node);
+        let awaited = run.cursor.trails.iter().filter(|it| it.1.was_silent);
+        let nodes = (members.nodes.iter().map(|it| it.node)).chain(awaited.map(|it| *it.0));
         let trails = registry.audit(nodes.chain(members.absent.iter().copied()).collect())?;
         // Nodes of release 0.4.0 can't be told, and send it all.
         let since_ms = run.since_ms * u64::from(members.format >= Format::V5);
