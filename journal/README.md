@@ -28,6 +28,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Foundings: a recovery that guesses nothing](foundings.md)
 - [Dropping silent members](dropping-silent-members.md)
 - [Starved servers](starved-servers.md)
+- [Two roll calls after a cold start, and why neither was merged](two-roll-calls.md)
 
 ## Writes
 - [The relay tree](relay-tree.md)
@@ -168,6 +169,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A model of foundings, with disk keys and revocations](a-model-of-foundings.md)
 - [An oracle for foundings](an-oracle-for-foundings.md)
 - [Record what a release stores and sends](record-what-a-release-stores.md)
+- [A model of a secret, and what it found](secret-lives.md)
 
 ## Measuring
 - [An honest measure](an-honest-measure.md)
@@ -192,24 +194,34 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Bugs
 One file for each: who found it, how it showed, its cause, the fix and its test.
 
+- [A `SecretBinary` came back as text](bugs/a-binary-secret-came-back-as-text.md)
+- [A keeper's bundle let a revoked CA's clients back in](bugs/a-bundle-revived-a-revoked-ca.md)
+- [A cache fell behind what its own agent had said](bugs/a-cache-fell-behind-its-agent.md)
 - [A certificate from before the genesis could get keys of two secrets](bugs/a-certificate-from-before-the-genesis.md)
 - [A change of keys stopped nodes whose disks were full](bugs/a-change-of-keys-stopped-full-disks.md)
 - [A node with only a claim held up a recovery for ever](bugs/a-claim-held-up-a-recovery.md)
 - [A client stayed with nodes that had been revoked or removed](bugs/a-client-stayed-with-revoked-nodes.md)
+- [A client went back to its former app](bugs/a-client-went-back-to-its-former-app.md)
+- [A write of several secrets committed, and got 429](bugs/a-committed-write-got-429.md)
 - [A crowd from two dozen addresses passed the filter](bugs/a-crowd-from-two-dozen-addresses.md)
 - [A jump of the leader's clocks pauses writes, ten seconds later](bugs/a-jump-of-the-leaders-clocks.md)
 - [Spares kept new clients out](bugs/spares-kept-new-clients-out.md)
 - [A cold start gave up on each log before it had arrived](bugs/a-cold-start-gave-up-on-each-log.md)
+- [A drill or a development copy took over real clients](bugs/a-copy-took-real-clients.md)
 - [A dead process's late vote took the place of its successor's](bugs/a-dead-process-outvoted-its-successor.md)
+- [A deleted or destroyed password was read from a copy](bugs/a-deleted-password-had-a-copy.md)
 - [A demoted replica passed `/readyz`](bugs/a-demoted-replica-said-ready.md)
 - [A replica with a disk from an abandoned recovery never voted again](bugs/a-disk-from-an-abandoned-recovery.md)
 - [A recovery dropped revocations along with their history](bugs/a-dropped-historys-revocations.md)
+- [A failed import left an old value current](bugs/a-failed-import-served-an-old-value.md)
 - [A failover passed for a fork](bugs/a-failover-passed-for-a-fork.md)
 - [A fenced node stuck to a dead replica](bugs/a-fenced-node-stuck-to-a-dead-replica.md)
 - [A folder kept the secrets of an app that came and went](bugs/a-folder-kept-a-passing-app.md)
+- [A full key stayed overdue after the advised write](bugs/a-full-key-stayed-overdue.md)
 - [A guard that was given up barred every later replica](bugs/a-given-up-guard-barred-new-replicas.md)
 - [The store's random test failed once in a few thousand cases](bugs/a-glance-past-a-damaged-checkpoint.md)
 - [A node that had only glimpsed old disks brought a given-up admin back](bugs/a-glimpse-of-old-disks-revived-an-admin.md)
+- [A key was in use between the writes of its import or restore](bugs/a-half-imported-key-was-used.md)
 - [A confirm that was held back doubled a revoked client's keys](bugs/a-held-confirm-doubled-the-keys.md)
 - [A mount that hung stopped derives](bugs/a-hung-mount-stopped-derives.md)
 - [A joiner with one unreadable file never asked again](bugs/a-joiner-with-a-bad-file-stays-out.md)
@@ -232,14 +244,26 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A term's end was counted twice](bugs/a-terms-end-was-counted-twice.md)
 - [A client went on behind what it had seen](bugs/a-client-went-on-behind-itself.md)
 - [A first log refused a revocation](bugs/a-first-log-refused-a-revocation.md)
+- [A joiner's trail hid every earlier write from `audit export`](bugs/a-joiner-hid-earlier-writes-from-the-export.md)
+- [A kept delete was erased as soon as the time was mended](bugs/a-kept-delete-was-erased-early.md)
+- [Watchers heard twice of a kept delete](bugs/a-kept-secret-was-deleted-twice.md)
+- [A key did not match its own backup](bugs/a-key-did-not-match-its-own-backup.md)
+- [A cache hid a write that applied after its 504](bugs/a-late-write-left-the-cache.md)
+- [A leftover proposal undid a destruction, or its calling off](bugs/a-leftover-proposal-undid-a-destruction.md)
 - [A recovery asked leave to drop writes that were never anchored](bugs/a-loss-was-asked-for-unanchored-writes.md)
+- [After a cold start, cosign could not verify with a new key](bugs/a-new-key-had-no-version-one.md)
+- [A new key took the numbers of the destroyed one whose name it had](bugs/a-new-key-took-a-destroyed-ones-numbers.md)
+- [A new secret passed for the deleted one of its name](bugs/a-new-secret-passed-for-the-deleted-one.md)
 - [`status` hid the step for a last member that lacks a value](bugs/status-hid-the-step-for-a-last-member.md)
 - [`--keep` was offered a node that its own history had revoked](bugs/keep-was-offered-a-revoked-stranger.md)
 - [A node said that it served while its certificate had expired](bugs/a-node-served-with-an-expired-certificate.md)
 - [A node without news refused good certificates](bugs/a-node-without-news-refused-certificates.md)
+- [A paused agent stopped the other renderers of its folder](bugs/a-paused-agent-stopped-other-renderers.md)
 - [A promise that was called off barred a replica's restart for good](bugs/a-promise-that-was-called-off.md)
 - [A recovery went on from a majority that never heard of its removal](bugs/a-recovery-from-a-majority-that-was-removed.md)
 - [A recovery asked for admins whom its registry refused](bugs/a-recovery-asked-for-admins-whom-it-refused.md)
+- [A plain recovery passed over a node whose disk it kept shut](bugs/a-recovery-passed-over-a-shut-disk.md)
+- [A node that alone remembered its restoration was not heard](bugs/a-restored-node-was-not-heard.md)
 - [Another history's drop let a node in](bugs/another-historys-drop-let-a-node-in.md)
 - [A restarted node did not save an order](bugs/a-restarted-node-did-not-save-an-order.md)
 - [`status` said to move the last disk away](bugs/status-said-to-move-the-last-disk-away.md)
@@ -253,36 +277,54 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A node had an era's blocks, and nothing to say which founding began it](bugs/blocks-without-their-founding.md)
 - [A revoked member filled the join window](bugs/a-revoked-member-filled-the-window.md)
 - [One leaping clock took cluster time along, beside an outvoted one](bugs/a-leap-beside-an-outvoted-clock.md)
+- [A node without its disk's keys could not tell how far its log went](bugs/a-node-without-keys-could-not-tell.md)
+- [A pending put changed what belongs to the current value](bugs/a-pending-put-changed-the-current-value.md)
+- [A policy's plan overlooked dead and shadowing mappings](bugs/a-plan-overlooked-what-mappings-do.md)
+- [A read showed a secret beside the write that deletes it](bugs/a-read-showed-what-a-write-deleted.md)
+- [A KMS call that was refused had applied](bugs/a-refused-kms-call-had-applied.md)
 - [The oracle missed a loss that the admins had accepted](bugs/the-oracle-missed-an-accepted-loss.md)
 - [A damaged folder took the place of a state to be set aside](bugs/a-state-was-not-set-aside-twice.md)
 - [The first node to report a load seemed starved](bugs/the-first-to-report-a-load-seemed-starved.md)
 - [A refused replacement certificate locked out a quiet client](bugs/a-refused-replacement-locks-a-client-out.md)
+- [Renaming a token issuer ended its clients' revocations](bugs/a-renamed-issuer-ended-revocations.md)
+- [A key restored under another name opened none of its AWS blobs](bugs/a-renamed-key-opened-no-blob.md)
+- [A rendered file lost its stricter mode](bugs/a-rendered-file-lost-its-mode.md)
 - [`registry replace` counted a replica whose disk hung](bugs/a-replacement-beside-a-hung-disk.md)
 - [A replica that restarted while another of three was down stopped the registry](bugs/a-restart-beside-a-lost-replica.md)
 - [A restart forgets which clock was outvoted (open)](bugs/a-restart-forgot-an-outvoted-clock.md)
+- [`app restore --between` freed a client that was revoked at another time](bugs/a-restoration-by-time-freed-a-thief.md)
 - [A restored cluster could not dismiss the old one's certifiers](bugs/a-restored-certifier-stayed.md)
+- [A restored cluster could not recover at its first start](bugs/a-restored-cluster-could-not-recover.md)
+- [A restored key gave a lost version's number to another seed](bugs/a-restored-key-reused-a-number.md)
+- [A retired generation's keys stayed in the cache](bugs/a-retired-generation-stayed-cached.md)
+- [A call that an SDK had retried applied again, and undid later writes](bugs/a-retried-call-applied-again-later.md)
 - [Revoking a node froze servers whose disks hung](bugs/a-revocation-waited-for-a-hung-disk.md)
 - [A revoked client's read timed out, and did not say that it was revoked](bugs/a-revoked-clients-read-timed-out.md)
+- [After a rotation and a rewrap, a service could not open its data](bugs/a-rewrap-changed-what-opens.md)
 - [A rollback restored a value that was never current](bugs/a-rollback-across-a-gap-in-the-history.md)
 - [An orderly scale-in took the majority](bugs/a-scale-in-beside-dead-nodes.md)
 - [A script's `time set` took any clock](bugs/a-script-set-a-wrong-time.md)
 - [A second recovery hid the first one's loss from a running client](bugs/a-second-recovery-hid-the-firsts-loss.md)
 - [A second restore of one backup began below the first](bugs/a-second-restore-began-lower.md)
 - [A service was not told of a change that another renderer made](bugs/a-service-was-not-told-beside-another-renderer.md)
+- [A serving cluster passed for dead](bugs/a-serving-cluster-passed-for-dead.md)
 - [A session that was probed too soon was lost, and its client stayed on TLS](bugs/a-session-probed-too-soon.md)
 - [A shut HTTP/2 window had no timer](bugs/a-shut-http2-window-had-no-timer.md)
 - [A name that did not resolve stalled a server's other work](bugs/a-silent-name-stalled-other-work.md)
 - [`registry replace` with the slot's own key said that the old machine was shut out](bugs/a-slots-own-key-replaced-it.md)
 - [An admin's slow clock could make a recovery needed twice](bugs/a-slow-admin-numbered-the-group.md)
 - [A replica's slow clock was never outvoted](bugs/a-slow-clock-was-never-outvoted.md)
+- [A stale file of keys passed while its issuer was revoked](bugs/a-stale-file-revived-a-withdrawn-key.md)
 - [A profile with an abandoned line of admins is refused by an older registry](bugs/a-stale-line-shuts-an-admin-out.md)
 - [A stalled reader of the log froze a server](bugs/a-stalled-log-reader-froze-a-server.md)
 - [A planned stop took the quorum if another replica's disk had just hung](bugs/a-stop-just-after-a-disk-hung.md)
 - [A stopped objector made the shown loss total](bugs/a-stopped-objector-made-the-loss-total.md)
+- [A stopping agent left patches unanswered](bugs/a-stopping-agent-dropped-requests.md)
 - [A stopping leader handed over to nobody](bugs/a-stopping-leader-had-no-heir.md)
 - [A storm of joins that was short of CPU fed itself](bugs/a-storm-of-joins-fed-itself.md)
 - [One admin could prolong a probation, and so stay in office](bugs/a-thief-prolonged-the-probation.md)
 - [A torn audit file failed every export](bugs/a-torn-audit-file-fails-every-export.md)
+- [A read showed half of a write just after the format was raised](bugs/a-torn-read-after-the-raise.md)
 - [A client without a lease yet read behind itself](bugs/a-vouched-client-read-behind-itself.md)
 - [A recovery that only waited let another history's admins rule](bugs/a-waiting-recovery-gave-another-history-the-rule.md)
 - [A write was dated before its sequencer's machine slept](bugs/a-write-dated-before-a-suspension.md)
@@ -294,19 +336,28 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [The agent dated a repeated write anew](bugs/agent-dropped-a-writes-date.md)
 - [An agent was healthy without a role, and its patches queued through an outage](bugs/agent-healthy-without-a-role.md)
 - [With a million revoked clients, writes stalled at every snapshot](bugs/all-replicas-wrote-their-snapshots-at-once.md)
+- [An accepted loss was reported as none](bugs/an-accepted-loss-was-not-stated.md)
+- [An agent locked itself out of a folder that it had taken over](bugs/an-agent-locked-itself-out-of-a-folder.md)
 - [An agent was ready for too long](bugs/an-agent-was-ready-for-too-long.md)
 - [An earlier `recover` took the place of a later one](bugs/an-earlier-recovery-overtook-a-later.md)
+- [An export took a silent node's trail for absent](bugs/an-export-did-not-say-who-was-silent.md)
 - [An issuer whose nodes were all dropped was taken for a typing mistake](bugs/an-issuer-of-dropped-nodes-was-unknown.md)
+- [A PSS signature with an unusual salt was called false](bugs/an-odd-salt-was-called-false.md)
 - [An old agent erased a history again](bugs/an-old-agent-erased-a-history-again.md)
 - [One old entry let replicas follow their clocks' step back](bugs/an-old-entry-bore-out-a-step-back.md)
 - [An order for a new mapping brought back withdrawn keys](bugs/an-old-file-undid-a-keepers-keys.md)
+- [An earlier render passed for current](bugs/an-old-folder-passed-for-current.md)
 - [A proposal without a basis undid a later order](bugs/an-order-without-a-basis.md)
 - [An outage gave a rendered folder to another prefix](bugs/an-outage-gave-a-folder-away.md)
+- [Nothing showed that a key had stopped rotating](bugs/an-overdue-key-went-unseen.md)
 - [A rollback that nobody notices gives a generation a second seed](bugs/an-unnoticed-rollback-repeats-seeds.md)
+- [A date that could not be read lost its veto](bugs/an-unreadable-date-lost-its-veto.md)
+- [0.5.0 could not read 0.4.0's audit cursor](bugs/an-upgrade-broke-the-audit-cursor.md)
 - [Long answers were charged only once they were ready to send](bugs/answers-were-charged-too-late.md)
 - [A backup held the policy of one moment and the records of an earlier one](bugs/backup-of-two-moments.md)
 - [`backup --out -` succeeded, and piped no backup](bugs/backup-to-a-dash.md)
 - [One bad sector hid the rest of an audit file](bugs/bad-sector-hid-an-audit-file.md)
+- [Writes of several secrets stopped every long read](bugs/batches-stopped-a-read.md)
 - [A bundle dropped a root whose key another had](bugs/bundle-drops-a-renamed-root.md)
 - [The agent's cache outlasted a suspension](bugs/cache-outlasted-a-suspension.md)
 - [The agent's caches had no upper bound](bugs/caches-without-a-bound.md)
@@ -346,6 +397,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A failed read made the store forget where a value is](bugs/failed-read-forgets-the-place.md)
 - [A copy crawled when only a far joiner had the state](bugs/far-joiner-is-the-only-source.md)
 - [Disks that something else had filled took no delete](bugs/filled-disks-take-no-delete.md)
+- [`audit find` showed each repeat of a write](bugs/find-showed-a-repeated-write-twice.md)
 - [A revoked node could pose as a key node to library clients](bugs/first-root-signs-leases.md)
 - [A rendered folder lacked its new names for a moment](bugs/folder-lacked-its-new-names.md)
 - [New admins can't revoke on a registry that has forgotten them](bugs/forgotten-admins-could-not-revoke.md)
@@ -355,10 +407,13 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A new secret's lifetime ended the deleted one whose name it took](bugs/a-lifetime-ended-a-kept-secret.md)
 - [A writer's dates could drop a key's version at once](bugs/a-retirement-dated-by-its-writer.md)
 - [A policy's plan never said what it would take away](bugs/a-policy-plan-that-took-nothing-away.md)
+- [Forgotten connections stopped a client for 15 s](bugs/forgotten-connections-stopped-a-client.md)
 - [At a frozen node, a revoked client decrypted and signed](bugs/frozen-node-named-keys.md)
 - [A node with a full disk asked for the same blocks without a pause](bugs/full-disk-asks-without-pause.md)
+- [At a limit, no right could be taken away](bugs/full-lists-kept-rights.md)
 - [One admin could end all revocation of clients](bugs/full-revocation-table.md)
 - [Admins whose `admin set` was given up can still order a recovery](bugs/given-up-admins-can-recover.md)
+- [Hedges starved a narrow link](bugs/hedges-starved-a-narrow-link.md)
 - [A suspended node applied an old write over a newer one](bugs/held-write-applies-again.md)
 - [A held write applied again if it had no `Date`, or a new one](bugs/held-write-without-a-date.md)
 - [A plain secret that a rollback hid turned into JSON at older nodes](bugs/hidden-plain-turned-json-at-older-nodes.md)
@@ -367,8 +422,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A node whose reads hung stayed ready](bugs/hung-reads-stay-ready.md)
 - [An idle agent put a denial into the audit trail](bugs/idle-agent-was-denied.md)
 - [`import --vault` said nothing of a deletion that was still to come](bugs/import-dropped-a-scheduled-deletion.md)
+- [A second import erased AWS's stages and description](bugs/import-erased-the-stages.md)
 - [`import` skipped secrets, or took other teams', and exited with 0](bugs/import-misreads.md)
 - [`import` stored an unknown tool's wrapper as a secret](bugs/import-of-unknown-wrappers.md)
+- [A second import replaced a write that was made here](bugs/import-replaced-a-write-here.md)
+- [An imported version that was destroyed had the next one's version](bugs/imported-versions-shared-a-number.md)
 - [Backups that the present holders could not restore](bugs/increment-after-escrow-change.md)
 - [The install guide broke its own first sentence](bugs/install-guide-let-one-admin-in.md)
 - [An interrupted `restore --dev` became a cluster with another secret](bugs/interrupted-restore.md)
@@ -379,12 +437,15 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [The status offered nodes that `--keep` then refused](bugs/keep-was-offered-nodes-that-it-refused.md)
 - [One keeper locked out another CA's clients](bugs/keeper-locks-out-others.md)
 - [Keeping a stranger never ended, if a release had been revoked](bugs/keeping-a-stranger-never-ended.md)
+- [Kept versions got a put refused under a lowered quota](bugs/kept-versions-refused-a-put-under-a-lowered-quota.md)
 - [A key's change ignored `If-Match`](bugs/key-change-ignores-its-condition.md)
 - [Key nodes' clocks, or one replica's, held time back](bugs/key-nodes-held-time-back.md)
 - [A keyed rotation kept its 429 after room was made](bugs/keyed-rotation-keeps-its-429.md)
 - [A keyed write took a live lock](bugs/keyed-write-took-a-live-lock.md)
 - [A node wrote under keys that the cluster had given up](bugs/keys-of-an-unchecked-registry.md)
+- [Keys stopped rotating after a wrong clock was mended](bugs/keys-stopped-rotating-after-a-wrong-clock.md)
 - [A disk got keys that no saved view led to](bugs/keys-that-no-view-led-to.md)
+- [KV version 1 differed from Vault's in three answers](bugs/kv-1-differed-from-vault.md)
 - [The signatures of a lapsed proposal still allowed its release](bugs/lapsed-proposal-allows-its-release.md)
 - [The registry's largest state did not fit a link](bugs/largest-view-outgrew-a-link.md)
 - [Joiners with very slow disks passed for ones that keep up](bugs/late-acks-passed-for-keeping-up.md)
@@ -431,17 +492,22 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Older nodes name no app](bugs/older-nodes-name-no-app.md)
 - [Far past capacity, one app's crowd cost other apps their sessions](bugs/one-apps-crowd-costs-others-their-sessions.md)
 - [One app's queue halved every pause](bugs/one-apps-queue-halved-every-pause.md)
+- [One call to a key took two writes](bugs/one-call-to-a-key-took-two-writes.md)
+- [One caller's wrong date got others' patches refused](bugs/one-callers-date-vetoed-another.md)
 - [One replica's clock made key nodes' certificates last for years](bugs/one-clock-lengthened-node-certificates.md)
 - [One wrong clock took an app's idempotency keys until its time came](bugs/one-date-ahead-locks-the-keys.md)
 - [One host could push every node's audit heads out of the registry](bugs/one-host-evicts-audit-heads.md)
 - [Damage to the same place on every disk stopped all reads and writes](bugs/one-lost-record-stops-all.md)
 - [One value that no disk had stopped every app for good](bugs/one-lost-value-stops-all.md)
+- [One name froze a whole rendered folder](bugs/one-name-froze-a-folder.md)
 - [The first rule for doubt let one replica's clock stop service](bugs/one-replicas-clock-stopped-service.md)
 - [Small untruths of the operator's commands and manual](bugs/operators-false-sentences.md)
 - [An order with no basis never went stale](bugs/order-without-a-basis.md)
 - [`node remove` said "Done" after it was called off](bugs/orders-that-wait.md)
+- [Other writers erased AWS's stages and staged versions](bugs/other-writers-erased-the-stages.md)
 - [Backups, exports and restores trusted versions from another history](bugs/outsiders-on-another-history.md)
 - [One admin could end all administration by padding a proposal](bugs/padded-admin-set.md)
+- [Python's later pages lost their request's id](bugs/pages-lost-their-request-id.md)
 - [A node that caught up on a small disk filled it, and never recovered](bugs/paused-node-fills-its-own-disk.md)
 - [After a pause, plain clients stayed late for as long as their load lasted](bugs/plain-crowd-stays-down.md)
 - [A password turned into JSON after Vault's delete](bugs/plain-secret-turns-json.md)
@@ -449,18 +515,22 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [`restore --app --prune` erased without asking](bugs/prune-erased-unasked.md)
 - [`restore --app --prune` erased a secret whose value the backup lacked](bugs/prune-erased-what-the-backup-lacked.md)
 - [Python called an applied write invalid](bugs/python-doubt.md)
+- [Python gave up a good certificate for a refused one](bugs/python-dropped-a-good-certificate.md)
 - [After a fork, Python's `get` gave another secret's value](bugs/python-fork.md)
 - [Python's direct client kept its first certificate, and hid a refusal](bugs/python-kept-its-first-certificate.md)
 - [Python's `Client.login` let its certificate and its nodes run out](bugs/python-login-upkeep.md)
 - [One rate's 429 stopped all of Python's requests](bugs/python-one-rate.md)
 - [Python's watch needed the right to list, and a long read failed after `main`](bugs/python-small-faults.md)
+- [Python took a cut answer for an empty secret](bugs/python-took-a-cut-answer-for-a-value.md)
 - [A Python client that only watched learnt of no other node](bugs/python-watcher-had-no-standby.md)
 - [The quota's alert never fired for library clients](bugs/quota-alert-never-fires.md)
 - [`status` understated what the quotas promise](bugs/quotas-promised-too-little.md)
 - [The raise left alive the issuers that an earlier `admin set` was to end](bugs/raise-leaves-ended-issuers.md)
+- [Two kinds of request spent a rate that was not theirs](bugs/rates-were-charged-to-the-wrong-account.md)
 - [Read errors that passed made every node erase its store](bugs/read-errors-erase-the-store.md)
 - [A rolling change of volumes emptied the whole registry](bugs/ready-on-the-former-volume.md)
 - [The agent was ready while a folder was stale, closed or gone](bugs/ready-with-a-stale-folder.md)
+- [An agent was ready while its service had not been told](bugs/ready-with-an-untold-service.md)
 - [A node that was certified again kept its old region and issuer](bugs/recertified-node-keeps-its-slot.md)
 - [Nothing checked that a node's records had the digest that it claimed](bugs/records-taken-on-trust.md)
 - [`recover` counted nodes that could not know, and missed some that did](bugs/recover-took-any-witness.md)
@@ -484,7 +554,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Each restart left a segment open](bugs/restarts-use-up-the-files.md)
 - [A restore revived a retired root's certificates, and broke renewals](bugs/restore-and-renewals.md)
 - [`restore --app` took another cluster's file, and left lifetimes](bugs/restore-app.md)
+- [An erased secret came back without its tags](bugs/restore-dropped-the-tags.md)
 - [`restore --app` could never pass a name that a share had taken](bugs/restore-stopped-at-a-shadowed-name.md)
+- [`restore --app` took a drill's backup for the real cluster's](bugs/restore-took-a-drills-backup.md)
+- [`restore --app --prune` erased what a fast clock had only hidden](bugs/restore-went-by-a-fast-clocks-mark.md)
 - [`ca restore` brought back renewals that had been turned off](bugs/restored-ca-renews-again.md)
 - [The oracle forgot a restoration that was made during a recovery](bugs/oracle-forgot-a-restoration.md)
 - [A node that was restored during a recovery did not come back](bugs/restored-during-a-recovery.md)
@@ -493,6 +566,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A recovery left a disk shut that it could have opened](bugs/a-recovery-left-a-disk-shut.md)
 - [A borrowed read was answered after a long pause](bugs/a-loan-outlasted-a-pause.md)
 - [`node restore` did not bring a node back after `admin set`](bugs/restored-node-stays-out.md)
+- [`restore --app` added its waits to lifetimes](bugs/restored-tokens-outlived-their-ends.md)
 - [Sixteen restores took versions past 2^53](bugs/restores-used-up-the-versions.md)
 - [`root retire` cut off the clients that had moved](bugs/retire-cuts-off-the-moved.md)
 - [`root retire` from another admin's folder cut off moved clients](bugs/retire-from-another-folder.md)
@@ -506,7 +580,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [`rollback` kept a bad deploy's lifetime](bugs/rollback-kept-a-bad-lifetime.md)
 - [A rollback left a revived secret](bugs/rollback-left-a-revived-secret.md)
 - [`rollback` left bad values, revived hidden ones, and exited with 0](bugs/rollback-misjudges.md)
+- [`rollback` changed one secret in several writes](bugs/rollback-took-several-writes.md)
+- [`rollback` took a long-deleted value for the one of its time](bugs/rollback-took-what-an-expiry-left.md)
 - [After a time that was set back, a rollback changed nothing and exited with 0](bugs/rollback-trusted-a-lowered-floor.md)
+- [`rollback` hid live secrets, by what a neighbouring version said](bugs/rollback-went-by-the-neighbour.md)
 - [A registry that went back overtook the true one](bugs/rolled-back-registry-overtakes.md)
 - [Three ways in which room was miscounted](bugs/room-is-miscounted.md)
 - [`status` said SAFE when one failure would stop the cluster](bugs/safe-when-it-was-not.md)
@@ -522,6 +599,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Silent callers took every file of a server](bugs/silent-callers-took-every-file.md)
 - [Behind random cuts, writes waited longer than the tests admitted](bugs/slow-behind-random-cuts.md)
 - [On a slow link a node never caught up](bugs/slow-link-never-catches-up.md)
+- [Slow look-ups stopped backups](bugs/slow-look-ups-stopped-backups.md)
 - [One damaged byte in each disk's checkpoint stopped a small cluster](bugs/small-checkpoint-one-frame.md)
 - [A small file that could not be read was taken for a missing or foreign one](bugs/small-files-taken-for-foreign.md)
 - [A replica that was cut off refused a new admin for everyone](bugs/stale-replica-refuses-the-admin.md)
@@ -529,8 +607,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Suspended replicas left time behind for good](bugs/suspended-replicas-left-time-behind.md)
 - [Sweeps of expiries slow other apps, and make none late](bugs/sweeps-of-expiries-slow-others.md)
 - [Four tests that a paused machine failed](bugs/tests-that-a-paused-machine-failed.md)
+- [The agent dropped a write's date if that was ahead](bugs/the-agent-dropped-a-later-date.md)
 - [The shipped HAProxy file cut writes at a planned stop](bugs/the-balancer-cut-a-planned-stop.md)
 - [The shipped HAProxy file never failed over to another region](bugs/the-balancer-never-went-abroad.md)
+- [A kept delete and its versions disagreed](bugs/the-bin-and-its-versions-disagreed.md)
 - [The tests' Kubernetes API server never came up](bugs/the-tests-api-server-never-came-up.md)
 - [Eleven mutations had stopped testing their rules](bugs/later-rules-masked-mutations.md)
 - [The tests' fake beacon died of a stray datagram](bugs/the-fake-beacon-died-of-a-stray-datagram.md)
@@ -539,6 +619,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Replacing the only replica lost every later root](bugs/the-only-replica-was-replaced.md)
 - [The test of slow readers needed a fast machine](bugs/the-slow-readers-test-needed-a-fast-machine.md)
 - [Three errors of the lab](bugs/three-errors-of-the-lab.md)
+- [Three more bugs where two interfaces meet on one secret](bugs/three-more-where-interfaces-meet.md)
 - [Cluster time stopped for good after `time set`](bugs/time-stopped-after-a-correction.md)
 - [The agent described a token with too few fields](bugs/token-lookup-lacked-fields.md)
 - [A client told its time, and it was ignored](bugs/told-time-was-ignored.md)
@@ -547,7 +628,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [What a copy could not write stayed, uncounted](bugs/torn-copy-stays.md)
 - [Nodes with torn logs waited for a block that needed their acks](bugs/torn-logs-wait-for-a-block.md)
 - [Transit dropped settings and contexts, and said 200](bugs/transit-drops-fields.md)
+- [Transit went on publishing a disabled key](bugs/transit-published-a-disabled-key.md)
 - [Nodes refused the registry's true disks](bugs/true-disks-were-not-believed.md)
+- [A node that was turned away counted as one that agrees](bugs/turned-away-nodes-were-not-heard.md)
 - [Two foundings began the same era](bugs/two-foundings-of-one-era.md)
 - [Replicas diverged after two cold starts from the same disks](bugs/two-groups-of-one-number.md)
 - [Two prefixes in one folder replaced each other's files](bugs/two-prefixes-one-folder.md)
@@ -555,11 +638,15 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Two renderers left a folder with some of its secrets](bugs/two-renderers.md)
 - [Two replicas were replaced at once, and the registry lost its quorum](bugs/two-replacements-at-once.md)
 - [Two secrets of one read came from two moments](bugs/two-secrets-of-two-moments.md)
+- [Two services shared a note of what they were told](bugs/two-services-shared-a-note.md)
 - [Files that a node could not read came back with their key](bugs/unread-files-came-back.md)
 - [A used proposal for a rotation said "Done" again](bugs/used-rotation-says-done.md)
 - [Patches crowded each other out, and a refused encryption made a key](bugs/vault-small-faults.md)
 - [A token that was asked for with limits had every right, for ever](bugs/vault-token-limits.md)
 - [A change of metadata erased a secret that a wrong time had hidden](bugs/vault-write-erased-a-hidden-secret.md)
+- [Vault's larger ciphertexts never opened](bugs/vaults-large-ciphertexts-never-opened.md)
+- [Transit heeded fields that Vault passes over](bugs/vaults-signatures-were-called-false.md)
+- [A write of several secrets refused `X-Vault-Token`](bugs/vaults-token-could-not-write-several.md)
 - [A volume that was mounted late lost the writes that followed](bugs/volume-mounted-late.md)
 - [A watch that resumed from before a share didn't tell of it](bugs/watch-from-before-a-share.md)
 - [A watch skipped its first changes after a lapsed lease](bugs/watch-skips.md)
@@ -573,6 +660,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A recovery went on without a node that it had itself turned away](bugs/witnesses-that-cannot-speak.md)
 - [One lost value stopped disks that something else had filled](bugs/write-off-stops-full-disks.md)
 - [A writer's wrong clock decided a lifetime](bugs/writers-clock-decided-a-lifetime.md)
+- [Writes were dated after their answers, and `rollback` undid them](bugs/writes-dated-after-their-answers.md)
 - [Writes whose bodies had no clear end were carried out](bugs/writes-without-a-clear-end.md)
 - [Servers moved under the mount point of a detached volume](bugs/written-under-a-detached-volume.md)
 - [What a wrong time had dated outlived `time set`](bugs/wrong-time-outlived-its-correction.md)

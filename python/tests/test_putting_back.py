@@ -6,7 +6,7 @@ import time
 
 import pytest
 from aws import connect
-from conftest import KEDGE, PATIENCE
+from conftest import KEDGE, PATIENCE, wait_until
 
 pytest_plugins = ["aws"]
 
@@ -77,20 +77,21 @@ def test_a_rollback_names_a_stage_that_it_leaves(manager, cluster, folder):
     run(*undo)
 
 
-def test_watchers_hear_of_a_kept_delete_once(direct, cluster, folder):
+@pytest.fixture
+def kept_deletes(cluster):
     quota = [cluster["admin"], "app", "quota", "demo", "--keep-deleted"]
     run(*quota, "7d")
-    try:
-        changes = direct.watch(folder)
-        direct.put(folder, "mine", ttl=2)
-        direct.delete(folder)
-        direct.put(f"{folder}/later", "", ttl=4)
-        heard = itertools.takewhile(
-            lambda it: it.name == folder or not it.deleted, changes
-        )
-        assert [it.deleted for it in heard if it.name == folder] == [False, True]
-    finally:
-        run(*quota, "0s")
+    yield
+    run(*quota, "0s")
+
+
+def test_watchers_hear_of_a_kept_delete_once(direct, folder, kept_deletes):
+    changes = direct.watch(folder)
+    direct.put(folder, "mine", ttl=2)
+    direct.delete(folder)
+    direct.put(f"{folder}/later", "", ttl=4)
+    heard = itertools.takewhile(lambda it: it.name == folder or not it.deleted, changes)
+    assert [it.deleted for it in heard if it.name == folder] == [False, True]
 
 
 @pytest.mark.parametrize("value", [{"SecretString": "pem"}, {"SecretBinary": b"pem"}])
@@ -134,3 +135,28 @@ def test_a_restored_lifetime_erases_no_deleted_secret(
     assert "RestoreSecret" in run(cluster["admin"], *restore, code=3)
     manager.restore_secret(SecretId=folder)
     assert direct.get(folder).value == b"lasting"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_a_rollback_calls_a_staged_version_lost(manager, cluster, folder):
+    good = manager.create_secret(Name=folder, SecretString="good")["VersionId"]
+    manager.update_secret_version_stage(
+        SecretId=folder, VersionStage="GOOD", MoveToVersionId=good
+    )
+    undo = rollback_to_now(cluster, folder)
+    for _ in range(11):
+        manager.put_secret_value(SecretId=folder, SecretString="bad")
+    run(*undo)
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError)
+def test_known_issue_a_deleted_binary_whose_name_has_expired_comes_back_as_text(
+    manager, direct, cluster, folder, kept_deletes
+):
+    manager.create_secret(Name=folder, SecretBinary=b"pem")
+    undo = rollback_to_now(cluster, folder)
+    direct.delete(folder)
+    direct.put(folder, "brief", ttl=1)
+    wait_until(lambda: not run(undo[0], "list", folder))
+    run(*undo)
+    assert manager.get_secret_value(SecretId=folder)["SecretBinary"] == b"pem"

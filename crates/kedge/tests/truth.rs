@@ -360,6 +360,19 @@ fn an_unknown_tools_wrapper_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "the wrapper was stored as a secret")]
+fn known_issue_a_wrapper_that_looks_like_a_json_secret_is_imported_as_one() {
+    let cluster = Cluster::start();
+    let import = r#"echo '{"exported": {"db": "password"}}' | k import -"#;
+    shell(&cluster, import).run();
+    let names = shell(&cluster, "k list").run().ok();
+    assert!(
+        !names.contains("exported"),
+        "the wrapper was stored as a secret"
+    );
+}
+
+#[test]
 fn a_wrapper_that_looks_like_a_json_secret_is_stored_whole_with_a_note() {
     let cluster = Cluster::start();
     let import = r#"echo '{"exported": {"db": "password"}}' | k import -"#;
@@ -963,6 +976,20 @@ fn a_renewal_does_not_overwrite_an_admins_new_certificate() {
 
 #[test]
 fn a_secret_that_was_destroyed_with_no_note_of_its_kind_counts_as_json() {
+    assert_eq!(written_after_a_bare_destroy(), r#"{"value":"new"}"#);
+}
+
+#[test]
+#[should_panic(expected = "it has turned into JSON")]
+fn known_issue_a_plain_secret_that_was_destroyed_with_no_note_comes_back_as_json() {
+    assert_eq!(
+        written_after_a_bare_destroy(),
+        "new",
+        "it has turned into JSON"
+    );
+}
+
+fn written_after_a_bare_destroy() -> String {
     let cluster = Cluster::start();
     let (_agent, curl) = (agent(&cluster, ""), Curl::through(&cluster.path("socket")));
     put(&cluster, "demo", "password", "old");
@@ -983,5 +1010,5 @@ fn a_secret_that_was_destroyed_with_no_note_of_its_kind_counts_as_json() {
             .status
             == 200
     });
-    assert_eq!(curl.get("password").ok(), r#"{"value":"new"}"#);
+    curl.get("password").ok()
 }
