@@ -1,13 +1,15 @@
 """Sequences through every interface and tool, compared with the model in testing/secret_lives."""
 
+import itertools
 import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import KEDGE
 
-from testing.secret_lives.cluster import started
+from testing.secret_lives.cluster import new_app, started
 from testing.secret_lives.life import Differs, run
+from testing.secret_lives.model import Settings
 from testing.secret_lives.steps import draw
 
 known_issue = pytest.mark.xfail(strict=True, raises=Differs)
@@ -20,7 +22,8 @@ def own_cluster(vault_program):
 
 
 def calm(sequence):
-    """Without races, kills, or writes near a rollback's time, no answer depends on speed."""
+    """Without races, kills, or dates that may fall in one second, no answer depends on speed."""
+    sequence = re.sub(r"source_put \w \d+", r"pause; \g<0>; pause", sequence)
     return re.sub(r"race; | killed \d+", "", sequence).replace("mark", "mark 1")
 
 
@@ -38,12 +41,50 @@ def fits(cluster, sequence, but_for):
 
 
 @known_issue
-def test_known_issue_a_lifetime_passes_after_delete_secret(own_cluster):
-    sequence = "put a 9000; aws_delete a; put a 5000"
-    fits(own_cluster, sequence, but_for="put, lifetime after DeleteSecret")
+def test_known_issue_a_rollback_takes_equal_bytes_for_the_same_kind(own_cluster):
+    sequence = (
+        "versions 2; aws_create a same binary; mark 1; put a; put a same; rollback"
+    )
+    fits(own_cluster, sequence, but_for="rollback, kind")
 
 
 @known_issue
-def test_known_issue_a_lifetime_is_refused_after_vaults_delete(own_cluster):
-    sequence = "aws_create a; kv_delete a; put a 9000"
-    fits(own_cluster, sequence, but_for="put, lifetime without DeleteSecret")
+def test_known_issue_versions_with_equal_bytes_are_taken_for_copies(own_cluster):
+    sequence = "put a same; put a same; aws_put a AWSPENDING; put a; kv_destroy a 2"
+    fits(own_cluster, sequence, but_for="kv_destroy, previous")
+
+
+@known_issue
+def test_known_issue_another_secrets_max_versions_refuses_a_put(own_cluster):
+    sequence = "kv_limit a 10;" + "put a;" * 10 + "quota 1500; pause; put b"
+    fits(own_cluster, sequence, but_for="put, answer")
+
+
+@known_issue
+def test_known_issue_an_undeleted_old_version_never_becomes_awsprevious(own_cluster):
+    sequence = "keep; put a; delete a; aws_create a empty; kv_undelete a 0; put a"
+    fits(own_cluster, sequence, but_for="put, AWSPREVIOUS")
+
+
+def write_to_both_in_one_second(app):
+    vault = app.cluster.vault
+    for name in (f"twin{it}" for it in itertools.count()):
+        app.plain.ask("PUT", f"/v1/secrets/{name}", "ours")
+        vault("POST", f"secret/data/{name}", {"data": {"k": "theirs"}})
+        here = app.plain.get(f"/v1/secret/metadata/{name}")
+        there = vault("GET", f"secret/metadata/{name}")
+        if len({it.json["data"]["created_time"][:19] for it in (here, there)}) == 1:
+            return name
+
+
+@known_issue
+def test_known_issue_an_import_replaces_a_secret_made_in_the_same_second(own_cluster):
+    with new_app(own_cluster, Settings()) as app:
+        name = write_to_both_in_one_second(app)
+        for _ in range(10):
+            own_cluster.vault("POST", f"secret/data/{name}", {"data": {"k": "later"}})
+        own_cluster.run(
+            app.profile, "import", f"--vault=secret/{name}", "--history", "--overwrite"
+        )
+        if (found := app.plain.get(f"/v1/secrets/{name}").text) != "ours":
+            raise Differs(found)

@@ -1,5 +1,6 @@
 """The differences between a view and a state of the model, and between a view and the one before."""
 
+import re
 from collections.abc import Iterator
 from typing import Any
 
@@ -48,6 +49,10 @@ def expected_reads(now: Record, view: View) -> dict[str, list[str | None]]:
             staged = any(now.staged(it) is value for it in STAGES)
             remembered = staged or value.number in now.versions
             reads[value.token] = [typed(value)] + ([] if remembered else [None])
+    for key in [it for it in reads if it.startswith("kv ")]:
+        reads[key] = [
+            it and re.sub(r'^{"value":"(.*)"}$', r"\1", it) for it in reads[key]
+        ]
     return reads
 
 

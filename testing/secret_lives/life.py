@@ -52,7 +52,9 @@ class Life:
         result = self.ask(step, cached)
         if "twice" in step.words and not result.code:
             again, cached = self.ask(step, not cached), True
-            insist([f"repeat: {again.said}"] * (again.said != result.said))
+            # AWS refuses an UpdateSecret with a token that it knows.
+            if again.said != result.said and "update" not in step.words:
+                raise Differs(f"repeat: {again.said}, not {result.said}")
         events = self.app.watch.news()
         if step.op == "expire" and not result.code:
 
@@ -62,9 +64,9 @@ class Life:
 
             time.sleep(4)
             wait_until(ended)
-        else:
-            insist([f"watch: {len(events)} events"] * (len(events) > (not result.code)))
         self.check([(step, result)], events)
+        if len(events) > (0 if result.code else 2 if step.op == "expire" else 1):
+            raise Differs(f"watch: {len(events)} events")
         wrote = cached and self.trails[step.name].last.reads != before.reads
         self.check_cache(step.name, wrote)
 

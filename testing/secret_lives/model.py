@@ -25,6 +25,10 @@ class Value:
     # Of the version that is no copy.
     number: int = 0
 
+    @property
+    def plain(self) -> bool:
+        return not self.text.startswith("{")
+
 
 @dataclass
 class Record:
@@ -42,6 +46,7 @@ class Record:
     # The versions up to this number are those of a kept delete.
     inherited: int = 0
     made_here: bool = False
+    made_by_aws: bool = False
 
     @property
     def top(self) -> Value | None:
@@ -98,7 +103,7 @@ class Record:
         """A new secret has nothing of a kept one but its versions."""
         if not self.exists:
             self.forget_labels()
-            self.exists = self.made_here = True
+            self.exists, self.made_here, self.made_by_aws = True, True, False
             self.end, self.limit, self.inherited = None, 0, self.newest
 
     def bring_back(self) -> None:

@@ -16,6 +16,13 @@ NO_VERSION = "0" * 32
 
 def kedge_request(caller: Caller, step: Step) -> Answer:
     path = f"/v1/secrets/{FOLDER}{step.name}"
+    if "batch" in step.words:
+        entry: dict[str, object] = {"name": FOLDER + step.name, "delete": True}
+        if step.op == "put":
+            del entry["delete"]
+            entry["value"] = base64.b64encode(step.text.encode()).decode()
+        entry |= {"ttl": step.numbers[0]} if step.numbers else {}
+        return caller.ask("POST", "/v1/write", {"writes": [entry]})
     if step.op == "delete":
         return caller.ask("DELETE", path)
     if step.op == "expire":
@@ -37,6 +44,12 @@ def vault_request(caller: Caller, step: Step, newest: int) -> Answer:
         case "put":
             options = {"cas": newest} if "cas" in step.words else {}
             return ask("POST", "data", data={"k": step.text}, options=options)
+        case "value":
+            return ask("POST", "data", data={"value": step.text})
+        case "patch":
+            path = f"/v1/secret/data/{FOLDER}{step.name}"
+            headers = {"Content-Type": "application/merge-patch+json"}
+            return caller.ask("PATCH", path, {"data": {"k": step.text}}, headers)
         case "erase":
             return ask("DELETE", "metadata")
         case "tag":
@@ -64,6 +77,8 @@ def aws_request(caller: Caller, step: Step, ids: dict[str, str]) -> Answer:
     match step.op.removeprefix("aws_"), step.stages:
         case "create", _:
             return caller.aws("CreateSecret", Name=path, Description=serial, **value)
+        case "put", _ if "update" in step.words:
+            return ask("UpdateSecret", **value)
         case "put", stages:
             return ask("PutSecretValue", VersionStages=stages, **value)
         case "move", [stage, to]:
@@ -152,6 +167,8 @@ class Tools:
                 margin = sum(step.numbers)
                 marked = self.marked = int(time.time()) + margin
                 wait_until(lambda: time.time() > marked + 1 + margin)
+            case "pause":
+                time.sleep(2)
             case "backup":
                 self.backup.unlink(missing_ok=True)
                 self.cluster.order("backup", "--out", self.backup)

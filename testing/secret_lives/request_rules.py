@@ -20,7 +20,11 @@ def write(secret: Secret, branch: Branch, value: Value, end: End | None = None) 
         secret.now.forget_labels()
     now = secret.now
     before = now.stages.get(PREVIOUS) if now.top and now.top.destroyed else None
+    first = now.top and (now.unborn or not now.exists)
     now.put(value, end)
+    # The deleted secret's last version need not be the previous one of a new secret.
+    if first and branch.either():
+        del now.stages[PREVIOUS]
     # A destroyed version may take no stage.
     if before and branch.either():
         now.stages[PREVIOUS] = before
@@ -28,14 +32,15 @@ def write(secret: Secret, branch: Branch, value: Value, end: End | None = None) 
 
 
 def lifetime(now: Record, branch: Branch) -> None:
-    """Only DeleteSecret refuses one."""
+    """DeleteSecret refuses one, and Vault's delete may if it could have been that."""
     told = "marked for deletion" in branch.result.said
     at_stake = any(
         it.held and not it.deleted and not it.destroyed for it in now.versions.values()
     )
     if at_stake and not branch.result.code:
         raise Impossible("lifetime after DeleteSecret: passed, but must be refused")
-    if told and not now.held:
+    of_aws = now.made_by_aws or set(now.stages) - {PREVIOUS}
+    if told and not (now.held or (now.deleted_to_aws and of_aws and not now.end)):
         raise Impossible(f"lifetime without DeleteSecret: {branch.result.said}")
     if told:
         raise Unchanged
@@ -100,6 +105,23 @@ def kv_put(step: Step, secret: Secret, branch: Branch) -> None:
         must=cas and stale and now.exists and not now.unborn, may=branch.full or unsure
     )
     write(secret, branch, Value(as_json(step.text), step.serial))
+
+
+def kv_patch(step: Step, secret: Secret, branch: Branch) -> None:
+    current = secret.now.current
+    branch.refused(must=not current or current.plain, may=branch.full)
+    write(secret, branch, Value(as_json(step.text), step.serial))
+
+
+def kv_value(step: Step, secret: Secret, branch: Branch) -> None:
+    """A write of just the field `value` leaves a plain secret plain."""
+    branch.refused(may=branch.full)
+    now = secret.now
+    plain = now.top and now.top.plain
+    if now.top and (now.top.destroyed or now.unborn or not now.exists):
+        plain = branch.either()
+    text = step.text if plain else f'{{"value":"{step.text}"}}'
+    write(secret, branch, Value(text, step.serial))
 
 
 def named(step: Step, now: Record, branch: Branch) -> list[Value]:
@@ -173,7 +195,7 @@ def aws_create(step: Step, secret: Secret, branch: Branch) -> None:
     now = secret.now
     branch.refused(must=now.exists, may=branch.full)
     now.make()
-    now.description = str(step.serial)
+    now.description, now.made_by_aws = str(step.serial), True
     if "empty" not in step.words:
         write(secret, branch, aws_value(step))
 
@@ -261,7 +283,8 @@ RULES = {
     it.__name__: it
     for it in (
         *(put, delete, expire),
-        *(kv_put, kv_delete, kv_destroy, kv_undelete, kv_tag, kv_limit),
+        *(kv_put, kv_patch, kv_value),
+        *(kv_delete, kv_destroy, kv_undelete, kv_tag, kv_limit),
         *(aws_create, aws_put, aws_move, aws_unstage, aws_describe, aws_tag),
         *(aws_delete, aws_restore),
     )

@@ -53,10 +53,18 @@ KIND = ["", "", "", "binary", "binary", "same", "same binary"]
 # Each has a weight, and lists from which it takes one entry each.
 Table = dict[str, tuple[float, list[list[str]]]]
 REQUESTS: Table = {
-    "put": (5, [["", "", "", "same", "absent", "twice"], ["", "", "", "9000", "5000"]]),
-    "delete": (2, []),
+    "put": (
+        5,
+        [
+            ["", "", "", "same", "absent", "twice", "batch"],
+            ["", "", "", "9000", "5000"],
+        ],
+    ),
+    "delete": (2, [["", "", "batch"]]),
     "expire": (0.4, []),
     "kv_put": (2, [["", "", "cas"]]),
+    "kv_patch": (0.7, []),
+    "kv_value": (0.7, []),
     "kv_delete": (2, [["", *BACK]]),
     "kv_undelete": (3, [BACK]),
     "kv_destroy": (1.5, [BACK]),
@@ -66,7 +74,11 @@ REQUESTS: Table = {
     "aws_create": (2, [[*KIND, "empty", "empty"]]),
     "aws_put": (
         5,
-        [["", "", "AWSPENDING", "AWSPENDING", "blue", "AWSCURRENT blue"], KIND],
+        [
+            ["", "", "AWSPENDING", "AWSPENDING", "blue", "AWSCURRENT blue", "update"],
+            KIND,
+            ["", "", "", "twice"],
+        ],
     ),
     "aws_move": (3, [[CURRENT, CURRENT, *STAGES], ["AWSPENDING", *STAGES]]),
     "aws_unstage": (0.7, [list(STAGES)]),

@@ -64,6 +64,14 @@ def rollback(step: Step, secret: Secret, branch: Branch) -> None:
     end = max(then.end, now.end) if then.end and now.end else then.end
     right = alike(now.current, wanted) and now.end == end
     kept = any(alike(it, wanted) and not it.destroyed for it in now.versions.values())
+    if (
+        not (kept or branch.result.code)
+        and now.current
+        and now.current.text == wanted.text
+    ):
+        raise Impossible(
+            "kind: exited with 0, but the old version and its kind are gone"
+        )
     left_alone(secret, branch, LOST, must=not kept, may=unknown)
     if right and (now.newest == then.newest or not branch.either()):
         return
