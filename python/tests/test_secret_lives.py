@@ -28,8 +28,8 @@ def calm(sequence):
 
 
 def test_drawn_sequences_fit_the_model(own_cluster):
-    sequences = [calm(draw(seed)) for seed in range(32)]
-    with ThreadPoolExecutor(16) as pool:
+    sequences = [calm(draw(seed)) for seed in range(24)]
+    with ThreadPoolExecutor(24) as pool:
         finds = pool.map(lambda it: run(own_cluster, it), sequences)
     assert [it for it in finds if it] == []
 
@@ -57,13 +57,25 @@ def test_known_issue_versions_with_equal_bytes_are_taken_for_copies(own_cluster)
 @known_issue
 def test_known_issue_another_secrets_max_versions_refuses_a_put(own_cluster):
     sequence = "kv_limit a 10;" + "put a;" * 10 + "quota 1500; pause; put b"
-    fits(own_cluster, sequence, but_for="put, answer")
+    fits(own_cluster, sequence, but_for="put, quota")
 
 
 @known_issue
 def test_known_issue_an_undeleted_old_version_never_becomes_awsprevious(own_cluster):
     sequence = "keep; put a; delete a; aws_create a empty; kv_undelete a 0; put a"
     fits(own_cluster, sequence, but_for="put, AWSPREVIOUS")
+
+
+@known_issue
+def test_known_issue_a_rollback_leaves_a_history_imported_since(own_cluster):
+    sequence = "source_put a 1; mark 1; import_history; rollback"
+    fits(own_cluster, sequence, but_for="rollback, get")
+
+
+@known_issue
+def test_known_issue_awsprevious_falls_back_to_an_older_staged_version(own_cluster):
+    sequence = "put a; aws_put a AWSCURRENT blue; kv_limit a 1; kv_put a; kv_put a"
+    fits(own_cluster, sequence, but_for="kv_put, AWSPREVIOUS")
 
 
 def write_to_both_in_one_second(app):

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import Any
 
 from .model import Record, Secret, Value
@@ -21,6 +22,18 @@ def follow_cuts(secret: Secret, view: View) -> Iterator[str]:
         # Vault's `max_versions` of 1 leaves no previous value.
         if not now.has(value) and (stage != PREVIOUS or now.limit != 1):
             yield f"history: lacks the version with {stage}"
+
+
+def follow_openings(secret: Secret, view: View) -> None:
+    """A rollback may open a version without its copies, which then part from it."""
+    versions, followed = secret.now.versions, set[int]()
+    for number, value in sorted(versions.items()):
+        deleted = not view.reads.get(f"version {number}")
+        if value.serial in followed and value.deleted != deleted:
+            versions[number] = replace(value, deleted=deleted, token=None)
+        elif value.serial in secret.may_open and value.deleted:
+            followed.add(value.serial)
+            value.deleted = deleted
 
 
 def expected_reads(now: Record, view: View) -> dict[str, list[str | None]]:
@@ -87,6 +100,7 @@ def against_model(secret: Secret, view: View) -> Iterator[str]:
     """Also narrows the state to what the view shows, where the manual gives only bounds."""
     now = secret.now
     yield from follow_cuts(secret, view)
+    follow_openings(secret, view)
     for key, allowed in expected_reads(now, view).items():
         if view.reads.get(key) not in allowed:
             yield f"{key}: {view.reads.get(key)}, not {allowed[0]}"

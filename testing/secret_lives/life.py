@@ -143,7 +143,7 @@ class Life:
         reasons: list[str] = []
         for order in permutations(mine):
             reached = [
-                replace(copy.deepcopy(it), explains=False, cut_to=None)
+                replace(copy.deepcopy(it), explains=False, cut_to=None, may_open=set())
                 for it in self.states[name]
             ]
             for step, result in order:

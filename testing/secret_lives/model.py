@@ -34,6 +34,8 @@ class Value:
 class Record:
     exists: bool = False
     versions: dict[int, Value] = field(default_factory=dict)
+    # The serial of the value that each number has had, even if it has left.
+    serials: dict[int, int] = field(default_factory=dict)
     newest: int = 0
     previous: Value | None = None
     # All but AWSCURRENT, which is the newest version.
@@ -96,6 +98,7 @@ class Record:
     def append(self, value: Value) -> None:
         self.newest += 1
         self.versions[self.newest] = value
+        self.serials[self.newest] = value.serial
         value.number = value.number or self.newest
         self.made_here = True
 
@@ -144,6 +147,8 @@ class Secret:
     explains: bool = False
     # The fewest versions to which the last step may have cut the history.
     cut_to: int | None = None
+    # The values that the last step, a rollback, may have made readable as they were.
+    may_open: set[int] = field(default_factory=set)
 
     def erase(self) -> None:
         self.erased_since_mark |= self.now != Record()
@@ -201,7 +206,8 @@ class Branch:
         if self.result.code and (must or may):
             raise Unchanged
         if self.result.code:
-            raise Impossible(f"answer: refused with {self.result.said}")
+            about = "quota" if self.result.for_quota else "answer"
+            raise Impossible(f"{about}: refused with {self.result.said}")
         if must:
             raise Impossible("answer: passed, but must be refused")
 

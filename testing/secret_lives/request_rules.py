@@ -1,5 +1,7 @@
 """What each request does to a secret, by api.md, agent.md, aws.md and history.md."""
 
+import json
+
 from .model import Branch, End, Impossible, Record, Secret, Unchanged, Value
 from .steps import CURRENT, PREVIOUS, Step
 
@@ -110,7 +112,10 @@ def kv_put(step: Step, secret: Secret, branch: Branch) -> None:
 def kv_patch(step: Step, secret: Secret, branch: Branch) -> None:
     current = secret.now.current
     branch.refused(must=not current or current.plain, may=branch.full)
-    write(secret, branch, Value(as_json(step.text), step.serial))
+    assert current
+    fields = json.loads(current.text) | {"k": step.text}
+    text = json.dumps(fields, separators=(",", ":"), sort_keys=True)
+    write(secret, branch, Value(text, step.serial))
 
 
 def kv_value(step: Step, secret: Secret, branch: Branch) -> None:
@@ -118,7 +123,9 @@ def kv_value(step: Step, secret: Secret, branch: Branch) -> None:
     branch.refused(may=branch.full)
     now = secret.now
     plain = now.top and now.top.plain
-    if now.top and (now.top.destroyed or now.unborn or not now.exists):
+    unclear = now.top and (now.top.destroyed or now.unborn or not now.exists)
+    # The agent may have seen the history from before its rival.
+    if unclear or branch.result.raced:
         plain = branch.either()
     text = step.text if plain else f'{{"value":"{step.text}"}}'
     write(secret, branch, Value(text, step.serial))
@@ -127,6 +134,10 @@ def kv_value(step: Step, secret: Secret, branch: Branch) -> None:
 def named(step: Step, now: Record, branch: Branch) -> list[Value]:
     numbers = step.named(branch.result.newest) or [now.newest]
     serials = {it.serial for n, it in now.versions.items() if n in numbers}
+    # A version that has left may still stand for its copies.
+    left = {now.serials[it] for it in numbers if it in now.serials} - serials
+    if left and branch.either():
+        serials |= left
     values = [it for it in now.versions.values() if it.serial in serials]
     only_a_copy = now.newest not in numbers and any(it is now.top for it in values)
     branch.refused(
@@ -268,13 +279,16 @@ def aws_tag(step: Step, secret: Secret, branch: Branch) -> None:
 
 def aws_delete(step: Step, secret: Secret, branch: Branch) -> None:
     branch.refused(must=not secret.now.exists, may=secret.now.deleted_to_aws)
-    secret.now.hold()
+    now = secret.now
+    already = now.deleted_to_aws and not any(map(now.readable, now.versions.values()))
+    if not (already and branch.either()):
+        now.hold()
 
 
 def aws_restore(step: Step, secret: Secret, branch: Branch) -> None:
     branch.refused(must=not secret.now.exists)
     now = secret.now
-    if now.top and now.deleted_to_aws and not now.unborn and branch.either():
+    if now.top and now.deleted_to_aws and not now.unborn:
         now.top.deleted = False
     now.release(restored=True)
 

@@ -82,19 +82,7 @@ def rollback(step: Step, secret: Secret, branch: Branch) -> None:
     else:
         now.exists = now.exists or branch.either()
         put_back(step, secret, branch, wanted, end)
-    # Versions that could be read then may be opened too: none, that one, or all.
-    if branch.either():
-        serials = readable_serials(then) if branch.either() else {wanted.serial}
-        if branch.either():
-            # Copies that were made since stay as they are.
-            later = range(then.newest + 1, now.newest - 1)
-            now.versions |= {
-                n: copy.copy(it)
-                for n, it in now.versions.items()
-                if n in later and it.deleted and it.serial in serials
-            }
-        for it in now.versions.values():
-            it.deleted &= it.serial not in serials
+    secret.may_open = readable_serials(then)
 
 
 def put_back(

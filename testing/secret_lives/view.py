@@ -31,7 +31,11 @@ def from_vault(answer: Answer) -> str | None:
     if from_kedge(answer) is None:
         return None
     data = answer.json["data"]["data"]
-    return str(data.get("value") or json.dumps(data, separators=(",", ":")))
+    return (
+        str(data["value"])
+        if list(data) == ["value"]
+        else json.dumps(data, separators=(",", ":"))
+    )
 
 
 def from_aws(found: dict[str, Any]) -> str | None:
