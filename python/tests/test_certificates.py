@@ -13,6 +13,7 @@ import kedge
 import pytest
 from conftest import KEDGE, PATIENCE, wait_until
 from kedge._login import Login
+from kedge._tls import Files
 
 
 def test_it_takes_up_a_replaced_file_but_no_broken_one(cluster, folder, tmp_path):
@@ -93,3 +94,17 @@ def test_a_login_that_hangs_does_not_outlast_a_requests_timeout(cluster, tmp_pat
     with pytest.raises(kedge.Unavailable, match="logging in"):
         client.derive("a")
     assert time.monotonic() - began < 4
+
+
+def test_a_certificate_that_no_node_can_judge_is_used_until_one_refuses_it(
+    cluster, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("kedge._tls.LOOK", 0)
+    pem = shutil.copy(cluster["apps"]["demo"]["pem"], tmp_path / "own.pem")
+    files = Files(cluster["ca"], pem, None)
+    first, is_first = files.current(), []
+    os.replace(shutil.copy(pem, tmp_path / "next.pem"), pem)
+    for verdict in [None, None, False, None, True]:
+        files.look(lambda _, verdict=verdict: verdict)
+        is_first.append(files.current() is first)
+    assert is_first == [False, False, True, True, False]

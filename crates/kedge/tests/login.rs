@@ -384,7 +384,7 @@ fn a_restored_cluster_takes_logins_and_renewed_certificates() {
     run(
         &cluster,
         "copy/cluster/admin.toml",
-        "repoint a.toml ci.toml",
+        "repoint --to-drill a.toml ci.toml",
     )
     .ok();
     let derive = |profile| run(&cluster, profile, "derive k").ok();

@@ -140,7 +140,7 @@ fn waits_for_the_order_and_then_opens_whole(old: &Old, mut cluster: Cluster) {
         "write"
     );
     let log = cluster.admin(&["admin", "log"]).ok();
-    assert!(log.contains("create app last") && log.contains("raise the format to 5"));
+    assert!(log.contains("create app last") && log.contains("raise the format to 6"));
     let profile = fs::read_to_string(&cluster.manifest.admin).unwrap();
     assert!(!profile.contains("ADMIN KEY"), "it has the registry's root");
     cluster.admin(&["backup", "--out", "backup"]).ok();

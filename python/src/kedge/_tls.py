@@ -59,14 +59,15 @@ class Files:
     def __init__(self, ca: FilePath, cert: FilePath, key: FilePath | None) -> None:
         self._paths = [os.path.abspath(it) for it in (ca, cert, key or cert)]
         self._stamps, self._looked = stamps(self._paths), time.monotonic()
-        self._tls = tls_context(ca, cert, key)
+        self._tls = self._accepted = tls_context(ca, cert, key)
+        self._tried = self._stamps
         # A signal's handler may make a request too.
         self._looking = PerProcess(threading.RLock)
 
     def current(self) -> ssl.SSLContext:
         return self._tls
 
-    def look(self, works: Callable[[ssl.SSLContext], bool]) -> None:
+    def look(self, works: Callable[[ssl.SSLContext], bool | None]) -> None:
         """Other threads wait for the outcome, since the old certificate may have ended."""
         with self._looking.get():
             if time.monotonic() < self._looked + LOOK:
@@ -75,8 +76,15 @@ class Files:
             now = stamps(self._paths)
             if now != self._stamps and all(now):
                 with suppress(Invalid, OSError):
-                    if works(tls := tls_context(*self._paths)):
-                        self._tls, self._stamps = tls, now
+                    verdict = works(tls := tls_context(*self._paths))
+                    if verdict:
+                        self._tls, self._accepted, self._stamps = tls, tls, now
+                    elif verdict is False:
+                        self._tls = self._accepted
+                    elif now != self._tried:
+                        # No node can judge it, and the old one may end before one can.
+                        self._tls = tls
+                    self._tried = now
             self._looked = time.monotonic()
 
 

@@ -186,8 +186,8 @@ class Transport:
         source = self._files or self._directory
         return source.current() if source else None
 
-    def _accepts(self, deadline: float, tls: ssl.SSLContext) -> bool:
-        """By the first node that can judge this certificate."""
+    def _accepts(self, deadline: float, tls: ssl.SSLContext) -> bool | None:
+        """By the first node that can judge this certificate, if any."""
         limit = self._limit(
             _ATTEMPT_TIMEOUT, min(deadline, time.monotonic() + 2 * _ATTEMPT_TIMEOUT)
         )
@@ -202,11 +202,11 @@ class Transport:
                             return response.status == 200
             except (OSError, HTTPException) as error:
                 if isinstance(self._explain(error, Unavailable, server), Forbidden):
-                    break
+                    return False
                 self._fail(server, isinstance(error, TimeoutError))
             if time.monotonic() >= limit.deadline:
                 break
-        return False
+        return None
 
     def lines(
         self, target: Callable[[], str], app: App, waits_out_outages: bool = True
