@@ -31,11 +31,13 @@ A model that tested this fix beside 0.5.0 found that it had made four bugs, and 
 | An agent of 0.5.0 wrote the note back without that | The sequencer adds its own fields to every amendment's note |
 | A `destroy` of a version that had been dropped left its copies | Each amendment notes every copy, and up to 256 dropped numbers stay while a copy does |
 
+A model-written random test then showed that matching by bytes destroyed the wrong version, if two had the same. The sequencer now notes each copy as it is made, and matches only those that 0.5.0 made.
+
 An agent of 0.5.0 sends the same request for `DeleteSecret` as for Vault's delete, so it still hides only the current value. That is a known issue.
 
 ## Cost
 No format. A write to a secret that has labels decrypts and parses them on the sequencer's thread, and waits for a job if they are not cached. That was not measured. Secrets without labels pay nothing.
-If the labels are lost on every node, copies are not known. Two of AWS's versions with the same bytes can be taken for each other's copies. Copies of what 0.5.0 has already destroyed stay until one of them is named.
+If the labels are lost on every node, copies are not known. In what 0.5.0 wrote, two versions with the same bytes can be taken for each other's copies. Copies of what 0.5.0 has already destroyed stay until one of them is named.
 
 ## Tests
 `node/tests/rules/lifetimes/stages.rs`, `a_restore_undoes_all_of_a_delete_that_a_put_has_followed`, and `python/tests/test_one_secret.py`.

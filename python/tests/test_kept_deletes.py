@@ -91,3 +91,16 @@ def test_a_binary_value_outlasts_a_new_secret_of_its_name(
         direct.put(folder, "bad")
     roll_back()
     assert manager.get_secret_value(SecretId=folder)["SecretBinary"] == b"good"
+
+
+def test_an_undeleted_version_of_the_old_secret_becomes_previous(
+    aws_settings, agent, direct, folder, roll_back
+):
+    manager = connect("secretsmanager")
+    direct.put(folder, "old")
+    direct.delete(folder)
+    manager.create_secret(Name=folder)
+    agent.secrets.kv.v2.undelete_secret_versions(folder, [1])
+    direct.put(folder, "new")
+    previous = manager.get_secret_value(SecretId=folder, VersionStage="AWSPREVIOUS")
+    assert previous["SecretString"] == "old"

@@ -42,6 +42,11 @@ impl Secret {
         {
             known = known.min(newest.number.saturating_sub(1));
         }
+        if let Some(first) = history.revisions.iter().find(|it| is_live(it))
+            && note.versions.is_empty()
+        {
+            known = known.min(first.number.saturating_sub(1));
+        }
         for revision in history.revisions.iter().filter(|it| it.number > known) {
             let id = uuid(revision.version.into());
             let is_binary = note.inherited_binaries.contains(&revision.number);

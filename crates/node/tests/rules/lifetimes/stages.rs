@@ -84,6 +84,20 @@ fn a_lifetime_is_refused_after_awss_delete_and_not_after_vaults_of_a_tagged_secr
 }
 
 #[test]
+fn versions_with_the_same_bytes_each_have_their_own_copies() {
+    for (named, destroyed) in [(5, &[2, 5][..]), (4, &[1, 4]), (3, &[3])] {
+        let mut scene = Scene::keeping_deletes();
+        scene.put_all(&["same", "same"]);
+        let put = scene.pending_put("same", "same");
+        scene.write(put);
+        scene.revise(Revise::Destroy(vec![named]));
+        let revisions = scene.history(Values::None).revisions;
+        let gone = revisions.iter().filter(|it| it.is_destroyed);
+        assert_eq!(Vec::from_iter(gone.map(|it| it.number)), destroyed);
+    }
+}
+
+#[test]
 fn a_later_put_of_the_same_value_is_no_copy() {
     let mut scene = rotating();
     scene.put_all(&["current"]);

@@ -66,7 +66,7 @@ impl Draft {
         if !is_in_step {
             return mismatch;
         }
-        let bytes = edit.completing(&amendment.labels, &start.revisions);
+        let bytes = edit.completing(&amendment.labels, &start);
         let labels = self.labels_at(version, &bytes);
         edit.configure(Default::default()).labels = labels;
         brought.splice(..0, labels.map(|it| (it, bytes)));

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use kedge_core::{
     limits::MAX_VALUE_BYTES,
-    log::{Revision, ValueRef},
+    log::{Record, Revision, ValueRef},
     revise::Revise,
     stages::{Deletion, Note},
 };
@@ -169,8 +169,8 @@ impl Edit {
             (known.filter_map(entry)).partition(|it| named.binary_search(&it.1).is_ok());
         versions.sort_unstable();
         copies.sort_unstable();
-        // A version moves up as it is copied, so a copy is of the next version with its value. Only those
-        // that stand for the previous value come after theirs.
+        // For the copies that 0.5.0 made, which are not noted. A version moves up as it is copied, so
+        // a copy is of the next version with its value.
         let with_version = |copy: &(_, u64)| {
             let next = versions.partition_point(|it| it < copy);
             let near = [next, next.wrapping_sub(1)].map(|at| versions.get(at));
@@ -181,6 +181,7 @@ impl Edit {
         let mut pairs = BTreeMap::from_iter(copies.iter().filter_map(with_version));
         let mut noted = BTreeMap::<u64, Vec<u64>>::new();
         for &(copy, version) in &self.note.copies {
+            pairs.remove(&copy);
             noted.entry(version).or_insert(vec![version]).push(copy);
         }
         let (is_kept, mut room) = (|it: &u64| self.record.value(*it).is_some(), 0..MAX_DROPPED);
@@ -198,23 +199,53 @@ impl Edit {
         Vec::from_iter(pairs)
     }
 
-    /// An amendment's labels, with the parts of the note that the sequencer keeps. `before` are the former revisions.
-    pub fn completing(&mut self, labels: &Bytes, before: &[Revision]) -> Bytes {
+    /// [`Self::copies`], and those that an amendment with this note has just made.
+    fn copies_after(&self, old: &Record, note: &Note) -> Vec<(u64, u64)> {
+        let (mut pairs, top) = (BTreeMap::from_iter(self.copies()), self.newest_number());
+        let old_top = old.revisions.last().map_or(0, |it| it.number);
+        let is_unnamed = |number: &u64| note.versions.iter().all(|it| it.number != *number);
+        let content = |number| self.record.value(number).map(ValueRef::content);
+        // The version on top has left the one revision with its value that was no copy, and now holds none.
+        let has_left = |it: &&Revision| {
+            it.is_live()
+                && content(it.number) == content(top)
+                && !pairs.contains_key(&it.number)
+                && is_unnamed(&it.number)
+        };
+        if top > old_top
+            && !is_unnamed(&top)
+            && let Some(left) = old.revisions.iter().rfind(has_left)
+        {
+            (pairs.values_mut().filter(|it| **it == left.number)).for_each(|it| *it = top);
+            pairs.insert(left.number, top);
+            // A pending put stores the previous value below it, if there is one.
+            if top - 1 > old_top && content(top - 1).is_some() && is_unnamed(&(top - 1)) {
+                let previous = old.previous().map_or(top, |it| it.number);
+                pairs.insert(top - 1, pairs.get(&previous).copied().unwrap_or(previous));
+            }
+        }
+        Vec::from_iter(pairs)
+    }
+
+    /// An amendment's labels, with the parts of the note that the sequencer keeps. `old` is the record that it amends.
+    pub fn completing(&mut self, labels: &Bytes, old: &Record) -> Bytes {
         let Some(given) = Note::of(labels) else {
             return labels.clone();
         };
-        let stored = std::mem::take(&mut self.note);
+        // Those that this write drops may have copies too.
+        let all = old.revisions.iter().chain(&self.record.revisions);
+        let all = BTreeMap::from_iter(all.map(|it| (it.number, *it))).into_values();
+        let kept = std::mem::replace(&mut self.record.revisions, all.collect());
+        let (copies, stored) = (
+            self.copies_after(old, &given),
+            std::mem::take(&mut self.note),
+        );
         self.note = Note {
             deletion: stored.deletion,
             inherited_binaries: stored.inherited_binaries,
-            copies: stored.copies,
+            copies,
             ..given.clone()
         };
-        // Those that this write drops may have copies too.
-        let all = before.iter().chain(&self.record.revisions);
-        let all = BTreeMap::from_iter(all.map(|it| (it.number, *it))).into_values();
-        let kept = std::mem::replace(&mut self.record.revisions, all.collect());
-        self.note.copies = self.copies();
         self.record.revisions = kept;
         let whole = (self.note != given).then(|| self.note.within(labels));
         let whole = whole.flatten().filter(|it| it.len() <= MAX_VALUE_BYTES);
