@@ -32,6 +32,7 @@ A model that tested this fix beside 0.5.0 found that it had made four bugs, and 
 | A `destroy` of a version that had been dropped left its copies | Each amendment notes every copy, and up to 256 dropped numbers stay while a copy does |
 
 A model-written random test then showed that matching by bytes destroyed the wrong version, if two had the same. The sequencer now notes each copy as it is made, and matches only those that 0.5.0 made.
+A second tester found that versions beyond the note's 100 passed for copies, and that an undelete of a dropped number did nothing. Both are mended.
 
 An agent of 0.5.0 sends the same request for `DeleteSecret` as for Vault's delete, so it still hides only the current value. That is a known issue.
 

@@ -14,6 +14,9 @@ Any sequencer that still takes the first write has the later receipt. That needs
 
 AWS's forced delete also has an idempotency key from the SDK's id for the call, so it applies once across agents. AWS's other writes to secrets have conditions.
 
+A second tester found two gaps. A hang-up does not end the agent's work, so a caller with a short time-out repeated a write that was still in flight, and so not yet in doubt. A write's answer now waits for the end
+of any same write before it. And a call that found nothing to change, such as `RestoreSecret` after a held delete, ended no doubt. Such calls now do that before they read.
+
 Two designs were not built:
 - A condition on each of Vault's writes. It costs a read for each, fails for a role that may only write, makes busy writers refuse each other, and can't tell "absent" from "absent again".
 - Refusing a write whose date is a few seconds back. A client's slow clock would then stop all of its writes.

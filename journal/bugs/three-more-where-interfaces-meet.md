@@ -10,3 +10,4 @@ A model saw the first once, as a tester, on 0.5.0. The model that mended [their 
 
 A model-written random test then found the first refusal both too narrow and too wide. It let a shorter lifetime replace a deleted secret's own. And since an agent of 0.5.0 deletes as Vault does, it
 refused after Vault's delete of any secret that AWS had tagged. That guess is now made only for a secret that AWS created or staged.
+`restore --app` had its own copy of that rule, so one such secret stopped a whole batch, and a kept delete still counted. Both now ask `Note::is_restorable`.

@@ -206,6 +206,11 @@ impl Backend {
         }
     }
 
+    /// See [`Doubts::settle`].
+    pub async fn settle(&self, name: &str) -> Result<(), Error> {
+        self.doubts.settle(&self.client, name).await
+    }
+
     pub async fn revise(&self, name: &str, revise: Revise) -> Result<Written, Error> {
         let write = Write::new(name, Action::Revise(revise), Condition::Always);
         self.write(write).await

@@ -8,9 +8,16 @@ use std::{collections::HashMap, sync::Arc};
 use kedge_client::{Action, Client, Code, Condition, Error, Revise, SharedNonce, Write, Written};
 use kedge_core::{audit::Verb, format::Format, policy::Right};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 #[derive(Default)]
-pub struct Doubts(Mutex<HashMap<Subject, Vec<SharedNonce>>>);
+pub struct Doubts {
+    nonces: Mutex<HashMap<Subject, Vec<SharedNonce>>>,
+    /// The writes in flight that have no idempotency key, by name. Each one's channel closes when it ends.
+    flights: Mutex<HashMap<String, Vec<Flight>>>,
+}
+
+type Flight = (Action, watch::Receiver<()>);
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Subject {
@@ -24,6 +31,8 @@ struct Sent<'a> {
     doubts: &'a Doubts,
     subjects: Vec<Subject>,
     nonce: SharedNonce,
+    name: String,
+    end: watch::Sender<()>,
 }
 
 impl Doubts {
@@ -42,28 +51,64 @@ impl Doubts {
             _ => None,
         });
         let subjects = Vec::from_iter(subjects);
-        for subject in &subjects {
-            let nonces = self.0.lock().get(subject).cloned();
+        let mut sent = Sent {
+            doubts: self,
+            subjects: Vec::new(),
+            nonce: SharedNonce::default(),
+            name: write.name.clone(),
+            end: watch::Sender::new(()),
+        };
+        let twins = self.take_off(&write, &sent);
+        self.settle_all(client, &subjects).await?;
+        sent.subjects.clone_from(&subjects);
+        let written = send(write, sent.nonce.clone()).await;
+        if matches!(&written, Err(it) if it.code == Code::OutcomeUnknown) {
+            return written;
+        }
+        sent.subjects.clear();
+        drop(sent);
+        // A caller with a short time-out repeats a write that is still in flight. That one must end before this answer.
+        for mut twin in twins {
+            _ = twin.changed().await;
+            let settled = self.settle_all(client, &subjects).await;
+            settled.map_err(|it| it.in_doubt("an earlier attempt may yet apply"))?;
+        }
+        written
+    }
+
+    /// Ends the writes in doubt to the secret and the key of this name.
+    pub async fn settle(&self, client: &Client, name: &str) -> Result<(), Error> {
+        let subjects = [Subject::Secret(name.into()), Subject::Key(name.into())];
+        self.settle_all(client, &subjects).await
+    }
+
+    async fn settle_all(&self, client: &Client, subjects: &[Subject]) -> Result<(), Error> {
+        for subject in subjects {
+            let nonces = self.nonces.lock().get(subject).cloned();
             for nonce in nonces.unwrap_or_default() {
                 // † Or the earlier write could replace or erase what this one stores.
                 Box::pin(settle(client, subject, &nonce)).await?;
                 self.forget(subject, &nonce);
             }
         }
-        let mut sent = Sent {
-            doubts: self,
-            subjects,
-            nonce: SharedNonce::default(),
-        };
-        let written = send(write, sent.nonce.clone()).await;
-        if !matches!(&written, Err(it) if it.code == Code::OutcomeUnknown) {
-            sent.subjects.clear();
+        Ok(())
+    }
+
+    /// Returns the ends of the same writes that are in flight already.
+    fn take_off(&self, write: &Write, sent: &Sent<'_>) -> Vec<watch::Receiver<()>> {
+        if write.idempotency_key.is_some() {
+            return Vec::new();
         }
-        written
+        let mut flights = self.flights.lock();
+        let flights = flights.entry(write.name.clone()).or_default();
+        let twins = flights.iter().filter(|it| it.0 == write.action);
+        let twins = twins.map(|it| it.1.clone()).collect();
+        flights.push((write.action.clone(), sent.end.subscribe()));
+        twins
     }
 
     fn forget(&self, subject: &Subject, nonce: &SharedNonce) {
-        let mut doubts = self.0.lock();
+        let mut doubts = self.nonces.lock();
         if let Some((subject, mut nonces)) = doubts.remove_entry(subject) {
             nonces.retain(|it| !Arc::ptr_eq(it, nonce));
             doubts.extend((!nonces.is_empty()).then_some((subject, nonces)));
@@ -106,8 +151,14 @@ async fn settle(client: &Client, subject: &Subject, nonce: &SharedNonce) -> Resu
 
 impl Drop for Sent<'_> {
     fn drop(&mut self) {
+        // A repeat must find it either in flight or in doubt.
+        let (mut flights, own) = (self.doubts.flights.lock(), self.end.subscribe());
+        if let Some((name, mut all)) = flights.remove_entry(&self.name) {
+            all.retain(|it| !it.1.same_channel(&own));
+            flights.extend((!all.is_empty()).then_some((name, all)));
+        }
         for subject in self.subjects.drain(..) {
-            let mut doubts = self.doubts.0.lock();
+            let mut doubts = self.doubts.nonces.lock();
             doubts.entry(subject).or_default().push(self.nonce.clone());
         }
     }

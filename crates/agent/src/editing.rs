@@ -32,6 +32,8 @@ where
     F: Future<Output = Result<Option<History>, Error>>,
 {
     let mut turn = backend.turn_to_patch(name).await?;
+    // An answer that needs no write must not be undone by an earlier one either.
+    turn.share(backend.settle(name).await)?;
     for attempt in 1..=PATCH_ATTEMPTS {
         let (action, answer) = decide(turn.share(read().await)?)?;
         let Some(action) = action else {

@@ -7,9 +7,13 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::query::Kept;
+
 pub const NOTE: &str = "";
 pub const CURRENT: &str = "AWSCURRENT";
 pub const PREVIOUS: &str = "AWSPREVIOUS";
+/// AWS's limit for one secret.
+pub const MAX_VERSIONS: usize = 100;
 
 type Fields = BTreeMap<String, String>;
 
@@ -36,6 +40,9 @@ pub struct Note {
     /// Likewise the number of each copy and of its version's revision, for when one is dropped or inherited.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub copies: Vec<(u64, u64)>,
+    /// Likewise the last revision that is no copy, although `versions` had no room for it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unlisted: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +92,16 @@ impl Note {
     /// For a secret whose newest revision has this version.
     pub fn deletion_at(&self, version: u64) -> Option<&Deletion> {
         self.deletion.as_ref().filter(|it| it.version == version)
+    }
+
+    /// Whether AWS's interface has deleted the secret, or may have. No lifetime can begin on it then.
+    pub fn is_restorable(&self, newest: &Kept, has_lifetime: bool) -> bool {
+        // An agent of 0.5.0 hides only the newest, as Vault's delete does.
+        let is_hidden = newest.deleted_s.is_some() && !newest.is_destroyed;
+        let is_awss = self.creation.is_some() || self.staying().next().is_some();
+        self.deletion_at(newest.version).is_some()
+            || (self.deleted_s.is_some() && self.newest >= newest.number)
+            || (is_hidden && is_awss && !has_lifetime)
     }
 
     /// The revisions that still have a stage after a put, which moves `AWSCURRENT` and `AWSPREVIOUS`.

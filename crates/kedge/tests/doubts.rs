@@ -52,6 +52,40 @@ fn a_write_in_doubt_never_applies_after_the_agents_next_to_that_name() {
 }
 
 #[test]
+fn a_write_is_ended_by_its_repeat_while_in_flight_and_by_a_call_that_only_reads() {
+    let (cluster, agent) = (Cluster::start(), Doubts::default());
+    let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (client, held) = (Client::from_profile(&profile).unwrap(), Cell::new(None));
+        let send = |write, nonce| client.write_under(write, Some(nonce));
+        let hold = |write, nonce| {
+            held.set(Some((write, nonce)));
+            async {
+                tokio::task::yield_now().await;
+                Err(Error::new(Code::OutcomeUnknown, "it is held"))
+            }
+        };
+        let put = || always("db", Action::put("first"));
+        for is_repeated in [true, false] {
+            let first = agent.write(&client, put(), hold);
+            if is_repeated {
+                tokio::join!(first, agent.write(&client, put(), send))
+                    .1
+                    .unwrap();
+            } else {
+                assert!(first.await.is_err());
+                agent.settle(&client, "db").await.unwrap();
+            }
+            let (write, nonce) = held.take().unwrap();
+            assert_eq!(
+                send(write, nonce).await.unwrap_err().code,
+                Code::IdempotencyKeyReused
+            );
+        }
+    });
+}
+
+#[test]
 #[should_panic(expected = "it undid a later write")]
 fn known_issue_a_write_in_doubt_can_apply_after_its_repeat_at_another_agent() {
     let agents = [&Doubts::default(), &Doubts::default()];

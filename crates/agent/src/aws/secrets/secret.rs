@@ -7,7 +7,10 @@
 use bytes::Bytes;
 use kedge_client::{Action, History, Kept, Revise};
 pub use kedge_core::stages::{CURRENT, Note, Version};
-use kedge_core::{revise::Amendment, stages::Deletion};
+use kedge_core::{
+    revise::Amendment,
+    stages::{Deletion, MAX_VERSIONS},
+};
 
 use crate::{
     aws::{arn::uuid, failure::Failure, tags::Form},
@@ -19,9 +22,8 @@ pub(super) const TAGS: Form = Form {
     value: "Value",
     excess: "InvalidParameterException",
 };
-/// AWS's limits for one secret. They also keep the note within the labels' size.
+/// AWS's limit for one secret. With [`MAX_VERSIONS`], it keeps the note within the labels' size.
 const MAX_STAGES: usize = Amendment::MAX_SPARED;
-const MAX_VERSIONS: usize = 100;
 
 pub struct Secret {
     pub history: History,

@@ -302,15 +302,15 @@ impl Selection {
             .revisions
             .last()
             .map_or((0, 0), |it| (it.number, it.created_s));
-        let deletion = Note::of(&all.labels)
-            .and_then(|it| it.deletion)
-            .map(|it| it.version);
-        let is_restorable = all
-            .revisions
-            .last()
-            .is_some_and(|it| Some(it.version) == deletion);
-        if is_restorable && wanted.expires_ms.is_some() && all.expires_ms.is_none() {
-            return Ok((Fate::Restorable, None));
+        if wanted.expires_ms.is_some()
+            && let Some(note) = Note::of(&all.labels)
+        {
+            // This read does not find a kept delete, whose name is free.
+            let shown = history(Values::None).await?;
+            let top = shown.revisions.last().cloned().unwrap_or_default();
+            if shown.version > 0 && note.is_restorable(&top, all.expires_ms.is_some()) {
+                return Ok((Fate::Restorable, None));
+            }
         }
         let (mut labels, mut binary) = (None, None);
         if format >= Format::V6

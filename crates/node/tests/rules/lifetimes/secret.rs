@@ -68,6 +68,7 @@ impl Scene {
         note.attach("AWSPENDING", &(newest + 1).to_string());
         note.attach(CURRENT, &(newest + 3).to_string());
         note.newest = newest + 3;
+        note.versions.last_mut().unwrap().created_s = Some(1);
         let amendment = Amendment {
             values: [pending, current, current].map(Bytes::from).into(),
             labels: note.within(&[]).unwrap(),

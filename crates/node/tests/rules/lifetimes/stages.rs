@@ -50,6 +50,8 @@ fn a_delete_or_a_destroy_takes_a_versions_copies_along() {
 fn a_destroy_finds_the_copies_of_a_version_that_is_no_longer_kept() {
     let mut scene = rotating();
     scene.put_all(&["later"; 7]);
+    scene.revise(Revise::Delete(Some(vec![1])));
+    scene.revise(Revise::Undelete(vec![1]));
     assert_eq!(scene.readable()[..3], ["pending", "former", "current"]);
     scene.revise(Revise::Destroy(vec![1, 2]));
     assert_eq!(scene.readable()[..2], ["pending", "later"]);
@@ -95,6 +97,16 @@ fn versions_with_the_same_bytes_each_have_their_own_copies() {
         let gone = revisions.iter().filter(|it| it.is_destroyed);
         assert_eq!(Vec::from_iter(gone.map(|it| it.number)), destroyed);
     }
+}
+
+#[test]
+fn a_version_for_which_the_note_has_no_room_is_no_copy() {
+    let (mut scene, mut note) = (Scene::keeping_deletes(), Note::default());
+    scene.put_all(&["same", "same", "last"]);
+    note.push("second", 2, false);
+    renote(&mut scene, Note { newest: 2, ..note });
+    scene.revise(Revise::Destroy(vec![1]));
+    assert_eq!(scene.readable(), ["same", "last"]);
 }
 
 #[test]

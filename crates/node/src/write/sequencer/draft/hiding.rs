@@ -6,8 +6,9 @@ use bytes::Bytes;
 use kedge_core::{
     limits::MAX_VALUE_BYTES,
     log::{Record, Revision, ValueRef},
+    query::Kept,
     revise::Revise,
-    stages::{Deletion, Note},
+    stages::{Deletion, MAX_VERSIONS, Note},
 };
 
 use super::revisions::Edit;
@@ -40,7 +41,7 @@ impl Edit {
                 if named.contains(&newest[0]) && self.record.binned_s().is_none() {
                     self.reopen_whole(newest[0]);
                 }
-                if named.iter().any(|it| self.record.value(*it).is_some()) {
+                if all.iter().any(|it| self.record.value(*it).is_some()) {
                     self.unbin(0);
                     self.undelete(&all);
                 }
@@ -54,13 +55,20 @@ impl Edit {
 
     /// Whether AWS's interface has deleted it, or may have.
     pub fn is_restorable(&self) -> bool {
-        let newest = self.record.revisions.last();
-        let deletion = newest.and_then(|it| self.note.deletion_at(it.version));
-        // An agent of 0.5.0 hides only the newest.
-        let is_hidden = newest.is_some_and(|it| it.value.is_some() && !it.is_live());
-        let is_awss = self.note.creation.is_some() || self.note.staying().next().is_some();
-        let is_noted = self.note.deleted_s.is_some() && self.note.newest >= self.newest_number();
-        deletion.is_some() || is_noted || (is_hidden && is_awss && self.record.expires_ms.is_none())
+        let newest = self
+            .record
+            .revisions
+            .last()
+            .filter(|_| !self.record.has_only_inherited());
+        let newest = newest.map_or_else(Kept::default, |it| Kept {
+            number: it.number,
+            version: it.version,
+            deleted_s: it.deleted_s,
+            is_destroyed: it.value.is_none(),
+            ..Kept::default()
+        });
+        self.note
+            .is_restorable(&newest, self.record.expires_ms.is_some())
     }
 
     /// The numbers of the revisions that AWS's readers get as binary.
@@ -159,7 +167,14 @@ impl Edit {
     /// The number of each copy, with that of its version's revision.
     pub fn copies(&self) -> Vec<(u64, u64)> {
         let inherited = self.record.details.as_ref().and_then(|it| it.inherited);
-        let known = inherited.map_or(0, |it| it.0) + 1..=self.note.newest;
+        // A full note has dropped its first versions that had no stage.
+        let listed = self.note.versions.iter().find(|it| it.stages.is_empty());
+        let listed = listed.filter(|_| self.note.versions.len() >= MAX_VERSIONS);
+        let last = inherited
+            .map(|it| it.0)
+            .max(self.note.unlisted)
+            .max(listed.map(|it| it.number));
+        let known = last.unwrap_or(0).saturating_add(1)..=self.note.newest;
         let mut named = Vec::from_iter(self.note.versions.iter().map(|it| it.number));
         named.sort_unstable();
         let entry = |it: &Revision| Some((it.value.map(ValueRef::content)?, it.number));
@@ -213,7 +228,10 @@ impl Edit {
                 && is_unnamed(&it.number)
         };
         if top > old_top
-            && !is_unnamed(&top)
+            && note
+                .versions
+                .iter()
+                .any(|it| it.number == top && it.created_s.is_some())
             && let Some(left) = old.revisions.iter().rfind(has_left)
         {
             (pairs.values_mut().filter(|it| **it == left.number)).for_each(|it| *it = top);
@@ -240,7 +258,21 @@ impl Edit {
             self.copies_after(old, &given),
             std::mem::take(&mut self.note),
         );
+        let mut placed = BTreeSet::from_iter(copies.iter().map(|it| it.0));
+        placed.extend(given.versions.iter().map(|it| it.number));
+        let inherited = old
+            .details
+            .as_ref()
+            .and_then(|it| it.inherited)
+            .map_or(0, |it| it.0);
+        let mut numbers = self
+            .record
+            .revisions
+            .iter()
+            .filter_map(|it| it.value.and(Some(it.number)));
         self.note = Note {
+            unlisted: numbers
+                .rfind(|it| inherited < *it && *it <= given.newest && !placed.contains(it)),
             deletion: stored.deletion,
             inherited_binaries: stored.inherited_binaries,
             copies,
