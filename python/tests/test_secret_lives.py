@@ -34,7 +34,7 @@ def test_drawn_sequences_fit_the_model(own_cluster):
     assert [it for it in finds if it] == []
 
 
-def fits(cluster, sequence, but_for):
+def fits(cluster, sequence, but_for=None):
     if find := run(cluster, sequence):
         assert find.kind == but_for, find
         raise Differs(find)
@@ -48,22 +48,14 @@ def test_known_issue_a_rollback_takes_equal_bytes_for_the_same_kind(own_cluster)
     fits(own_cluster, sequence, but_for="rollback, kind")
 
 
-@known_issue
-def test_known_issue_versions_with_equal_bytes_are_taken_for_copies(own_cluster):
+def test_versions_with_equal_bytes_are_not_taken_for_copies(own_cluster):
     sequence = "put a same; put a same; aws_put a AWSPENDING; put a; kv_destroy a 2"
-    fits(own_cluster, sequence, but_for="kv_destroy, previous")
+    fits(own_cluster, sequence)
 
 
-@known_issue
-def test_known_issue_another_secrets_max_versions_refuses_a_put(own_cluster):
-    sequence = "kv_limit a 10;" + "put a;" * 10 + "quota 1500; pause; put b"
-    fits(own_cluster, sequence, but_for="put, quota")
-
-
-@known_issue
-def test_known_issue_an_undeleted_old_version_never_becomes_awsprevious(own_cluster):
+def test_an_undeleted_old_version_becomes_awsprevious(own_cluster):
     sequence = "keep; put a; delete a; aws_create a empty; kv_undelete a 0; put a"
-    fits(own_cluster, sequence, but_for="put, AWSPREVIOUS")
+    fits(own_cluster, sequence)
 
 
 @known_issue

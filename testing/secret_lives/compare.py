@@ -13,7 +13,7 @@ from .view import View
 def follow_cuts(secret: Secret, view: View) -> Iterator[str]:
     """Drops the versions that have left the history, and names those that must have stayed."""
     now = secret.now
-    oldest = now.newest - secret.cut_to if secret.cut_to else 0
+    oldest = 0 if secret.cut_to is None else now.newest - secret.cut_to
     staged = {stage: it for stage, it in now.stages.items() if now.readable(it)}
     for number in sorted(set(now.versions) - set(view.versions)):
         if not now.versions.pop(number).destroyed and number > oldest:

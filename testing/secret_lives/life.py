@@ -116,6 +116,9 @@ class Life:
         }
 
     def check(self, done: list[Done], events: list[dict[str, Any]]) -> None:
+        self.settings.limited = any(
+            it.now.limit for each in self.states.values() for it in each
+        )
         for name, trail in self.trails.items():
             view = look(self.app.plain, name, self.tokens[name])
             fitting: list[Secret] = []

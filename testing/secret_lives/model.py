@@ -160,6 +160,8 @@ class Settings:
     keep: bool = False
     versions: int = 10
     tight: bool = False
+    # Some secret has `max_versions`, so its versions count against every put.
+    limited: bool = False
 
 
 @dataclass

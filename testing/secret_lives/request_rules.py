@@ -54,7 +54,7 @@ def put(step: Step, secret: Secret, branch: Branch) -> None:
         lifetime(now, branch)
     branch.refused(
         must="absent" in step.words and now.current,
-        may=branch.full and now.limit,
+        may=branch.full and (now.limit or branch.settings.limited),
     )
     ends = [(result.sent + it, result.answered + it + 7) for it in step.numbers]
     write(secret, branch, Value(step.text, step.serial), ends[0] if ends else None)
@@ -80,7 +80,7 @@ def expire(step: Step, secret: Secret, branch: Branch) -> None:
     """A put with a short lifetime, and its end."""
     now = secret.now
     lifetime(now, branch)
-    branch.refused(may=branch.full and now.limit)
+    branch.refused(may=branch.full and (now.limit or branch.settings.limited))
     write(secret, branch, Value(step.text, step.serial))
     old = {n: it for n, it in now.versions.items() if n <= now.inherited}
     oldest = now.newest - (secret.cut_to or 0)
@@ -92,6 +92,7 @@ def expire(step: Step, secret: Secret, branch: Branch) -> None:
         if number not in old:
             now.versions[number] = Value("", value.serial, destroyed=True)
     if branch.either():
+        secret.cut_to = now.inherited - oldest
         now.versions, now.newest = old, now.inherited
     secret.now = Record(versions=now.versions, newest=now.newest, made_here=True)
     secret.now.hide_all()
@@ -163,6 +164,8 @@ def kv_destroy(step: Step, secret: Secret, branch: Branch) -> None:
 def kv_undelete(step: Step, secret: Secret, branch: Branch) -> None:
     now = secret.now
     values = named(step, now, branch)
+    if now.unborn and now.previous and branch.either():
+        now.stages[PREVIOUS] = now.previous
     top = next((it for it in values if it is now.top), None)
     if top and (not top.destroyed or (now.held and branch.either())):
         now.bring_back()

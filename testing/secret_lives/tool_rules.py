@@ -25,7 +25,7 @@ def left_alone(
 def whole_write_refused(secret: Secret, branch: Branch) -> None:
     """Only `max_versions` lets kept versions refuse a put, and then no secret changes."""
     if branch.full:
-        secret.explains = bool(secret.now.limit)
+        secret.explains = branch.settings.limited
         raise Unchanged
 
 
