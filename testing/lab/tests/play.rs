@@ -27,8 +27,8 @@ fn play(workload: &str, last_options: &[&str]) -> Vec<Output> {
     let folder = tempfile::tempdir().unwrap();
     let (subnet, _claim) = Subnet::claim().unwrap();
     let host = |number| subnet.server(0, number).unwrap();
-    // Servers listen on every address, so the ports must be this test's own.
-    let first_port = 1000 + 30 * usize::from(host(0).octets()[1]);
+    // Servers listen on every address, so the ports must be this test's own, and below the other labs' 7000.
+    let first_port = 2000 + 30 * usize::from(host(0).octets()[1] - 100);
     let line = |(number, role)| {
         format!(
             "{role} local {}:{}\n",
