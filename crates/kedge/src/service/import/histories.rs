@@ -147,7 +147,10 @@ impl Copier<'_> {
                 None | Some(None) => {
                     let there = self.source.versions.get(&number).map(Version::created_s);
                     let date = there.or((number == 1).then(|| self.source.created_s()));
-                    if noted.is_none() && is_same && date == Some(kept.created_s) {
+                    // An import of 0.5.0 ended with a change of the settings, which a put does not.
+                    let may_be_copy =
+                        here.settings.is_some() && (kept.version < here.version || !is_live);
+                    if noted.is_none() && may_be_copy && is_same && date == Some(kept.created_s) {
                         copied = Some(kept.number);
                     }
                     gone.extend(is_live.then_some(kept.number));
