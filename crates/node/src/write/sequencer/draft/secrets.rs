@@ -369,8 +369,14 @@ impl Draft {
         facts: &Facts<'_>,
     ) -> bool {
         let is_unasked = quota.versions > 0 && self.settings(new.key.app, facts).keep == 0;
-        let [before, after] = self.usages(old, new, facts).map(|usage| Usage {
-            bytes: usage.bytes - usage.unasked_bytes,
+        let usages = self.usages(old, new, facts);
+        // Only a quota that was lowered leaves them above it.
+        let most = match usages[0].unasked_bytes > quota.bytes {
+            true => u64::MAX,
+            false => spare(quota).bytes,
+        };
+        let [before, after] = usages.map(|usage| Usage {
+            bytes: usage.bytes - usage.unasked_bytes.min(most),
             ..usage
         });
         (is_unasked && allows(quota, before, after)) || self.fits(quota, old, new, facts)
