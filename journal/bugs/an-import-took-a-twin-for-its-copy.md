@@ -3,6 +3,6 @@
 A model-written random test found that `import --history --overwrite` replaced a secret that was made here in the same second as Vault's, once Vault had dropped that version.
 
 An import of 0.5.0 left no note, so equal dates passed for proof of a copy. Such an import always ended with a change of the settings, and that is now required too.
-A twin whose metadata has changed since still passes. It costs nothing.
+A twin whose metadata has changed since still passes. What 0.5.0's command imported at a newer sequencer can now be a conflict.
 
-The test is `an_import_replaces_a_secret_made_in_the_same_second` in `python/tests/test_secret_lives.py`.
+The test is `an_import_leaves_a_secret_made_in_the_same_second` in `python/tests/test_secret_lives.py`.

@@ -70,7 +70,7 @@ fn import(cluster: &Cluster, are_destroyed: &'static [bool]) -> Ran {
 
 #[test]
 fn a_copy_without_a_note_is_known_by_its_dates() {
-    let cluster = Cluster::start();
+    let cluster = Cluster::of_release(&Old::of_format(5).executable);
     copy_first(&cluster, TIME_S, None);
     import(&cluster, &[true]).ok();
     cluster.kedge("demo").args(["get", "db"]).run().fails(3, "");

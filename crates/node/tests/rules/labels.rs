@@ -193,3 +193,31 @@ fn a_copy_keeps_its_numbers_and_only_a_new_secret_keeps_its_dates() {
     assert_eq!(copy(8, Copied::UNFINISHED), Some((8, false)));
     assert_eq!(copy(9, 9), Some((9, false)));
 }
+
+#[test]
+fn no_put_takes_an_app_past_seven_quarters_of_an_unchanged_quota() {
+    let mut scene = Scene::new();
+    let quota = Quota {
+        bytes: 50_000,
+        ..Quota::of_new_app()
+    };
+    (scene.script).change_policy(PolicyChange::App(caller().app, quota));
+    scene.script.confirm();
+    for len in [49_000, 1, 1] {
+        let (value, follows) = (vec![0; len].into(), None);
+        scene.write(Write::new(
+            "a",
+            Action::Revise(Revise::Add { value, follows }),
+            Condition::Always,
+        ));
+    }
+    let mut put = |len| {
+        scene.write(Write::new(
+            "b",
+            Action::put(vec![0; len]),
+            Condition::Always,
+        ))
+    };
+    assert_eq!(put(40_000), Outcome::QuotaExceeded);
+    assert!(put(37_000).into_result().is_ok());
+}
