@@ -340,3 +340,12 @@ def test_a_key_under_a_new_name_opens_its_blobs(kms, cluster, folder):
         assert (opened["KeyId"], opened["Plaintext"]) == (moved["KeyId"], b"4242")
     with refused("IncorrectKey"):
         kms.re_encrypt(SourceKeyId=to, DestinationKeyId=to, **blob)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
+def test_known_issue_a_blob_with_an_altered_name_opens_with_a_key_id(kms):
+    key = create(kms)
+    blob = bytearray(seal(kms, key))
+    blob[blob.index(b"-")] = ord("x")
+    with refused("IncorrectKey"):
+        kms.decrypt(KeyId=key, CiphertextBlob=bytes(blob))

@@ -12,6 +12,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+import requests
 from conftest import KEDGE, PATIENCE, ROOT, reserved_port, wait_until
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
@@ -140,6 +141,54 @@ def test_a_check_takes_a_missing_version_1_for_the_first_and_gives_no_false(
     assert here.ask("verify", signature=assumed, **message)["valid"]
     with pytest.raises(InvalidRequest, match="no version 1"):
         here.ask("verify", signature=lost, **message)
+
+
+def test_a_refused_hash_field_names_the_one_that_is_heeded(here):
+    here.ask("keys", type="ecdsa-p256")
+    fields = ["algorithm", "hash_algorithm"]
+    for section, (given, heeded) in ("sign", fields), ("hmac", fields[::-1]):
+        with pytest.raises(InvalidRequest, match=f"rename it `{heeded}`"):
+            here.ask(section, input=b64(b"m"), **{given: "sha2-512"})
+
+
+def test_a_version_beside_a_batch_encrypts_nothing(here):
+    sealed = {"ciphertext": here.encrypt(b"4242")}
+    here.rotate()
+    for section, item in ("encrypt", {"plaintext": b64(b"4242")}), ("rewrap", sealed):
+        with pytest.raises(InvalidRequest, match="each item"):
+            here.ask(section, batch_input=[item], key_version=1)
+        made = here.ask(section, batch_input=[item | {"key_version": 1}])
+        assert made["batch_results"][0]["key_version"] == 1
+
+
+def test_a_large_ciphertext_opens_over_http(keys, cluster, folder):
+    key, nonce, data = os.urandom(32), os.urandom(12), os.urandom(1_000_000)
+    keys("import", "--aes=-", "--encoding=raw", feed=key)
+    sealed = b"\2\0\0\0\1" + nonce + AESGCM(key).encrypt(nonce, data, None)
+    answer = requests.post(
+        f"{cluster['nodes'][0]['url']}/v1/use",
+        json={"op": "decrypt", "key": folder, "data": b64(sealed)},
+        cert=cluster["apps"]["demo"]["pem"],
+        verify=cluster["ca"],
+        timeout=PATIENCE,
+    )
+    assert answer.status_code == 200
+    assert answer.json()["data"] == b64(data)
+
+
+def test_an_import_says_that_trimmed_versions_are_in_use(there, here, keys):
+    there.create()
+    here.ask("restore", backup=there.backup())
+    there.rotate()
+    here.ask("restore", backup=there.backup(), force=True)
+    there.ask("keys", "/config", min_decryption_version=2, min_encryption_version=2)
+    there.ask("keys", "/trim", min_available_version=2)
+    with pytest.raises(InvalidRequest, match="retire --below 2"):
+        here.ask("restore", backup=there.backup(), force=True)
+    backup = there.backup().encode()
+    assert "retire --below 2" in keys("import", "--vault-backup=-", feed=backup, code=4)
+    keys("retire", "--below=2")
+    keys("import", "--vault-backup=-", feed=backup)
 
 
 def test_an_import_says_what_stays_retired(there, here, keys):

@@ -12,7 +12,6 @@ use hyper::{
 };
 use kedge_core::{
     error::{Code, Error},
-    limits,
     named::{
         DEFAULT_WAIT_SECONDS, KeyChange, KeyInfo, KeyOp, KeyUse, KeyUses, KeyVersion, Kind,
         Padding, Sha, Used, rsa_public,
@@ -125,8 +124,7 @@ impl KeyRoute {
     pub(super) fn body_limit(&self) -> Option<usize> {
         match self {
             Self::Change(..) => Some(1 << 10),
-            Self::Use => Some(4 * limits::MAX_VALUE_BYTES),
-            Self::UseBatch => Some(2 << 20),
+            Self::Use | Self::UseBatch => Some(2 << 20),
             _ => None,
         }
     }

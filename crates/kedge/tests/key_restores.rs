@@ -3,6 +3,7 @@
 mod common;
 
 use std::{
+    ops::RangeInclusive,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
 };
@@ -13,7 +14,10 @@ use kedge_client::{
     Action, Algorithm, Client, Condition, ImportedVersion, KeyImport, Kind, Material, Profile,
     Write,
 };
-use kedge_core::named::{ContextUse, with_context};
+use kedge_core::{
+    format::Format,
+    named::{ContextUse, with_context},
+};
 use tokio::runtime::Runtime;
 
 fn library(runtime: &Runtime, cluster: &Cluster) -> Client {
@@ -36,24 +40,71 @@ fn restore_as(cluster: &Cluster, name: &str) -> Ran {
     cluster.admin(&[&["restore", file.to_str().unwrap()], &options[..]].concat())
 }
 
+fn signing_key(numbers: RangeInclusive<u32>) -> KeyImport {
+    let version = |number| ImportedVersion {
+        number,
+        created_s: None,
+        is_retired: false,
+        material: Material::new(Algorithm::Seed(Kind::Ed25519), &[number as u8; 32]),
+    };
+    KeyImport {
+        versions: numbers.map(version).collect(),
+        allows_deletion: false,
+    }
+}
+
+#[test]
+fn an_import_that_would_overfill_a_key_leaves_it_in_use() {
+    let (cluster, runtime) = (Cluster::start(), Runtime::new().unwrap());
+    let client = library(&runtime, &cluster);
+    let import = |numbers| runtime.block_on(client.import_key("k", &signing_key(numbers)));
+    import(1..=20).unwrap();
+    assert!(import(15..=1001).unwrap_err().message.contains("1,000"));
+    assert!(keys(&cluster, "sign k", "m").ok().starts_with("20:"));
+}
+
+#[test]
+fn a_key_in_use_signs_between_the_writes_that_add_a_few_versions() {
+    let (cluster, runtime) = (Cluster::start(), Runtime::new().unwrap());
+    let client = library(&runtime, &cluster);
+    (runtime.block_on(client.import_key("k", &signing_key(1..=7)))).unwrap();
+    for part in signing_key(1..=14).parts(Some(7), Format::V6) {
+        let write = Write::new("k", Action::ImportKey(part.into()), Condition::Always);
+        runtime.block_on(client.write(write)).unwrap();
+        keys(&cluster, "sign k", "m").ok();
+    }
+    assert!(keys(&cluster, "sign k", "m").ok().starts_with("14:"));
+}
+
+#[test]
+fn a_later_backup_brings_its_retirements() {
+    let cluster = Cluster::start();
+    keys(&cluster, "create k", "").ok();
+    back_up(&cluster);
+    restore_as(&cluster, "copy").ok();
+    let leaked = [(); 2].map(|()| {
+        let hmac = keys(&cluster, "hmac k", "m").ok();
+        keys(&cluster, "rotate k", "").ok();
+        hmac
+    });
+    keys(&cluster, "retire k --below 3", "").ok();
+    std::fs::remove_file(cluster.path("backup")).unwrap();
+    back_up(&cluster);
+    restore_as(&cluster, "copy").ok();
+    for hmac in leaked {
+        keys(&cluster, &format!("check-hmac copy {}", hmac.trim()), "m").fails(1, "retired");
+    }
+}
+
 #[test]
 fn a_half_imported_key_neither_signs_nor_calls_a_signature_false() {
     let (cluster, runtime) = (Cluster::start(), Runtime::new().unwrap());
     let client = library(&runtime, &cluster);
-    let version = |number: u8| ImportedVersion {
-        number: number.into(),
-        created_s: None,
-        is_retired: false,
-        material: Material::new(Algorithm::Seed(Kind::Ed25519), &[number; 32]),
-    };
-    let import = KeyImport {
-        versions: (1..=20).map(version).collect(),
-        allows_deletion: false,
-    };
+    let import = signing_key(1..=20);
     let import_as = |name| runtime.block_on(client.import_key(name, &import)).unwrap();
     import_as("whole");
     let verify = format!("verify k {}", keys(&cluster, "sign whole", "m").ok().trim());
-    let first = Action::ImportKey(import.parts().next().unwrap().into());
+    let first = Action::ImportKey(import.parts(None, Format::V6).remove(0).into());
     (runtime.block_on(client.write(Write::new("k", first, Condition::Always)))).unwrap();
 
     for line in ["sign k", "hmac k", "public k", "jwks k", &verify] {
@@ -191,4 +242,22 @@ fn known_issue_an_import_takes_the_numbers_of_a_destroyed_key_of_its_name() {
     );
     let hmac = keys(&cluster, "hmac k", "m").text();
     assert!(!hmac.starts_with("1:"), "one number for two keys");
+}
+
+/// A known issue. It looks like a repeat of an older backup, after the version was brought back.
+#[test]
+#[should_panic(expected = "it stays in use")]
+fn known_issue_a_later_backup_with_no_new_version_retires_nothing() {
+    let cluster = Cluster::start();
+    keys(&cluster, "create k", "").ok();
+    for line in ["rotate k", "retire k --below 2"] {
+        keys(&cluster, line, "").ok();
+        back_up(&cluster);
+        restore_as(&cluster, "copy").ok();
+        std::fs::remove_file(cluster.path("backup")).unwrap();
+    }
+    assert!(
+        keys(&cluster, "show copy", "").ok().contains("retired"),
+        "it stays in use"
+    );
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{Algorithm, ContextUse, Kind, ciphertext::invalid, material::Material};
-use crate::{error::Error, generations::NEWEST, revise::MAX_KEPT};
+use crate::{error::Error, format::Format, generations::NEWEST, revise::MAX_KEPT};
 
 /// Each version is an effect that repeats the key's whole record, so more would make large blocks.
 const VERSIONS_IN_A_WRITE: usize = 8;
@@ -23,6 +23,7 @@ pub struct KeyImport {
 pub struct ImportedVersion {
     pub number: u32,
     /// In Unix seconds. Without it, the version has the time of the import.
+    /// A copy of a version that the key made itself must have none.
     pub created_s: Option<u32>,
     /// On a write's last version, it leaves the key [unfinished](super::KeyInfo::is_unfinished).
     pub is_retired: bool,
@@ -57,14 +58,25 @@ impl KeyImport {
     }
 
     /// One for each write. Each starts with the version that the one before ends with.
-    pub fn parts(&self) -> impl Iterator<Item = Self> {
+    /// One starts at the key's `newest`, so that a key in use gains a few versions at once.
+    pub fn parts(&self, newest: Option<u32>, format: Format) -> Vec<Self> {
         let count = self.versions.len();
-        let starts = (0..count.saturating_sub(1).max(1)).step_by(VERSIONS_IN_A_WRITE - 1);
-        starts.map(move |start| match start + VERSIONS_IN_A_WRITE {
-            // † Or an interrupted import would pass for the whole key.
-            end if end < count => self.only(start..end).unfinished(),
-            _ => self.only(start..count),
-        })
+        let joint = (self.versions.iter()).position(|it| Some(it.number) == newest);
+        let (mut parts, mut start) = (Vec::new(), 0);
+        while start + VERSIONS_IN_A_WRITE < count {
+            let full = start + VERSIONS_IN_A_WRITE - 1;
+            let last = joint.filter(|it| *it > start).unwrap_or(full).min(full);
+            let part = self.only(start..last + 1);
+            parts.push(match format >= Format::V6 {
+                // † Or an interrupted import would pass for the whole key.
+                true => part.unfinished(),
+                // Release 0.5.0 would leave that version retired.
+                false => part,
+            });
+            start = last;
+        }
+        parts.push(self.only(start..count));
+        parts
     }
 
     /// With the versions at these places.
@@ -76,6 +88,7 @@ impl KeyImport {
     }
 
     /// The same, but the key stays [unfinished](super::KeyInfo::is_unfinished) until its last version is imported again.
+    /// It needs format 6.
     pub fn unfinished(mut self) -> Self {
         if let Some(last) = self.versions.last_mut() {
             last.is_retired = true;

@@ -156,7 +156,7 @@ impl Command {
         let (name, change) = match self {
             Self::Create { name, kind } => (name, KeyChange::Create(kind)),
             Self::Import { name, source } => {
-                let version = client.import_key(&name, &source.read()?).await?;
+                let version = client.import_whole_key(&name, &source.read()?).await?;
                 return show_changed(client, &name, version, json).await;
             }
             Self::Rotate { name, every } => (

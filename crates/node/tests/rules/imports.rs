@@ -1,6 +1,7 @@
 //! What a sequencer makes of imported keys.
 
 use kedge_core::{
+    format::Format,
     named::{Algorithm, ImportedVersion, KeyChange, KeyImport, KeyRefusal, Kind, Material},
     write::{Action, Outcome},
 };
@@ -94,7 +95,7 @@ fn only_the_first_rotation_after_an_import_leaps() {
 #[test]
 fn nothing_but_its_last_part_finishes_a_key() {
     let (mut scene, key) = (Scene::new(), key_of(&Vec::from_iter((1..=20).zip(1..))));
-    let parts = Vec::from_iter(key.parts());
+    let parts = key.parts(None, Format::V6);
     // It is interrupted after two, and repeated.
     for place in [0, 1, 0, 1] {
         send(&mut scene, parts[place].clone()).unwrap();

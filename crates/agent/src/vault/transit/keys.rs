@@ -53,14 +53,8 @@ pub(super) async fn create(keys: Keys<'_>, name: &str, mut fields: Fields) -> An
         // As in Vault, making it again changes nothing.
         Err(error) if error.code == Code::VersionMismatch => {
             let info = keys.client.key(name).await?;
-            let may_be_half_made = !is_one_write
-                && info.state.rotation_period_s == 0
-                && matches!(&info.versions[..], [only] if !only.is_imported);
             match info.state.kind != kind || info.state.doomed_from_s.is_some() {
                 true => Err(refused(error)),
-                false if may_be_half_made => Err(invalid(
-                    "this key exists and has no period, as after an interrupted request; set auto_rotate_period in its config",
-                )),
                 false => show(&name[keys.folder.len()..], info),
             }
         }
@@ -110,7 +104,7 @@ pub(super) async fn restore(keys: Keys<'_>, name: &str, mut fields: Fields) -> A
             "this key already exists; `force` adds the versions that it lacks",
         ));
     }
-    (keys.client.import_key(name, &import).await).map_err(refused)?;
+    (keys.client.import_whole_key(name, &import).await).map_err(refused)?;
     Ok(answer::done())
 }
 

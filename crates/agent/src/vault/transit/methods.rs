@@ -86,10 +86,16 @@ fn hash_name(op: KeyOp, in_path: Option<&str>, fields: &mut Fields) -> Result<St
         _ => None,
     };
     let hash = heeded.unwrap_or(USUAL_HASH);
-    match newer.or(older).is_none_or(|it| it == hash) {
-        true => Ok(hash.into()),
-        false => Err(passed_over(FIELDS[usize::from(newer.is_none())])),
+    if newer.or(older).is_none_or(|it| it == hash) {
+        return Ok(hash.into());
     }
+    let [field, other] = [newer.is_none(), newer.is_some()].map(|it| FIELDS[usize::from(it)]);
+    Err(match op {
+        KeyOp::Hmac | KeyOp::Sign | KeyOp::Verify => invalid(format!(
+            "Vault passes over `{field}` in this place, and Kedge 0.5.0 heeded it; rename it `{other}` to match the proofs that Kedge made, or leave it out to match Vault's"
+        )),
+        _ => passed_over(field),
+    })
 }
 
 pub(super) fn passed_over(field: &str) -> Failure {

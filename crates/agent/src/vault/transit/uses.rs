@@ -54,7 +54,16 @@ pub(super) async fn run(
     let mut options = Options::parse(op, &mut fields, hash, shows_data_key)?;
     let partial = fields.number("partial_failure_response_code")?;
     let is_batch = batch.is_some();
-    if is_batch {
+    if let Some(items) = &batch {
+        let inherits = |it: &Fields| matches!(version(&mut it.clone()), Ok(None));
+        if matches!(op, KeyOp::Encrypt | KeyOp::Rewrap)
+            && options.version != 0
+            && items.iter().any(inherits)
+        {
+            return Err(invalid(
+                "Vault passes over `key_version` beside this `batch_input`; put it into each item, or leave it out for the newest version",
+            ));
+        }
         fields.refuse_rest(&[&HARMLESS[..], &REPLACED_BY_BATCH].concat())?;
     }
     let mut items = batch.unwrap_or(vec![fields]);

@@ -5,9 +5,10 @@ use bytes::Bytes;
 use clap::Args;
 use kedge_client::{Action, Client, Code, Condition, Error, KeyChange, Profile, Write, patiently};
 use kedge_core::{
+    format::Format,
     ids::AppName,
     log::{Key, Record, ValueRef},
-    named::{ImportedVersion, KeyImport, KeyState, Material},
+    named::{ImportedVersion, KeyImport, KeyInfo, KeyState, Material},
     query::{Found, Query},
 };
 use serde_json::json;
@@ -74,7 +75,9 @@ impl OneKey {
                 "Nothing was written. A key has that name. If it is the same key and is not to be destroyed, or with another name for --as, a real run would restore"
             }
             true => "Nothing was written. A real run would restore",
-            false if is_taken => "It was there already, and keeps its settings. Restored",
+            false if is_taken => {
+                "It was there already, and keeps its settings. It gains retirements only with new versions. Restored"
+            }
             false => "Restored",
         };
         let state = if saved.state.is_disabled && !is_taken {
@@ -128,32 +131,69 @@ impl SavedKey {
     /// It can be repeated. Returns whether the key was there.
     async fn write(&self, client: &Client, name: &str) -> Result<bool, Error> {
         let (mut import, found) = (self.import.clone(), client.key_if_any(name).await?);
+        let can_mark = client.has_format(Format::V6).await?;
         let Some(key) = found.filter(|it| !it.is_unfinished()) else {
-            self.prepare(client, name).await?;
-            return client.import_key(name, &import).await.map(|_| false);
+            return self.create(client, name, can_mark).await.map(|()| false);
         };
-        // What has been done to the key since is newer than the backup.
+        let is_later = (import.versions.last()).is_some_and(|it| key.version(it.number).is_none());
         for it in &mut import.versions {
-            it.is_retired = key.version(it.number).is_some_and(|it| it.is_retired);
+            if let Some(held) = key.version(it.number) {
+                // † Only a backup that adds versions is known to be newer than the key.
+                it.is_retired = held.is_retired || (is_later && it.is_retired);
+                it.created_s = it.created_s.filter(|_| held.is_imported);
+            }
         }
-        client.import_key(name, &import).await.map(|_| true)
+        client.import_key(name, &import).await?;
+        if !can_mark && key.versions.iter().all(|it| it.is_imported) {
+            self.label(client, name).await?;
+            self.check_settings(&key)?;
+        }
+        Ok(true)
     }
 
-    /// All but the write that finishes the key, so that a finished one has its settings.
-    async fn prepare(&self, client: &Client, name: &str) -> Result<(), Error> {
+    /// Before format 6 nothing tells an interrupted restore from a key that was changed since.
+    fn check_settings(&self, KeyInfo { state, .. }: &KeyInfo) -> Result<(), Error> {
+        let (mut steps, period_s) = (Vec::new(), self.state.rotation_period_s);
+        if self.state.is_disabled && !state.is_disabled {
+            steps.push("`kedge keys disable`".into());
+        }
+        if period_s > 0 && state.rotation_period_s == 0 {
+            steps.push(format!("`kedge keys rotate --every {period_s}s`"));
+        }
+        if steps.is_empty() {
+            return Ok(());
+        }
+        let why = format!(
+            "the key has all the backup's versions, but not its settings; if an earlier restore was interrupted, finish it with {}",
+            steps.join(" and ")
+        );
+        Err(Error::new(Code::VersionMismatch, why))
+    }
+
+    /// If it can be marked so, the key is unfinished until it has its settings.
+    async fn create(&self, client: &Client, name: &str, can_mark: bool) -> Result<(), Error> {
+        let mark = |it: KeyImport| if can_mark { it.unfinished() } else { it };
         if self.state.is_disabled {
-            // With only this it opens nothing.
-            let first = self.import.only(0..1).unfinished();
-            client.import_key(name, &first).await?;
+            client
+                .import_key(name, &mark(self.import.only(0..1)))
+                .await?;
             client.change_key(name, KeyChange::Disable).await?;
         }
-        let all = self.import.clone().unfinished();
-        client.import_key(name, &all).await?;
+        client.import_key(name, &mark(self.import.clone())).await?;
+        self.label(client, name).await?;
+        // Last, since an unmarked key may rotate at once.
         if let period_s @ 1.. = self.state.rotation_period_s {
             client
                 .change_key(name, KeyChange::RotateEvery(period_s))
                 .await?;
         }
+        if can_mark {
+            client.import_key(name, &self.import).await?;
+        }
+        Ok(())
+    }
+
+    async fn label(&self, client: &Client, name: &str) -> Result<(), Error> {
         if let Some(labels) = self.labels.clone()
             && let Found::History(Some(now)) = client.query(Query::KeyLabels(name.into())).await?
             && now.labels.is_empty()

@@ -43,7 +43,7 @@ pub(crate) struct Recalled {
 
 struct Waiting {
     wanted: Vec<(Key, ValueRef)>,
-    write: Forwarded,
+    write: Option<Forwarded>,
 }
 
 impl Recall {
@@ -62,7 +62,8 @@ impl Recall {
     }
 
     /// Keeps a write that was left undecided, if that was for lack of values.
-    pub fn keep(&mut self, write: Forwarded) {
+    /// The schedule gives none, since its next sweep tries again.
+    pub fn keep(&mut self, write: Option<Forwarded>) {
         let wanted = std::mem::take(&mut self.lacked);
         let Some((Key { app, .. }, _)) = wanted.first() else {
             return;
@@ -107,7 +108,7 @@ impl RecallJob {
             };
             if let Ok(values) = wanted.iter().map(read).collect::<Result<Vec<_>, _>>() {
                 recalled.values.extend(values.into_iter().flatten());
-                recalled.writes.push(write);
+                recalled.writes.extend(write);
             }
         }
         recalled

@@ -5,7 +5,7 @@ use kedge_core::{
     format::Format,
     ids::AppId,
     log::{Key, Record, Revision, ValueRef},
-    named::{ContextUse, KeyImport, KeyRefusal, KeyState},
+    named::{KeyImport, KeyRefusal, KeyState},
     policy::Quota,
     revise::{Added, MAX_KEPT},
     wire,
@@ -24,7 +24,7 @@ impl Draft {
     ) -> Outcome {
         let key = Key::named(app, name);
         let old = self.record(&key, facts);
-        let mut record = match old.clone() {
+        let record = match old.clone() {
             // An alias has the name.
             Some(old) if old.revisions.is_empty() => Err(KeyRefusal::Exists),
             Some(old) if KeyState::of(&old).doomed_from_s.is_some() => Err(KeyRefusal::Doomed),
@@ -32,18 +32,12 @@ impl Draft {
             Some(old) => Ok(old),
             None => Ok(new_record(key, import)),
         };
-        let mut contexts = import.versions.iter().map(|it| it.material.scheme.context);
-        if let Some(context) = contexts.rfind(|it| *it != ContextUse::Bound)
-            && let Ok(record) = &mut record
-            && facts.format >= Format::V6
-        {
-            context.store_in(record);
-        }
         let retired_s = self.lifetimes.date_retirement(facts);
-        let steps = match record.and_then(|it| self.import_steps(it, import, retired_s)) {
-            Ok(steps) => steps,
-            Err(refusal) => return Outcome::KeyRefused(refusal),
-        };
+        let steps =
+            match record.and_then(|it| self.import_steps(it, import, retired_s, facts.format)) {
+                Ok(steps) => steps,
+                Err(refusal) => return Outcome::KeyRefused(refusal),
+            };
         let newest = steps.last().and_then(|(it, _)| it.revisions.last());
         let added = Added {
             number: newest.map_or(0, |it| it.number),
@@ -62,6 +56,7 @@ impl Draft {
         mut record: Record,
         import: &KeyImport,
         retired_s: u32,
+        format: Format,
     ) -> Result<Vec<(Record, Bytes)>, KeyRefusal> {
         let (now_s, mut steps, mut before) = (self.lifetimes.now_s(), Vec::new(), None);
         record.version = self.header.version + 1;
@@ -80,7 +75,11 @@ impl Draft {
             let seed = (given.material.seed()).map(|it| self.digest_key.value_hash(it));
             let is_same = |it: &Revision| {
                 let mut hashes = seed.into_iter().chain([value.hash]);
-                (it.value).is_some_and(|it| hashes.any(|hash| it.has_hash(hash)))
+                it.value.is_some_and(|it| match given.created_s {
+                    // Release 0.5.0's restore dates each version, and after a match would overwrite the key's settings.
+                    Some(_) => it.hash == value.hash,
+                    None => hashes.any(|hash| it.has_hash(hash)),
+                })
             };
             match revisions.binary_search_by_key(&number, |it| it.number) {
                 // † An import that succeeds has left each of its numbers with its own material.
@@ -103,6 +102,9 @@ impl Draft {
                         deleted_s,
                         ..Revision::plain(value)
                     });
+                    if format >= Format::V6 {
+                        given.material.scheme.context.store_in(&mut record);
+                    }
                     steps.push((record.clone(), stored.into()));
                     record.version += 1;
                 }

@@ -8,6 +8,7 @@ use kedge_core::{
     log::{Effect, Key, Record, Revision, ValueRef},
     named::{
         Algorithm, ContextUse, DEFAULT_WAIT_SECONDS, KeyChange, KeyRefusal, KeyState, Material,
+        was_imported,
     },
     policy::Quota,
     revise::{Added, MAX_KEPT},
@@ -75,6 +76,9 @@ impl Draft {
             KeyChange::Create(_) | KeyChange::CreateRotating(..) | KeyChange::Rotate
         ) {
             let kind = KeyState::of(&record).kind;
+            if facts.format >= Format::V6 && kind.encrypts() {
+                self.note_context(&mut record, facts)?;
+            }
             // † Or what is rewrapped would no longer open for the request that opened it before.
             let context = ContextUse::of(&record);
             let stored = |mut material: Material| {
@@ -138,6 +142,19 @@ impl Draft {
             self.push(old, Effect::Put { record, value }, facts);
         }
         Some(Outcome::Added { version, added })
+    }
+
+    /// An import before format 6 left it only in the material. `None` while that is being read.
+    fn note_context(&mut self, record: &mut Record, facts: &Facts<'_>) -> Option<()> {
+        let newest = record.revisions.last().and_then(|it| it.value);
+        if ContextUse::of(record) == ContextUse::Bound
+            && let Some(value) = newest.filter(|it| was_imported(*it))
+            && let Some(stored) = self.stored(&record.key, value, facts)?
+            && let Some(material) = Material::of_stored(KeyState::of(record).kind, &stored)
+        {
+            material.scheme.context.store_in(record);
+        }
+        Some(())
     }
 }
 

@@ -116,14 +116,15 @@ impl Draft {
     pub(super) fn keep(&mut self, write: Forwarded) {
         match self.reservations.made.take() {
             Some(key) => self.wait_for(key, Waiter::Client(write)),
-            None => self.recall.keep(write),
+            None => self.recall.keep(Some(write)),
         }
     }
 
     /// The same for a scheduled rotation.
     pub(super) fn keep_scheduled(&mut self, rotation: ClientWrite) {
-        if let Some(key) = self.reservations.made.take() {
-            self.wait_for(key, Waiter::Schedule(rotation));
+        match self.reservations.made.take() {
+            Some(key) => self.wait_for(key, Waiter::Schedule(rotation)),
+            None => self.recall.keep(None),
         }
     }
 
