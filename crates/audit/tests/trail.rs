@@ -405,3 +405,32 @@ fn no_recent_record_is_passed_over_whatever_the_order_of_times_or_the_node_sends
     let (.., problems) = export(&folder, &heads, [45, 20]);
     assert_eq!(problems, [Problem::Missing { first: 1, last: 5 }]);
 }
+
+/// A node answers every read whose record its log takes. A kill now would lose both without a trace.
+#[test]
+#[should_panic(expected = "it takes more reads while nothing is sealed")]
+fn known_issue_a_stalled_sealer_holds_up_no_read() {
+    let (folder, node) = (TempDir::new().unwrap(), Node::default());
+    let head = node.head.clone();
+    // The sealer waits for this lock before it reports or writes a batch.
+    let _stall = head.lock().unwrap();
+    let trail = start(&folder, node);
+    let record = |time_ms| Record {
+        time_ms,
+        app: "pay",
+        instance: "web",
+        request_id: "",
+        event: Event::Get {
+            name: "a",
+            version: Ok(1),
+        },
+    };
+    trail.log(0).record(&record(0));
+    std::thread::sleep(Duration::from_secs(3));
+    trail.log(0).record(&record(3000));
+    assert_eq!(bytes_in(folder.path()), 0);
+    assert!(
+        trail.records() < 2,
+        "it takes more reads while nothing is sealed"
+    );
+}

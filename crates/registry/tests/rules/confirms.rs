@@ -167,6 +167,35 @@ fn audit_heads_only_grow_and_outlive_their_node() {
     assert_eq!(trails, [(node, &[head(1, 5), head(2, 1)][..], 1)]);
 }
 
+/// The leader takes heads four times a second, and only from slots. Each leave comes at another moment of that beat.
+#[test]
+#[should_panic(expected = "the leaver's last head is not kept")]
+fn known_issue_a_leavers_slot_goes_before_its_last_audit_head_is_kept() {
+    for moment in (0..250).step_by(25) {
+        let mut world = World::serving(4);
+        let last = AuditHead {
+            chain: Nonce([1; 16]),
+            batches: 1,
+            records: 1,
+            hash: Hash::default(),
+        };
+        world.script(0..4, |it| it.is_eager = true);
+        world.run(moment);
+        world.script([3], |it| it.audit = Some(last));
+        world.run(20);
+        world.send(3, ToRegistry::Leave);
+        world.until(10_000, |it| it.slot(3).is_none());
+        world.run(1000);
+        let Answer::Audit(trails) = world.call(Call::Audit(vec![world.nodes[3].id()])) else {
+            panic!()
+        };
+        assert!(
+            trails[0].heads == [last],
+            "the leaver's last head is not kept"
+        );
+    }
+}
+
 #[test]
 fn a_replica_whose_disk_hangs_is_named_in_the_status() {
     let mut world = World::serving(3);

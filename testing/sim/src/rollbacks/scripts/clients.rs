@@ -142,3 +142,38 @@ fn a_client_goes_on_once_the_admins_have_accepted_the_loss_of_its_write() -> Che
     assert!(stage.answers_the_library()?);
     Ok(())
 }
+
+/// The client takes a lease after a cold start, and nobody writes. Then disks go back to just before that start.
+fn recover_with_every_write(letters: &str) -> Checked {
+    let mut stage = cluster(3, 0)?;
+    if !stage.world.is_real(LIBRARY_CLIENT) {
+        stage.world.start_library();
+    }
+    stage.are_writing = false;
+    stage.pass(2 * SECOND)?;
+    let last = stage.write()?;
+    stage.pass(2 * SECOND)?;
+    let whole = stage.mark();
+    stage.strike_as(0, "rrr rrr");
+    stage.pass(15 * SECOND)?;
+    assert!(stage.answers_the_library()?);
+    let since = &stage.world.clients.operations[last + 1..];
+    assert!(!since.iter().any(|it| matches!(it.kind, Kind::Write(_))));
+    stage.strike_as(whole, letters);
+    stage.demand_recovery()?;
+    assert!(stage.count(PLAIN) > 0 && stage.count(PLAIN) == stage.count(ANY));
+    stage.reads_back(last)?;
+    assert!(stage.answers_the_library()?, "the client must restart");
+    Ok(())
+}
+
+#[test]
+fn a_client_that_lost_nothing_goes_on_if_one_node_remembers_its_branch() -> Checked {
+    recover_with_every_write("eee rrr")
+}
+
+#[test]
+#[should_panic(expected = "the client must restart")]
+fn known_issue_a_client_that_lost_nothing_stays_out_if_no_server_remembers_its_branch() {
+    recover_with_every_write("eee bbb").unwrap();
+}

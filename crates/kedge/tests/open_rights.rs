@@ -1,0 +1,159 @@
+//! Known issues in which a client gains or loses access against the admins' wish.
+
+mod common;
+
+use std::fs;
+
+use common::{Cluster, Ran, Run, Running, kedge, own_ip, wait_for, wait_until};
+
+const ADMIN: &str = "dev/cluster/admin.toml";
+
+/// With one node, what one client's answer shows of the policy holds for the next client too.
+fn one_node() -> Cluster {
+    Cluster::with(&["--nodes", "1"])
+}
+
+fn run(cluster: &Cluster, profile: &str, line: &str) -> Ran {
+    let mut command = kedge(cluster.path(profile));
+    let command = command.current_dir(cluster.path("")).args(line.split(' '));
+    command.run()
+}
+
+/// Repeats the command until it exits with one of these codes.
+#[track_caller]
+fn run_until(cluster: &Cluster, profile: &str, line: &str, codes: &[i32]) -> Ran {
+    wait_for(line, || {
+        Some(run(cluster, profile, line)).filter(|it| it.code.is_some_and(|it| codes.contains(&it)))
+    })
+}
+
+#[track_caller]
+fn is_served(cluster: &Cluster, profile: &str) -> bool {
+    run_until(cluster, profile, "derive k", &[0, 7]).code == Some(0)
+}
+
+fn mentions(ran: &Ran, word: &str) -> bool {
+    ran.text().contains(word) || ran.stderr.contains(word)
+}
+
+/// Three of four must sign. Admin `a` proposes `first`, and `b` signs its copy `second` and withdraws it.
+fn with_a_withdrawn_proposal() -> Cluster {
+    let cluster = one_node();
+    let keys = ["a", "b", "c", "d"].map(|name| {
+        let made = run(&cluster, ADMIN, &format!("admin new --json --out {name}"));
+        made.json()["key"].as_str().unwrap().to_owned()
+    });
+    let set = format!("admin set {} --threshold 3", keys.join(" "));
+    run(&cluster, ADMIN, &set).ok();
+    let proposed = run(&cluster, "a", "app share demo db --with other --json").json();
+    let file = cluster.path(proposed["proposal"].as_str().unwrap());
+    for copy in ["first", "second"] {
+        fs::copy(&file, cluster.path(copy)).unwrap();
+    }
+    run(&cluster, "b", "proposal sign second").fails(8, "");
+    run(&cluster, "b", "proposal withdraw second").ok();
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "it is carried out with no warning")]
+fn known_issue_an_earlier_copy_of_a_withdrawn_proposal_is_carried_out() {
+    let cluster = with_a_withdrawn_proposal();
+    let next = run_until(&cluster, "c", "proposal sign first", &[1, 8]);
+    let last = run_until(&cluster, "d", "proposal sign first", &[0, 1, 8]);
+    assert!(
+        last.code != Some(0) || mentions(&next, "withdr"),
+        "it is carried out with no warning"
+    );
+}
+
+#[test]
+#[should_panic(expected = "it names no withdrawal")]
+fn known_issue_proposal_show_names_no_withdrawal() {
+    let cluster = with_a_withdrawn_proposal();
+    let shown = run_until(&cluster, "c", "proposal show second", &[0]);
+    run(&cluster, "c", "proposal sign second").fails(1, "withdrawn");
+    assert!(mentions(&shown, "withdr"), "it names no withdrawal");
+}
+
+#[test]
+#[should_panic(expected = "the ended certificate works again")]
+fn known_issue_an_ended_certificate_comes_back_with_renewals() {
+    let cluster = one_node();
+    let turn_on_and_renew = |name: &str| {
+        run(&cluster, ADMIN, "ca renewals on").ok();
+        let profile = format!("{name}.toml");
+        let issue = format!("app issue demo --renewable --instance {name} --out {profile}");
+        run(&cluster, ADMIN, &issue).ok();
+        run_until(&cluster, &profile, "renew", &[0]);
+        wait_until("the node to hear", || is_served(&cluster, &profile));
+    };
+    turn_on_and_renew("ended");
+    run(&cluster, ADMIN, "ca renewals off").ok();
+    wait_until("its end", || !is_served(&cluster, "ended.toml"));
+    turn_on_and_renew("good");
+    assert!(
+        !is_served(&cluster, "ended.toml"),
+        "the ended certificate works again"
+    );
+}
+
+/// The plain clients' `ca.pem` ends at root 1, so they trust no node once that is retired.
+#[test]
+#[should_panic(expected = "it retires the plain clients' root")]
+fn known_issue_one_repoint_lets_the_plain_clients_root_be_retired() {
+    let cluster = one_node();
+    let admin = |line| run(&cluster, ADMIN, line);
+    for number in [1, 2] {
+        admin("root ca").ok();
+        admin("root replace").ok();
+        wait_until("the new root", || {
+            let listed = run_until(&cluster, ADMIN, "root list --json", &[0]);
+            listed.json()["roots"][number]["state"] == "newest"
+        });
+    }
+    admin("root retire").fails(1, "last moved to root 1");
+    admin("repoint dev/apps/other.toml").ok();
+    let retired = wait_for("a verdict", || {
+        Some(admin("root retire"))
+            .filter(|it| it.code == Some(0) || mentions(it, "nothing was retired"))
+    });
+    assert!(
+        retired.code != Some(0),
+        "it retires the plain clients' root"
+    );
+}
+
+/// Only the key node is lost, so the old registry could still tell of the revocation.
+#[test]
+#[should_panic(expected = "the revoked client is served, with no warning")]
+fn known_issue_a_restore_revives_a_client_that_was_revoked_after_the_backup() {
+    let (mut cluster, ip) = (one_node(), own_ip());
+    for line in [
+        "app issue demo --instance stolen --out stolen.toml",
+        "backup --out b",
+        "app revoke demo --instance stolen",
+    ] {
+        run(&cluster, ADMIN, line).ok();
+    }
+    wait_until("its end", || !is_served(&cluster, "stolen.toml"));
+    cluster.kill(&cluster.manifest.nodes[0].clone());
+
+    let shape = format!("--authority {ip}:7400 --registry a={ip}:7410 --node a={ip}:7443");
+    let restore = format!("restore b --out new --old-is-dead --min-nodes 1 {shape}");
+    let restored = run_until(&cluster, ADMIN, &restore, &[0]);
+    let _servers = ["authority", "registry", "node"]
+        .map(|role| Running::serve(role, &cluster.path(&format!("new/{role}-0"))));
+    let repoint = "repoint dev/apps/demo.toml stolen.toml";
+    run_until(&cluster, "new/admin.toml", repoint, &[0]);
+    wait_until("the new cluster", || {
+        is_served(&cluster, "dev/apps/demo.toml")
+    });
+    let is_warned = ["revoke", "revocation"]
+        .iter()
+        .any(|it| mentions(&restored, it));
+    assert!(
+        is_warned || !is_served(&cluster, "stolen.toml"),
+        "the revoked client is served, with no warning"
+    );
+}

@@ -1,0 +1,92 @@
+//! Known issues of the audit trail around an orderly stop.
+
+mod common;
+
+use std::{fs, process::Command};
+
+use common::{Cluster, Ran, Run, settings::config_of, wait_for, wait_until};
+use kedge_server::config::{ConfigFile as _, NodeConfig};
+use rustix::process::Signal;
+
+/// Of a secret that does not exist, so that only this node records the name.
+fn read(cluster: &Cluster, node: usize, name: &str) {
+    wait_until("a read", || {
+        cluster.curl("demo", node).get(name).status == 404
+    });
+}
+
+/// Returns an export that has this read.
+fn read_and_export(cluster: &Cluster, node: usize, name: &str) -> String {
+    read(cluster, node, name);
+    wait_for("the read's record", || {
+        Some(cluster.admin(&["audit", "export"]).text()).filter(|it| it.contains(name))
+    })
+}
+
+fn says_cut_off(ran: &Ran) -> bool {
+    ran.text().contains("cut off")
+}
+
+#[test]
+#[should_panic(expected = "it reports a gap in a span that is whole")]
+fn known_issue_a_node_that_has_left_fails_every_export_of_a_later_span() {
+    let mut cluster = Cluster::with(&["--nodes", "4"]);
+    let node = |cluster: &Cluster| cluster.manifest.nodes[3].clone();
+    let leaver = node(&cluster);
+    cluster.stop(&leaver, Signal::TERM);
+    let mut config = NodeConfig::load(&config_of(&leaver)).unwrap();
+    config.leave_on_stop = true;
+    config.save(&config_of(&leaver)).unwrap();
+    cluster.restart(&leaver);
+
+    // An earlier copy of the trail is called cut off only once the registry has a later head.
+    read_and_export(&cluster, 3, "first-read");
+    let mut copy = Command::new("cp");
+    copy.arg("-r")
+        .args([leaver.data.join("audit"), cluster.path("copy")]);
+    copy.run().ok();
+    read_and_export(&cluster, 3, "last-read");
+    wait_until("the registry to have its head", || {
+        says_cut_off(&cluster.admin(&["audit", "verify", "copy"]))
+    });
+    cluster.stop(&node(&cluster), Signal::TERM);
+    wait_until("it to be gone", || {
+        // It gives up leaving if the others stall just then, and a removal ends the same.
+        cluster.admin(&["node", "remove", &leaver.id]);
+        cluster.status()["margin"]["slots"] == 3
+    });
+
+    let export = wait_for("a verdict", || {
+        Some(cluster.admin(&["audit", "export", "--since", "0s"]))
+            .filter(|it| it.code == Some(0) || says_cut_off(it))
+    });
+    assert!(
+        !says_cut_off(&export),
+        "it reports a gap in a span that is whole"
+    );
+}
+
+/// A file in the folder's place stands for a full disk, on which the ballast lets only the store go on.
+#[test]
+#[should_panic(expected = "an answered read has no record")]
+fn known_issue_a_planned_stop_drops_the_records_that_wait_for_room() {
+    let mut cluster = Cluster::start();
+    let node = |cluster: &Cluster| cluster.manifest.nodes[0].clone();
+    let [trail, away] = ["audit", "../away"].map(|it| node(&cluster).data.join(it));
+    cluster.stop(&node(&cluster), Signal::TERM);
+    fs::create_dir_all(&trail).unwrap();
+    fs::rename(&trail, &away).unwrap();
+    fs::write(&trail, "").unwrap();
+    cluster.restart(&node(&cluster));
+    read(&cluster, 0, "without-room");
+
+    cluster.stop(&node(&cluster), Signal::TERM);
+    fs::remove_file(&trail).unwrap();
+    fs::rename(&away, &trail).unwrap();
+    cluster.restart(&node(&cluster));
+    let export = read_and_export(&cluster, 0, "with-room");
+    assert!(
+        export.contains("without-room"),
+        "an answered read has no record"
+    );
+}
