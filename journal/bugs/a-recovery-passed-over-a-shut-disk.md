@@ -17,5 +17,6 @@ The second in which all running nodes answer was awaited only before an adoption
 
 **Cost.** A recovery beside a former member that is turned away needs the flag, or that node certified. One more second after a change of leader. No format.
 In seed 8002277 the simulated admins met that wait and went for the flag, although `status` first says to certify the node. They now do that.
+A model, as a tester, met it beside a removed node that a cap kept out, after a power cut. Its noted mark was in the kept chain, but a power cut can leave that a second behind, so the wait stays.
 
 **Test.** `a_plain_recovery_waits_for_a_shut_disk_but_not_for_an_empty_one`, and for the second cause `a_plain_recovery_weighs_the_last_block_of_a_node_that_is_turned_away`, in the registry's `hearing.rs`.

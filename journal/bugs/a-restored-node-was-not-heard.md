@@ -20,6 +20,8 @@ Two tests of such forgeries had a plain recovery end. They now see it wait, give
 | Hear it only on probation | That ends within a second, and the witness may boot later |
 | Keep the admins' signatures of each restoration in the view | Nobody could forge that. It needs a new format, and would not cover earlier restorations |
 
+A model, as a tester, found that the fix let a node that was revoked a second time hold up a plain recovery: it had appealed before the adoption. An appeal no longer counts once the kept history has been through its view.
+
 **What stays.** A restored node that has lost its view can't be told from a revoked one.
 
 **Cost.** That stop. A revoked node whose view has such a restoration sends the view at each denial.

@@ -14,6 +14,7 @@ use std::{cell::Cell, collections::BTreeMap, sync::Arc, time::Duration};
 
 use histories::{Choice, Histories, MAX_NAMED};
 use kedge_core::{
+    branches::Mark,
     genesis::Genesis,
     ids::{Hash, IncarnationId, NodeId, Nonce},
     keying::Keying,
@@ -113,8 +114,8 @@ impl Inquiry {
         }
     }
 
-    pub fn hear_appeal(&mut self, node: NodeId) {
-        self.witnesses.appellants.insert(node);
+    pub fn hear_appeal(&mut self, node: NodeId, seen: Mark) {
+        self.witnesses.appellants.insert(node, seen);
     }
 
     /// Once it has ended: the nodes that are no members, and may have the head. A joiner may lose its slot at once.

@@ -233,8 +233,8 @@ impl Leader {
                 tracing::error!(%node, ?seen, "a key node remembers more than the registry");
                 cx.propose(&Command::Object(node, seen));
             }
-            Errand::Object(node, _) => {
-                (self.inquiry.iter_mut()).for_each(|it| it.hear_appeal(node))
+            Errand::Object(node, seen) => {
+                (self.inquiry.iter_mut()).for_each(|it| it.hear_appeal(node, seen))
             }
             Errand::Fenced(node, from, fenced) => {
                 if let Some(inquiry) = &mut self.inquiry {

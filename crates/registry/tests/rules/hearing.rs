@@ -171,3 +171,32 @@ fn a_revoked_node_with_the_first_root_does_not_stop_a_registry_that_has_run_on()
     let seal = (world.keys.root.signing_key()).sign(&world.keys.trust.cluster(), view.seal());
     assert!(!is_heard(&mut world, appeal(&SignedView { view, seal })));
 }
+
+#[test]
+fn a_node_that_the_kept_history_has_revoked_again_holds_no_recovery_up() {
+    let mut world = World::serving(4);
+    world.must(Action::Revoke(its_platform(&world)));
+    world.run(1000);
+    let old = disks(&world);
+    world.must(Action::Restore(its_platform(&world)));
+    world.reboot(3);
+    world.run(3000);
+    world.must(Action::Revoke(its_platform(&world)));
+    write_up_to(&mut world, 10);
+    world.reboot(3);
+    restart_from(&mut world, old);
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+}
+
+/// See docs/known-issues.md. No view says on which branch the node lost its slot.
+#[test]
+#[should_panic(expected = "gets no keys")]
+fn known_issue_a_node_removed_before_a_cold_start_holds_up_a_plain_recovery() {
+    let mut world = with_a_node_turned_away();
+    let same = disks(&world);
+    restart_from(&mut world, same);
+    write_up_to(&mut world, 10);
+    let order = world.recovery(|_| {});
+    await_done(&mut world, &order);
+}

@@ -285,18 +285,17 @@ impl Review<'_> {
     /// † Nothing that a revoked node shows is taken, but its revocation may be what went back.
     fn risk_of_a_revoked_witness(&self, choice: &Choice) -> Option<String> {
         let state = self.cx.state();
-        let objections = state.descent.objections.iter().filter(|(node, seen)| {
-            [&state.view, &self.recovery.own_view]
-                .iter()
-                .all(|it| is_revoked(it, node))
-                && !has_passed(choice.view, seen.era, seen.epoch)
-        });
-        let objectors = objections.map(|it| it.0);
+        let views = [&state.view, &self.recovery.own_view];
+        let objections = (state.descent.objections.clone().into_iter())
+            .filter(|(node, _)| views.iter().all(|it| is_revoked(it, node)));
         let is_heard = |node: &NodeId| {
             self.panel.witnesses.contains_key(node)
                 || self.panel.strangers.iter().any(|it| it.0.node == *node)
         };
-        let mut nodes = objectors.chain(self.inquiry.witnesses.all_appellants(state));
+        // A history that has been through that view has revoked the node again.
+        let mut nodes = (objections.chain(self.inquiry.witnesses.all_appellants(state)))
+            .filter(|(_, seen)| !has_passed(choice.view, seen.era, seen.epoch))
+            .map(|it| it.0);
         let node = nodes.find(|it| !is_heard(it))?;
         Some(format!(
             "node {node} remembers more than the registry, but it is revoked here, or its issuer or release is: \

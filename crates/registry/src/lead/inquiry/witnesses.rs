@@ -35,7 +35,7 @@ pub(super) struct Witnesses {
     /// How often one has shown other keys than before.
     pub keyings: u64,
     /// The revoked nodes that have shown a replica a view with their restoration.
-    pub appellants: BTreeSet<NodeId>,
+    pub appellants: BTreeMap<NodeId, Mark>,
 }
 
 pub(super) struct Witness {
@@ -82,7 +82,7 @@ impl Witnesses {
             met_at: now,
             news_at: now,
             keyings: 0,
-            appellants: BTreeSet::new(),
+            appellants: BTreeMap::new(),
         }
     }
 
@@ -198,13 +198,12 @@ impl Witnesses {
     }
 
     /// With those that answered before an adopted view revoked them.
-    pub fn all_appellants<'a>(&'a self, state: &'a State) -> impl Iterator<Item = &'a NodeId> {
-        let shows_restoration = |it: &&Witness| {
-            let view = it.view.map(|hash| &self.views[&hash].view);
-            view.is_some_and(|view| state.has_forgotten_restoration(it.node, None, view))
-        };
-        let earlier = self.all.values().filter(shows_restoration);
-        self.appellants.iter().chain(earlier.map(|it| &it.node))
+    pub fn all_appellants(&self, state: &State) -> impl Iterator<Item = (NodeId, Mark)> {
+        let earlier = self.all.values().filter_map(|it| {
+            let view = &self.views[&it.view?].view;
+            (state.has_forgotten_restoration(it.node, None, view)).then(|| (it.node, view.mark()))
+        });
+        self.appellants.clone().into_iter().chain(earlier)
     }
 
     fn views_of(&self, witnesses: &BTreeMap<NodeId, &Witness>) -> Vec<&Shown> {
