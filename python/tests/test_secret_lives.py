@@ -70,6 +70,16 @@ def test_known_issue_awsprevious_falls_back_to_an_older_staged_version(own_clust
     fits(own_cluster, sequence, but_for="kv_put, AWSPREVIOUS")
 
 
+def test_a_restore_goes_on_past_a_deleted_secret_with_a_lifetime(own_cluster):
+    sequence = "put a 5000; backup; aws_delete a; restore"
+    fits(own_cluster, sequence)
+
+
+def test_a_new_empty_secret_on_a_kept_name_takes_a_lifetime(own_cluster):
+    sequence = "keep; put a; delete a; aws_create a empty; put a 9000"
+    fits(own_cluster, sequence)
+
+
 def write_to_both_in_one_second(app):
     vault = app.cluster.vault
     for name in (f"twin{it}" for it in itertools.count()):
@@ -81,8 +91,7 @@ def write_to_both_in_one_second(app):
             return name
 
 
-@known_issue
-def test_known_issue_an_import_replaces_a_secret_made_in_the_same_second(own_cluster):
+def test_an_import_leaves_a_secret_made_in_the_same_second(own_cluster):
     with new_app(own_cluster, Settings()) as app:
         name = write_to_both_in_one_second(app)
         for _ in range(10):

@@ -106,6 +106,7 @@ class Record:
         """A new secret has nothing of a kept one but its versions."""
         if not self.exists:
             self.forget_labels()
+            self.stages = {PREVIOUS: self.previous} if self.previous else {}
             self.exists, self.made_here, self.made_by_aws = True, True, False
             self.end, self.limit, self.inherited = None, 0, self.newest
 

@@ -164,8 +164,6 @@ def kv_destroy(step: Step, secret: Secret, branch: Branch) -> None:
 def kv_undelete(step: Step, secret: Secret, branch: Branch) -> None:
     now = secret.now
     values = named(step, now, branch)
-    if now.unborn and now.previous and branch.either():
-        now.stages[PREVIOUS] = now.previous
     top = next((it for it in values if it is now.top), None)
     if top and (not top.destroyed or (now.held and branch.either())):
         now.bring_back()
@@ -178,7 +176,8 @@ def kv_undelete(step: Step, secret: Secret, branch: Branch) -> None:
     if not now.exists or now.unborn or (now.held and branch.either()):
         return
     for it in values:
-        it.deleted = it.held = False
+        if not it.destroyed:
+            it.deleted = it.held = False
 
 
 def kv_tag(step: Step, secret: Secret, branch: Branch) -> None:

@@ -61,6 +61,8 @@ def rollback(step: Step, secret: Secret, branch: Branch) -> None:
         if now.current:
             now.current.deleted = True
         return
+    # A new secret on a kept name has replaced the labels, so the kind may be in doubt.
+    secret.explains |= branch.result.code == LOST and now.inherited >= then.newest
     end = max(then.end, now.end) if then.end and now.end else then.end
     right = alike(now.current, wanted) and now.end == end
     kept = any(alike(it, wanted) and not it.destroyed for it in now.versions.values())
