@@ -34,14 +34,14 @@ With the later fixes and corrections of the model, 16 of those still did: 13 for
 | `source_put a 1; mark 1; import_history; rollback` | Exit 0, and the imported secret stays, since it has Vault's dates. It can also "restore" a version that was never current here | Open |
 | `versions 2; aws_create a same binary; mark 1; put a; put a same; rollback` | Exit 0, and the secret stays text | Open |
 | `put a; aws_put a AWSCURRENT blue; kv_limit a 1; kv_put a; kv_put a` | `AWSPREVIOUS` gives the version two back | Open |
-| A secret made here and in Vault in one second, and then `import --history --overwrite` | The import took equal dates as proof of a copy, and replaced it | Fixed |
+| A secret made here and in Vault in one second, and then `import --history --overwrite` | The import took equal dates as proof of a copy, and replaced it | Fixed, unless all its values here are destroyed |
 | `put a same; put a same; aws_put a AWSPENDING; put a; kv_destroy a 2` | Copies were matched by bytes, so the wrong versions were destroyed | Fixed |
 | `put a 9000; aws_delete a; put a 5000` | The lifetime passed, and would have erased restorable versions early | Fixed |
 | `kv_put a; aws_tag a; kv_delete a 0; put a 9000` | Refused as marked for deletion | Fixed for a tag. It is still refused if `CreateSecret` made the secret, as the manual now says |
 | `put a 5000; backup; aws_delete a; restore` | The fix of those two made the whole restore stop with 4 | Fixed |
 | `keep; put a; delete a; aws_create a empty; put a 9000` | Refused as marked for deletion | Fixed |
 | `keep; put a; delete a; aws_create a empty; kv_undelete a 0; put a` | No `AWSPREVIOUS` | Fixed |
-| `kv_limit a 10`, ten puts, `quota 1500; put b` | 429, for another secret's old versions | Unchanged. The manual now says so, and the model follows it |
+| `kv_limit a 10`, ten puts, `quota 1500; put b` | 429, for another secret's old versions | Open. The manual now says so, and the model follows it, so its test is a direct one |
 
 `python/tests/test_secret_lives.py` has the open ones as expected failures.
 

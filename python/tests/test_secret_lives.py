@@ -5,7 +5,7 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import KEDGE
+from conftest import KEDGE, wait_until
 
 from testing.secret_lives.cluster import new_app, started
 from testing.secret_lives.life import Differs, run
@@ -91,13 +91,38 @@ def write_to_both_in_one_second(app):
             return name
 
 
+def import_later_history(app, name):
+    for _ in range(10):
+        app.cluster.vault("POST", f"secret/data/{name}", {"data": {"k": "later"}})
+    words = ["import", f"--vault=secret/{name}", "--history", "--overwrite"]
+    return app.cluster.run(app.profile, *words)[0]
+
+
 def test_an_import_leaves_a_secret_made_in_the_same_second(own_cluster):
     with new_app(own_cluster, Settings()) as app:
         name = write_to_both_in_one_second(app)
+        assert import_later_history(app, name) == 4
+        assert app.plain.get(f"/v1/secrets/{name}").text == "ours"
+
+
+@known_issue
+def test_known_issue_an_import_fills_a_destroyed_secret_of_the_same_second(own_cluster):
+    with new_app(own_cluster, Settings()) as app:
+        name = write_to_both_in_one_second(app)
+        app.plain.ask("POST", f"/v1/secret/destroy/{name}", {"versions": [1]})
+        if import_later_history(app, name) == 0:
+            raise Differs("it wrote into a secret that was made here")
+
+
+@known_issue
+def test_known_issue_another_secrets_max_versions_refuses_a_put(own_cluster):
+    with new_app(own_cluster, Settings()) as app:
+        app.plain.ask("POST", "/v1/secret/metadata/a", {"max_versions": 10})
         for _ in range(10):
-            own_cluster.vault("POST", f"secret/data/{name}", {"data": {"k": "later"}})
-        own_cluster.run(
-            app.profile, "import", f"--vault=secret/{name}", "--history", "--overwrite"
+            assert app.plain.ask("PUT", "/v1/secrets/a", "a" * 300).status == 200
+        own_cluster.order("app", "quota", app.name, "--max-bytes=1500")
+        wait_until(
+            lambda: app.plain.ask("PUT", "/v1/secrets/a", "a" * 2000).status == 429
         )
-        if (found := app.plain.get(f"/v1/secrets/{name}").text) != "ours":
-            raise Differs(found)
+        if (answer := app.plain.ask("PUT", "/v1/secrets/b", "b" * 300)).status == 429:
+            raise Differs(answer.text)
