@@ -107,8 +107,7 @@ impl Duties {
                         // Another renderer may have made these files, or an earlier agent.
                         let novelty = match last.replace((it.digest, it.version.clone())) {
                             Some((digest, version)) => {
-                                let was_anothers =
-                                    it.found.as_ref().is_some_and(|it| *it != version);
+                                let was_anothers = it.has_replaced_other_than(&version);
                                 match digest != it.digest || it.was_empty || was_anothers {
                                     true => Novelty::Change,
                                     false => Novelty::Known,

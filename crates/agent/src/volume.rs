@@ -226,6 +226,11 @@ impl Installed {
         }
     }
 
+    /// Whether the folder had neither `own`, nor another renderer's version of these same secrets.
+    pub fn has_replaced_other_than(&self, own: &str) -> bool {
+        (self.found.as_ref()).is_some_and(|it| it != own && !it.ends_with(&self.source))
+    }
+
     /// Cheap enough for every second.
     pub fn may_be_altered(&self) -> bool {
         stamps(&self.stamped) != self.stamps || self.is_replaced()
@@ -518,5 +523,19 @@ mod tests {
             assert_eq!(fs::read(folder.path().join("own")).unwrap(), b"mine");
             assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 5);
         }
+    }
+
+    #[test]
+    fn another_renderers_version_of_the_same_secrets_is_no_change() {
+        let folder = tempfile::tempdir().unwrap();
+        let render = |source: u8| {
+            let volume = Volume::lock(folder.path().into(), "db/", None).unwrap();
+            let files = Files::from([("password".into(), "same".into())]);
+            volume.install(files, Hash::of_bytes(&[source])).unwrap()
+        };
+        let own = render(1).version;
+        render(2);
+        assert!(!render(2).has_replaced_other_than(&own));
+        assert!(render(3).has_replaced_other_than(&own));
     }
 }
