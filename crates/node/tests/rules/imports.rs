@@ -51,8 +51,9 @@ fn only_whoever_has_a_keys_newest_version_can_add_one() {
     assert_eq!(import(&mut scene, &[(3, 3)]), DIFFERS);
     assert_eq!(import(&mut scene, &[(1, 1), (3, 3)]), DIFFERS);
     assert_eq!(import(&mut scene, &[(2, 2), (3, 3)]), Ok(3));
-    change_key(&mut scene, "k", KeyChange::Rotate).unwrap();
-    assert_eq!(import(&mut scene, &[(3, 3), (5, 5)]), DIFFERS);
+    let next = change_key(&mut scene, "k", KeyChange::Rotate).unwrap();
+    assert!(next > 1003);
+    assert_eq!(import(&mut scene, &[(3, 3), (next as u32 + 1, 5)]), DIFFERS);
 }
 
 #[test]

@@ -1,0 +1,44 @@
+# Checks and promises that changed since 0.5.0
+
+A model that wrote none of these changes read them; it ran nothing, so the edits that it proposes are untested.
+
+| Check or promise | Change | Verdict |
+|---|---|---|
+| `a_revoked_node_with_the_first_root_cannot_give_a_recovery_its_view` | A plain recovery had to end despite a forged restoration. Now it must wait, and gets `accept_loss` | **Looser.** This registry has never started cold, so it can't have forgotten a restoration. Delete the added `stays_pending` and `accept_loss` lines. To pass, `risk_of_a_revoked_witness` must ignore appellants at such a registry, as `may_have_gone_back_on` does for objections, but not at an empty one |
+| The oracle's `see_stepped_over` | The chain may hold empty blocks that were sent, and that no node applied | Right at format 6. **Looser** below it, where no node may step. Call it only `if self.allowed_format >= Format::V6` |
+| `only_whoever_has_a_keys_newest_version_can_add_one` | The rotation's number is no longer checked | **Looser:** version 5 now lies below the newest, so the last line no longer tries to add one on top. Bind the rotation's result as `next`, assert `next > 1003`, and import `(next as u32 + 1, 5)` in place of `(5, 5)` |
+| `a_copy_without_a_note_is_known_by_its_dates`, itself new since 0.5.0 | It failed under a later fix, and moved from a new cluster to one of 0.5.0 | **Looser:** a copy that 0.5.0's command makes at a new sequencer is now a conflict, with no test. Add its `Cluster::start()` form again as an expected failure, and a known issue |
+| api.md, `batched_after` (promise 175) | A secret that had just gone is listed "only if at most 500 were changed or deleted" | **Looser** than "at any size". End the sentence at "is among them too", and link the known issue |
+| numbers.md, Limits (180) | An import may now reuse a *destroyed* key's number | **Looser** in words, since that is an open bug. Restore "even if a lost history gave that name and number to another key", and link the known issue |
+| recovery.md and evidence/promises.md (91) | A recovery also waits for nodes that are turned away; "Held" became "Narrowed" | **Looser**, as a fix's cost. Write "**Broken**", and list `a_node_removed_before_a_cold_start…` in the known issues |
+| histories.md and trust-model.md (87) | A forged restoration or a fast clock can stop the cluster needlessly | **Looser** than "nothing else does". Both are recorded costs of fixes to lost writes, so no edit restores it. List both under Outages |
+| vault.md (210) | Vault's ciphertexts open "up to 1,000,000 bytes" | **Looser** in words, though more open than before. Restore "Its ciphertexts decrypt and rewrap", and list the limit as a known issue |
+| `a_revoked_node_has_no_say_before_a_registry_that_has_forgotten_it` | The recovery waits, then gets `accept_loss` | Rightly changed: an empty registry can't tell the forgery from a restoration. The last assertion stays |
+| `reboots_do_not_hide_a_rolled_back_registry` | Every replica must list an objector, in place of one node's refusal | As strict |
+| `a_node_of_the_later_founding_objects…`, `an_old_note_makes_no_stranger…` | The objector may give either refusal, but must be the registry's only one | As strict |
+| The oracle's `was_done_without` | A node that served on a branch begun after the founding is not given up | Rightly changed |
+| The simulated admins | They certify a node when `status` tells them to | Rightly changed, at the cost to promise 91 above |
+| `known_issue_what_strangers_write_later…` | It sets clocks back; its former case is now a passing test | Rightly changed |
+| `known_issue_a_node_that_alone_remembers_its_restoration…` | Replaced by a passing test, whose admins restore the node | Rightly changed |
+| `known_issue_a_disk_that_has_lost_its_view…` | Renamed | As strict |
+| `nodes_on_old_disks_cannot_drop_those_that_have_the_head` | It makes the write that it had assumed | Rightly changed; new tests have both cases |
+| `a_disk_whose_keys_a_recovery_gave_up…`, `an_outage_leaves_the_secret…` | They leave out the new file `mark-…` | As strict for every earlier file |
+| The case `ready-joiners-end-two-regions` | The slow link is freed if the joiners are not ready in 150 s | As strict: any run that failed before takes the same steps |
+| The case `expired-secrets-hold-the-disks` | Lifetimes of 45 s, not 1 s, so that the disks still fill | As strict: the verdict and its 45 s are unchanged |
+| `a_kept_secret_is_gone_to_reads_and_writes…` | An undelete opens only what it names; the destroy moved to `a_destroy_reaches_a_kept_secret` | Rightly changed |
+| `test_a_pending_value_is_never_the_previous_one` | It expects the former value | Rightly changed |
+| `a_reservation_that_an_import_has_passed…`, `test_each_side_opens_the_others_ciphertexts`, the mutation `import-then-leap` | The rotation after an import leaps | Rightly changed |
+| `names_that_cannot_be_files_change_nothing`, and its mutation | The other files stay current, and the whole folder is checked | Rightly changed |
+| The HTTP model's rollback | It keeps at least two versions, also of a hidden secret | Rightly changed with the rollback in one write; still an exact comparison |
+| `a_restored_cluster_takes_logins…` | `repoint --to-drill` | Rightly changed: a development copy is a drill |
+| Upgrades, migrations, releases and the witness | Format 6 | Rightly changed; 0.4.0's runs stay beside 0.5.0's |
+| `two_survivors_of_five…`, `a_chain_of_backups_that_0_3_0_took…`, `the_raise_waits_for_every_authority`, RSA's salts | More assertions or cases | As strict, or stricter |
+| The node's scenes, the fake nodes and disk, the cache's tests, Python's stand-in servers and import helper, `a_secret_that_was_destroyed_with_no_note…`, the lab's ports | Real hashes, `Content-Length`, new signatures, moved helpers | As strict |
+| The mutations `batch-whole-…` (two), `client-answer-leased`, `drill-refuses-old-clients`, `recovery-waiting-node-objects`, `recovery-shut-disk`, `raise-waits-for-authorities`, `no-drop-on-probation` | They follow the code's text | As strict; the same tests must catch them |
+| The test profile `without-history` | It leaves out the new `old_secrets` | As strict. `old_imports`, `key_upgrades` and two tests of `putting_back` need the history too |
+| keys.md (208) | Eight versions are atomic in a new key, and seven that a key gains | As strict: the eighth was always the copy of the newest |
+| history.md (102) | "1.75 times its quota, or more after that was lowered" | Rightly changed: promise 111 needs it |
+| history.md (36, 164), backup.md (75) | More cases are named, with exit 3, most below format 6 | Rightly changed |
+| storage.md and time.md (42, 102, 185) | Short disks erase expired secrets early, and refuse a keyed write that changes nothing. An unreadable date gets 400 | Rightly changed |
+| agent.md (104, 125, 239), aws.md (247) | A bad name holds back no other file; a stop waits 25 s; more imports conflict; a put takes a deleted secret's name | Rightly changed |
+| The README, trust-model.md, and the other verdicts in evidence/promises.md | Limits became known issues, and verdicts "Broken" | As strict: the promises stand |
