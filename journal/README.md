@@ -170,6 +170,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [An oracle for foundings](an-oracle-for-foundings.md)
 - [Record what a release stores and sends](record-what-a-release-stores.md)
 - [A model of a secret, and what it found](secret-lives.md)
+- [Checks and promises that changed since 0.5.0](checks-changed-since-0.5.0.md)
+- [Mending 0.5.0: what the fixes broke, what they cost, and what is open](mending-0.5.0.md)
 
 ## Measuring
 - [An honest measure](an-honest-measure.md)

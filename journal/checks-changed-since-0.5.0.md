@@ -2,6 +2,8 @@
 
 A model that wrote none of these changes read them; it ran nothing, so the edits that it proposes are untested.
 
+Of the nine looser ones, the second, third and fifth to seventh have since been restored. The first and fourth are expected failures in their old form. Of the eighth, the fast clock has no test, and the ninth stays as a stated limit.
+
 | Check or promise | Change | Verdict |
 |---|---|---|
 | `a_revoked_node_with_the_first_root_cannot_give_a_recovery_its_view` | A plain recovery had to end despite a forged restoration. Now it must wait, and gets `accept_loss` | **Looser.** This registry has never started cold, so it can't have forgotten a restoration. Delete the added `stays_pending` and `accept_loss` lines. To pass, `risk_of_a_revoked_witness` must ignore appellants at such a registry, as `may_have_gone_back_on` does for objections, but not at an empty one |
