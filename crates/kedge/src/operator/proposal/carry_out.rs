@@ -202,7 +202,7 @@ fn finish_release(
 }
 
 const UNFINISHED: &str = "the slot's old machine may be shut out, and the new folder can't start yet; \
-                          run this again with another --out";
+                          run `kedge registry replace` again with the same --out";
 
 fn finish_replica(
     operator: &mut Operator,
@@ -227,9 +227,13 @@ fn finish_replica(
     // The folder comes first, so that no slot is pinned to a key that was never saved.
     let fill = |folder: &Path| machine::write_replica(folder, operator, &papers, &parsed);
     let folder = machine::create_folder(out, fill)?;
-    let saved = match (!is_ordered).then(|| submit(operator, order)).transpose() {
-        Ok(report) => report.and_then(|it| it.json["saved"].as_bool()),
-        Err(error) if exit::may_have_changed(&error) => return Err(error.context(UNFINISHED)),
+    let (saved, root) = match (!is_ordered).then(|| submit(operator, order)).transpose() {
+        Ok(report) => (report.and_then(|it| it.json["saved"].as_bool()), None),
+        // The quorum that could tell of the order may take the new replica.
+        Err(error) if exit::may_have_changed(&error) => match registry.root_for(platform) {
+            Ok(root) => (Some(false), Some(root)),
+            Err(_) => return Err(error.context(UNFINISHED)),
+        },
         Err(error) => {
             fs::remove_dir_all(&folder)?;
             return Err(error);
@@ -237,7 +241,8 @@ fn finish_replica(
     };
     exit::note_change();
     // The registry gives it only once the order has passed.
-    let root = SealedRoot(registry.root_for(platform).context(UNFINISHED)?);
+    let root = root.map_or_else(|| registry.root_for(platform), Ok);
+    let root = SealedRoot(root.context(UNFINISHED)?);
     root.write(&folder.join(machine::SEALED_ROOT))
         .context(UNFINISHED)?;
     let config = folder.join(machine::CONFIG);
