@@ -26,7 +26,9 @@ use parking_lot::Mutex;
 const WRITE_PAUSE: Duration = Duration::from_millis(10);
 const SYNC_PERIOD: Duration = Duration::from_secs(1);
 /// Two numbers of 20 digits, a space and a newline. The size is fixed, so a write needs no new room and is one sector's.
-const RANK_BYTES: u64 = 42;
+const RANK_BYTES: usize = 42;
+/// The lowest of them counts, so that damage to one can't put the note ahead of a sound log.
+const COPIES: usize = 2;
 
 /// Written by threads of its own, since a replica must go on while that folder hangs.
 pub(super) struct Note {
@@ -100,17 +102,18 @@ impl Place {
 
     fn read(&self) -> io::Result<Rank> {
         let mut bytes = Vec::new();
-        self.open()?.take(RANK_BYTES).read_to_end(&mut bytes)?;
-        let parse = || {
-            let (term, index) = str::from_utf8(&bytes).ok()?.trim().split_once(' ')?;
+        (self.open()?.take((COPIES * RANK_BYTES) as u64)).read_to_end(&mut bytes)?;
+        let parse = |copy| {
+            let (term, index) = str::from_utf8(copy).ok()?.trim().split_once(' ')?;
             let (term, index) = (term.parse().ok()?, index.parse().ok()?);
             Some(Rank { term, index })
         };
-        Ok(parse().unwrap_or_default())
+        let ranks = bytes.chunks(RANK_BYTES).filter_map(parse);
+        Ok(ranks.min().unwrap_or_default())
     }
 
     fn write(&self, Rank { term, index }: Rank) -> io::Result<()> {
-        let text = format!("{}{term:020} {index:020}\n", self.heading);
+        let text = self.heading.clone() + &format!("{term:020} {index:020}\n").repeat(COPIES);
         self.open()?.write_all_at(text.as_bytes(), 0)
     }
 
@@ -154,6 +157,23 @@ mod tests {
         term: u64::MAX,
         index: 7,
     };
+
+    #[test]
+    fn no_wrong_bit_puts_a_note_ahead_and_one_copy_is_enough() {
+        let (own, data) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let (note, _) = Note::start(own.path(), data.path(), &ClusterId([1; _]), 0).unwrap();
+        let (rank, path) = (Rank { term: 4, index: 20 }, own.path().join("reached-0"));
+        note.place.write(rank).unwrap();
+        let sound = std::fs::read(&path).unwrap();
+        for bit in 0..8 * sound.len() {
+            let mut damaged = sound.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            std::fs::write(&path, damaged).unwrap();
+            assert!(note.place.read().unwrap() <= rank, "bit {bit}");
+        }
+        std::fs::write(&path, &sound[..note.place.heading.len() + RANK_BYTES]).unwrap();
+        assert_eq!(note.place.read().unwrap(), rank);
+    }
 
     #[test]
     fn a_note_is_read_back_only_by_its_slot_of_its_cluster_and_only_outside_the_data() {
