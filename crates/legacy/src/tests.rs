@@ -110,6 +110,21 @@ fn logs_of_one_rank_migrate_to_the_same_bytes_whatever_each_knows_to_be_committe
     }
 }
 
+/// A known issue: see docs/known-issues.md. A replica pins its fellows by this view, whichever log the cold start chooses.
+#[test]
+#[should_panic(expected = "it has lost its slot")]
+fn known_issue_a_replacement_that_never_committed_takes_a_slot_in_a_migrated_log() {
+    let order = named("ReplaceReplica/changed=true");
+    let replicas = |state: &[u8]| {
+        let (view, _): (kedge_core::view::View, _) = wire::decode_prefix(state).unwrap();
+        view.policy.replicas.clone()
+    };
+    let mut records = log(BASE, &order.before, &[Some(&order.command)], 0);
+    open_log(&mut records).unwrap();
+    let migrated = replicas(&snapshot_of(&records));
+    assert_eq!(migrated, replicas(&order.before), "it has lost its slot");
+}
+
 #[test]
 fn only_the_thresholds_raise_to_a_later_format_than_4_orders_a_migration() {
     let keys = [1, 2, 3].map(|it| SigningKey::from_seed(&SecretKey::from_bytes([it; 32])));
