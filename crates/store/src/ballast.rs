@@ -4,7 +4,7 @@
 
 use std::{
     io,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
 use crate::{Disk, Tuning};
@@ -20,12 +20,18 @@ fn is_no_room(error: &io::Error) -> bool {
 #[derive(Default)]
 pub struct Ballast {
     is_in_use: AtomicBool,
+    loan: AtomicU64,
 }
 
 impl Ballast {
     /// Whether the disk has had no other room since the log last needed some of it.
     pub fn is_in_use(&self) -> bool {
         self.is_in_use.load(Relaxed)
+    }
+
+    /// How much of it compaction may take. The rest is for reads and deletes.
+    pub fn loan(&self) -> u64 {
+        self.loan.load(Relaxed)
     }
 
     /// Fills it up, if there is room to spare beside the store's own bytes.
@@ -38,6 +44,8 @@ impl Ballast {
             // Where the file system can't reserve room, there is none.
             let _ = disk.set_ballast(wanted);
         }
+        // Whatever fills the disk may take all that a loan frees, so the last quarter is never lent.
+        (self.loan).store(disk.ballast().saturating_sub(wanted / 4) / 2, Relaxed);
     }
 
     /// Returns whether a write of this many bytes, which has failed so, is worth trying again at once.
@@ -46,7 +54,10 @@ impl Ballast {
         let needed = bytes + 2 * tuning.sector_bytes();
         let is_given = is_no_room(error)
             && (disk.ballast().checked_sub(needed)).is_some_and(|it| disk.set_ballast(it).is_ok());
-        self.is_in_use.fetch_or(is_given, Relaxed);
+        if is_given {
+            self.is_in_use.store(true, Relaxed);
+            self.loan.store(self.loan().saturating_sub(needed), Relaxed);
+        }
         is_given
     }
 }

@@ -198,6 +198,37 @@ fn erased(blocks: &[Block]) -> Vec<&str> {
 }
 
 #[test]
+fn short_disks_erase_expired_secrets_early_once_a_writers_clock_agrees() {
+    const SHORT: u64 = 12_000;
+    let is_erased = |room, clock_ms| {
+        let mut scene = Scene::new();
+        for (name, bytes, ttl_seconds) in [("kept", 50_000, None), ("token", 10_000, Some(1))] {
+            let value = vec![0; bytes].into();
+            scene.write(Write::new(
+                name,
+                Action::Put { value, ttl_seconds },
+                Condition::Always,
+            ));
+        }
+        scene.set_time(START + 20_000);
+        scene.run();
+        scene.clock_ms = Some(clock_ms);
+        (0..3).any(|_| {
+            for seat in [OTHER, SEQUENCER] {
+                (scene.script).hear(scene.script.process(seat), Message::Room(room));
+            }
+            scene.script.pass(11 * MOMENT);
+            scene.forward([put("next", None)]);
+            erased(&scene.run()) == ["token"]
+        })
+    };
+    assert!(is_erased(SHORT, START + 20_000));
+    assert!(!is_erased(0, START + 20_000), "it would not help");
+    assert!(!is_erased(1 << 20, START + 20_000));
+    assert!(!is_erased(SHORT, START));
+}
+
+#[test]
 fn time_that_is_pushed_ahead_erases_nothing() {
     for clock_ms in [Some(START), None] {
         let mut scene = Scene::new();

@@ -91,6 +91,30 @@ fn when_most_disks_are_short_the_largest_app_is_refused_first_and_deletes_go_on(
 }
 
 #[test]
+fn on_full_disks_only_a_write_that_changes_something_gets_its_key_kept() {
+    let mut script = Script::sequencing();
+    let keyed = |key: &str, action, condition| Write {
+        idempotency_key: Some(key.into()),
+        ..Write::new("lock", action, condition)
+    };
+    let take = |key| keyed(key, Action::put("mine"), Condition::Absent);
+    let first = decide(&mut script, caller(), vec![take("first"), take("second")]);
+    let mut when_full = |write| {
+        for seat in [OTHER, SEQUENCER] {
+            script.hear(script.process(seat), Message::Room(0));
+        }
+        script.pass(11 * MOMENT);
+        decide(&mut script, caller(), vec![write])[0]
+    };
+    assert_eq!(when_full(take("third")), Outcome::DisksFull);
+    assert_eq!(when_full(take("second")), first[1]);
+    let release = || keyed("release", Action::Delete, Condition::Always);
+    let released = when_full(release());
+    assert!(matches!(released, Outcome::Done { .. }));
+    assert_eq!(when_full(release()), released);
+}
+
+#[test]
 fn settings_that_were_refused_drop_no_revision() {
     let mut script = Script::sequencing();
     let revise = |name, revise| Write::new(name, Action::Revise(revise), Condition::Always);

@@ -11,21 +11,48 @@ const ROUND_DIVISOR: u64 = 8;
 /// Restarts leave tiny segments, and each is held open.
 const MAX_TINY_SEGMENTS: usize = 16;
 
+/// The ballast is lent only for a segment that frees this many times what it takes.
+const LOAN_RETURN: u64 = 4;
+
+/// On a short disk, a step moves this part of the slack: half of a small disk's ballast.
+const SHORT_STEP_DIVISOR: u64 = 32;
+
 #[derive(Default)]
 pub(super) struct Compaction {
     /// The segments being emptied, and where in the index that goes on.
     round: Option<(Vec<u32>, PackedKey)>,
     /// Empty segments, and the position up to which the log must be durable before they can go.
     retiring: Option<(Vec<u32>, u64)>,
+    /// The log's position after the last step.
+    moved_through: u64,
     pub moved_bytes: u64,
 }
 
 impl Store {
     pub(super) fn compaction_task(&mut self) -> Option<Task> {
-        // Moving values would use up what is left for deletes.
-        let is_cramped = self.shared.ballast.is_in_use() && self.maintenance.lost.is_empty();
-        if self.is_disk_behind() || is_cramped || !self.may_remove_files() {
+        let tuning = &self.shared.tuning;
+        let mut step = tuning.batch();
+        // A lost segment's values are on no disk, so they move whatever that takes.
+        let is_repair = !self.maintenance.lost.is_empty();
+        // Blocks wait behind moved values. If the last room goes, the ballast must hold those too.
+        if !is_repair && self.would_be_short(tuning.slack_bytes) {
+            if !self
+                .log
+                .is_durable(self.maintenance.compaction.moved_through)
+            {
+                return None;
+            }
+            step.bytes = (tuning.slack_bytes / SHORT_STEP_DIVISOR) as usize;
+        }
+        if self.is_disk_behind() || !self.may_remove_files() {
             return None;
+        }
+        if !is_repair && let Some((segments, start)) = self.maintenance.compaction.round.take() {
+            // Something else may have taken its room since it began.
+            let (mut fits, state) = (self.room_to_move(), self.shared.state.read());
+            let rest = segments.iter().filter_map(|id| state.segments.get(id));
+            let rest = Vec::from_iter(rest.filter(|it| fits(&state, it)).map(|it| it.id));
+            self.maintenance.compaction.round = (!rest.is_empty()).then_some((rest, start));
         }
         if self.maintenance.compaction.round.is_none() {
             if self.awaits_retirement() {
@@ -34,7 +61,25 @@ impl Store {
             self.maintenance.compaction.round = Some((self.segments_to_empty()?, Vec::new()));
         }
         let (segments, start) = self.maintenance.compaction.round.clone()?;
-        Some(Task::Compact { start, segments })
+        Some(Task::Compact {
+            start,
+            segments,
+            step,
+        })
+    }
+
+    /// Says of each segment in turn whether its values fit beside those of the ones before it.
+    fn room_to_move(&self) -> impl FnMut(&State, &DataFile) -> bool + use<> {
+        let (free, mut taken) = (self.free_bytes(), 0);
+        let loan = (self.shared.ballast.loan()).saturating_sub(self.log.unsynced_bytes());
+        move |state, segment| {
+            let bytes = used(state, segment.id);
+            let is_worth_a_loan = LOAN_RETURN * bytes <= segment.size();
+            // † Moved values that can't be written would hold up every later block, for good.
+            let fits = taken + bytes <= free.saturating_add(u64::from(is_worth_a_loan) * loan);
+            taken += u64::from(fits) * bytes;
+            fits
+        }
     }
 
     /// Whether upkeep that takes room must wait, since there is little and the next sync frees some.
@@ -50,6 +95,7 @@ impl Store {
         self.doubt_values(sweep.damaged);
         if !sweep.read.is_empty() {
             self.maintenance.compaction.moved_bytes += self.write_values(sweep.read, &sweep.values);
+            self.maintenance.compaction.moved_through = self.log.appended_bytes();
         }
         let round = &mut self.maintenance.compaction.round;
         *round = round.take().map(|(segments, _)| segments).zip(sweep.next);
@@ -98,7 +144,7 @@ impl Store {
     }
 
     fn segments_to_empty(&self) -> Option<Vec<u32>> {
-        let allowance = self.allowance();
+        let (allowance, mut fits) = (self.allowance(), self.room_to_move());
         let state = self.shared.state.read();
         let lost: Vec<u32> = self
             .maintenance
@@ -136,12 +182,13 @@ impl Store {
         });
         let usual = self.shared.tuning.slack_bytes.max(in_use / ROUND_DIVISOR);
         let mut left = usual.min(allowance.round);
-        let fits = |segment: &&Arc<DataFile>| {
+        old.retain(|segment| fits(&state, segment));
+        let is_taken_on = |segment: &&Arc<DataFile>| {
             let had_room = left > 0;
             left = left.saturating_sub(cost(segment));
             had_room
         };
-        let chosen = Vec::from_iter(old.into_iter().take_while(fits).map(|it| it.id));
+        let chosen = Vec::from_iter(old.into_iter().take_while(is_taken_on).map(|it| it.id));
         (!chosen.is_empty()).then_some(chosen)
     }
 

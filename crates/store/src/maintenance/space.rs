@@ -71,6 +71,15 @@ impl Store {
         })
     }
 
+    /// What is free once all that waits is written, the ballast aside.
+    pub(super) fn free_bytes(&self) -> u64 {
+        let (stats, space) = (self.stats(), self.maintenance.space.unwrap_or(u64::MAX));
+        match self.shared.ballast.is_in_use() {
+            true => 0,
+            false => space.saturating_sub(stats.disk_bytes + stats.unsynced_bytes),
+        }
+    }
+
     pub(super) fn allowance(&self) -> Allowance {
         let Some(((usable, live), space)) = self.usable_and_live().zip(self.maintenance.space)
         else {

@@ -305,3 +305,73 @@ fn upkeep_takes_no_more_room_than_slow_syncs_give_back() {
     assert!(node.disk.used_bytes() < size * 4 / 5);
     node.assert_holds(&truth);
 }
+
+/// Three segments and more, on a disk with room, of whose values only those that `stay` are left.
+fn thinned_out(stay: fn(&u32) -> bool, fill: fn(&Node)) -> (Node, Truth) {
+    let (mut node, mut truth) = (Node::tuned(1, Tuning::default()), Truth::default());
+    node.disk.set_size(1 << 30);
+    for n in 0..1200 {
+        truth.block(&[Write::Put(n, 50_000)]);
+        node.follow(&truth);
+        node.tick();
+    }
+    fill(&node);
+    let deletes = (0..1200).filter(|n| !stay(n)).map(Write::Delete);
+    truth.block(&Vec::from_iter(deletes));
+    node.follow(&truth);
+    assert!(node.sync());
+    (node, truth)
+}
+
+#[test]
+fn compaction_begins_no_segment_whose_values_do_not_fit() {
+    const LEFT: u64 = 4 << 20;
+    let leave_little = |node: &Node| node.disk.set_size(node.disk.used_bytes() + LEFT);
+    let (mut node, truth) = thinned_out(|n| n % 5 > 0, leave_little);
+    for _ in 0..300 {
+        if let Some(job) = node.store.maintain() {
+            node.store.finish(job.run());
+        }
+        assert!(Some(node.store.stats().unsynced_bytes) < node.disk.free_bytes());
+        node.sync();
+    }
+    node.assert_holds(&truth);
+}
+
+#[test]
+fn a_compaction_whose_room_is_taken_leaves_the_ballast_to_deletes() {
+    let leave_enough = |node: &Node| node.disk.set_size(node.disk.used_bytes() + (20 << 20));
+    let (mut node, mut truth) = thinned_out(|n| n % 5 > 0, leave_enough);
+    // No sync ends while it runs.
+    for _ in 0..300 {
+        if let Some(job) = node.store.maintain() {
+            node.store.finish(job.run());
+        }
+        if node.store.stats().compacted_bytes == 0 {
+            node.sync();
+        }
+    }
+    assert!(node.store.stats().compacted_bytes > 0);
+    let ballast = node.disk.ballast();
+    node.disk.fill();
+    truth.block(&[Write::Delete(1)]);
+    node.follow(&truth);
+    assert!(node.sync());
+    node.settle();
+    assert!(node.store.is_synced() && node.disk.ballast() > ballast / 4 * 3);
+    node.crash();
+    node.follow(&truth);
+    node.assert_holds(&truth);
+}
+
+#[test]
+fn deletes_give_room_back_on_a_disk_that_something_else_keeps_full() {
+    let (mut node, truth) = thinned_out(|n| n % 100 == 0, |node| node.disk.fill());
+    let (used, ballast) = (node.disk.used_bytes(), node.disk.ballast());
+    node.settle();
+    assert!(node.disk.used_bytes() < used / 3);
+    assert!(node.store.is_synced() && node.disk.ballast() > ballast / 4 * 3);
+    node.crash();
+    node.follow(&truth);
+    node.assert_holds(&truth);
+}

@@ -294,6 +294,7 @@ impl Draft {
             return Some(Outcome::TooManyIdempotencyKeys);
         }
         let expires_ms = self.lifetimes.end_after(IDEMPOTENCY_WINDOW.as_secs(), job);
+        let version = self.header.version;
         let outcome = self.write(app.id, app.quota, job, facts)?;
         // Remembering this refusal would take the room that is lacking, and bar a retry.
         if matches!(
@@ -304,6 +305,10 @@ impl Draft {
                 | Outcome::KeyRefused(KeyRefusal::TooManyVersions)
         ) {
             return Some(outcome);
+        }
+        // An answer takes room too. That of a write which has changed something must be kept all the same.
+        if self.header.version == version && !self.is_within_share(app.id, true, facts) {
+            return Some(Outcome::DisksFull);
         }
         if let Some(end_ms) = old.as_ref().and_then(|it| it.expires_ms) {
             self.note_forgotten(app.id, end_ms.min(clock_ms.unwrap_or(0)), facts);

@@ -15,6 +15,7 @@ use kedge_core::{
     policy::Quota,
     revise::Revise,
     session::MAX_LIFETIME_LAG_MS,
+    status::DiskSpace,
     timing::MAX_SEQUENCER_SLOW_FOR,
     write::{Action, Write},
 };
@@ -24,6 +25,7 @@ use super::{
     Draft, Facts,
     forgotten::{self, MAX_WOBBLE_MS, SLACK_MS},
     revisions::REVISION_BYTES,
+    secrets::{RECORD_BYTES, disk_bytes},
 };
 use crate::message::ClientWrite;
 
@@ -203,6 +205,20 @@ impl Lifetimes {
 fn excess_keys(quota: Quota, usage: Usage) -> u64 {
     let most = quota.secrets.max(MIN_IDEMPOTENCY_KEYS);
     usage.idempotency_keys.saturating_sub(most * 9 / 10)
+}
+
+/// How many of an app's expired secrets must go before it is well within its share of the disks.
+fn excess_on_disks(usage: Usage, room: u64) -> u64 {
+    let share_of = |room: u64| room.saturating_mul(DiskSpace::SHARE);
+    let (taken, expired) = (
+        disk_bytes(&usage),
+        usage.expired_bytes + RECORD_BYTES * usage.expired,
+    );
+    // They stay if the app would be refused without them too.
+    if expired == 0 || taken - expired > share_of(room.saturating_add(usage.expired_bytes)) {
+        return 0;
+    }
+    (taken.saturating_sub(share_of(room) / 2)).div_ceil(expired / usage.expired.max(1))
 }
 
 /// How many of an app's keys may go at all.
@@ -395,7 +411,8 @@ impl Draft {
         let (usage, quota) = (facts.store.usage(app), leave.quota);
         let excess_bytes = (usage.bytes + usage.expired_bytes).saturating_sub(quota.bytes);
         let excess_secrets = ((usage.secrets + usage.expired).saturating_sub(quota.secrets))
-            .max(excess_bytes.div_ceil((usage.expired_bytes / usage.expired.max(1)).max(1)));
+            .max(excess_bytes.div_ceil((usage.expired_bytes / usage.expired.max(1)).max(1)))
+            .max(excess_on_disks(usage, facts.disk_room));
 
         // † A clock that hosts can't set must agree.
         let agreed_ms = leave.clock_ms.min(facts.time_ms);
