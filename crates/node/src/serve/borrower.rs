@@ -24,6 +24,10 @@ const HEDGE: Duration = Duration::from_millis(350);
 const MAX_TRIES: usize = 4;
 /// How long a peer that declined, or was silent, comes last.
 const REST: Duration = Duration::from_secs(1);
+/// How long a peer that has still not answered comes after the others. The sequencer may hear it all the while.
+const SILENCE_COUNTS_FOR: Duration = Duration::from_secs(60);
+/// After so many silent peers, a cut from their region is likelier than their deaths.
+const SILENCES_AT_HOME: usize = 2;
 /// A node spreads its reads over this many peers, so that its links do not grow with the cluster.
 const LENDERS: usize = 3;
 
@@ -41,6 +45,8 @@ pub(crate) struct Borrower {
     /// When a try becomes overdue, its id, and which try it is.
     sent: VecDeque<(Duration, u64, usize)>,
     resting: BTreeMap<IncarnationId, Duration>,
+    /// Those that have sent nothing since another answered in their place, and until when that counts.
+    silent: BTreeMap<IncarnationId, Duration>,
     /// The own height at which `open` was last searched.
     searched_at: Option<u64>,
 }
@@ -102,6 +108,7 @@ impl Borrower {
         loan: Box<Loan>,
         cx: &mut Context,
     ) -> Option<Box<Loan>> {
+        self.silent.remove(&from);
         let open = self.open.get_mut(&id)?;
         open.awaited.extract_if(.., |it| *it == from).next()?;
         if loan.is_declined() {
@@ -109,6 +116,10 @@ impl Borrower {
             self.send_after(0, id);
             return None;
         }
+        // While nobody answers, the cut may be this node's own, and says nothing of them.
+        let earlier = open.asked.iter().take_while(|it| **it != from);
+        let overtaken = earlier.filter(|it| open.awaited.contains(it));
+        (self.silent).extend(overtaken.map(|&peer| (peer, cx.now + SILENCE_COUNTS_FOR)));
         let Some((token, _)) = self.open.remove(&id)?.read else {
             return Some(loan);
         };
@@ -146,6 +157,7 @@ impl Borrower {
             }
         }
         self.resting.retain(|_, until| cx.now < *until);
+        self.silent.retain(|_, until| cx.now < *until);
         let mut peers = None;
         while let Some((_, id)) = self.unsent.pop_front_if(|it| rounds.is_answered(it.0)) {
             let peers = peers.get_or_insert_with(|| self.rank_peers(outlook, cx));
@@ -178,7 +190,8 @@ impl Borrower {
         };
         let fit = peers.iter().filter(is_fit);
         // A whole region falls behind together.
-        let abroad = (fit.clone()).find(|it| it.rank.is_far && open.awaited.len() < tries);
+        let has_home_failed = open.awaited.len() < tries || tries == SILENCES_AT_HOME;
+        let abroad = (fit.clone()).find(|it| it.rank.is_far && has_home_failed);
         let best = fit.clone().next().map(|it| it.rank);
         let equals = Vec::from_iter(fit.take(LENDERS).filter(|it| Some(it.rank) == best));
         let in_turn = (id as usize).checked_rem(equals.len()).map(|it| equals[it]);
@@ -208,6 +221,7 @@ impl Borrower {
             id: process.id,
             rank: Rank {
                 is_resting: self.resting.contains_key(&process.id),
+                is_silent: self.silent.contains_key(&process.id),
                 is_late: !outlook.prompt.contains(seat),
                 is_far: slot.region != cx.region,
                 is_cold: slot.region != cx.region && !warm.contains(seat),
@@ -229,6 +243,7 @@ struct Peer {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
     is_resting: bool,
+    is_silent: bool,
     is_late: bool,
     is_far: bool,
     /// A new link to another region takes two more round trips.

@@ -194,3 +194,38 @@ fn a_joiner_that_lacks_the_keys_to_open_its_store_asks_again() {
     script.tell(ToNode::Denied(Refusal::Waiting));
     assert!(tries_to_register(&mut script));
 }
+
+/// Has members of these regions beside the node, which is of region `a`.
+pub fn seat_members(script: &mut Script, regions: &str) {
+    for (seat, region) in (1..).zip(regions.chars()) {
+        if !script.view.slots.contains_key(&seat) {
+            script.replace(seat);
+        }
+        let slot = Slot {
+            region: region.into(),
+            ..Slot::clone(&script.view.slots[&seat])
+        };
+        script.change(Change::Slot(seat, Arc::new(slot)));
+    }
+    script.confirm();
+}
+
+#[test]
+fn a_joiner_is_ready_early_only_if_any_stop_leaves_members_in_two_regions() {
+    let is_ready = |regions: &str, unheard| {
+        let mut script = joiner();
+        seat_members(&mut script, regions);
+        report_after(&mut script, |script| {
+            let block = child_of(&script.header);
+            let (mut news, seats) = (script.news_of(&block), script.view.slots.keys().copied());
+            news.route.heard = seats.filter(|it| Some(*it) != unheard).collect();
+            script.hear(script.process(SEQUENCER), Message::Spread(news));
+            script.anchor(&block);
+        });
+        script.node.gate().is_spare()
+    };
+    assert!(is_ready("aaaaabc", None));
+    assert!(!is_ready("aaaaabc", Some(7)));
+    assert!(is_ready("aaaabbc", Some(7)));
+    assert!(is_ready("aaaaaab", Some(7)));
+}

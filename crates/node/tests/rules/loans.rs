@@ -4,6 +4,8 @@ use kedge_core::{frames::Which, ids::IncarnationId, log::Block, status::Refusal}
 use kedge_node::{Borrowed, Event, Lent, Loan, Lookup, Message, Reply, Request, Wanted};
 use kedge_testkit::script::*;
 
+use crate::joiners::seat_members;
+
 /// Starts a read whose head the node lacks, and returns that block.
 fn borrow(script: &mut Script) -> Block {
     let missed = child_of(&script.header);
@@ -110,4 +112,33 @@ fn another_peer_is_asked_after_a_refusal_or_after_a_silence_and_a_confirm() {
         lend(&mut script, second);
         assert!(matches!(outcome(&script), Some(Ok(Borrowed::Loan(_)))));
     }
+}
+
+#[test]
+fn a_node_that_is_cut_from_its_own_region_borrows_abroad_and_remembers_that() {
+    let mut script = Script::serving();
+    seat_members(&mut script, "aaaaab");
+    let far = script.process(6);
+    let tries = [(); 4].map(|()| {
+        script.outputs.clear();
+        let missed = borrow(&mut script);
+        for _ in 0..8 {
+            if asked(&script).last().unwrap().0 != far {
+                script.commit();
+                script.confirm();
+            }
+        }
+        let asked = asked(&script);
+        assert_eq!(asked[asked.len() - 1].0, far);
+        lend(&mut script, asked[asked.len() - 1]);
+        assert!(matches!(outcome(&script), Some(Ok(Borrowed::Loan(_)))));
+        script.spread(&missed);
+        for _ in 0..6 {
+            script.commit();
+            script.confirm();
+        }
+        script.commit();
+        asked.len()
+    });
+    assert_eq!(tries, [3, 3, 2, 1]);
 }

@@ -1,13 +1,14 @@
 //! Whether a joiner may call itself ready before it has the data.
 //!
 //! A rolling replacement stops an old node for each new one that is ready. So a joiner is ready only if the
-//! cluster could lose one member for it, and one for each joiner before it, and still have both its majorities.
+//! cluster could lose one member for it, and one for each joiner before it, and still have both its majorities,
+//! with members in two regions.
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::{collections::BTreeMap, sync::atomic::Ordering::SeqCst};
 
 use kedge_core::{
     seats::{Seat, Seats},
-    view::{SlotState, View},
+    view::{SPANNED_FROM, SlotState, View},
 };
 
 use crate::{message::HEARD_FOR, node::Node};
@@ -40,5 +41,18 @@ fn can_spare_a_member_for(joiner: Seat, heard: &Seats, view: &View) -> bool {
         // † Otherwise a roll could stop the last nodes that have the data.
         2 * staying.count().saturating_sub(stops) > all.count()
     };
-    keep_majority(|it| it == SlotState::Member) && keep_majority(|it| it != SlotState::Trial)
+    keep_majority(|it| it == SlotState::Member)
+        && keep_majority(|it| it != SlotState::Trial)
+        && keeps_two_regions(stops, heard, view)
+}
+
+/// Whichever members are stopped. A joiner does not count, since only a stored block makes it a member.
+fn keeps_two_regions(stops: usize, heard: &Seats, view: &View) -> bool {
+    let mut staying = BTreeMap::<&str, usize>::new();
+    for (seat, slot) in (view.slots.iter()).filter(|(_, it)| it.state == SlotState::Member) {
+        *staying.entry(&slot.region).or_default() +=
+            usize::from(heard.contains(*seat) && !slot.leaving);
+    }
+    let all: usize = staying.values().sum();
+    staying.len() < SPANNED_FROM || staying.values().all(|within| all - within > stops)
 }
