@@ -14,7 +14,7 @@ use crate::{
     carry::CarriedBlock,
     clock::Span,
     crypto::SecretKey,
-    format::{since_2, since_3, since_4},
+    format::{since_2, since_3, since_4, since_6},
     ids::{Hash, IncarnationId, Nonce},
     keying::Keying,
     lag::Starved,
@@ -120,6 +120,9 @@ pub struct Anchor {
     /// Of the head's block.
     #[serde(with = "since_2")]
     pub floor: u64,
+    /// The head's, if its block has no effects. See [`ToNode::Idle`].
+    #[serde(with = "since_6")]
+    pub idle: Option<Box<Header>>,
 }
 
 /// The registry anchors no lifetime that counts from longer ago than this. So it does not matter what
@@ -215,6 +218,9 @@ pub enum ToNode {
     Ruling(u64, Box<Ruling>),
     /// At format 4, in place of a confirm: a node has objected, and only a recovery ends that.
     Disputed,
+    /// At format 6, after [`Self::Carried`], while the log stands still: the last block that a majority has stored,
+    /// if that has no effects. A node that has its state goes on from it, though all who stored it may be gone.
+    Idle(Box<Header>),
 }
 
 pub const FOLLOW_FOR: Duration = Duration::from_millis(1500);

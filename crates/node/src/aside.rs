@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `recovery-ERA-HEIGHT-HASH` | On hearing of a recovery | Once the recovered chain has passed through the same state. Otherwise only by hand |
 //! | `recovery-ERA-unread` | In place of that, if the recovery has given up some of the disk's keys | Only by hand |
-//! | `unread-ERA-HEIGHT` | For files that the node had no key for, once it has caught up without them | Only by hand |
+//! | `unread-ERA-HEIGHT` | For files that the node had no key for or could not open, once it has caught up without them | Only by hand |
 //! | `copy-ERA-HEIGHT` | Before a copy over a usable state, whose source may die half way | Once a later state of that era is whole and on disk, or the disk can't hold both |
 //!
 //! A folder's label [can end](set_aside) in `+2` and so on. It goes with the first.
@@ -27,7 +27,7 @@ pub(crate) struct Asides {
     in_doubt: Option<(String, Digest)>,
     /// Labels whose states came again.
     cleared: Vec<String>,
-    /// Files that the store had no key for.
+    /// Files that the store had no key for, or could not open.
     unread: Vec<String>,
     /// True at first, since an earlier process may have left some.
     may_have_copies: bool,
@@ -64,6 +64,10 @@ fn move_aside(disk: &dyn Disk, label: &str, names: &[String]) -> std::io::Result
     disk.sync()
 }
 
+fn copy_prefix(era: u32) -> String {
+    format!("copy-{era}-")
+}
+
 impl Asides {
     pub fn new(disk: Arc<dyn Disk>, store: &Store) -> Self {
         Self {
@@ -94,7 +98,7 @@ impl Asides {
     pub fn before_copy(&mut self, store: &mut Store) {
         let height = store.applied().height;
         if height > 0 && store.has_all_records() && self.in_doubt.is_none() {
-            store.set_aside(format!("copy-{}-{height}", self.era), OTHER_FILES);
+            store.set_aside(format!("{}{height}", copy_prefix(self.era)), OTHER_FILES);
             self.may_have_copies = true;
         }
     }
@@ -121,6 +125,11 @@ impl Asides {
         })
     }
 
+    /// For such a copy too, if the state from before it is still to be set aside, and the disk refuses that.
+    pub fn do_without(&self, store: &mut Store) {
+        store.call_off_asides(&copy_prefix(self.era));
+    }
+
     /// For once the state at `height`, anchored in the present era, is whole and on disk.
     pub fn tidy(&mut self, height: u64) -> Tidying {
         self.may_have_copies = false;
@@ -140,11 +149,11 @@ impl Tidying {
         if !self.unread.is_empty() {
             let label = format!("unread-{}-{}", self.era, self.height);
             match move_aside(&*self.disk, &label, &self.unread) {
-                Ok(()) => tracing::warn!("keeps files that it has no key for in set-aside/{label}"),
+                Ok(()) => tracing::warn!("keeps files that it could not read in set-aside/{label}"),
                 Err(error) => tracing::warn!("cannot make set-aside/{label}: {error}"),
             }
         }
-        let prefix = format!("copy-{}-", self.era);
+        let prefix = copy_prefix(self.era);
         let is_superseded = |label: &String| {
             let label = label.split('+').next().unwrap_or(label);
             let height = label.strip_prefix(&prefix).and_then(|it| it.parse().ok());

@@ -37,6 +37,8 @@ use crate::{
 const AT_HOME_FOR: Duration = Duration::from_secs(1);
 /// Some 30 ms of a busy cluster's writes. The tree is seldom further behind the registry.
 const MAX_OFFERED_BYTES: usize = 128 << 10;
+/// While anchors come, peers have the blocks, and a node that replays those keeps its watches and its history.
+const STANDS_STILL_AFTER: Duration = Duration::from_secs(2);
 
 pub(crate) struct Nodes {
     updates: Updates,
@@ -439,7 +441,13 @@ impl Registry {
                     .carried
                     .iter()
                     .filter(|it| it.head.height > height);
-                self.tell(from, ToNode::Carried(blocks.cloned().collect()))
+                self.tell(from, ToNode::Carried(blocks.cloned().collect()));
+                let moved_at = self.census.anchored_at.unwrap_or_default();
+                if self.now() >= moved_at + STANDS_STILL_AFTER
+                    && let Some(header) = self.state().idle_header()
+                {
+                    self.tell(from, ToNode::Idle(header));
+                }
             }
             _ => {}
         }

@@ -62,7 +62,9 @@ impl Registry {
                 .collect(),
             margin: self.margin(),
             removal: self.removal(),
-            dropped: state.dropped.iter().map(|it| it.node).collect(),
+            dropped: (state.dropped.iter().map(|it| it.node))
+                .filter(|it| state.view.seat_of_node(it).is_none())
+                .collect(),
             issuers_of_dropped: state.dropped.iter().filter_map(|it| it.issuer).collect(),
             forgotten_successions: Vec::new(),
             time_in_doubt: (self.freshness(state.time_ms).span()).filter(|it| it.is_wide()),

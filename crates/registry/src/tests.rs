@@ -204,6 +204,7 @@ fn anchor(state: &mut State, height: u64, seats: &[Seat], epoch: u64) {
 
 fn first_terms_anchor(height: u64, seats: &[Seat], epoch: u64) -> Anchor {
     Anchor {
+        idle: None,
         floor: epoch,
         lifetimes_from_ms: None,
         version: None,

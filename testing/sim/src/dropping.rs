@@ -203,8 +203,50 @@ fn nodes_on_old_disks_cannot_drop_those_that_have_the_head() -> Checked {
     let old = copy_disks(&world, world.nodes());
     world.run_for(SECOND)?;
     let holders = Vec::from_iter(world.nodes().skip(3));
+    world.await_a_write(&holders)?;
     world.befall(Fate::Killed, &holders);
     (old[..3].iter()).for_each(|(machine, disk)| restart_from(&mut world, *machine, disk));
+    world.run_for(20 * SECOND)?;
+    assert_eq!(world.member_count(), 9);
+    world.demand_progress(PATIENCE)
+}
+
+/// The first three of nine miss some seconds, with a write in them or not, and then the others die.
+fn outlive_the_rest(fate: Fate, has_write: bool) -> Checked<(World, Vec<MachineId>)> {
+    let mut world = loaded(9, 3, 0)?;
+    world.set_load(None);
+    world.run_for(60 * SECOND)?;
+    let nodes = Vec::from_iter(world.nodes());
+    let (left, lost) = nodes.split_at(3);
+    world.await_a_write(&nodes)?;
+    world.run_for(SECOND)?;
+    world.befall(fate, left);
+    if has_write {
+        world.await_a_write(lost)?;
+    }
+    world.run_for(4 * SECOND)?;
+    world.befall(Fate::Killed, lost);
+    world.run_for(SECOND)?;
+    Ok((world, left.into()))
+}
+
+#[test]
+fn survivors_that_have_missed_only_empty_blocks_go_on() -> Checked {
+    for fate in [Fate::Killed, Fate::CutOff] {
+        let (mut world, left) = outlive_the_rest(fate, false)?;
+        world.revive(&left);
+        world.run_for(10 * SECOND)?;
+        assert_eq!(world.member_count(), 3, "{fate:?}");
+        world.await_a_write(&left)?;
+        world.demand_progress(PATIENCE)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn survivors_that_have_missed_a_write_wait() -> Checked {
+    let (mut world, left) = outlive_the_rest(Fate::Killed, true)?;
+    world.revive(&left);
     world.run_for(20 * SECOND)?;
     assert_eq!(world.member_count(), 9);
     world.demand_progress(PATIENCE)

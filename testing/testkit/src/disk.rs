@@ -70,6 +70,7 @@ struct Content {
     is_stranded: bool,
     /// Reads that touch it fail.
     bad_byte: Option<usize>,
+    syncs_fail: bool,
 }
 
 impl MemDisk {
@@ -170,6 +171,10 @@ impl MemDisk {
     /// Reads of this byte fail for as long as the file lasts.
     pub fn wear_out(&self, name: &str, offset: usize) {
         self.folder.lock().files[name].content.lock().bad_byte = Some(offset);
+    }
+
+    pub fn fail_syncs_of(&self, name: &str) {
+        self.folder.lock().files[name].content.lock().syncs_fail = true;
     }
 
     pub fn set_unlistable(&self, is_unlistable: bool) {
@@ -411,7 +416,7 @@ impl File for MemFile {
     fn sync(&self) -> io::Result<()> {
         let mut content = self.content.lock();
         self.faults.lock().given.iter_mut().for_each(|it| *it = 0);
-        if self.faults.lock().syncs_fail {
+        if content.syncs_fail || self.faults.lock().syncs_fail {
             content.is_stranded = true;
             return Err(io::Error::other("a sync failed"));
         }

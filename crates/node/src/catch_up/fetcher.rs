@@ -15,6 +15,9 @@ const GRACE: Duration = Duration::from_millis(40);
 /// In blocks: what a link loses while it is dialled again.
 pub const SHORT_GAP: u64 = 128;
 
+/// A block also brings its receipts, and can be passed on, which its header alone can't.
+const PEERS_FIRST_FOR: Duration = Duration::from_secs(2);
+
 /// So many questions for a few blocks are likelier to have met cuts than a queue.
 const LIKELY_CUTS: usize = 5;
 
@@ -22,6 +25,8 @@ const LIKELY_CUTS: usize = 5;
 pub(super) struct Fetcher {
     /// The tip at which a gap was first seen, and when.
     stuck: Option<(Head, Duration)>,
+    /// The same, but an answer does not make it due.
+    waiting: Option<(Head, Duration)>,
     /// Who showed this gap, or last sent blocks for it. Those nearer may all lack them, and its link is warm.
     supplier: Option<IncarnationId>,
     has_asked_supplier: bool,
@@ -33,6 +38,10 @@ impl Fetcher {
     pub fn turns_to_registry(&mut self, peers: &Peers, cx: &mut Context) -> bool {
         let is_overdue = self.stuck.is_some_and(|(_, since)| cx.due(since + HEDGE));
         (peers.failures > 0 || is_overdue) && cx.every(&mut self.next_registry_ask, HEDGE)
+    }
+
+    pub fn has_waited(&self, now: Duration) -> bool {
+        (self.waiting).is_some_and(|(_, since)| now >= since + PEERS_FIRST_FOR)
     }
 
     pub fn on_gap(&mut self, parent: IncarnationId, missed: u64) {
@@ -72,8 +81,9 @@ impl Fetcher {
         // An unchecked disk may be ahead of the registry, and a copy would give that up.
         if !ledger.has_gap() || !is_checked {
             (self.stuck, self.supplier, self.next_ask) = (None, None, Duration::ZERO);
-            return;
+            return self.waiting = None;
         }
+        self.waiting = (self.waiting.filter(|(at, _)| *at == tip)).or(Some((tip, cx.now)));
         let stuck = self.stuck.filter(|(at, _)| *at == tip);
         let (_, since) = *self.stuck.insert(stuck.unwrap_or((tip, cx.now)));
         let is_far = ledger.highest_anchored() > Some(tip.height + ledger.store.run_blocks());

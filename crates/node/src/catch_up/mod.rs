@@ -85,6 +85,11 @@ impl CatchUp {
         self.fetcher.turns_to_registry(&self.peers, cx)
     }
 
+    /// Whether peers have had their time to give the next block.
+    pub fn have_peers_failed(&self, now: Duration) -> bool {
+        self.fetcher.has_waited(now)
+    }
+
     /// The parent has sent a block that does not chain, so a message was probably lost on the way.
     pub fn on_gap(&mut self, parent: IncarnationId, missed: u64) {
         self.fetcher.on_gap(parent, missed);

@@ -8,6 +8,8 @@ use std::{
 use kedge_core::{
     branches::are_near,
     carry::CarriedBlock,
+    format::Format,
+    log::Header,
     session::{Confirmed, Fenced, Stamp, ToNode, ToRegistry},
     status::Refusal,
     view::{View, ViewUpdate},
@@ -109,6 +111,7 @@ impl Node {
             }
             ToNode::Reach(reach) => self.on_reach(reach),
             ToNode::Carried(blocks) => self.on_carried(&blocks),
+            ToNode::Idle(header) => self.on_idle(&header),
             ToNode::Fence { attempt } => self.on_fence(attempt, slot),
             ToNode::Unfence { attempt } => {
                 if matches!(&self.role, Role::Fenced(fence) if fence.attempt == attempt) {
@@ -222,7 +225,9 @@ impl Node {
         let needs_refill =
             self.catch_up.is_data_missing(cx.now) && applied.is_some_and(|it| it > stamp.stored);
         let applied = applied.map(|it| if needs_refill { stamp.stored } else { it });
-        let Some(applied) = applied.filter(|&it| it.max(stamp.stored) < stamp.head.height) else {
+        let carries = stamp.stored < stamp.head.height;
+        let may_help = carries || cx.view.format >= Format::V6;
+        let Some(applied) = applied.filter(|&it| it < stamp.head.height && may_help) else {
             return;
         };
         // No peer is worth waiting for while the tree is stuck, or the next term waits for this node.
@@ -250,6 +255,18 @@ impl Node {
             Vec::from_iter(blocks.filter(|block| block.header().floor <= self.cx.view.epoch));
         self.catch_up.refill(&blocks, ledger, self.cx.now);
         blocks.into_iter().for_each(|block| ledger.add(block));
+    }
+
+    fn on_idle(&mut self, header: &Header) {
+        if self.may_vote()
+            && header.floor <= self.cx.view.epoch
+            && self.catch_up.have_peers_failed(self.cx.now)
+            && let Some(ledger) = self.disk.checked_mut()
+            && ledger.step_to(header)
+        {
+            self.catch_up.reset(ledger);
+            self.on_jumped();
+        }
     }
 
     fn on_view(&mut self, view: Arc<View>) {

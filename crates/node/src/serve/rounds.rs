@@ -183,7 +183,12 @@ impl Rounds {
     pub fn close(&mut self, id: u64, now: Duration) -> Option<Round> {
         let position = self.open.iter().position(|round| round.id == id)?;
         let round = self.open.drain(..=position).next_back()?;
-        let took = (now - round.started_at).min(MAX_PATIENCE);
+        // Rounds that a cut has held back end together, and say nothing of how long the next should take.
+        let most = match round.awaited {
+            Some(_) => MAX_PATIENCE,
+            None => (2 * self.usual).clamp(MIN_PATIENCE, MAX_PATIENCE),
+        };
+        let took = (now - round.started_at).min(most);
         self.jitter = (7 * self.jitter + took.abs_diff(self.usual)) / 8;
         self.usual = (7 * self.usual + took) / 8;
         Some(round)

@@ -7,10 +7,10 @@ use kedge_core::{
     status::Refusal,
     view::{Change, SecretState},
 };
-use kedge_node::{Answer, Message, Output};
+use kedge_node::{Answer, Ask, Message, Output};
 use kedge_store::Disk;
 
-use kedge_testkit::script::*;
+use kedge_testkit::{script::*, store};
 
 fn labels(script: &Script) -> Vec<String> {
     script.disk.list_aside().unwrap()
@@ -90,6 +90,43 @@ fn the_state_before_a_copy_goes_once_the_new_one_is_durable_although_blocks_keep
         labels(&script).len()
     });
     assert_eq!(counts[3], 0, "{counts:?}");
+}
+
+#[test]
+fn a_state_that_has_no_room_aside_is_given_up_only_for_a_copy_that_a_peer_answers() {
+    for is_answered in [false, true] {
+        let (mut script, truth) = (Script::serving(), store::history(300, 1));
+        let source = store::Node::with(1, &truth);
+        script.disk.set_size(script.disk.used_bytes());
+        script.pass(2 * SECOND);
+        script.anchor(truth.last());
+        script.confirm();
+        script.disk.set_full(true);
+        for _ in 0..300 {
+            script.pass(MOMENT);
+            let asked = Vec::from_iter(script.sent().filter_map(|(to, it)| match it {
+                Message::Ask { id, ask } => Some((to, *id, ask.clone())),
+                _ => None,
+            }));
+            script.outputs.clear();
+            for (peer, id, ask) in asked {
+                let answer = match ask {
+                    Ask::Blocks { .. } => Answer::CopyFrom(script.header.clone()),
+                    Ask::Piece { request, .. } if is_answered => {
+                        Answer::Piece(source.answer(&request).unwrap().0)
+                    }
+                    _ => continue,
+                };
+                script.hear(peer, Message::Answer { id, answer });
+            }
+        }
+        // Whatever it still means to set aside, it now can.
+        script.disk.set_size(1 << 30);
+        script.pass(2 * SECOND);
+        script.disk.set_full(false);
+        script.pass(SECOND);
+        assert_eq!(labels(&script).is_empty(), is_answered);
+    }
 }
 
 #[test]

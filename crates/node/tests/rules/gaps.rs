@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use kedge_core::{
     ids::IncarnationId,
-    log::{Block, Header, Notes},
+    log::{Block, Digest, Header, Notes},
+    session::ToNode,
     status::Refusal,
     view::{Change, Slot, SlotState},
 };
@@ -223,4 +224,61 @@ fn a_far_joiner_that_alone_has_the_state_gets_the_next_questions_too() {
         script.hear(peer, Message::Answer { id, answer });
     }
     assert!(refused < 5, "{refused}");
+}
+
+/// Whether the node goes on from this header, once no peer has answered for a while.
+fn steps_to(script: &mut Script, last: &Block) -> bool {
+    for _ in 0..10 {
+        script.confirm();
+        script.tell(ToNode::Idle(last.header().clone().into()));
+    }
+    let next = child_of(last.header());
+    script.spread(&next);
+    script.pass(SECOND);
+    script.has_acked(&next)
+}
+
+#[test]
+fn a_node_steps_only_to_an_anchored_header_of_its_own_state() {
+    let steps = |more_versions, digest: Option<Digest>, is_anchored| {
+        let mut script = Script::serving();
+        let header = child_of(child_of(&script.header).header()).header().clone();
+        let last = block(Header {
+            version: header.version + more_versions,
+            digest: digest.unwrap_or(header.digest),
+            ..header
+        });
+        let other = child_of(last.header());
+        script.anchor(if is_anchored { &last } else { &other });
+        steps_to(&mut script, &last)
+    };
+    assert!(steps(0, None, true));
+    assert!(!steps(2, None, true));
+    assert!(!steps(0, Some(Digest([1; 16])), true));
+    assert!(!steps(0, None, false));
+}
+
+#[test]
+fn a_node_that_has_only_stored_the_last_write_applies_it_and_steps_on_durably() {
+    let mut script = Script::serving();
+    let effects = store::history(1, 1).blocks[0].effects().to_vec();
+    let header = Header {
+        version: effects[0].version(),
+        digest: secret().digest_key().record(effects[0].record().unwrap()),
+        ..child_of(&script.header).header().clone()
+    };
+    let written = Block::new(header, effects, Vec::new());
+    script.spread(&written);
+    let last = child_of(child_of(written.header()).header());
+    script.anchor(&last);
+    assert!(steps_to(&mut script, &last) && script.has_applied(&written));
+
+    script.disk.crash();
+    script.reboot();
+    for _ in 0..3 {
+        script.confirm();
+        script.commit();
+    }
+    script.confirm();
+    assert_eq!(script.refusal(), None);
 }

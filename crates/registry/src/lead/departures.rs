@@ -103,9 +103,13 @@ impl Departures {
         };
         let heard = (cx.census).storers(view, cx.now, |it| self.is_heard(cx, it));
         let spare = view.spare_among(floor, |it| !self.is_heard(cx, it));
+        let mut rest = with_leaving(view, spare.iter());
+        // The window sends back the joiners that store nothing, but only once the silent are leaving.
+        (rest.slots)
+            .retain(|&seat, it| it.state == SlotState::Member || heard.whole.contains(seat));
         let could_go_on = match spare.is_empty() {
-            true => view.is_quorum(&heard),
-            false => with_leaving(view, spare.iter()).completes_removal(&heard),
+            true => rest.is_quorum(&heard),
+            false => rest.completes_removal(&heard),
         };
         if could_go_on != self.could_go_on.0 {
             self.could_go_on = (could_go_on, cx.now);

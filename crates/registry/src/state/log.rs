@@ -66,6 +66,7 @@ impl State {
             return false;
         }
         self.stored_version = anchor.version;
+        self.idle.clone_from(&anchor.idle);
         self.carried
             .retain(|block| block.head.height > anchor.head.height);
         if self.carried.is_empty() {
@@ -96,6 +97,7 @@ impl State {
         for seat in self.seats_where(|slot| slot.state == SlotState::Joining) {
             if storers.whole.contains(seat) && self.view.seated_since(seat, epoch) {
                 self.edit(seat, |slot| slot.state = SlotState::Member);
+                self.forget_absence(self.view.slots[&seat].node);
                 self.retire_banned();
             }
         }

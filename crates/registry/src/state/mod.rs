@@ -112,9 +112,12 @@ pub(crate) struct State {
     /// The processes that asked to leave, while no admin has removed their slots too.
     #[serde(with = "kedge_core::format::since_4")]
     leavers: BTreeSet<IncarnationId>,
-    /// Those that have not come back, oldest first.
+    /// Those that are not members again, oldest first.
     #[serde(with = "kedge_core::format::since_5")]
     pub dropped: VecDeque<silent::Dropped>,
+    /// That of the last anchor's block, if it has no effects.
+    #[serde(with = "kedge_core::format::since_6")]
+    idle: Option<Box<Header>>,
     #[serde(skip)]
     record_index: RecordIndex,
     #[serde(skip)]
@@ -206,6 +209,7 @@ impl State {
             head_term: 0,
             stored_version: None,
             carried: VecDeque::new(),
+            idle: None,
             base: head,
             time_ms: 0,
             corrections: time::Corrections::default(),

@@ -1,7 +1,9 @@
 //! Silent members: which of them are leaving, and what is remembered of those that were dropped.
 
 use kedge_core::{
+    format::Format,
     ids::{IncarnationId, NodeId, PublicKey},
+    log::Header,
     seats::Seat,
     status::Refusal,
     view::SlotState,
@@ -23,6 +25,14 @@ impl State {
     /// † A registry on probation may be on old disks, and the silent members may be the ones that would object.
     pub fn drops_silent(&self) -> bool {
         self.view.drop_floor().is_some() && self.is_open() && !self.is_on_probation()
+    }
+
+    /// For the nodes that have missed only blocks without effects.
+    pub fn idle_header(&self) -> Option<Box<Header>> {
+        // † On probation, those that stored it may be the ones that would object, unless the admins have given them up.
+        let may_do_without =
+            !self.is_on_probation() || self.view.slots.values().any(|it| it.is_removed());
+        (self.idle.clone()).filter(|_| self.is_open() && may_do_without)
     }
 
     pub(super) fn mark_silent(&mut self, node: NodeId, is_silent: bool) {
@@ -74,10 +84,23 @@ impl State {
 
     /// A dropped process that wakes after a later boot of its platform must not take that one's slot.
     pub(super) fn welcome_back(&mut self, candidate: &Candidate) {
-        let process = self.forget_dropped(&candidate.node);
-        if let Some(earlier) = process.filter(|it| *it != candidate.incarnation.id) {
+        let (node, id) = (candidate.node, candidate.incarnation.id);
+        let joins = self.count(|it| it.node == node && it.state == SlotState::Member) == 0;
+        // A joiner can be sent back to waiting, and then needs its right to return again.
+        let process = match self.view.format >= Format::V6 && joins && self.was_member(candidate) {
+            true => (self.dropped.iter_mut().rfind(|it| it.node == node))
+                .and_then(|it| it.process.replace(id)),
+            false => self.forget_absence(node),
+        };
+        if let Some(earlier) = process.filter(|it| *it != id) {
             self.note_departure(earlier, Refusal::Replaced);
         }
+    }
+
+    /// Ends a former member's right to return on old papers. Returns the process that it had, if it was dropped.
+    pub(super) fn forget_absence(&mut self, node: NodeId) -> Option<IncarnationId> {
+        self.cut_off_members.remove(&node);
+        self.forget_dropped(&node)
     }
 
     /// Returns the process that it had.

@@ -168,7 +168,6 @@ impl State {
         if self.view.seat_of(&id).is_some() || self.may_seat(&candidate).is_err() {
             return;
         }
-        self.cut_off_members.remove(&candidate.node);
         self.welcome_back(&candidate);
         self.mark_silent(candidate.node, false);
         let mut incarnation = candidate.incarnation;
@@ -230,7 +229,10 @@ impl State {
     pub(super) fn start_removal(&mut self, seat: Seat) {
         match self.view.slots[&seat].state {
             SlotState::Member => self.edit(seat, |it| (it.leaving, it.is_silent) = (true, false)),
-            _ => self.vacate(seat, Some(Refusal::Removed)),
+            _ => {
+                self.forget_absence(self.view.slots[&seat].node);
+                self.vacate(seat, Some(Refusal::Removed))
+            }
         }
     }
 

@@ -6,6 +6,7 @@ use kedge_core::{
     attest::{Issuer, PlatformCertificate},
     format::Format,
     ids::Nonce,
+    session::{ToNode, ToRegistry},
     status::Refusal,
     trust::Endorsed,
 };
@@ -335,4 +336,62 @@ fn a_node_that_only_another_history_has_dropped_does_not_return_on_old_papers() 
     world.await_anchors(5000);
     world.run(5000);
     assert!(matches!(world.denial(5), Some(Refusal::Rejected(_))));
+}
+
+/// Its disk fails before or after the dead have ceased to pass for live, and before or after they are marked.
+#[test]
+fn a_joiner_that_stores_nothing_does_not_keep_the_dead_from_being_dropped() {
+    for fails_after in (1700..2400).step_by(100) {
+        let mut world = dropping(World::serving(5), 3);
+        let joiner = world.add_node();
+        world.script([joiner], |it| it.copy_ms = 600_000);
+        world.run(3000);
+        world.stop_nodes(2..5);
+        world.run(fails_after);
+        world.script([joiner], |it| it.disk_fails = true);
+        world.until(5000, |it| it.members() == 3);
+        world.await_anchors(1000);
+    }
+}
+
+#[test]
+fn a_dropped_node_whose_return_is_interrupted_can_return_again() {
+    let mut world = dropping(World::serving(9), 3);
+    leave_out_the_third(&mut world);
+    world.must(Action::DeprecateRelease(RELEASE));
+    world.stop_nodes(3..9);
+    world.until(4000, |it| it.members() == 3);
+    wake(&mut world, 3..4);
+    world.until(5000, |it| it.slot(3).is_some());
+    world.stop_nodes([3]);
+    world.until(10_000, |it| it.slot(3).is_none());
+    world.reboot(3);
+    world.until(20_000, |it| it.is_member(3));
+    assert_eq!(world.status().dropped.len(), 5);
+}
+
+#[test]
+fn an_idle_header_is_given_only_while_the_log_stands_still_and_not_on_probation() {
+    let is_given = |world: &mut World| {
+        world.nodes[0].boot.heard.clear();
+        world.send(0, ToRegistry::FetchCarried);
+        world.run(1000);
+        (world.nodes[0].boot.heard.iter()).any(|it| matches!(it, ToNode::Idle(_)))
+    };
+    let mut world = World::serving(9);
+    world.run(3000);
+    assert!(!is_given(&mut world));
+    kill(&mut world, 3..9);
+    world.run(3000);
+    assert!(is_given(&mut world));
+
+    world.script(0..3, |it| it.anchors = false);
+    (0..5).for_each(|slot| world.kill_replica(slot));
+    (0..5).for_each(|slot| world.start_replica(slot));
+    world.run(15_000);
+    assert!(!is_given(&mut world));
+    world.must(Action::Remove(
+        (3..9).map(|it| world.nodes[it].id()).collect(),
+    ));
+    assert!(is_given(&mut world));
 }

@@ -80,6 +80,24 @@ fn a_store_that_could_not_read_its_records_removes_no_file() {
 }
 
 #[test]
+fn one_file_that_cannot_be_synced_is_kept_and_mended_from_a_peer() {
+    let truth = history(300, 2);
+    let (source, mut node) = (Node::with(1, &truth), Node::with(2, &truth));
+    let segments = node.files("log");
+    node.disk.fail_syncs_of(&segments[0]);
+    assert!(open(&node, Tolerate::FewFailedReads).is_none());
+    node.store = open(&node, Tolerate::AllFailedReads).unwrap();
+    assert!(!node.store.is_whole());
+    node.copy_from(&source);
+    node.settle();
+    node.assert_holds(&truth);
+    assert!(node.files("log").contains(&segments[0]));
+
+    node.disk.fail_syncs_of(&node.files("index")[0]);
+    assert!(open(&node, Tolerate::AllFailedReads).is_none());
+}
+
+#[test]
 fn a_bad_sector_is_mended_from_a_peer() {
     let truth = history(300, 2);
     let (source, mut node) = (Node::with(1, &truth), Node::with(2, &truth));

@@ -78,6 +78,8 @@ pub(crate) struct Oracle {
     pub longest_write_gap: Duration,
     /// Each block that was sent to be carried, with its parent's hash.
     carried: BTreeMap<Head, Hash>,
+    /// Each block without effects that was sent down the tree, by its hash.
+    idle: BTreeMap<Hash, Block>,
     /// Carried blocks with writes, which have been applied and not yet acknowledged.
     unacknowledged: VecDeque<Block>,
     /// Which machine has applied which height, as opposed to skipping it in a copy.
@@ -185,6 +187,10 @@ impl World {
         {
             self.oracle.seeds_sent_to.insert(to);
         }
+        if let Message::Spread(spread) = &envelope.message {
+            let idle = spread.block.iter().filter(|it| it.entries().len() == 0);
+            (self.oracle.idle).extend(idle.map(|it| (it.head().hash, it.clone())));
+        }
         if let Message::Loan { loan, .. } = &envelope.message {
             self.oracle.loans += u64::from(!loan.is_declined());
         }
@@ -224,6 +230,7 @@ impl World {
         }
         self.follow_kept_fork(block)?;
         if self.oracle.history.is_new(block) {
+            self.see_stepped_over(block)?;
             self.see_lifetimes(block)?;
         }
         if !self.oracle.history.p2_one_chain(block)? || block.effects().is_empty() {
@@ -240,6 +247,14 @@ impl World {
             return Ok(());
         }
         self.p2_on_a_majority_of_disks(block)
+    }
+
+    /// Only blocks without effects may be in the chain though no node has applied them.
+    fn see_stepped_over(&mut self, block: &Block) -> Checked {
+        let Oracle { idle, history, .. } = &mut self.oracle;
+        let ancestors = std::iter::successors(Some(block), |it| idle.get(&it.header().parent));
+        let unseen = Vec::from_iter(ancestors.skip(1).take_while(|it| history.is_new(it)));
+        (unseen.into_iter().rev()).try_for_each(|it| history.p2_one_chain(it).map(drop))
     }
 
     /// A write that is acknowledged vouches for every earlier one too.

@@ -5,6 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use kedge_core::{
     carry::{CarryKey, MAX_CARRIED_BYTES},
+    format::Format,
     log::{Block, Head},
     session::{Anchor, Stamp, ToRegistry},
 };
@@ -94,6 +95,7 @@ impl Anchoring {
         (self.requested, self.stored) = (Some((head.height, since)), self.stored.max(head.height));
         cx.due(since + RETRY);
         let block = flight.get(flight.partition_point(|it| it.head().height < head.height));
+        let idle = block.filter(|it| it.entries().len() == 0 && cx.view.format >= Format::V6);
         let anchor = ToRegistry::Anchor(Anchor {
             version: block.map(|it| it.header().version),
             term: self.term,
@@ -104,6 +106,7 @@ impl Anchoring {
             // † The block's own: the sequencer's view may be newer than what judged its writers.
             floor: block.map_or(0, |it| it.header().floor),
             lifetimes_from_ms: self.lifetimes_from_ms(head.height),
+            idle: idle.map(|it| it.header().clone().into()),
         });
         let held = self.held.take();
         if !is_retry && head.height <= self.carried.0 {

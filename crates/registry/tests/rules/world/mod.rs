@@ -518,6 +518,7 @@ impl World {
             .chain
             .take_if(|(anchor, _)| anchor.term != stamp.term);
         let first = Anchor {
+            idle: None,
             lifetimes_from_ms: None,
             version: None,
             term: stamp.term,
@@ -538,6 +539,7 @@ impl World {
         (anchor.head, *due) = (header.head(), now + 200);
         let (mut anchor, from, home) = (anchor.clone(), node.boot.id, node.boot.home);
         (anchor.storers.epoch, anchor.version) = (view.epoch, self.version);
+        anchor.idle = (view.format >= Format::V6).then(|| header.clone().into());
         anchor.floor = view.epoch.min(self.nodes[number].script.judges_by);
         for node in self
             .nodes

@@ -175,7 +175,7 @@ impl Node {
     pub fn hear(&mut self, now: u64, replica: usize, message: ToNode) {
         let boot = &mut self.boot;
         match &message {
-            ToNode::Ruling(..) | ToNode::Disputed => {}
+            ToNode::Ruling(..) | ToNode::Disputed | ToNode::Idle(_) => {}
             ToNode::Pong { nonce, .. } if replica == boot.home && boot.nonce != Some(*nonce) => {
                 (boot.nonce, boot.talk_at) = (Some(*nonce), now);
             }
