@@ -503,9 +503,12 @@ impl Registry {
             None if applicant.is_some_and(|it| it.is_fresh) => Refusal::Waiting,
             None => Refusal::Registering,
         };
-        let has_objected = state.attempt().is_none()
-            && applicant
-                .is_some_and(|it| state.descent.objections.contains_key(&it.candidate.node));
+        // One whose platform has a slot is about to get that and a certificate, and until then does only wait.
+        let has_objected = applicant.map(|it| it.candidate.node).is_some_and(|node| {
+            state.attempt().is_none()
+                && state.descent.objections.contains_key(&node)
+                && state.view.seat_of_node(&node).is_none()
+        });
         if let Some(Applicant { candidate, .. }) = applicant {
             self.note_outsider(Outsider {
                 node: candidate.node,
