@@ -6,10 +6,12 @@
 
 **Cause.** The note was bare digits, so damage could put it ahead of a sound log.
 
-**Fix.** The note has the rank twice, and the lower counts.
+**Fix.** The note has the rank twice on one line, and the lower counts.
 
-**Not chosen.** A checksum. 0.5.0 rewrites only the first line, so after a rollback and an upgrade a sound note would have counted for nothing. A stale second copy still gives a lower bound.
+**Not chosen.** A checksum. 0.5.0 rewrites only the first line, so after a rollback and an upgrade a sound note would have counted for nothing.
 
-**Cost.** At the first start after such a return from 0.5.0, the note is only as new as this release last left it.
+**Tried first.** A line for each copy. A model, as a tester, showed a stale read: after a return from 0.5.0, the stale second copy let old logs pass. Now 0.5.0's newline cuts that copy off.
 
-**Test.** `no_wrong_bit_puts_a_note_ahead_and_one_copy_is_enough` in `crates/server/src/replica/note.rs`.
+**Cost.** Nothing.
+
+**Test.** `no_wrong_bit_puts_a_note_ahead_and_an_earlier_releases_word_counts` in `crates/server/src/replica/note.rs`.

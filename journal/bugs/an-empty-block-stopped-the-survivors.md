@@ -17,3 +17,5 @@ A registry on probation gives no header unless a member is being removed. Its di
 **Cost.** Format 6, and about 100 bytes in each idle anchor. Such a wave stops writes for 2 to 5 s. A node that steps drops its recent blocks, so a peer that is behind compares states with it instead of replaying. Formats 4 and 5 keep the bug.
 
 **Test.** `survivors_that_have_missed_only_empty_blocks_go_on` and `survivors_that_have_missed_a_write_wait` in `testing/sim/src/dropping.rs`. The mutations in `testing/mutations/progress.toml` name the tests of each guard.
+
+**Still open.** A model, as a tester, found that a survivor that has missed a write can take minutes to copy it from one that has stepped. It probably asks the dead members first. `known_issue_a_survivor_that_has_missed_a_write_is_slow_to_get_it_from_one_that_has_stepped` shows it.

@@ -243,6 +243,30 @@ fn survivors_that_have_missed_only_empty_blocks_go_on() -> Checked {
     Ok(())
 }
 
+/// A known issue: see docs/known-issues.md. The other has stepped, and so has no blocks to give.
+#[test]
+#[should_panic(expected = "it is still copying")]
+fn known_issue_a_survivor_that_has_missed_a_write_is_slow_to_get_it_from_one_that_has_stepped() {
+    let members = || -> Checked<usize> {
+        let mut world = loaded(12, 3, 0)?;
+        world.set_load(None);
+        world.run_for(60 * SECOND)?;
+        let nodes = Vec::from_iter(world.nodes());
+        world.befall(Fate::Killed, &nodes[..1]);
+        world.await_a_write(&nodes[1..])?;
+        world.run_for(SECOND)?;
+        world.befall(Fate::Killed, &nodes[1..2]);
+        world.run_for(4 * SECOND)?;
+        world.befall(Fate::Killed, &nodes[2..]);
+        for survivor in [nodes[1], nodes[0]] {
+            world.revive(&[survivor]);
+            world.run_for(15 * SECOND)?;
+        }
+        Ok(world.member_count())
+    };
+    assert_eq!(members().unwrap(), 3, "it is still copying");
+}
+
 #[test]
 fn survivors_that_have_missed_a_write_wait() -> Checked {
     let (mut world, left) = outlive_the_rest(Fate::Killed, true)?;

@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 /// A busy log is synced thousands of times a second, and those syncs share a write of the note.
 const WRITE_PAUSE: Duration = Duration::from_millis(10);
 const SYNC_PERIOD: Duration = Duration::from_secs(1);
-/// Two numbers of 20 digits, a space and a newline. The size is fixed, so a write needs no new room and is one sector's.
+/// Two numbers of 20 digits, each with a separator. The size is fixed, so a write needs no new room and is one sector's.
 const RANK_BYTES: usize = 42;
 /// The lowest of them counts, so that damage to one can't put the note ahead of a sound log.
 const COPIES: usize = 2;
@@ -108,12 +108,15 @@ impl Place {
             let (term, index) = (term.parse().ok()?, index.parse().ok()?);
             Some(Rank { term, index })
         };
-        let ranks = bytes.chunks(RANK_BYTES).filter_map(parse);
+        // Earlier releases end the line after one copy, and leave the other as it was.
+        let line = bytes.split(|it| *it == b'\n').next().unwrap_or_default();
+        let ranks = line.chunks(RANK_BYTES).filter_map(parse);
         Ok(ranks.min().unwrap_or_default())
     }
 
     fn write(&self, Rank { term, index }: Rank) -> io::Result<()> {
-        let text = self.heading.clone() + &format!("{term:020} {index:020}\n").repeat(COPIES);
+        let rank = format!("{term:020} {index:020}");
+        let text = format!("{}{rank} {rank}\n", self.heading);
         self.open()?.write_all_at(text.as_bytes(), 0)
     }
 
@@ -159,7 +162,7 @@ mod tests {
     };
 
     #[test]
-    fn no_wrong_bit_puts_a_note_ahead_and_one_copy_is_enough() {
+    fn no_wrong_bit_puts_a_note_ahead_and_an_earlier_releases_word_counts() {
         let (own, data) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
         let (note, _) = Note::start(own.path(), data.path(), &ClusterId([1; _]), 0).unwrap();
         let (rank, path) = (Rank { term: 4, index: 20 }, own.path().join("reached-0"));
@@ -171,8 +174,11 @@ mod tests {
             std::fs::write(&path, damaged).unwrap();
             assert!(note.place.read().unwrap() <= rank, "bit {bit}");
         }
-        std::fs::write(&path, &sound[..note.place.heading.len() + RANK_BYTES]).unwrap();
-        assert_eq!(note.place.read().unwrap(), rank);
+        std::fs::write(&path, sound).unwrap();
+        let by_0_5 = format!("{}{:020} {:020}\n", note.place.heading, 4, 21);
+        let file = File::options().write(true).open(&path).unwrap();
+        file.write_all_at(by_0_5.as_bytes(), 0).unwrap();
+        assert_eq!(note.place.read().unwrap(), Rank { term: 4, index: 21 });
     }
 
     #[test]

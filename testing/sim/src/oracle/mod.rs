@@ -249,8 +249,11 @@ impl World {
         self.p2_on_a_majority_of_disks(block)
     }
 
-    /// Only blocks without effects may be in the chain though no node has applied them.
+    /// Only blocks without effects may be in the chain though no node has applied them, and only from format 6.
     fn see_stepped_over(&mut self, block: &Block) -> Checked {
+        if self.allowed_format < kedge_core::format::Format::V6 {
+            return Ok(());
+        }
         let Oracle { idle, history, .. } = &mut self.oracle;
         let ancestors = std::iter::successors(Some(block), |it| idle.get(&it.header().parent));
         let unseen = Vec::from_iter(ancestors.skip(1).take_while(|it| history.is_new(it)));
