@@ -205,16 +205,20 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A client stayed with nodes that had been revoked or removed](bugs/a-client-stayed-with-revoked-nodes.md)
 - [A client went back to its former app](bugs/a-client-went-back-to-its-former-app.md)
 - [A write of several secrets committed, and got 429](bugs/a-committed-write-got-429.md)
+- [A crash during `registry replace` needed a recovery](bugs/a-crash-during-a-replacement-needed-a-recovery.md)
 - [A crowd from two dozen addresses passed the filter](bugs/a-crowd-from-two-dozen-addresses.md)
 - [A jump of the leader's clocks pauses writes, ten seconds later](bugs/a-jump-of-the-leaders-clocks.md)
 - [Spares kept new clients out](bugs/spares-kept-new-clients-out.md)
 - [A cold start gave up on each log before it had arrived](bugs/a-cold-start-gave-up-on-each-log.md)
 - [A drill or a development copy took over real clients](bugs/a-copy-took-real-clients.md)
+- [After a cut, a node waited a second for a replica that was behind](bugs/a-cut-made-a-node-too-patient.md)
+- [One wrong bit made a replica's log count as empty](bugs/a-damaged-note-stopped-a-cold-start.md)
 - [A dead process's late vote took the place of its successor's](bugs/a-dead-process-outvoted-its-successor.md)
 - [A deleted or destroyed password was read from a copy](bugs/a-deleted-password-had-a-copy.md)
 - [A demoted replica passed `/readyz`](bugs/a-demoted-replica-said-ready.md)
 - [A replica with a disk from an abandoned recovery never voted again](bugs/a-disk-from-an-abandoned-recovery.md)
 - [A recovery dropped revocations along with their history](bugs/a-dropped-historys-revocations.md)
+- [A dropped node whose return was interrupted could never join](bugs/a-dropped-node-was-locked-out.md)
 - [A failed import left an old value current](bugs/a-failed-import-served-an-old-value.md)
 - [A failover passed for a fork](bugs/a-failover-passed-for-a-fork.md)
 - [A fenced node stuck to a dead replica](bugs/a-fenced-node-stuck-to-a-dead-replica.md)
@@ -226,8 +230,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A key was in use between the writes of its import or restore](bugs/a-half-imported-key-was-used.md)
 - [A confirm that was held back doubled a revoked client's keys](bugs/a-held-confirm-doubled-the-keys.md)
 - [A mount that hung stopped derives](bugs/a-hung-mount-stopped-derives.md)
+- [A joiner that was cut from its region failed every read](bugs/a-joiner-asked-only-silent-lenders.md)
 - [A joiner with one unreadable file never asked again](bugs/a-joiner-with-a-bad-file-stays-out.md)
 - [A plain recovery dropped writes that only a joiner had](bugs/a-joiners-writes-were-dropped.md)
+- [A key's use of a context followed its last import](bugs/a-keys-context-followed-its-last-import.md)
 - [A node that missed a recovery gave up its writes unasked](bugs/a-late-node-gave-up-unasked.md)
 - [A recovery dropped a revocation that a node showed](bugs/a-later-revocation-of-a-probation.md)
 - [A registry leader whose clock kept leaping stopped all writes](bugs/a-leaders-leaping-clock-stopped-writes.md)
@@ -250,9 +256,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A kept delete was erased as soon as the time was mended](bugs/a-kept-delete-was-erased-early.md)
 - [Watchers heard twice of a kept delete](bugs/a-kept-secret-was-deleted-twice.md)
 - [A key did not match its own backup](bugs/a-key-did-not-match-its-own-backup.md)
+- [A lab test failed now and then for a taken port](bugs/a-lab-test-took-the-other-labs-port.md)
 - [A cache hid a write that applied after its 504](bugs/a-late-write-left-the-cache.md)
+- [A later backup put its retired versions in use](bugs/a-later-backup-revived-retired-versions.md)
 - [A leftover proposal undid a destruction, or its calling off](bugs/a-leftover-proposal-undid-a-destruction.md)
 - [A recovery asked leave to drop writes that were never anchored](bugs/a-loss-was-asked-for-unanchored-writes.md)
+- [A migration shuts out a replica, by an order that never passed (open)](bugs/a-migration-shuts-out-a-replica.md)
 - [After a cold start, cosign could not verify with a new key](bugs/a-new-key-had-no-version-one.md)
 - [A new key took the numbers of the destroyed one whose name it had](bugs/a-new-key-took-a-destroyed-ones-numbers.md)
 - [A new secret passed for the deleted one of its name](bugs/a-new-secret-passed-for-the-deleted-one.md)
@@ -265,9 +274,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A recovery went on from a majority that never heard of its removal](bugs/a-recovery-from-a-majority-that-was-removed.md)
 - [A recovery asked for admins whom its registry refused](bugs/a-recovery-asked-for-admins-whom-it-refused.md)
 - [A plain recovery passed over a node whose disk it kept shut](bugs/a-recovery-passed-over-a-shut-disk.md)
+- [At format 5 a repeated create with a period was refused](bugs/a-repeated-create-was-refused.md)
 - [A node that alone remembered its restoration was not heard](bugs/a-restored-node-was-not-heard.md)
 - [Another history's drop let a node in](bugs/another-historys-drop-let-a-node-in.md)
 - [A restarted node did not save an order](bugs/a-restarted-node-did-not-save-an-order.md)
+- [Without hard links, a returning node filled its own disk](bugs/a-returning-node-could-not-set-aside.md)
 - [`status` said to move the last disk away](bugs/status-said-to-move-the-last-disk-away.md)
 - [`--keep` was offered only a node that settled nothing](bugs/keep-offered-only-a-node-that-settled-nothing.md)
 - [An idle joiner kept the last disk waiting](bugs/an-idle-joiner-kept-the-last-disk-waiting.md)
@@ -306,6 +317,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A rollback restored a value that was never current](bugs/a-rollback-across-a-gap-in-the-history.md)
 - [An orderly scale-in took the majority](bugs/a-scale-in-beside-dead-nodes.md)
 - [A script's `time set` took any clock](bugs/a-script-set-a-wrong-time.md)
+- [A second import stopped a key in use](bugs/a-second-import-stopped-a-live-key.md)
 - [A second recovery hid the first one's loss from a running client](bugs/a-second-recovery-hid-the-firsts-loss.md)
 - [A second restore of one backup began below the first](bugs/a-second-restore-began-lower.md)
 - [A service was not told of a change that another renderer made](bugs/a-service-was-not-told-beside-another-renderer.md)
@@ -342,13 +354,18 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [An agent locked itself out of a folder that it had taken over](bugs/an-agent-locked-itself-out-of-a-folder.md)
 - [An agent was ready for too long](bugs/an-agent-was-ready-for-too-long.md)
 - [An earlier `recover` took the place of a later one](bugs/an-earlier-recovery-overtook-a-later.md)
+- [Survivors with every write stayed down for an empty block](bugs/an-empty-block-stopped-the-survivors.md)
 - [An export took a silent node's trail for absent](bugs/an-export-did-not-say-who-was-silent.md)
+- [A joiner with a full disk kept dead members from being dropped](bugs/an-idle-joiner-stopped-the-drop.md)
+- [An import took a secret of the same second for its own copy](bugs/an-import-took-a-twin-for-its-copy.md)
+- [At format 5 an import's marks became retirements](bugs/an-imports-marks-became-retirements.md)
 - [An issuer whose nodes were all dropped was taken for a typing mistake](bugs/an-issuer-of-dropped-nodes-was-unknown.md)
 - [A PSS signature with an unusual salt was called false](bugs/an-odd-salt-was-called-false.md)
 - [An old agent erased a history again](bugs/an-old-agent-erased-a-history-again.md)
 - [One old entry let replicas follow their clocks' step back](bugs/an-old-entry-bore-out-a-step-back.md)
 - [An order for a new mapping brought back withdrawn keys](bugs/an-old-file-undid-a-keepers-keys.md)
 - [An earlier render passed for current](bugs/an-old-folder-passed-for-current.md)
+- [The restore of 0.5.0 disabled a live key at new nodes](bugs/an-old-restore-disabled-a-live-key.md)
 - [A proposal without a basis undid a later order](bugs/an-order-without-a-basis.md)
 - [An outage gave a rendered folder to another prefix](bugs/an-outage-gave-a-folder-away.md)
 - [Nothing showed that a key had stopped rotating](bugs/an-overdue-key-went-unseen.md)
@@ -370,6 +387,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Five small oversights in the clients](bugs/clients-small-oversights.md)
 - [Small ways in which clients stuck](bugs/clients-small-stalls.md)
 - [Library clients that were not answered sent more](bugs/clients-that-are-not-answered-send-more.md)
+- [Compaction filled short disks, and freed nothing on full ones](bugs/compaction-ignored-the-room.md)
 - [Custody left the first admin's CAs and delegates](bugs/custody-leaves-a-way-in.md)
 - [A node that was cut off stranded the clients of a new app](bugs/cut-off-node-stranded-a-new-app.md)
 - [With over seven nodes, `status` missed large cuts](bugs/cuts-unseen-in-a-large-cluster.md)
@@ -389,8 +407,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Empty replicas knew only the first machines and the first admins](bugs/empty-replicas-ignored-their-folders.md)
 - [A named key's version was used before a majority had its seed](bugs/encrypted-under-an-unsaved-seed.md)
 - [`admin set` did not end earlier issuers](bugs/ended-issuer-revived.md)
+- [With two agents on a folder, equal files restarted the service](bugs/equal-files-restarted-a-service.md)
 - [Two recoveries gave out one era](bugs/era-given-out-twice.md)
 - [Messages that named no cause, or a safeguard that was not there](bugs/errors-that-named-no-cause.md)
+- [Expired secrets got new ones refused on short disks](bugs/expired-secrets-held-the-disks.md)
 - [One app's expiries made a block that no link carried](bugs/expiries-make-too-large-a-block.md)
 - [An export called a stopped member's records lost](bugs/export-cried-gap-for-a-stopped-member.md)
 - [After 2,000 boots of a node, no export with a cursor got its trail](bugs/export-died-after-a-crash-loop.md)
@@ -420,6 +440,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A held write applied again if it had no `Date`, or a new one](bugs/held-write-without-a-date.md)
 - [A plain secret that a rollback hid turned into JSON at older nodes](bugs/hidden-plain-turned-json-at-older-nodes.md)
 - [A new kind of frame was taken for the answer](bugs/hints-taken-for-answers.md)
+- [HTTP refused a large ciphertext from elsewhere](bugs/http-refused-a-large-ciphertext.md)
 - [HTTP/1.1 went on after a framing error, and `x#old` erased `x`](bugs/http1-goes-on-after-an-error.md)
 - [A node whose reads hung stayed ready](bugs/hung-reads-stay-ready.md)
 - [An idle agent put a denial into the audit trail](bugs/idle-agent-was-denied.md)
@@ -497,6 +518,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [One call to a key took two writes](bugs/one-call-to-a-key-took-two-writes.md)
 - [One caller's wrong date got others' patches refused](bugs/one-callers-date-vetoed-another.md)
 - [One replica's clock made key nodes' certificates last for years](bugs/one-clock-lengthened-node-certificates.md)
+- [One file that could not be synced kept a node down](bugs/one-closed-file-kept-a-node-down.md)
 - [One wrong clock took an app's idempotency keys until its time came](bugs/one-date-ahead-locks-the-keys.md)
 - [One host could push every node's audit heads out of the registry](bugs/one-host-evicts-audit-heads.md)
 - [Damage to the same place on every disk stopped all reads and writes](bugs/one-lost-record-stops-all.md)
@@ -519,6 +541,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Python called an applied write invalid](bugs/python-doubt.md)
 - [Python gave up a good certificate for a refused one](bugs/python-dropped-a-good-certificate.md)
 - [After a fork, Python's `get` gave another secret's value](bugs/python-fork.md)
+- [Python kept a certificate that ended during an outage](bugs/python-kept-an-ended-certificate.md)
 - [Python's direct client kept its first certificate, and hid a refusal](bugs/python-kept-its-first-certificate.md)
 - [Python's `Client.login` let its certificate and its nodes run out](bugs/python-login-upkeep.md)
 - [One rate's 429 stopped all of Python's requests](bugs/python-one-rate.md)
@@ -530,6 +553,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [The raise left alive the issuers that an earlier `admin set` was to end](bugs/raise-leaves-ended-issuers.md)
 - [Two kinds of request spent a rate that was not theirs](bugs/rates-were-charged-to-the-wrong-account.md)
 - [Read errors that passed made every node erase its store](bugs/read-errors-erase-the-store.md)
+- [A roll that obeyed `/readyz` left members in one region](bugs/ready-joiners-ended-two-regions.md)
 - [A rolling change of volumes emptied the whole registry](bugs/ready-on-the-former-volume.md)
 - [The agent was ready while a folder was stale, closed or gone](bugs/ready-with-a-stale-folder.md)
 - [An agent was ready while its service had not been told](bugs/ready-with-an-untold-service.md)
@@ -537,6 +561,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Nothing checked that a node's records had the digest that it claimed](bugs/records-taken-on-trust.md)
 - [`recover` counted nodes that could not know, and missed some that did](bugs/recover-took-any-witness.md)
 - [An order was refused, and then carried out](bugs/refused-but-applied.md)
+- [Writes that changed nothing filled every disk](bugs/refused-keyed-writes-filled-the-disks.md)
 - [`release allow` hid that only the registry had its order](bugs/release-allow-hid-that-it-was-unsaved.md)
 - [A volume that was mounted again was never read again](bugs/remounted-volume-is-never-read-again.md)
 - [A rendered file outlasted its lifetime, and the agent was ready](bugs/rendered-file-outlasted-its-lifetime.md)
@@ -631,6 +656,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Nodes with torn logs waited for a block that needed their acks](bugs/torn-logs-wait-for-a-block.md)
 - [Transit dropped settings and contexts, and said 200](bugs/transit-drops-fields.md)
 - [Transit went on publishing a disabled key](bugs/transit-published-a-disabled-key.md)
+- [Transit's refusal of a passed-over field misled, or was missing](bugs/transits-refusals-misled-or-were-missing.md)
+- [Versions that Vault had trimmed stayed in use without a word](bugs/trimmed-versions-stayed-in-use.md)
 - [Nodes refused the registry's true disks](bugs/true-disks-were-not-believed.md)
 - [A node that was turned away counted as one that agrees](bugs/turned-away-nodes-were-not-heard.md)
 - [Two foundings began the same era](bugs/two-foundings-of-one-era.md)
