@@ -378,8 +378,8 @@ fn decide(script: &mut Script, caller: Caller, writes: Vec<Write>) -> Vec<Outcom
 
 /// A known issue: see docs/known-issues.md. Its key would take room, and it frees none.
 #[test]
-#[should_panic(expected = "a delete is refused")]
-fn known_issue_full_disks_refuse_a_keyed_delete_of_a_secret_that_is_not_there() {
+#[should_panic(expected = "its key takes room")]
+fn known_issue_full_disks_keep_the_key_of_a_delete_that_frees_nothing() {
     let mut script = Script::sequencing();
     for seat in [OTHER, SEQUENCER] {
         script.hear(script.process(seat), Message::Room(0));
@@ -387,4 +387,6 @@ fn known_issue_full_disks_refuse_a_keyed_delete_of_a_secret_that_is_not_there() 
     script.pass(11 * MOMENT);
     let outcomes = delete_under(&mut script, &[0]);
     assert_eq!(outcomes, [Outcome::NotFound], "a delete is refused");
+    let stores = |it: &Output| matches!(it, Output::Applied(block) if block.values().count() > 0);
+    assert!(!script.outputs.iter().any(stores), "its key takes room");
 }

@@ -27,6 +27,7 @@ use bytes::Bytes;
 use decided::{Decided, WriteKey};
 use hashbrown::HashMap;
 use kedge_core::{
+    audit::Verb,
     clock::Span,
     crypto::SecretKey,
     format::Format,
@@ -306,8 +307,11 @@ impl Draft {
         ) {
             return Some(outcome);
         }
-        // An answer takes room too. That of a write which has changed something must be kept all the same.
-        if self.header.version == version && !self.is_within_share(app.id, true, facts) {
+        // An answer takes room too. That of a delete, or of a write which has changed something, is kept all the same.
+        if self.header.version == version
+            && !self.is_within_share(app.id, true, facts)
+            && Verb::each(&job.hashed.write).any(|(verb, _)| verb != Verb::Delete)
+        {
             return Some(Outcome::DisksFull);
         }
         if let Some(end_ms) = old.as_ref().and_then(|it| it.expires_ms) {
