@@ -80,6 +80,9 @@ pub struct Policy {
     /// `min_nodes`, which a restore sets anew.
     #[serde(with = "crate::format::since_5")]
     pub drop_silent_above: Option<u16>,
+    /// The admins have given up, ahead of time, whatever only the members that are off at a restart have.
+    #[serde(with = "since_6")]
+    pub excuses_absent: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -331,6 +334,7 @@ pub enum PolicyChange {
     CorrectedAtHeight(u64),
     DropSilentAbove(Option<u16>),
     LeasedDecrypts(AppName, BTreeSet<String>),
+    ExcuseAbsent(bool),
 }
 
 impl Policy {
@@ -353,6 +357,7 @@ impl Policy {
             time_corrections: Vec::new(),
             corrected_at_height: 0,
             drop_silent_above: None,
+            excuses_absent: false,
         };
         let ca = ClientCa::new(root.client_ca.clone(), UriScheme::Native);
         policy.apply(PolicyChange::AddClientCa(ca));
@@ -453,6 +458,7 @@ impl Policy {
             }
             PolicyChange::MinNodes(count) => self.min_nodes = count,
             PolicyChange::DropSilentAbove(floor) => self.drop_silent_above = floor,
+            PolicyChange::ExcuseAbsent(stands) => self.excuses_absent = stands,
             PolicyChange::Release(measurement, state) => {
                 self.releases.insert(measurement, state);
             }

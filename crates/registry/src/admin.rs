@@ -272,6 +272,8 @@ pub enum Action {
     LeaseDecrypts(AppName, BTreeSet<String>),
     /// All or none.
     ApplyPolicy(Settings),
+    /// Whether restarts and recoveries go on without the members that are off, from now on.
+    ExcuseAbsent(bool),
 }
 
 impl Action {
@@ -282,6 +284,7 @@ impl Action {
             Self::Recover(_) => Format::OLDEST,
             Self::DropSilentAbove(_) | Self::RemoveAsIssuer(..) => Format::V5,
             Self::LeaseDecrypts(..) | Self::ApplyPolicy(_) => Format::V5,
+            Self::ExcuseAbsent(_) => Format::V6,
             Self::SetRole(.., Some(role)) if role.needs_format_5() => Format::V5,
             _ => Format::needed_by(self).max(Format::OLDEST),
         }
@@ -435,6 +438,13 @@ impl fmt::Display for Action {
             }
             Self::Retire(app, number, false) => {
                 write!(f, "restore generation {number} for app {app}")
+            }
+            Self::ExcuseAbsent(true) => f.write_str(
+                "let restarts and recoveries go on without the members that are off, so that old disks \
+                 under the other servers can bring back older values and revoked clients unnoticed",
+            ),
+            Self::ExcuseAbsent(false) => {
+                f.write_str("let restarts and recoveries wait for the members that are off")
             }
             Self::CancelRemoval => f.write_str("cancel the pending removal"),
             Self::SetTime(SetTime {

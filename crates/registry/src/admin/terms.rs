@@ -120,6 +120,7 @@ impl Action {
             Self::AllowRelease(_)
             | Self::Remove(_)
             | Self::RemoveWithLoss(_)
+            | Self::ExcuseAbsent(_)
             | Self::CancelRemoval => USUAL.from(When::OnProbation),
             // A recovery may be waiting for the very nodes that one admin has revoked.
             Self::Restore(_) => USUAL.from(When::InRecovery),

@@ -169,6 +169,7 @@ impl Planner<'_> {
             Action::RemoveAsIssuer(issuer, nodes) => self.remove_as(issuer.statement.key, nodes),
             Action::Remove(nodes) => self.remove(nodes, false),
             Action::RemoveWithLoss(nodes) => self.remove(nodes, true),
+            Action::ExcuseAbsent(stands) => self.excuse_absent(*stands),
             Action::CancelRemoval => self.cancel_removal(),
             Action::RaiseFormat(format) => self.raise_format(*format),
             Action::SetTime(time) => self.set_time(*time),

@@ -136,6 +136,12 @@ impl Planner<'_> {
         Ok(steps)
     }
 
+    pub(super) fn excuse_absent(&mut self, stands: bool) -> Planned {
+        self.about("absent members");
+        self.replaces(Some(self.policy.excuses_absent), stands);
+        Ok(vec![Step::Set(PolicyChange::ExcuseAbsent(stands))])
+    }
+
     pub(super) fn cancel_removal(&mut self) -> Planned {
         self.about("removal");
         self.rests_on((), self.view.slots.values().any(|it| it.is_removed()));
