@@ -149,8 +149,7 @@ def test_known_issue_a_rollback_calls_a_staged_version_lost(manager, cluster, fo
     run(*undo)
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError)
-def test_known_issue_a_deleted_binary_whose_name_has_expired_comes_back_as_text(
+def test_a_deleted_binary_whose_name_has_expired_comes_back_as_one(
     manager, direct, cluster, folder, kept_deletes
 ):
     manager.create_secret(Name=folder, SecretBinary=b"pem")
@@ -160,3 +159,18 @@ def test_known_issue_a_deleted_binary_whose_name_has_expired_comes_back_as_text(
     wait_until(lambda: not run(undo[0], "list", folder))
     run(*undo)
     assert manager.get_secret_value(SecretId=folder)["SecretBinary"] == b"pem"
+
+
+def test_a_rollback_to_when_delete_secret_stood_hides_every_version(
+    manager, direct, cluster, folder
+):
+    manager.create_secret(Name=folder, SecretString="old")
+    manager.put_secret_value(SecretId=folder, SecretString="new")
+    manager.delete_secret(SecretId=folder)
+    undo = rollback_to_now(cluster, folder)
+    manager.restore_secret(SecretId=folder)
+    assert "hidden: 1" in run(*undo)
+    assert {it.state for it in direct.history(folder)} == {"deleted"}
+    assert "to hide: 0" in run(*undo)
+    manager.restore_secret(SecretId=folder)
+    assert {it.state for it in direct.history(folder)} == {"kept", "current"}

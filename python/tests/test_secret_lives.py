@@ -2,6 +2,7 @@
 
 import itertools
 import re
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -34,18 +35,20 @@ def test_drawn_sequences_fit_the_model(own_cluster):
     assert [it for it in finds if it] == []
 
 
-def fits(cluster, sequence, but_for=None):
-    if find := run(cluster, sequence):
-        assert find.kind == but_for, find
-        raise Differs(find)
+def fits(cluster, sequence):
+    assert not run(cluster, sequence)
 
 
-@known_issue
-def test_known_issue_a_rollback_takes_equal_bytes_for_the_same_kind(own_cluster):
-    sequence = (
-        "versions 2; aws_create a same binary; mark 1; put a; put a same; rollback"
-    )
-    fits(own_cluster, sequence, but_for="rollback, kind")
+@pytest.mark.parametrize(
+    "sequence",
+    [
+        "versions 2; aws_create a same binary; mark 1; put a; put a same",
+        "versions 2; put a same; mark 1; put a; aws_put a same binary",
+        "aws_create a same binary; mark 1; kv_delete a 0; put a same",
+    ],
+)
+def test_a_rollback_does_not_take_equal_bytes_for_the_same_kind(own_cluster, sequence):
+    fits(own_cluster, f"{sequence}; rollback")
 
 
 def test_versions_with_equal_bytes_are_not_taken_for_copies(own_cluster):
@@ -58,16 +61,32 @@ def test_an_undeleted_old_version_becomes_awsprevious(own_cluster):
     fits(own_cluster, sequence)
 
 
-@known_issue
-def test_known_issue_a_rollback_leaves_a_history_imported_since(own_cluster):
-    sequence = "source_put a 1; mark 1; import_history; rollback"
-    fits(own_cluster, sequence, but_for="rollback, get")
+@pytest.mark.parametrize("destroyed", [[], [2]])
+def test_a_rollback_names_a_history_that_was_imported_since(own_cluster, destroyed):
+    with new_app(own_cluster, Settings()) as app:
+        name = f"moved{len(destroyed)}"
+        for text in "old", "new":
+            own_cluster.vault("POST", f"secret/data/{name}", {"data": {"k": text}})
+        own_cluster.vault(
+            "POST", f"secret/destroy/{name}", {"versions": [9, *destroyed]}
+        )
+        before = int(time.time()) + 1
+        wait_until(lambda: time.time() > before + 2)
+        own_cluster.run(app.profile, "import", f"--vault=secret/{name}", "--history")
+        imported = app.plain.get(f"/v1/secrets/{name}")
+
+        def roll_back(to):
+            return own_cluster.run(app.profile, "rollback", name, f"--to={to}", "--yes")
+
+        code, said = roll_back(before)
+        assert code == 3, said
+        assert roll_back(re.search(r"imported only at (\S+Z)", said)[1])[0] == 0
+        assert app.plain.get(f"/v1/secrets/{name}").etag == imported.etag
 
 
-@known_issue
-def test_known_issue_awsprevious_falls_back_to_an_older_staged_version(own_cluster):
+def test_awsprevious_does_not_fall_back_to_an_older_staged_version(own_cluster):
     sequence = "put a; aws_put a AWSCURRENT blue; kv_limit a 1; kv_put a; kv_put a"
-    fits(own_cluster, sequence, but_for="kv_put, AWSPREVIOUS")
+    fits(own_cluster, sequence)
 
 
 def test_a_restore_goes_on_past_a_deleted_secret_with_a_lifetime(own_cluster):

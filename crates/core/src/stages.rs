@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::query::Kept;
+use crate::{log::Record, query::Kept};
 
 pub const NOTE: &str = "";
 pub const CURRENT: &str = "AWSCURRENT";
@@ -89,6 +89,23 @@ impl Note {
         }
     }
 
+    /// What it says of the revisions up to this number, if anything. That alone outlasts a secret which has inherited them.
+    pub fn of_inherited(&self, newest: u64) -> Option<Self> {
+        let (mut firsts, mut copies) = (BTreeMap::new(), Vec::new());
+        for &(copy, version) in self.copies.iter().filter(|it| it.0 <= newest) {
+            let stays = if version <= newest { version } else { copy };
+            let first = *firsts.entry(version).or_insert(stays);
+            copies.extend((first != copy).then_some((copy, first)));
+        }
+        let binaries = self.inherited_binaries.iter().copied();
+        let note = Self {
+            inherited_binaries: binaries.filter(|it| *it <= newest).collect(),
+            copies,
+            ..Self::default()
+        };
+        Some(note).filter(|it| *it != Self::default())
+    }
+
     /// For a secret whose newest revision has this version.
     pub fn deletion_at(&self, version: u64) -> Option<&Deletion> {
         self.deletion.as_ref().filter(|it| it.version == version)
@@ -142,6 +159,13 @@ impl Version {
     pub fn has(&self, stage: &str) -> bool {
         self.stages.iter().any(|it| it == stage)
     }
+}
+
+/// Those of a record's [remains](Record::remains), from its own.
+pub fn remaining_labels<K>(remains: &Record<K>, labels: &[u8]) -> Bytes {
+    let newest = remains.revisions.last().map_or(0, |it| it.number);
+    let labels = Note::of(labels).and_then(|it| it.of_inherited(newest)?.within(&[]));
+    labels.unwrap_or_default()
 }
 
 fn fields(labels: &[u8]) -> Option<Fields> {

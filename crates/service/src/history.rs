@@ -113,6 +113,13 @@ impl History {
         recent.height = header.height;
         // Only an app's destruction deletes with no writer.
         let block_s = LazyCell::new(|| written_s.or_else(&now_s).unwrap_or(0));
+        let mut writes = WriteRecord::all(block.audit()).peekable();
+        let mut date_of = |entry: &Entry<'_>| {
+            // The usual put bears its own.
+            let is_needed = matches!(entry, Entry::Whole(_));
+            while (writes.next_if(|it| is_needed && it.version < entry.version())).is_some() {}
+            (writes.peek()).map_or_else(|| *block_s, |it| (it.time_ms / 1000) as u32)
+        };
         let batches = block.receipts().iter().filter_map(|it| it.outcome.parts());
         let mut batches =
             std::collections::BTreeMap::from_iter(batches.map(|it| (it.last(), it.all())));
@@ -132,7 +139,7 @@ impl History {
                     &entry,
                     block.former(version),
                     (first_version, lead),
-                    *block_s,
+                    date_of(&entry),
                 );
                 // A rollback looks for a change at or before each version of a history.
                 if lead.is_some_and(|it| it.key.parts() == entry.key()) {
@@ -143,6 +150,12 @@ impl History {
             } else if let Entry::Whole(effect) = entry {
                 let other = lead.filter(|it| it.key != *effect.key());
                 lead = effect.record().or(other);
+                if let Some(record) = effect.record().filter(|_| space == Space::Secret)
+                    && let Some(turn) = Turn::of_unseen(record, first_version, date_of(&entry))
+                {
+                    recent.push(app, name, first_version, turn, false);
+                    (first_version, lead) = (record.version + 1, None);
+                }
             }
         }
         recent.trim();

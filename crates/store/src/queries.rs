@@ -12,6 +12,7 @@ use kedge_core::{
     log::{Key, Record, Revision, Settings, Space, ValueKind, ValueRef},
     policy::Sight,
     query::{History, Kept, Named, Secrets, Values},
+    stages::remaining_labels,
 };
 
 use crate::{
@@ -303,6 +304,8 @@ impl Reader {
         };
         // † Or a new secret would pass for the deleted one, and AWS's restore would serve that one's value.
         let is_blank = values != Values::Writers && entry.held.has_only_inherited();
+        let labels = (entry.held.details.as_ref()).and_then(|it| entry.placed(it.labels?));
+        let (labels, has_expired) = (labels.map(|it| state.locate(it)), remains.is_some());
         let shown = remains.or(is_blank.then(|| Record {
             revisions: Default::default(),
             ..entry.held.clone()
@@ -310,7 +313,6 @@ impl Reader {
         let record = shown.as_ref().unwrap_or(&entry.held);
         let details = record.details.as_deref();
         let locate = |value: ValueRef| Some(state.locate(entry.placed(value)?));
-        let labels = details.and_then(|details| locate(details.labels?));
         let (newest, for_writers) = (record.revisions.last(), values == Values::Writers);
         let for_kind = values == Values::KIND;
         if for_writers && self.2 == Source::Cache && record.revisions.len() > QUICK_READS / 4 {
@@ -368,11 +370,15 @@ impl Reader {
         };
         let revisions = record.revisions.iter().zip(located.into_iter().rev());
         let time = |revision: Option<&Revision>| revision.map_or(0, |it| it.created_s);
+        let mut labels = read(labels)?.0.unwrap_or_default();
+        if has_expired {
+            labels = remaining_labels(record, &labels);
+        }
         Ok(Some(History {
             version: record.version,
             revisions: revisions.map(kept).collect::<Result<_, _>>()?,
             settings: details.map(|details| details.settings),
-            labels: read(labels)?.0.unwrap_or_default(),
+            labels,
             expires_ms: record.expires_ms.filter(|_| for_writers),
             created_s: details.map_or(time(record.revisions.first()), |it| it.created_s),
             updated_s: details.map_or(time(newest), |it| it.updated_s),

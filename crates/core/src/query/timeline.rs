@@ -35,7 +35,7 @@ pub struct Timeline {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Turn {
     pub time_s: u32,
-    /// `None` if the change does not tell, as the erasure of a shown secret does not.
+    /// `None` if the change does not tell, as the erasure of a shown secret does not, nor an import with old dates.
     pub before: Option<Shown>,
     pub after: Shown,
     /// Of the lifetime that it had before.
@@ -81,7 +81,7 @@ impl Period {
 }
 
 impl Turn {
-    /// For an entry that a watch reports. `block_s` dates those that bear no time of their own.
+    /// For an entry that a watch reports. `written_s` is the date of its write.
     ///
     /// A write with several values has unreported effects first. `first_version` follows the last reported one, and
     /// `lead` is the last record that was stored since.
@@ -89,7 +89,7 @@ impl Turn {
         entry: &Entry<'_>,
         former: Option<Former>,
         (first_version, lead): (u64, Option<&Record>),
-        block_s: u32,
+        written_s: u32,
     ) -> Self {
         let seconds = |time_ms: u64| u32::try_from(time_ms / 1000).unwrap_or(u32::MAX);
         let known = |end_ms: Option<u64>| end_ms.map(seconds).map_or(End::Never, End::At);
@@ -120,20 +120,18 @@ impl Turn {
                         let value = newest.value.map_or(Shown::Value(0), Shown::value);
                         let deleted_s = newest.deleted_s.filter(|it| *it != Copied::UNFINISHED);
                         (
-                            deleted_s.unwrap_or(block_s),
+                            deleted_s.unwrap_or(written_s),
                             led.unwrap_or(value),
                             Shown::Nothing,
                         )
                     }
-                    _ if !is_put => (block_s, Shown::Nothing, Shown::of(&newest)),
+                    _ if !is_put => (written_s, Shown::Nothing, Shown::of(&newest)),
                     _ => {
                         let untold = end_s.map_or(End::Never, |_| End::Unknown);
                         let end = former.map_or(untold, |it| known(it.expires_ms));
                         let beside = replaced(older.next(), &newest, first_version).map(Shown::of);
-                        // † A new secret's import has its old dates, and other versions were read before its newest.
-                        let is_import = lead.is_some_and(is_being_imported);
-                        let before = led.or(hidden).or(beside).filter(|_| !is_import);
-                        return Self::of_put(&newest, before, end);
+                        let put = Self::of_put(&newest, led.or(hidden).or(beside), end);
+                        return put.minding_old_dates(record, first_version, written_s);
                     }
                 };
                 let before = Some(before);
@@ -147,7 +145,7 @@ impl Turn {
             }
             Entry::Whole(_) => {
                 return Self {
-                    time_s: block_s,
+                    time_s: written_s,
                     before: hidden,
                     after: Shown::Nothing,
                     end: End::Unknown,
@@ -157,6 +155,33 @@ impl Turn {
         };
         let end = former.map_or(end, |it| known(it.expires_ms));
         Self::of_put(&newest, before, end)
+    }
+
+    /// For a record that no watch reports, if it has new revisions of which the newest can't be read.
+    pub fn of_unseen(record: &Record, first_version: u64, written_s: u32) -> Option<Self> {
+        let turn = Self {
+            time_s: written_s,
+            before: Some(Shown::Nothing),
+            after: Shown::Nothing,
+            end: End::Never,
+            erases: false,
+        };
+        (record.current().is_none() && record.revisions.last()?.version >= first_version)
+            .then(|| turn.minding_old_dates(record, first_version, written_s))
+    }
+
+    fn minding_old_dates(self, record: &Record, first_version: u64, written_s: u32) -> Self {
+        let newest_first = record.revisions.iter().rev();
+        let mut brought = newest_first.take_while(|it| it.version >= first_version);
+        // † A new secret's import has its old dates, at which it was not here.
+        match record.details.is_some() && brought.any(|it| it.created_s < written_s) {
+            true => Self {
+                time_s: written_s,
+                before: None,
+                ..self
+            },
+            false => self,
+        }
     }
 
     fn of_put(new: &Revision, before: Option<Shown>, end: End) -> Self {
@@ -196,11 +221,6 @@ fn replaced<'a>(
 ) -> Option<&'a Revision> {
     // † A stage can keep an older revision in its place, and an import can bring one along.
     beside.filter(|it| it.number + 1 == new.number && it.version < first_version)
-}
-
-fn is_being_imported(record: &Record) -> bool {
-    let details = record.details.as_ref();
-    record.current().is_none() && details.is_some_and(|it| it.updated_s == Copied::UNFINISHED)
 }
 
 impl Shown {
@@ -275,32 +295,26 @@ fn a_put_does_not_take_any_neighbour_for_what_it_replaced() {
 
 #[test]
 fn a_write_of_several_values_goes_by_its_earlier_effects() {
-    use crate::log::{Details, Key};
-    let record = |version: u64| {
+    use crate::log::Key;
+    let record = |version: u64, created_s| {
         let value = ValueRef {
             version,
             len: 0,
             hash: [version as u8; 16],
         };
-        Record::plain(Key::secret(Default::default(), "db"), value, None, None)
+        let mut record = Record::plain(Key::secret(Default::default(), "db"), value, None, None);
+        (record.revisions[0].created_s, record.details) = (created_s, Some(Box::default()));
+        record
     };
-    let before = |deleted_s, updated_s| {
-        let mut lead = record(7);
+    let turn = |deleted_s, created_s| {
+        let mut lead = record(7, 1);
         lead.revisions[0].deleted_s = deleted_s;
-        lead.details = Some(Box::new(Details {
-            updated_s,
-            ..Details::default()
-        }));
-        let (record, value) = (record(30), Default::default());
-        Turn::of(
-            &Entry::Whole(&Effect::Put { record, value }),
-            None,
-            (29, Some(&lead)),
-            9,
-        )
-        .before
+        let (record, value) = (record(30, created_s), Default::default());
+        let effect = Effect::Put { record, value };
+        let turn = Turn::of(&Entry::Whole(&effect), None, (29, Some(&lead)), 9);
+        (turn.before, turn.time_s)
     };
-    assert_eq!(before(None, 5), Some(Shown::Value(0x0707_0707)));
-    assert_eq!(before(Some(6), 5), Some(Shown::Nothing));
-    assert_eq!(before(Some(Copied::UNFINISHED), Copied::UNFINISHED), None);
+    assert_eq!(turn(None, 9), (Some(Shown::Value(0x0707_0707)), 9));
+    assert_eq!(turn(Some(6), 9), (Some(Shown::Nothing), 9));
+    assert_eq!(turn(Some(Copied::UNFINISHED), 8), (None, 9));
 }

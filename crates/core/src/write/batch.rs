@@ -45,6 +45,8 @@ pub enum To {
     Given,
     /// Hides the current value, if there is one.
     Hidden,
+    /// Hides every version, as AWS's delete does. There must be one to hide.
+    Deleted,
 }
 
 impl Part {
@@ -74,7 +76,11 @@ impl Part {
     }
 
     pub fn removes(&self) -> bool {
-        self.value.is_none() && self.restore.as_ref().is_none_or(|it| it.to == To::Hidden)
+        self.value.is_none()
+            && self
+                .restore
+                .as_ref()
+                .is_none_or(|it| matches!(it.to, To::Hidden | To::Deleted))
     }
 
     pub fn only_if(self, condition: Condition) -> Self {

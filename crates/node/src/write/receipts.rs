@@ -52,7 +52,7 @@ impl Receipts {
     }
 
     pub fn push(&mut self, block: &Block, now: Duration, mut forget: impl FnMut(Receipt)) {
-        let written = WriteRecord::all(block.audit()).next();
+        let written = WriteRecord::all(block.audit()).last();
         self.last_date_ms = written.map_or(self.last_date_ms, |it| it.time_ms);
         self.count += block.receipts().len();
         self.blocks

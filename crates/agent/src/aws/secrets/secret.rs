@@ -9,7 +9,7 @@ use kedge_client::{Action, History, Kept, Revise};
 pub use kedge_core::stages::{CURRENT, Note, Version};
 use kedge_core::{
     revise::Amendment,
-    stages::{Deletion, MAX_VERSIONS},
+    stages::{Deletion, MAX_VERSIONS, PREVIOUS},
 };
 
 use crate::{
@@ -49,7 +49,14 @@ impl Secret {
         {
             known = known.min(first.number.saturating_sub(1));
         }
+        let mut last = known;
         for revision in history.revisions.iter().filter(|it| it.number > known) {
+            // Both stages have moved on to revisions that are no longer kept. Format 1's numbers have gaps anyway.
+            if revision.number > last + 1 && revision.created_s > 0 {
+                note.detach(CURRENT);
+                note.detach(PREVIOUS);
+            }
+            last = revision.number;
             let id = uuid(revision.version.into());
             let is_binary = note.inherited_binaries.contains(&revision.number);
             note.push(&id, revision.number, is_binary);

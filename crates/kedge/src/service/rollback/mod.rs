@@ -322,6 +322,13 @@ impl Asker<'_> {
                 Ok(_) if is_undelete && self.format < Format::V6 => {
                     self.undelete(&writer, name, history).await.map(Break)
                 }
+                Ok(_) if *step == Step::Delete && self.format < Format::V6 => {
+                    let all = Revise::whole(newest(history), history.version);
+                    let action = Action::Revise(Revise::Delete(Some(all)));
+                    let write = Write::new(name, action, Condition::Always);
+                    let written = writer.persist(|| Ok(write.clone())).await;
+                    written.map(|it| Break(it.version))
+                }
                 part => part.map(Continue),
             };
             (name.to_owned(), prepared)
@@ -397,6 +404,7 @@ impl Asker<'_> {
                 let value = self.value(name, number).await?.ok_or_else(changed)?;
                 (To::Given, Some(value), None)
             }
+            Step::Delete => (To::Deleted, None, None),
             _ => (To::Hidden, None, None),
         };
         let restore = Restore {

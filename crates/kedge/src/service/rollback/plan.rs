@@ -4,7 +4,12 @@
 //! undeleted since, so they say what a read gave then.
 
 use kedge_client::{History, Kept};
-use kedge_core::query::{End, Shown, Turn};
+use kedge_core::{
+    query::{End, Shown, Turn},
+    stages::Note,
+};
+
+use crate::{report::timestamp, service::together::kinds};
 
 /// A lifetime that is put back ends a few seconds later than it did.
 const SAME_END_MS: u64 = 10_000;
@@ -15,6 +20,8 @@ pub enum Step {
     Restore(u64),
     /// It did not exist then.
     Hide,
+    /// AWS's delete had hidden every version then.
+    Delete,
     Lost(Loss),
 }
 
@@ -25,7 +32,10 @@ pub enum Loss {
     Erased,
     Damaged,
     NeedsFormat6,
-    /// These three may be as they were.
+    /// An import at this later time has brought the version that another store had.
+    Imported(u32),
+    /// These four may be as they were.
+    PerhapsOtherKind,
     PerhapsErased,
     PerhapsHidden,
     Misdated,
@@ -77,6 +87,12 @@ impl Since {
         (self.cut.or(ended)).is_none_or(|cut| {
             (history.revisions.iter()).any(|it| (self.first_version..cut).contains(&it.version))
         })
+    }
+
+    /// Whether its first change was an import of a secret that its source had by this time.
+    fn has_imported(&self, history: &History, time_s: u32) -> bool {
+        let is_old = |it: &Kept| it.version >= self.first_version && it.created_s <= time_s;
+        self.first.before.is_none() && history.revisions.iter().any(is_old)
     }
 
     /// Whether the secret has the value that it had, by their hashes.
@@ -204,15 +220,50 @@ impl Judge {
         let has_kept = since.has_kept(history, self.latest_s);
         let then = then.filter(|it| has_kept && it.deleted_s.is_none_or(|at| at > self.time_s));
         match then {
-            _ if since.first.before == Some(Shown::Nothing) => hide(history),
+            _ if since.first.before == Some(Shown::Nothing) => self.hide_or_delete(history),
+            // † Hiding it and bringing back what was never current here could each be what is meant.
+            _ if has_kept && since.has_imported(history, self.time_s) => {
+                Some(Step::Lost(Loss::Imported(since.first.time_s)))
+            }
             // A value that can be read is compared byte for byte instead.
-            _ if since.is_back(history) && !then.is_some_and(is_live) => None,
+            _ if since.is_back(history) && !then.is_some_and(is_live) => {
+                self.by_kind(history, then, has_kept)
+            }
             Some(then) => restore(history, then),
             None if !has_kept => Some(Step::Lost(Loss::Erased)),
             None if is_dropped => Some(Step::Lost(Loss::NoLongerKept)),
             // An import does not tell what came before its newest version, but its history does.
             None if since.first.before.is_none() && !history.revisions.is_empty() => hide(history),
             None => Some(Step::Lost(Loss::Erased)),
+        }
+    }
+
+    /// For a secret that has its old bytes again, from another write.
+    fn by_kind(&self, history: &History, then: Option<&Kept>, has_kept: bool) -> Option<Step> {
+        let kind = |it: &Kept| kinds::is_binary(&history.labels, it.number, it.created_s);
+        match then.filter(|it| !it.is_destroyed) {
+            Some(then) => (kind(then) != current(history).and_then(kind))
+                .then_some(Step::Restore(then.number)),
+            None if has_kept && kinds::is_of_one_kind_since(history, self.time_s) => None,
+            None => Some(Step::Lost(Loss::PerhapsOtherKind)),
+        }
+    }
+
+    /// For a secret that no read gave. Only AWS's last delete is noted, and not when it was undone, so in doubt it counts.
+    fn hide_or_delete(&self, history: &History) -> Option<Step> {
+        let (note, all) = (
+            Note::of(&history.labels).unwrap_or_default(),
+            &history.revisions,
+        );
+        let may_have_stood = note.deletion.as_ref().is_some_and(|deletion| {
+            let took_name =
+                |it: &Kept| deletion.time_s < it.created_s && it.created_s <= self.time_s;
+            history.created_s <= self.time_s && !all.iter().any(took_name)
+        });
+        let stands = note.deletion_at(all.last()?.version).is_some();
+        match may_have_stood && !stands && all.iter().any(is_live) {
+            true => Some(Step::Delete),
+            false => hide(history),
         }
     }
 }
@@ -246,12 +297,19 @@ impl Loss {
     pub fn is_certain(self) -> bool {
         !matches!(
             self,
-            Self::PerhapsErased | Self::PerhapsHidden | Self::Misdated
+            Self::PerhapsOtherKind | Self::PerhapsErased | Self::PerhapsHidden | Self::Misdated
         )
     }
 
-    pub fn why(self) -> &'static str {
-        match self {
+    pub fn why(self) -> String {
+        let why = match self {
+            Self::Imported(time_s) => &format!(
+                "it was imported only at {}, with its older dates; give that time or a later one, or delete it",
+                timestamp(1000 * u64::from(time_s))
+            ),
+            Self::PerhapsOtherKind => {
+                "it has its old bytes, but nothing tells whether they were text or a SecretBinary"
+            }
             Self::NoLongerKept => "it has been overwritten more often than versions are kept",
             Self::Destroyed => "that version was destroyed",
             Self::Erased => "a delete or its lifetime has erased it since",
@@ -264,7 +322,8 @@ impl Loss {
             Self::Misdated => {
                 "it was written while cluster time was ahead, before that time or since"
             }
-        }
+        };
+        why.into()
     }
 }
 

@@ -77,8 +77,9 @@ impl Plan {
                     ("restore", format!("to {then}{lifetime}"))
                 }
                 Step::Hide => ("hide", "it did not exist then".into()),
-                Step::Lost(loss) if loss.is_certain() => ("lost", loss.why().into()),
-                Step::Lost(loss) => ("perhaps_lost", loss.why().into()),
+                Step::Delete => ("hide", "with every version, as DeleteSecret had".into()),
+                Step::Lost(loss) if loss.is_certain() => ("lost", loss.why()),
+                Step::Lost(loss) => ("perhaps_lost", loss.why()),
             };
             let outcome = outcomes.and_then(|it| it.get(name.as_str()));
             match (outcome, current(history)) {

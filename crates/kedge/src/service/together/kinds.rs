@@ -3,17 +3,17 @@
 use bytes::Bytes;
 use kedge_agent::aws::Secret;
 use kedge_client::{History, Kept};
-use kedge_core::stages::{CURRENT, Note, Version};
+use kedge_core::stages::{CURRENT, MAX_VERSIONS, Note, Version};
 
 /// Whether this revision is a `SecretBinary`. `None` if the labels no longer tell.
 pub fn is_binary(labels: &[u8], number: u64, created_s: u32) -> Option<bool> {
     let note = Note::of(labels).unwrap_or_default();
-    if note.inherited_binaries.contains(&number) {
-        return Some(true);
-    }
-    let own = note.versions.iter().find(|it| it.number == number);
-    if own.is_some() || number > note.newest || note.versions.iter().all(|it| !it.is_binary) {
-        return Some(own.is_some_and(|it| it.is_binary));
+    if let Some(kind) = noted_kind(&note, number) {
+        return Some(kind);
+    } else if note.versions.len() >= MAX_VERSIONS && Some(number) <= note.unlisted {
+        return None;
+    } else if note.versions.iter().all(|it| !it.is_binary) {
+        return Some(false);
     }
     // Its version has been copied to a later revision, and has kept its first date.
     let has_moved =
@@ -24,6 +24,28 @@ pub fn is_binary(labels: &[u8], number: u64, created_s: u32) -> Option<bool> {
         .filter(has_moved)
         .map(|it| it.is_binary);
     kinds.next().filter(|first| kinds.all(|it| it == *first))
+}
+
+fn noted_kind(note: &Note, number: u64) -> Option<bool> {
+    let copied = note.copies.iter().find(|it| it.0 == number).map(|it| it.1);
+    let listed = |number| note.versions.iter().find(|it| it.number == number);
+    match listed(number).or(copied.and_then(listed)) {
+        _ if note.inherited_binaries.contains(&number) => Some(true),
+        Some(version) => Some(version.is_binary),
+        None => (number > note.newest).then_some(false),
+    }
+}
+
+/// Whether every version that it can have had at this time, kept or not, is known to be of the newest one's kind.
+pub fn is_of_one_kind_since(history: &History, time_s: u32) -> bool {
+    let note = Note::of(&history.labels).unwrap_or_default();
+    let earliest = history.revisions.iter().rfind(|it| it.created_s <= time_s);
+    let newest = history.revisions.last().map_or(0, |it| it.number);
+    let mut numbers = earliest.map_or(1, |it| it.number)..=note.newest.min(newest);
+    let is_alike =
+        |it| noted_kind(&note, it).is_some_and(|it| Some(it) == noted_kind(&note, newest));
+    // A secret that has taken a kept one's name since knows nothing of the versions which that had lost.
+    history.settings.is_none() || (history.created_s <= time_s && numbers.all(is_alike))
 }
 
 /// The labels that make the revision after `newest` a `SecretBinary`. `None` if they are a Rust program's own.

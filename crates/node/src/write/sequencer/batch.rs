@@ -19,7 +19,6 @@ pub(crate) struct Batch {
     /// Without its hashes.
     pub header: Header,
     pub key: DigestKey,
-    pub time_ms: u64,
     pub effects: Arc<Drafted>,
     pub decisions: Decisions,
 }
@@ -39,8 +38,8 @@ pub(crate) struct Decisions {
     pub appended: Vec<(PutsAt, ClientWrite)>,
     pub old_steps: Vec<u8>,
     pub receipts: Vec<Receipt>,
-    /// The writes that had effects, with their versions. One of several secrets comes once for each, with its place.
-    pub authors: Vec<(ClientWrite, usize, u64)>,
+    /// The writes that had effects, with their versions and dates. One of several secrets comes once for each, with its place.
+    pub authors: Vec<(ClientWrite, usize, u64, u64)>,
 }
 
 pub(crate) struct PackedBatch {
@@ -117,11 +116,11 @@ impl Batch {
         }
         let mut audit = Vec::new();
         // † A write's audit record is in its own block, so neither outlives the other.
-        for (job, place, version) in authors {
+        for (job, place, version, time_ms) in authors {
             let (caller, write) = (&job.caller, &job.hashed.write);
             let (verb, name) = Verb::each(write).nth(place).expect("it has that place");
             let record = WriteRecord {
-                time_ms: self.time_ms,
+                time_ms,
                 app: caller.app.as_str(),
                 instance: &caller.instance,
                 verb,

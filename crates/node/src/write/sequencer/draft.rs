@@ -195,11 +195,18 @@ impl Draft {
         }
         if let Outcome::Done { version } | Outcome::Added { version, .. } = receipt.outcome
             && self.overlay.open_len() > effects
+            && let Some(job) = forwarded.job
         {
-            (self.decisions.authors).extend(forwarded.job.map(|job| (job, 0, version)));
+            self.note_author(job, 0, version);
         }
         self.decided.note(&receipt);
         self.decisions.receipts.push(receipt);
+    }
+
+    fn note_author(&mut self, job: ClientWrite, place: usize, version: u64) {
+        // A rollback dates erasures and imports by this, so it must agree with the dates of versions.
+        let date_ms = self.lifetimes.date_ms();
+        self.decisions.authors.push((job, place, version, date_ms));
     }
 
     /// `floor` is the epoch of the view that judged its writes.
@@ -218,8 +225,6 @@ impl Draft {
         Batch {
             header,
             key: self.digest_key.clone(),
-            // A rollback dates an erasure by this, so it must agree with the dates of versions.
-            time_ms: self.lifetimes.date_ms(),
             effects: self.overlay.finish_batch(),
             decisions: self.decisions.take(),
         }

@@ -53,6 +53,20 @@ fn a_restore_brings_back_a_deleted_secrets_value_with_its_end_and_labels() {
 }
 
 #[test]
+fn a_restore_to_awss_delete_hides_every_version_until_that_is_undone() {
+    let mut scene = Scene::keeping_deletes();
+    scene.put_all(&["old", "current"]);
+    let deleted = restore(&mut scene, To::Deleted);
+    assert_eq!(scene.told_of(beside_a_put(deleted)), [true, false]);
+    assert!(scene.readable().is_empty());
+    let again = restore(&mut scene, To::Deleted);
+    assert!(is_mismatch(scene.write(beside_a_put(again))));
+    let whole = Revise::whole(2, scene.history(Values::None).version);
+    scene.revise(Revise::Undelete(whole));
+    assert_eq!(scene.readable(), ["old", "current"]);
+}
+
+#[test]
 fn a_restore_undoes_all_of_a_delete_that_a_put_has_followed() {
     for is_forced in [false, true] {
         let mut scene = Scene::keeping_deletes();

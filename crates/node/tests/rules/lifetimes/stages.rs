@@ -237,6 +237,36 @@ fn a_destroy_finds_the_copies_that_a_new_secret_has_inherited() {
     assert_eq!(scene.readable(), ["pending", "new"]);
 }
 
+#[test]
+fn inherited_copies_stay_copies_after_the_new_secret_has_expired() {
+    for way in ["at once", "deleted", "swept", "taken again"] {
+        let mut scene = rotating();
+        scene.act(Action::Delete);
+        scene.write(put("db", Some(60)));
+        scene.move_clocks(START + 120_000);
+        scene.script.disk.make_cold(|| ());
+        match way {
+            "deleted" => _ = scene.act(Action::Delete),
+            "taken again" => scene.put_all(&["new"]),
+            "swept" => {
+                let version = scene.history(Values::Writers).version;
+                scene.move_clocks(START + DAY / 2);
+                scene.write(put("other", None));
+                (1..4).for_each(|it| scene.move_clocks(START + DAY / 2 + 1000 * it));
+                assert!(scene.history(Values::Writers).version > version);
+            }
+            _ => {}
+        }
+        scene.revise(Revise::Undelete(vec![1, 2, 3, 4, 5]));
+        scene.revise(Revise::Destroy(vec![1]));
+        assert_eq!(
+            scene.readable()[..3],
+            ["current", "pending", "current"],
+            "{way}"
+        );
+    }
+}
+
 /// Its request is the same as Vault's delete of the newest version.
 #[test]
 #[should_panic(expected = "other versions are read")]

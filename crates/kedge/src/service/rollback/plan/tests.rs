@@ -168,3 +168,19 @@ fn the_old_dates_of_an_import_do_not_hide_an_erasure_before_it() {
     let imported = history(&[(8, 10, None), (9, 20, None)]);
     assert_eq!(step(&imported, &changes), Some(Step::Lost(Loss::Erased)));
 }
+
+#[test]
+fn a_history_that_was_imported_since_is_left_alone() {
+    let import = Turn {
+        before: None,
+        ..turn(70, Shown::Nothing, Shown::Value(1))
+    };
+    let step = |first_s| {
+        step(
+            &history(&[(8, first_s, None), (9, 60, None)]),
+            &[(7, import)],
+        )
+    };
+    assert_eq!(step(10), Some(Step::Lost(Loss::Imported(70))));
+    assert_eq!(step(55), Some(Step::Hide));
+}

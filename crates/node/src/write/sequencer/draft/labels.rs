@@ -5,7 +5,7 @@ use kedge_core::{
     log::{Effect, Key, Record, ValueRef},
     policy::Quota,
     revise::Revise,
-    stages::Note,
+    stages::{Note, remaining_labels},
     write::Action,
 };
 
@@ -20,10 +20,28 @@ impl Draft {
         action: &Action,
         facts: &Facts<'_>,
     ) -> Option<Bytes> {
-        let heeded =
-            record.filter(|_| !matches!(action, Action::Delete | Action::Revise(Revise::Purge)));
-        match heeded.and_then(|it| Some((&it.key, it.details.as_ref()?.labels?))) {
-            Some((key, labels)) => Some(self.stored(key, labels, facts)?.unwrap_or_default()),
+        let Some(record) = record else {
+            return Some(Bytes::new());
+        };
+        match action {
+            Action::Revise(Revise::Destroy(_)) => self.own_labels(record, facts),
+            _ if record.expired => self.remaining_labels(record, facts),
+            Action::Delete | Action::Revise(Revise::Purge) => Some(Bytes::new()),
+            _ => self.own_labels(record, facts),
+        }
+    }
+
+    /// Those of the record's [remains](Record::remains). `None` if they must be waited for.
+    pub(super) fn remaining_labels(&mut self, record: &Record, facts: &Facts<'_>) -> Option<Bytes> {
+        Some(match record.remains() {
+            Some(remains) => remaining_labels(&remains, &self.own_labels(record, facts)?),
+            None => Bytes::new(),
+        })
+    }
+
+    fn own_labels(&mut self, record: &Record, facts: &Facts<'_>) -> Option<Bytes> {
+        match record.details.as_ref().and_then(|it| it.labels) {
+            Some(labels) => Some(self.stored(&record.key, labels, facts)?.unwrap_or_default()),
             None => Some(Bytes::new()),
         }
     }
@@ -37,7 +55,9 @@ impl Draft {
             note: Note::default(),
             spared: Vec::new(),
         };
-        if (edit.record.details.as_ref()).is_some_and(|it| it.labels.is_some()) {
+        if (edit.record.details.as_ref())
+            .is_some_and(|it| it.labels.is_some() || it.binned_s.is_some())
+        {
             edit.heed(labels);
         }
         edit
@@ -62,7 +82,7 @@ impl Draft {
         ValueRef { version, len, hash }
     }
 
-    /// What an heir must know of a binned secret whose name this write takes. `labels` are that secret's.
+    /// What must stay known of a binned secret whose name this write takes, or that it brings back after an expiry. `labels` are that secret's.
     pub(super) fn bequeathed(
         &self,
         old: Option<&Record>,
@@ -70,6 +90,10 @@ impl Draft {
         action: &Action,
         quota: Quota,
     ) -> Option<Note> {
+        if old.is_some_and(|it| it.expired) {
+            // † Or a version that outlasts an expiry would lose its kind, and its copies would outlast a destroy.
+            return Note::of(labels).filter(|_| !action.removes());
+        }
         let takes_name =
             !action.removes() && !matches!(action, Action::Revise(Revise::Undelete(_)));
         let binned = old.filter(|it| takes_name && !it.expired && it.binned_s().is_some());

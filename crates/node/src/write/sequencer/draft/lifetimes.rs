@@ -13,7 +13,6 @@ use kedge_core::{
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
     log::{Effect, Key, Record, Space},
     policy::Quota,
-    revise::Revise,
     session::MAX_LIFETIME_LAG_MS,
     status::DiskSpace,
     timing::MAX_SEQUENCER_SLOW_FOR,
@@ -294,25 +293,16 @@ impl Draft {
             return None;
         }
         self.review(key, facts);
-        // Not a part of a batch, which another part may yet stop.
-        let removes = matches!(
-            job.hashed.write.action,
-            Action::Delete | Action::Revise(Revise::Purge)
-        );
-        match self.record(key, facts) {
-            Some(record) if !record.expired => {
-                // It has ended by its writer's clock, but the earliest of the servers' can't hide it yet.
-                if facts.now?.is_wide() && self.lifetimes.date_ms >= end_ms {
-                    return None;
-                }
-                // † Reads hide it soon after its end, so no later block may treat it as there.
-                self.lifetimes.rest_on(end_ms);
+        let record = self.record(key, facts);
+        if record.as_ref().is_some_and(|it| !it.expired) {
+            // It has ended by its writer's clock, but the earliest of the servers' can't hide it yet.
+            if facts.now?.is_wide() && self.lifetimes.date_ms >= end_ms {
+                return None;
             }
-            // It is told that there is none, so no correction of the time may bring one back.
-            Some(record) if removes && write.condition.holds(None) => self.erase(record, facts),
-            _ => {}
+            // † Reads hide it soon after its end, so no later block may treat it as there.
+            self.lifetimes.rest_on(end_ms);
         }
-        Some(self.record(key, facts))
+        Some(record)
     }
 
     /// Expired secrets that no writer's clock has let go of may take as much as the quota again.
@@ -373,7 +363,10 @@ impl Draft {
                         .expires_ms
                         .filter(|_| key.space == Space::Idempotency);
                     forgotten = forgotten.max(end_ms);
-                    self.erase(record, facts);
+                    match self.remaining_labels(&record, facts) {
+                        Some(labels) => self.erase_leaving(record, labels, facts),
+                        None => self.recall.keep(None),
+                    }
                 }
             }
             if let Some(end_ms) = forgotten {
@@ -476,12 +469,20 @@ impl Draft {
     }
 
     pub(super) fn erase(&mut self, record: Record, facts: &Facts<'_>) {
+        self.erase_leaving(record, Bytes::new(), facts);
+    }
+
+    /// `labels` are those of its [remains](Record::remains).
+    pub(super) fn erase_leaving(&mut self, record: Record, labels: Bytes, facts: &Facts<'_>) {
         let (key, version) = (record.key.clone(), self.header.version + 1);
         let effect = match record.remains() {
-            Some(remains) => Effect::Put {
-                record: Record { version, ..remains },
-                value: Bytes::new(),
-            },
+            Some(mut remains) => {
+                remains.details.get_or_insert_default().labels = self.labels_at(version, &labels);
+                Effect::Put {
+                    record: Record { version, ..remains },
+                    value: labels,
+                }
+            }
             None if record.is_gone() => Effect::Erase { key, version },
             None => Effect::Delete { key, version },
         };

@@ -52,7 +52,8 @@ impl Draft {
                 return Some(Outcome::BatchMismatch { place, current });
             }
             if write.action == Action::Delete && old.as_ref().is_none_or(Record::is_gone) {
-                expired.extend(old.filter(|it| it.expired));
+                let ended = old.filter(|it| it.expired);
+                expired.extend(ended.map(|it| Some((self.remaining_labels(&it, facts)?, it))));
             } else if current.is_some() || restore.is_none_or(|it| it.to != To::Hidden) {
                 changes.push(Change {
                     copied: restore.and_then(|it| restores::to_copy(it, kept)),
@@ -66,11 +67,12 @@ impl Draft {
                 });
             }
         }
-        let written = (self.read_for(&mut changes, facts)?)
-            .and_then(|()| self.store_parts((app, quota), changes, job, facts));
+        let read = self.read_for(&mut changes, facts)?;
+        let expired: Vec<_> = expired.into_iter().collect::<Option<_>>()?;
+        let written = read.and_then(|()| self.store_parts((app, quota), changes, job, facts));
         // It is told that these are gone, so no correction of the time may bring one back.
-        for record in expired.into_iter().filter(|_| written.is_ok()) {
-            self.erase(record, facts);
+        for (labels, record) in expired.into_iter().filter(|_| written.is_ok()) {
+            self.erase_leaving(record, labels, facts);
         }
         Some(written.map_or_else(|refusal| refusal, Outcome::BatchDone))
     }
@@ -119,7 +121,8 @@ impl Draft {
         let plans = changes.into_iter().map(|it| {
             let version = versions.of(it.place).expect("each change has one");
             let (target, value) = ((it.key, it.old.as_ref(), version), it.value.as_ref());
-            let effect = if let Some(restore) = &it.part.restore {
+            let restore = it.part.restore.as_ref().filter(|it| it.to != To::Deleted);
+            let effect = if let Some(restore) = restore {
                 self.plan_restore(quota, target, (restore, value, &it.labels), job, facts)?
             } else {
                 let hash = value.map_or([0; 16], |it| self.digest_key.value_hash(it));
@@ -140,7 +143,7 @@ impl Draft {
         for (place, labels, old, effect) in plans {
             relabelled.extend(labels.map(|it| (effect.key().clone(), it)));
             let version = self.push(old, effect, facts);
-            self.decisions.authors.push((job.clone(), place, version));
+            self.note_author(job.clone(), place, version);
         }
         // The parts' own versions follow each other.
         for (key, labels) in relabelled {

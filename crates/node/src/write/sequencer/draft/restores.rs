@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kedge_core::{
-    log::{Effect, Key, Record, ValueRef},
+    log::{Effect, Key, Record, Revision, ValueRef},
     policy::Quota,
     revise::Revise,
     write::{Outcome, Restore, To},
@@ -27,6 +27,8 @@ impl Draft {
                 To::Kept(number) => is_in_time && kept.and_then(|it| it.value(number)).is_some(),
                 To::Given => is_in_time,
                 To::Hidden => true,
+                To::Deleted => kept
+                    .is_some_and(|it| !it.is_gone() && it.revisions.iter().any(Revision::is_live)),
             }
     }
 
@@ -50,6 +52,7 @@ impl Draft {
                 return Err(Outcome::Restorable);
             }
             To::Given => {}
+            To::Deleted => unreachable!("it is planned as a write of its own is"),
             To::Hidden => _ = edit.turn(&Revise::Delete(None)),
         }
         if restore.to != To::Hidden {

@@ -67,9 +67,7 @@ impl Draft {
         let key = Key::named(rotation.caller.app.id(), &rotation.hashed.write.name);
         match self.decide_scheduled(&key, &rotation, facts) {
             None => self.keep_scheduled(rotation),
-            Some(Outcome::Added { version, .. }) => {
-                self.decisions.authors.push((rotation, 0, version))
-            }
+            Some(Outcome::Added { version, .. }) => self.note_author(rotation, 0, version),
             Some(_) => _ = self.schedule.refused_ms.insert(key, facts.time_ms),
         }
     }

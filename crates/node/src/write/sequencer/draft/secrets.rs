@@ -71,7 +71,7 @@ impl Draft {
             Action::Revise(Revise::ConfigureApp(_)) => Key::settings(app),
             _ => Key::secret(app, &write.name),
         };
-        let Some(old) = self.settle(&key, write, job, facts) else {
+        let Some(mut old) = self.settle(&key, write, job, facts) else {
             return Some(Outcome::TimeInDoubt);
         };
         let current = old.as_ref().and_then(Record::current).map(|it| it.version);
@@ -79,6 +79,11 @@ impl Draft {
             return Some(Outcome::VersionMismatch { current });
         }
         let labels = self.labels(old.as_ref(), &write.action, facts)?;
+        let erases = matches!(write.action, Action::Delete | Action::Revise(Revise::Purge));
+        // It is told that there is none, so no correction of the time may bring one back.
+        if let Some(expired) = old.take_if(|it| it.expired && erases) {
+            self.erase_leaving(expired, labels.clone(), facts);
+        }
         let bequest = self.bequeathed(old.as_ref(), &labels, &write.action, quota);
         if let Action::Revise(Revise::Amend(amendment)) = &write.action {
             let mut outcome =
