@@ -37,7 +37,7 @@ A power cut with one member dead or revoked still stopped everything until `node
 - No roll reaches a witness outside the old membership, or retired replicas.
 - A witness that runs needs no roll. It must be [heard though turned away](bugs/turned-away-nodes-were-not-heard.md), [without its keys](bugs/a-node-without-keys-could-not-tell.md), [after a restoration](bugs/a-restored-node-was-not-heard.md) and [in a recovery](bugs/a-recovery-passed-over-a-shut-disk.md). Those fixes add no waiting to a restart.
 - For a witness that is off, the narrower roll is the start. But its remedy, `node remove`, discards the witness and shows no loss, and operators would automate it.
-  Excusing a member must take the threshold's `--accept-loss`, in `recover` too, and `status` must name who is awaited. That needs a new format.
+  Excusing a member must take the threshold's `--accept-loss`, in `recover` too, and `status` must name who is awaited. That needs a new format. [The rule that was merged](bugs/silence-was-taken-for-consent.md) does so.
 
 ## A lead from it
 A node can take a new branch's view and return without its stamp (`on_confirmed`). If the tree then brings a later head, its memory pairs that head with an older epoch, and it may object falsely. No route to that is known without the prototype's early return.

@@ -145,6 +145,9 @@ pub struct Fenced {
     /// Unless its saved view leads to all of its disk's keys.
     #[serde(with = "since_4")]
     pub keying: Option<Keying>,
+    /// As [`Links::was_paused`].
+    #[serde(with = "crate::format::since_6")]
+    pub was_paused: bool,
 }
 
 impl Fenced {
@@ -158,6 +161,7 @@ impl Fenced {
             disk: None,
             unproven: None,
             keying: None,
+            was_paused: false,
         }
     }
 
@@ -225,7 +229,8 @@ pub enum ToNode {
 
 pub const FOLLOW_FOR: Duration = Duration::from_millis(1500);
 
-/// The peers that have lately answered a node's pings.
+/// The peers that have lately answered a node's pings. It sends this only once it has found the view of `epoch` not
+/// behind its memory or its log, so this also answers the registry's roll call.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Links {
     pub id: u64,
@@ -234,6 +239,9 @@ pub struct Links {
     /// The sender has yet to check its disk against the registry, so it is company only for deriving.
     #[serde(with = "since_3")]
     pub is_unchecked: bool,
+    /// It has stood still since the registry was last beyond doubt, and so may have lost its slot unawares.
+    #[serde(with = "crate::format::since_6")]
+    pub was_paused: bool,
 }
 
 /// The nodes' links make one majority with the receiver in it. `seats` are its better linked half.

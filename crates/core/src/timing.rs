@@ -69,6 +69,8 @@ pub const MAX_SEQUENCER_SLOW_FOR: Duration = Duration::from_secs(6);
 pub const DROP_KILLED_AFTER: Duration = Duration::from_millis(600);
 /// Any other.
 pub const DROP_SILENT_AFTER: Duration = Duration::from_millis(2200);
+/// A process that stands still for this long may have been dropped meanwhile.
+pub const PAUSED_AFTER: Duration = Duration::from_millis(1500);
 
 /// Whether all of `parts`, one after another, end before `limit`.
 const fn within(parts: &[Duration], limit: Duration) -> bool {
@@ -115,6 +117,7 @@ const _: () = {
     ));
     assert!(within(&[IDLE_CONFIRM_PERIOD, TRIP], DROP_KILLED_AFTER));
     assert!(within(&[LIVE_FOR], DROP_SILENT_AFTER));
+    assert!(within(&[PAUSED_AFTER], DROP_SILENT_AFTER));
     // The rest anchor again before they must refuse, even if the registry's leader changes meanwhile.
     assert!(within(
         &[DROP_SILENT_AFTER, DROP_SILENT_AFTER, SEQUENCER_SLOW_FOR],

@@ -11,6 +11,7 @@ use std::{
 
 use kedge_core::{
     crypto::SecretKey,
+    format::Format,
     ids::{ClusterId, IncarnationId},
     lag::Starved,
     seats::{Seat, Seats},
@@ -22,6 +23,7 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::{
     Clock, Counters, Envelope, Gate, Job, Output, Reply, Setup, job::Work, message::Message,
+    pauses::Pauses,
 };
 
 /// A far stripe's cold link.
@@ -30,6 +32,7 @@ const REORDERING: Duration = Duration::from_millis(500);
 pub(crate) struct Context {
     pub now: Duration,
     pub unix_ms: u64,
+    pub pauses: Pauses,
     pub rng: ChaCha20Rng,
     /// Random at each boot, and never stored. Named keys' seeds come from it.
     pub fresh: SecretKey,
@@ -59,6 +62,7 @@ impl Context {
         Self {
             now: Duration::ZERO,
             unix_ms: 0,
+            pauses: Pauses::default(),
             rng: ChaCha20Rng::from_seed(*setup.seed.subkey("kedge node rng", &[]).expose()),
             fresh: setup.seed.subkey("kedge named keys", &[]),
             cluster: setup.root.cluster(),
@@ -81,8 +85,14 @@ impl Context {
     }
 
     pub fn set_clock(&mut self, clock: Clock) {
+        self.pauses.on_clock(self.now, clock.since_boot);
         self.now = self.now.max(clock.since_boot);
         self.unix_ms = clock.unix_ms;
+    }
+
+    /// False at a format that has no word for it.
+    pub fn was_paused(&self) -> bool {
+        self.pauses.was_paused() && self.view.format >= Format::V6
     }
 
     /// Whether `deadline` has come. If not, the node wakes for it.

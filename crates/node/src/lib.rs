@@ -23,6 +23,7 @@ mod message;
 mod node;
 mod opening;
 mod parked;
+mod pauses;
 mod replicas;
 mod sealed_files;
 mod serve;

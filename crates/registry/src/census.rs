@@ -1,4 +1,4 @@
-//! What the replicas have lately heard from and about the nodes. No right answer depends on it.
+//! What the replicas have lately heard from and about the nodes. Only the roll call needs it to be true.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -15,6 +15,8 @@ use crate::{
     admin::Outsider,
     candidate::{Candidate, MAX_SLOTS},
     reach::Graph,
+    roll::{Answer, Roll},
+    state::State,
 };
 
 /// A waiting node asks every second.
@@ -38,6 +40,7 @@ pub(crate) struct Census {
     /// When this replica last saw the head move.
     pub anchored_at: Option<Duration>,
     pub graph: Graph,
+    roll: Roll,
     /// The replicas that say that their disks hang, and when they last did.
     pub hung: BTreeMap<IncarnationId, Duration>,
     /// The other replicas that can't note their logs' ranks, and when each last said so.
@@ -59,6 +62,7 @@ impl Census {
         if std::mem::replace(&mut self.era, view.era) != view.era {
             self.strangers.clear();
         }
+        self.roll.follow(view);
         let mut before = std::mem::take(&mut self.seated);
         let mut changed = Vec::new();
         for (seat, _, current) in view.incarnations() {
@@ -107,8 +111,15 @@ impl Census {
 
     pub fn record_links(&mut self, id: &IncarnationId, links: Links, now: Duration) {
         if let Some(seated) = self.seated.get(id) {
+            let unbroken = (!links.was_paused).then_some(*id);
+            (self.roll).record(seated.slot.node, links.epoch, Answer { unbroken });
             self.graph.record(seated.seat, links, now);
         }
+    }
+
+    /// The members without whose word a registry that has started cold lets nothing be served.
+    pub fn awaited(&self, state: &State) -> Vec<NodeId> {
+        (self.roll).awaited(state, |it| self.strangers.contains_key(it))
     }
 
     pub fn record_anchor(&mut self, storers: &Storers, now: Duration) {

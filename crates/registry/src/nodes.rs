@@ -221,12 +221,15 @@ impl Registry {
         let state = self.group.machine();
         let is_era_stored =
             (state.stored_version).is_some_and(|it| it >> ERA_SHIFT == u64::from(state.view.era));
+        // † Nodes serve on this word, without any anchor.
+        let are_all_heard = self.census.awaited(state).is_empty();
         let (census, outputs) = (&self.census, &mut self.outputs);
         self.nodes.stuck.retain(|from, id| {
             let Some(seat) = census.seated.get(from).map(|it| it.seat) else {
                 return false;
             };
-            match census.graph.reach(seat, *id).filter(|_| is_era_stored) {
+            let reach = census.graph.reach(seat, *id).filter(|_| are_all_heard);
+            match reach.filter(|_| is_era_stored) {
                 Some(reach) => outputs.push_back(Output::ToNode(*from, ToNode::Reach(reach))),
                 None => return census.graph.is_stuck(seat),
             }

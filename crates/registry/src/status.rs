@@ -50,7 +50,10 @@ impl Registry {
             anchor_age_ms: self.census.anchored_at.map(|at| self.age_ms(at)),
             leader: self.group.leader().map(|peer| peer.slot),
             replicas: self.replicas(),
-            blocked: self.blocked(),
+            blocked: match confirmed {
+                true => Status::blocked_by(&self.census.awaited(state)),
+                false => self.blocked(),
+            },
             nodes: (state.view.slots.values())
                 .map(|slot| self.node(slot))
                 .collect(),

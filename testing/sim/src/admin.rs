@@ -25,6 +25,8 @@ const FORK_DOUBT: &str = "may lack acknowledged writes of term";
 const SILENT_DOUBT: &str = "writes that only silent members have";
 /// An issuer may have shrunk the cluster until the harmed nodes were a majority, and only their disks could tell.
 const HARMED_DOUBT: &str = "those run, and have none to show";
+const ABSENT_DOUBT: &str = "members that have not answered may remember";
+const EXCUSES_AFTER: Duration = Duration::from_secs(3);
 /// Longer than any fault during a recovery, so that no member is silent by then.
 const DOUBT_FOR: Duration = Duration::from_secs(10);
 
@@ -36,6 +38,9 @@ pub(crate) struct Admin {
     errands: Vec<Option<Errand>>,
     pub doubts_overruled: u64,
     pub harmed_majorities: u64,
+    pub excuses: u64,
+    /// Since when a restarted cluster has waited only for machines that the admin has retired.
+    held_up_since: Option<Duration>,
     /// By id, the answers to calls that were no errand's.
     pub answers: BTreeMap<u64, Answer>,
 }
@@ -59,6 +64,8 @@ impl Admin {
             errands: Vec::new(),
             doubts_overruled: 0,
             harmed_majorities: 0,
+            excuses: 0,
+            held_up_since: None,
             answers: BTreeMap::new(),
         }
     }
@@ -125,6 +132,27 @@ impl World {
         self.order(Action::Revoke(revocation));
     }
 
+    /// The standing excuse. Returns once the nodes have saved it.
+    pub(crate) fn excuse_the_absent(&mut self) -> Checked {
+        self.order(Action::ExcuseAbsent(true));
+        self.await_orders()?;
+        self.run_for(Duration::from_secs(1))
+    }
+
+    /// As `status` says to, but only for machines that it has revoked or removed. Any other wait must end by itself.
+    pub(crate) fn excuse_the_retired(&mut self) {
+        let leader = self.ready_leader();
+        let awaited = leader.map_or(Vec::new(), |it| it.status().awaited());
+        let is_retired = |node| (self.machines.iter()).any(|it| it.node == node && it.retired);
+        let is_held_up = !awaited.is_empty() && awaited.iter().copied().all(is_retired);
+        let (now, since) = (self.now, &mut self.admin.held_up_since);
+        *since = is_held_up.then(|| since.unwrap_or(now));
+        if since.take_if(|it| now >= *it + EXCUSES_AFTER).is_some() {
+            self.admin.excuses += 1;
+            self.order(Action::RemoveWithLoss(awaited));
+        }
+    }
+
     pub(crate) fn admin_tick(&mut self) -> Checked {
         for id in 0..self.admin.errands.len() {
             self.call(id);
@@ -144,6 +172,8 @@ impl World {
         let are_only_revoked_silent = self.are_only_revoked_members_silent();
         let are_too_many_harmed =
             matches!(&answer, Answer::Pending(why) if self.names_a_harmed_majority(why));
+        let are_only_retired_absent =
+            matches!(&answer, Answer::Pending(why) if self.names_only_the_retired(why));
         // In place of `Call::Foresee`: a status lists no revoked clients.
         let leader = self.leader().and_then(|pid| self.processes[pid].registry());
         let whole_view = leader.map(|it| it.view().clone());
@@ -245,6 +275,17 @@ impl World {
                 self.admin.harmed_majorities += 1;
                 (recover.accept_loss, errand.order) = (true, None);
             }
+            // As the recovery tells it to. The invariants still allow no loss.
+            (Answer::Pending(why), Action::Recover(recover))
+                if are_only_retired_absent
+                    && !recover.accept_loss
+                    && self.now
+                        >= *errand.doubted_since.get_or_insert(self.now) + EXCUSES_AFTER =>
+            {
+                tracing::info!("the admin does without retired members: {why}");
+                self.admin.excuses += 1;
+                (recover.accept_loss, errand.order) = (true, None);
+            }
             (Answer::WouldLose(loss), Action::Recover(recover)) => {
                 tracing::info!("the admin agrees to lose {loss}");
                 (recover.told, errand.order) = (Some(loss), None);
@@ -267,6 +308,11 @@ impl World {
         why.contains(HARMED_DOUBT)
             && 2 * named.clone().count() > self.layout.min_nodes.into()
             && named.all(|it| self.machines[it].tampered_at.is_some() && lacks_it(it))
+    }
+
+    fn names_only_the_retired(&self, why: &str) -> bool {
+        let mut kept = self.machines.iter().filter(|it| !it.retired);
+        why.contains(ABSENT_DOUBT) && !kept.any(|it| why.contains(&format!("{:.8}", it.node)))
     }
 
     fn lacks_its_view(&self, machine: MachineId) -> bool {

@@ -307,6 +307,7 @@ fn after_a_forgotten_drop(world: &mut World) -> Checked<(Vec<MachineId>, Vec<Mac
 #[test]
 fn a_recovery_does_not_go_on_from_the_dropped_majority() -> Checked {
     let mut world = loaded(9, 3, 0)?;
+    world.excuse_the_absent()?;
     let (survivors, victims) = after_a_forgotten_drop(&mut world)?;
     order_recovery(&mut world, false);
     world.run_for(5 * SECOND)?;
@@ -319,13 +320,46 @@ fn a_recovery_does_not_go_on_from_the_dropped_majority() -> Checked {
 
 /// The same servers would see the same after a power cut in which the other three died.
 #[test]
-#[should_panic(expected = "P2")]
-fn known_issue_dropped_nodes_serve_old_values_under_a_registry_from_before_the_drop() {
+fn dropped_nodes_serve_nothing_under_a_registry_from_before_the_drop() {
     let mut world = loaded(9, 3, 0).unwrap();
     let (_, victims) = after_a_forgotten_drop(&mut world).unwrap();
     world.revive(&victims);
     world.set_load(Some(Load::Mixed(STEP)));
     world.run_for(10 * SECOND).unwrap();
+}
+
+/// Six of nine are dropped, and the rest take a write and die. The six come back under replicas from before the drop.
+fn return_of_the_dropped(fates: &[Fate]) -> Checked<World> {
+    let mut world = loaded(9, 3, 0)?;
+    world.set_load(None);
+    world.run_for(SECOND)?;
+    let mut survivors = Vec::from_iter(world.nodes());
+    let victims = survivors.split_off(3);
+    fates.iter().for_each(|it| world.befall(*it, &victims));
+    world.run_for(SECOND)?;
+    let old = copy_disks(&world, world.replicas());
+    world.await_a_write(&survivors)?;
+    world.befall(Fate::Killed, &survivors);
+    (old.iter()).for_each(|(machine, disk)| restart_from(&mut world, *machine, disk));
+    world.run_for(SECOND)?;
+    world.revive(&victims);
+    world.set_load(Some(Load::Mixed(STEP)));
+    world.run_for(20 * SECOND)?;
+    Ok(world)
+}
+
+#[test]
+fn a_majority_that_was_paused_has_not_run_on() -> Checked {
+    let world = return_of_the_dropped(&[Fate::CutOff, Fate::Paused])?;
+    assert_eq!(world.ready_leader().unwrap().status().awaited().len(), 3);
+    Ok(())
+}
+
+/// A limit: see docs/trust-model.md. The six would see the same if the replicas had restarted beside three dead nodes.
+#[test]
+#[should_panic(expected = "P2")]
+fn known_issue_members_that_were_cut_off_serve_under_replicas_from_that_moment() {
+    return_of_the_dropped(&[Fate::CutOff]).map(drop).unwrap();
 }
 
 /// An issuer's nodes would make a recovery wait in any case.
@@ -346,10 +380,16 @@ fn without_an_issuer(nodes: usize) -> Checked<World> {
 
 type Ousting = fn(&mut World, &[MachineId]) -> Checked;
 
-/// Six of nine die, and never hear of what `oust` does to them. The other three go on, and die too. The registry
-/// is emptied, and a recovery hears only the six, which are a majority of the members that they remember.
+/// Even under the standing excuse.
 fn recovery_waits_after(oust: Ousting, signers: fn(&mut World)) -> Checked {
     let mut world = without_an_issuer(9)?;
+    world.excuse_the_absent()?;
+    recovery_waits_in(world, oust, signers)
+}
+
+/// Six of nine die, and never hear of what `oust` does to them. The other three go on, and die too. The registry
+/// is emptied, and a recovery hears only the six, which are a majority of the members that they remember.
+fn recovery_waits_in(mut world: World, oust: Ousting, signers: fn(&mut World)) -> Checked {
     let mut survivors = Vec::from_iter(world.nodes());
     let victims = survivors.split_off(3);
     oust(&mut world, &victims)?;
@@ -451,11 +491,22 @@ fn a_recovery_waits_for_a_dead_node_after_an_abandoned_proposal_to_remove_the_re
     world.read_everything()
 }
 
-/// A limit: see docs/trust-model.md. All who take part see what they would if only the three had died.
+#[test]
+fn a_recovery_does_not_go_on_from_a_restarted_majority_whose_removal_no_signer_knows_of() -> Checked
+{
+    recovery_waits_in(without_an_issuer(9)?, DROP, unaware)
+}
+
+/// See docs/known-issues.md. All who take part see what they would if only the three had died.
 #[test]
 #[should_panic(expected = "P2")]
-fn known_issue_a_recovery_goes_on_from_a_majority_whose_removal_no_signer_knows_of() {
-    recovery_waits_after(DROP, unaware).unwrap();
+fn known_issue_a_recovery_goes_on_from_a_majority_that_was_cut_off_and_removed() {
+    let cut_off: Ousting = |world, victims| {
+        world.befall(Fate::CutOff, victims);
+        world.order(Action::DropSilentAbove(3));
+        Ok(())
+    };
+    recovery_waits_in(without_an_issuer(9).unwrap(), cut_off, unaware).unwrap();
 }
 
 /// Of 20 nodes 6 die, and then 8 are stopped with `leave_on_stop`. Returns how many of those still run.

@@ -5,6 +5,8 @@
 //! seed from those, [`rollbacks`] one with rounds of disasters, and [`scale`] measures large clusters.
 //! See `docs/evidence/simulator.md`.
 
+#[cfg(test)]
+mod absent;
 mod admin;
 mod clients;
 #[cfg(test)]

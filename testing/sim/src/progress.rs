@@ -26,6 +26,7 @@ impl World {
         let start = self.now;
         loop {
             self.restart_the_fallen();
+            self.excuse_the_retired();
             let Some(obstacle) = self.obstacle() else {
                 return Ok(self.now - start);
             };
@@ -48,6 +49,7 @@ impl World {
                 "the admin still waits to {action}"
             );
             self.start_the_stopped();
+            self.excuse_the_retired();
             self.run_for(STEP)?;
         }
         Ok(())

@@ -314,10 +314,9 @@ fn clocks_that_step_back_for_a_moment_in_an_outage_leave_no_lag() -> Checked {
     Ok(())
 }
 
-/// A known issue: see docs/recovery.md. Those who run can't tell this from a restart with one node down.
+/// Those who run can't tell this from a restart with one node down.
 #[test]
-#[should_panic(expected = "older values are served")]
-fn known_issue_a_rollback_is_not_noticed_while_every_node_that_knows_better_is_off() {
+fn no_older_value_is_served_while_every_node_that_knows_better_is_off() {
     let mut world = cluster(3, 0).unwrap();
     let (absent, back, current) = (3, 4, 5);
     world.end_all(absent, Ending::PowerLoss);
@@ -329,13 +328,7 @@ fn known_issue_a_rollback_is_not_noticed_while_every_node_that_knows_better_is_o
         restart_from(&mut world, machine, &disk);
     }
     world.boot(absent);
-    if let Err(violation) = world.run_for(10 * SECOND) {
-        assert_ne!(
-            violation.promise,
-            Promise::P2Saved,
-            "older values are served"
-        );
-    }
+    world.run_for(10 * SECOND).unwrap();
 }
 
 /// See journal/bugs/a-recovery-waits-for-nodes-that-run.md.

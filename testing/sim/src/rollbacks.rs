@@ -46,7 +46,7 @@ pub fn run(seed: u64) -> Report {
     // The promises hold from the raise on.
     let format = [Format::V4, Format::NEWEST][usize::from(!rng.random_ratio(1, 4))];
     let mut stage = Stage::new(World::at_format(layout, format, rng));
-    let violation = violation_in(|| play(&mut stage, seed % 4 == 1));
+    let violation = violation_in(|| play(&mut stage, seed % 4 == 1, !seed.is_multiple_of(3)));
     let world = &mut stage.world;
     let mut counts = std::mem::take(&mut world.forks().counts);
     counts.insert("partings".to_owned(), world.forks().partings());
@@ -60,9 +60,12 @@ pub fn run(seed: u64) -> Report {
     }
 }
 
-fn play(stage: &mut Stage, drops_silent: bool) -> Checked {
+fn play(stage: &mut Stage, drops_silent: bool, excuses_absent: bool) -> Checked {
     let nodes = [3, 3, 4, 5][stage.world.rng.random_range(0..4)];
     found(stage, nodes)?;
+    if excuses_absent {
+        stage.excuse_the_absent()?;
+    }
     if drops_silent {
         stage.world.order(Action::DropSilentAbove(FOUNDERS as u16));
         stage.world.await_service(PATIENCE)?;

@@ -101,6 +101,7 @@ fn run_as(seed: u64, has_batches: bool) -> Report {
         "datagram requests".to_owned(),
         world.clients.datagram_requests,
     );
+    counts.insert("retired members excused".to_owned(), world.admin.excuses);
     counts.insert("loans".to_owned(), world.oracle.loans);
     counts.insert("losses agreed".to_owned(), world.oracle.losses.taken);
     counts.insert("events".to_owned(), world.queue.pushed);

@@ -54,9 +54,20 @@ pub enum Command {
         cancel: bool,
         // Lets such a member go. Off, since the value goes with it. Use it when its disk is lost for good. See
         // journal/bugs/lost-values-and-removals.md.
-        /// Remove a member even if it may have the last copy of a value that the others have lost
+        /// Give up what only these members may have: a value that the others have lost, or writes that a restarted cluster waits to hear of
         #[arg(long, conflicts_with = "cancel")]
         accept_loss: bool,
+    },
+    /// Let every restart and recovery go on without the members that are off
+    Excuse {
+        // A power cut that kills a node then needs no admin. Off, since a rollback then goes unnoticed while the nodes
+        // that could tell are off. Use it where nobody restores disks. See journal/bugs/silence-was-taken-for-consent.md.
+        /// Agree that old disks under the other servers can then bring back older values and revoked clients, unnoticed
+        #[arg(long, required_unless_present = "cancel")]
+        accept_loss: bool,
+        /// Wait for those members again
+        #[arg(long, conflicts_with = "accept_loss")]
+        cancel: bool,
     },
     /// Set the number of nodes below which none may leave
     Minimum {
@@ -101,12 +112,14 @@ impl Command {
                 let ids = ids.collect::<Result<Vec<_>>>()?;
                 if !accept_loss {
                     spare_last_holders(&ids, &status)?;
+                    spare_the_awaited(&ids, &status)?;
                 }
                 match accept_loss {
                     true => Action::RemoveWithLoss(ids),
                     false => Action::Remove(ids),
                 }
             }
+            Self::Excuse { accept_loss, .. } => Action::ExcuseAbsent(accept_loss),
             Self::Minimum { count, drop_silent } => match drop_silent {
                 true => Action::DropSilentAbove(count),
                 false => Action::SetMinNodes(count),
@@ -155,6 +168,18 @@ fn spare_last_holders(ids: &[NodeId], status: &Status) -> Result<()> {
             "other members have lost values, which `kedge status` names, and node {} may have the last copy; \
              start it until they are mended, or give them up with --accept-loss. Nothing was changed",
             holder.node
+        ),
+        None => Ok(()),
+    }
+}
+
+/// The cluster would go on waiting for them.
+fn spare_the_awaited(ids: &[NodeId], status: &Status) -> Result<()> {
+    let is_off = |node: &NodeId| !status.nodes.iter().any(|it| it.node == *node && it.live);
+    match (status.awaited().iter()).find(|it| ids.contains(it) && is_off(it)) {
+        Some(node) => bail!(
+            "the cluster has restarted, and node {node} may be the only one to remember the last writes; \
+             start it, or give up whatever only it has with --accept-loss. Nothing was changed"
         ),
         None => Ok(()),
     }

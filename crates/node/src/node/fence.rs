@@ -122,6 +122,7 @@ impl Node {
             keying,
             stamp,
             disk,
+            was_paused: self.cx.was_paused(),
         }));
         // † The replica that fenced it may be gone, and only an answer to this lifts the fence.
         let best = self.replicas.best(self.cx.now);

@@ -184,6 +184,9 @@ impl Node {
             .on_confirmed(&round.known, round.started_at, self.cx.now);
         self.borrower
             .on_confirmed(stamp.head.height, round.started_at);
+        if self.cx.view.branches.on_probation(stamp.stored).is_none() {
+            self.cx.pauses.on_confirmed(round.started_at);
+        }
         self.rounds.vouch(&round);
         let sequencer = stamp.sequencer.and_then(|it| self.cx.seat_of(&it));
         let prompt = self.relay.prompt().iter().chain(sequencer).collect();

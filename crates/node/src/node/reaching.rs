@@ -172,6 +172,7 @@ impl Node {
             epoch: self.cx.view.epoch,
             answered,
             is_unchecked: !self.disk.is_checked(),
+            was_paused: self.cx.was_paused(),
         };
         let replica = self.replicas.best(self.cx.now);
         self.cx.tell_registry(replica, ToRegistry::Links(links));

@@ -30,7 +30,7 @@ pub struct Status {
     pub leader: Option<u8>,
     /// One for each registry slot.
     pub replicas: Vec<ReplicaStatus>,
-    /// Why the registry can't form a group, with the next step.
+    /// Why the registry can't form a group, with the next step. If it has one, see [`Self::roll_call`].
     pub blocked: Option<String>,
     /// One for each slot of the view.
     pub nodes: Vec<NodeStatus>,
@@ -72,6 +72,33 @@ pub struct Status {
     /// The issuers of those.
     #[serde(with = "kedge_core::format::since_5")]
     pub issuers_of_dropped: BTreeSet<PublicKey>,
+}
+
+const ROLL_CALL: &str = "start the members that have not answered";
+
+/// The roll call travels as text, since format 5 has no other room for it.
+impl Status {
+    pub(crate) fn blocked_by(awaited: &[NodeId]) -> Option<String> {
+        let ids = String::from_iter(awaited.iter().map(|it| format!(" {it:.12}")));
+        (!awaited.is_empty()).then(|| {
+            format!(
+                "{ROLL_CALL}; to go on without them, and give up whatever only they have, run \
+                 `kedge node remove --accept-loss{ids}`"
+            )
+        })
+    }
+
+    /// The next step, while a registry that has started cold waits for members.
+    pub fn roll_call(&self) -> Option<&str> {
+        (self.blocked.as_deref()).filter(|it| it.starts_with(ROLL_CALL))
+    }
+
+    /// Those members.
+    pub fn awaited(&self) -> Vec<NodeId> {
+        let text = self.roll_call().unwrap_or_default();
+        let nodes = self.view.slots.values().map(|it| it.node);
+        Vec::from_iter(nodes.filter(|it| text.contains(&format!(" {it:.12}"))))
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

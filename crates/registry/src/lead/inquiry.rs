@@ -1,6 +1,7 @@
 //! The leader's part of a recovery: it gathers what the fenced nodes know, and decides when that is
 //! enough to adopt a view, and then to resume from a block.
 
+mod absent;
 mod admins;
 mod dropped;
 mod evidence;

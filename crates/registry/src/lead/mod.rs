@@ -262,7 +262,10 @@ impl Leader {
         self.decide(cx, Lane::Audit, |it, cx| it.audit_heads(cx));
         self.decide(cx, Lane::Slots, |it, cx| it.slot_changes(cx));
         if cx.state().is_open() {
-            self.decide(cx, Lane::Term, |it, cx| it.terms.review(cx, it.since));
+            // † A sequencer's first anchor would end the probation.
+            if cx.census.awaited(cx.state()).is_empty() {
+                self.decide(cx, Lane::Term, |it, cx| it.terms.review(cx, it.since));
+            }
             self.decide(cx, Lane::Term, |it, cx| it.judging.review(cx));
             self.decide(cx, Lane::Secret, |it, cx| it.genesis.review(cx));
             self.decide(cx, Lane::Secret, |it, cx| it.rotation.review(cx));

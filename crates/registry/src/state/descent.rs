@@ -90,6 +90,11 @@ impl State {
         self.descent.proven.is_some()
     }
 
+    /// While on probation: the last view that the key nodes bore out.
+    pub fn proven_view(&self) -> Option<&View> {
+        self.descent.proven.as_ref().map(|it| &*it.0)
+    }
+
     pub fn is_disputed(&self) -> bool {
         !self.descent.objections.is_empty()
     }

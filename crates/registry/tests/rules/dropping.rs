@@ -305,6 +305,7 @@ fn a_recovery_says_to_start_only_the_nodes_that_do_not_answer() {
 }
 
 fn recovery_waits_for_the_first_three(mut world: World) {
+    world.excuse_the_absent();
     world.run(1000);
     kill(&mut world, 0..9);
     restart_from(&mut world, vec![Vec::new(); 5]);
@@ -319,6 +320,7 @@ fn recovery_waits_for_the_first_three(mut world: World) {
 #[test]
 fn a_node_that_only_another_history_has_dropped_does_not_return_on_old_papers() {
     let mut world = dropping(World::serving(6), 3);
+    world.excuse_the_absent();
     let old = snapshot(&world);
     kill(&mut world, [5]);
     world.must(Action::Remove(vec![world.nodes[5].id()]));

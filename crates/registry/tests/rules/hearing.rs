@@ -54,6 +54,7 @@ fn its_platform(world: &World) -> Revocation {
 /// Node 3 is cut off and restored, and all others go back to between the two. Returns its view.
 fn with_a_forgotten_restoration(what: fn(&World) -> Revocation) -> (World, SignedView) {
     let mut world = World::serving(4);
+    world.excuse_the_absent();
     world.nodes[3].release = world.keys.release(OTHER_RELEASE);
     world.must(Action::Revoke(what(&world)));
     write_up_to(&mut world, 10);

@@ -25,6 +25,7 @@ mod recovery;
 mod registration;
 mod rehearsals;
 mod revocations;
+mod roll;
 mod terms;
 mod time;
 mod trust;

@@ -273,6 +273,7 @@ fn a_node_without_a_view_gets_later_keys_although_it_comes_after_the_adoption() 
 #[test]
 fn a_revoked_release_does_not_keep_a_key_that_a_recovery_on_old_disks_gave_it() {
     let mut world = World::serving(5);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     world.must(Action::Revoke(Revocation::Release(Default::default())));
@@ -295,6 +296,7 @@ fn a_revoked_release_does_not_keep_a_key_that_a_recovery_on_old_disks_gave_it() 
 #[test]
 fn nor_one_that_an_earlier_adoption_of_the_same_recovery_gave_it() {
     let mut world = World::serving(5);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     world.must(Action::Revoke(Revocation::Release(Default::default())));

@@ -13,6 +13,7 @@ mod links;
 pub mod nodes;
 pub(crate) mod page;
 mod raise;
+mod roll;
 mod stuck;
 
 use std::collections::BTreeMap;
@@ -48,6 +49,10 @@ pub struct Overview {
     pub margin: Margin,
     /// `None` if silent members keep their slots.
     pub drop_silent_above: Option<usize>,
+    /// The members that a restarted cluster waits for.
+    pub awaited: Vec<NodeId>,
+    /// Whether the admins have signed that it waits for none.
+    pub excuses_absent: bool,
     /// How many named keys are to be destroyed.
     pub doomed_keys: u64,
     /// How many apps, up to 16, have a named key whose rotation is overdue.
@@ -125,6 +130,8 @@ impl Overview {
             leader: status.leader,
             margin: status.margin.clone(),
             drop_silent_above: status.view.drop_floor(),
+            awaited: status.awaited(),
+            excuses_absent: status.view.policy.excuses_absent,
             doomed_keys: keys::count_doomed(status),
             overdue_apps: keys::count_overdue_apps(status),
             clients,

@@ -51,6 +51,14 @@ impl Stage {
         self.revoke(revocation, Effect::RevokedInstance(instance))
     }
 
+    /// The standing excuse, under which second histories grow unasked. No disk goes back to before it.
+    pub fn excuse_the_absent(&mut self) -> Checked {
+        self.world.excuse_the_absent()?;
+        self.snapshots.clear();
+        self.take_snapshot();
+        Ok(())
+    }
+
     /// As after an accepted loss, so that the rest are a majority again.
     pub fn remove_silent_nodes(&mut self) -> Checked {
         let Some(status) = self.status(self.office.present)? else {

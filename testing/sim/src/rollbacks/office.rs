@@ -122,6 +122,8 @@ pub(super) struct Incident {
     pub unheard_since: Option<Duration>,
     /// Since when the status has told of other admins.
     pub rivalled_since: Option<Duration>,
+    /// Since when a restarted cluster has waited for members that the admins would give up.
+    pub awaited_since: Option<Duration>,
     /// The nodes that the status has ruled out for `--keep`.
     pub misnamed: Vec<NodeId>,
     /// The nodes that the admin has stopped until the recovery ends.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kedge_core::{foundings::Relation, ids::NodeId, status::Refusal, write::Outcome};
-use kedge_registry::admin::{Recover, Status};
+use kedge_registry::admin::{Action, Recover, Status};
 use kedge_server::overview::{Health, Overview};
 use kedge_store::Disk;
 use rand::seq::IndexedRandom;
@@ -201,6 +201,7 @@ impl Stage {
             }
             self.tend_nodes(&status)?;
             self.take_advice(&status, &text)?;
+            self.give_up_the_awaited(&status, &text)?;
             self.settle_a_rivalry()?;
             let is_over = self.office.incident.order.is_none() && !text.contains("kedge recover");
             if is_over && overview.health > Health::Down && !self.repeat_a_succession(&status)? {
@@ -219,7 +220,8 @@ impl Stage {
         let mut advice = given.clone().unwrap_or_default();
         advice.secret = world.oracle.secret;
         advice.accept_empty |= text.contains("--accept-empty");
-        advice.accept_loss |= text.contains("--accept-loss") && (incident.is_hasty || are_all_on);
+        advice.accept_loss |=
+            text.contains("recover --accept-loss") && (incident.is_hasty || are_all_on);
         let is_misnamed = text.contains("name another");
         incident
             .misnamed
@@ -241,7 +243,7 @@ impl Stage {
             Some(given) => {
                 *given == advice && (is_under_way || world.now < incident.ordered_at + TAKES_HOLD)
             }
-            None => is_under_way && text.contains("--accept-loss") && !advice.accept_loss,
+            None => is_under_way && text.contains("recover --accept-loss") && !advice.accept_loss,
         };
         if !is_called_for || is_repeat {
             incident.advice = None;
@@ -267,6 +269,37 @@ impl Stage {
             "a loss is asked for without need: every key node runs and has lost nothing, yet {text}"
         );
         self.recover_or_stumble(advice, status);
+        Ok(())
+    }
+
+    /// A hasty admin does so for machines that are off. Any other does once starting them has not helped.
+    fn give_up_the_awaited(&mut self, status: &Status, text: &str) -> Checked {
+        let (now, incident) = (self.world.now, &mut self.office.incident);
+        let are_all_on = self.world.machines.iter().all(|it| !it.running.is_empty());
+        let is_advised = status.roll_call().is_some_and(|it| text.contains(it))
+            && incident.order.is_none()
+            && (incident.is_hasty || are_all_on);
+        let since = &mut incident.awaited_since;
+        *since = is_advised.then(|| since.unwrap_or(now));
+        if since
+            .take_if(|it| now >= *it + LOSS_ADVICE_STANDS)
+            .is_none()
+        {
+            return Ok(());
+        }
+        require!(
+            Progress,
+            !are_all_on || self.unharmed_since.is_none(),
+            "a loss is asked for without need: every key node runs and has lost nothing, yet {text}"
+        );
+        self.unharmed_since = None;
+        let team = self.office.team_of(&Line::in_office(&status.view));
+        if self.order(team, Action::RemoveWithLoss(status.awaited()))? {
+            self.world.forks().count(match are_all_on {
+                true => "awaited members given up, that run",
+                false => "awaited members given up, that are off",
+            });
+        }
         Ok(())
     }
 

@@ -31,7 +31,15 @@ const LARGE: usize = 5000;
 /// One more change of the disks' keys than a recovery tries.
 const PAST_THE_TRIED_KEYS: usize = 9;
 
+/// With the standing excuse, since most scripts go on while a member is off.
 fn cluster(nodes: usize, seed: u64) -> Checked<Stage> {
+    let mut stage = founded(nodes, seed)?;
+    stage.excuse_the_absent()?;
+    stage.pass(2 * SECOND)?;
+    Ok(stage)
+}
+
+fn founded(nodes: usize, seed: u64) -> Checked<Stage> {
     let layout = Layout {
         replicas: 3,
         regions: 1,
@@ -40,7 +48,6 @@ fn cluster(nodes: usize, seed: u64) -> Checked<Stage> {
     };
     let mut stage = Stage::new(World::new(layout, ChaCha8Rng::seed_from_u64(seed)));
     found(&mut stage, nodes)?;
-    stage.pass(2 * SECOND)?;
     Ok(stage)
 }
 

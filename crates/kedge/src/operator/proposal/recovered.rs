@@ -4,7 +4,7 @@ use kedge_core::{
     branches::{Branch, Cause},
     format::Format,
     ids::NodeId,
-    view::{SlotState, View},
+    view::SlotState,
 };
 use kedge_registry::admin::{Action, Recover, Status};
 use serde_json::{Value, json};
@@ -24,8 +24,8 @@ pub(super) fn report(recover: &Recover, status: &Status, epoch: u64) -> Report {
     let told = (recover.told).map_or(String::new(), |it| format!(", and lose {}", it.explain()));
     let mut lines = vec![format!("Done: {flags}{told}")];
     let mut lost = Value::Null;
-    if recover.accept_loss {
-        let unheard = unheard(view, branch);
+    let unheard = unheard(status, branch);
+    if recover.accept_loss || !unheard.is_empty() {
         lines.push(format!(
             "It can't know all that is lost: it has given up {UNKNOWN}."
         ));
@@ -53,14 +53,19 @@ pub(super) fn report(recover: &Recover, status: &Status, epoch: u64) -> Report {
     Report::new(lines.join("\n"), json)
 }
 
-/// The members that showed a founding nothing.
-fn unheard(view: &View, branch: Option<&Branch>) -> Vec<NodeId> {
+/// The members that showed a founding nothing, or that are silent under the standing excuse.
+fn unheard(status: &Status, branch: Option<&Branch>) -> Vec<NodeId> {
+    let view = &status.view;
+    let is_silent = |node: &NodeId| !status.nodes.iter().any(|it| it.node == *node && it.live);
     let founding = branch.filter(|it| it.cause == Cause::Loss);
     let members = view
         .slots
         .values()
         .filter(|it| it.state == SlotState::Member);
     (members.map(|it| it.node))
-        .filter(|node| founding.is_some_and(|it| !it.weighed.heard.contains(node)))
+        .filter(|node| match founding {
+            Some(it) => !it.weighed.heard.contains(node),
+            None => view.policy.excuses_absent && is_silent(node),
+        })
         .collect()
 }

@@ -194,6 +194,7 @@ fn inherit(view: &mut View, old: &Policy, registry_ca: &[u8], time_ms: u64) {
         successions: new.successions,
         replicas: new.replicas,
         min_nodes: new.min_nodes,
+        excuses_absent: new.excuses_absent,
         custody: new.custody,
         corrected_at_height: 0,
         ..old.clone()

@@ -112,6 +112,7 @@ impl Review<'_> {
             self.risk_of_a_shut_disk(choice),
             risk_of_loss(&verdict, tip),
             doubt,
+            self.risk_of_the_absent(choice),
         ];
         for risk in risks.into_iter().flatten() {
             self.accept_loss(risk)?;

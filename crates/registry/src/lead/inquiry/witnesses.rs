@@ -49,6 +49,7 @@ pub(super) struct Witness {
     /// From this process's last report that had a disk.
     applied: Option<Header>,
     pub keying: Option<Keying>,
+    pub was_paused: bool,
 }
 
 /// A view that the registry signed.
@@ -114,6 +115,7 @@ impl Witnesses {
             disk: fenced.disk,
             applied,
             keying: fenced.keying,
+            was_paused: fenced.was_paused,
         };
         let known = self.all.get(&node);
         self.keyings +=

@@ -91,6 +91,11 @@ impl World {
         assert!(is_refused, "{answer:?}");
     }
 
+    /// Without this, no second history grows while a member is off.
+    pub fn excuse_the_absent(&mut self) {
+        self.must(Action::ExcuseAbsent(true));
+    }
+
     pub fn recovery(&mut self, edit: impl FnOnce(&mut Recover)) -> Endorsed<Order> {
         let status = self.ask_status();
         let mut recover = Recover {

@@ -314,6 +314,7 @@ impl Node {
                 nonces: None,
                 report: Some(report),
             }));
+            messages.extend(self.answer_to_the_roll(now));
             if self.script.claims && view.is_some_and(|it| it.secret == SecretState::Unclaimed) {
                 let hash = Hash::of("secret", &(self.boot.id, now));
                 messages.push(ToRegistry::Claim { hash });
@@ -322,6 +323,21 @@ impl Node {
         messages.extend(self.boot.objection.map(ToRegistry::Object));
         messages.extend(self.boot.fence.map(|attempt| self.fenced(attempt)));
         messages
+    }
+
+    fn answer_to_the_roll(&self, now: u64) -> Option<ToRegistry> {
+        let (view, stamp) = (&self.view.as_ref()?.view, self.boot.stamp?);
+        let is_called =
+            view.branches.on_probation(stamp.stored).is_some() && stamp.sequencer.is_none();
+        (is_called && !self.boot.is_rolled_back).then(|| {
+            ToRegistry::Links(Links {
+                id: now,
+                epoch: view.epoch,
+                answered: Default::default(),
+                is_unchecked: false,
+                was_paused: false,
+            })
+        })
     }
 
     fn genesis(&mut self, now: u64) -> Option<ToRegistry> {
@@ -365,6 +381,7 @@ impl Node {
             keying: self.keying.clone(),
             stamp: self.boot.stamp,
             disk: (!self.boot.keys.is_empty() && self.script.opens).then_some(disk),
+            was_paused: false,
         }))
     }
 }

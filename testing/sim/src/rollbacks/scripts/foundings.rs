@@ -5,7 +5,7 @@ use kedge_registry::admin::{Action, Recover};
 use kedge_server::overview::Overview;
 use kedge_store::{Disk, is_store_file};
 
-use super::{ANY, SHOWN, cluster, ends_in};
+use super::{ANY, PLAIN, SHOWN, cluster, ends_in, founded};
 use crate::{
     clients::PROBE_CLIENT,
     progress::PATIENCE,
@@ -159,18 +159,20 @@ fn no_number_repeats_after_a_rollback_that_nobody_can_notice() -> Checked {
     })
 }
 
-/// Limit A. The servers have the same disks as after a power cut in which the third node died.
+/// The servers have the same disks as after a power cut in which the third node died.
 #[test]
-#[should_panic(expected = "the last write is gone")]
-fn known_issue_old_values_are_served_while_nobody_who_runs_remembers() {
-    let play = || {
-        let mut stage = cluster(3, 0)?;
-        let write = stage.write()?;
-        stage.strike_as(0, "bbb bbo");
-        stage.goes_on()?;
-        stage.reads_back(write)
-    };
-    play().unwrap();
+fn nothing_is_served_or_recovered_while_the_only_node_that_remembers_is_off() -> Checked {
+    let mut stage = founded(3, 0)?;
+    let write = stage.write()?;
+    stage.strike_as(0, "bbb bbo");
+    stage.office.incident.is_hasty = false;
+    assert!(stage.follow_status(10 * SECOND)?.is_none());
+    let status = stage.status(0)?.unwrap();
+    stage.recover(0, Recover::default(), &status);
+    assert!(stage.follow_status(20 * SECOND)?.is_none());
+    stage.demand_recovery()?;
+    assert_eq!(stage.count(ANY), stage.count(PLAIN));
+    stage.reads_back(write)
 }
 
 /// Two nodes that a founding gave up take a write, under replicas on old disks whose clocks are so far off. Then the true disks return.

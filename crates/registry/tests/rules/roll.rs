@@ -1,0 +1,137 @@
+//! Who must be heard after a cold start, and in a recovery.
+
+use kedge_core::{format::Format, ids::NodeId};
+use kedge_registry::admin::{Action, Answer, Revocation};
+
+use crate::{
+    recovery::{await_done, disks, restart_from, stays_pending},
+    world::World,
+};
+
+/// Every server stops. The replicas come back, and so many of the nodes.
+fn power_cut(world: &mut World, returning: usize) {
+    world.stop_nodes(0..world.nodes.len());
+    restart_replicas(world);
+    (0..returning).for_each(|node| drop(world.reboot(node)));
+    world.run(5000);
+}
+
+fn restart_replicas(world: &mut World) {
+    let same = disks(world);
+    restart_from(world, same);
+}
+
+#[track_caller]
+fn waits_for(world: &mut World, node: usize) -> NodeId {
+    world.run(5000);
+    let node = world.nodes[node].id();
+    assert_eq!(world.ask_status().awaited(), [node]);
+    assert_eq!(world.sequencer(), None);
+    node
+}
+
+#[test]
+fn a_power_cut_ends_once_every_member_has_answered_even_with_an_empty_disk() {
+    for format in [Format::V5, Format::NEWEST] {
+        let mut world = World::at_format(5, format).with_members(3);
+        power_cut(&mut world, 2);
+        waits_for(&mut world, 2);
+        assert!(Format::needed_by(&world.ask_status()) <= format);
+        world.nodes[2].view = None;
+        world.reboot(2);
+        world.await_anchors(3000);
+    }
+}
+
+#[test]
+fn replicas_restart_by_themselves_while_most_members_run_on() {
+    let mut world = World::serving(5);
+    world.must(Action::DropSilentAbove(3));
+    world.stop_nodes(3..5);
+    for _ in 0..2 {
+        restart_replicas(&mut world);
+        world.await_anchors(3000);
+    }
+}
+
+#[test]
+fn half_of_them_are_too_few() {
+    let mut world = World::serving(4);
+    world.stop_nodes(2..4);
+    restart_replicas(&mut world);
+    world.reboot(2);
+    waits_for(&mut world, 3);
+    // Nor has that boot run on since the registry was last beyond doubt.
+    restart_replicas(&mut world);
+    waits_for(&mut world, 3);
+}
+
+#[test]
+fn an_answer_counts_for_one_cold_start() {
+    let mut world = World::serving(3);
+    power_cut(&mut world, 3);
+    world.await_anchors(3000);
+    power_cut(&mut world, 2);
+    waits_for(&mut world, 2);
+}
+
+#[test]
+fn only_an_accepted_loss_excuses_a_member() {
+    let mut world = World::serving(5);
+    power_cut(&mut world, 4);
+    let node = waits_for(&mut world, 4);
+    world.must(Action::Revoke(Revocation::Node(node)));
+    world.must(Action::Remove(vec![node]));
+    waits_for(&mut world, 4);
+    world.must(Action::RemoveWithLoss(vec![node]));
+    world.await_anchors(3000);
+}
+
+#[test]
+fn a_member_that_was_revoked_before_is_not_waited_for() {
+    let mut world = World::serving(3);
+    world.must(Action::Revoke(Revocation::Node(world.nodes[2].id())));
+    world.run(1000);
+    power_cut(&mut world, 2);
+    world.await_anchors(3000);
+    assert!(world.is_member(2));
+}
+
+#[test]
+fn a_standing_excuse_ends_this_wait_and_later_ones_until_it_is_cancelled() {
+    let mut world = World::serving(3);
+    power_cut(&mut world, 2);
+    world.excuse_the_absent();
+    world.await_anchors(3000);
+    power_cut(&mut world, 2);
+    world.await_anchors(3000);
+    world.must(Action::ExcuseAbsent(false));
+    world.run(1000);
+    power_cut(&mut world, 2);
+    waits_for(&mut world, 2);
+}
+
+#[test]
+fn format_5_has_no_standing_excuse() {
+    let mut world = World::at_format(5, Format::V5).with_members(3);
+    let answer = world.order(Action::ExcuseAbsent(true));
+    assert!(matches!(answer, Answer::Refused(why) if why.contains("format")));
+}
+
+#[test]
+fn a_plain_recovery_waits_for_the_same_members() {
+    for comes_back in [true, false] {
+        let mut world = World::serving(3);
+        power_cut(&mut world, 0);
+        let (mut order, node) = (world.recovery(|_| {}), world.nodes[2].id());
+        world.submit(&order, 3);
+        (0..2).for_each(|node| drop(world.reboot(node)));
+        stays_pending(&mut world, &order, &format!("start {node:.8}"));
+        match comes_back {
+            true => drop(world.reboot(2)),
+            false => order = world.recovery(|it| it.accept_loss = true),
+        }
+        await_done(&mut world, &order);
+        world.await_anchors(5000);
+    }
+}

@@ -1,0 +1,72 @@
+//! Restarts while a member is off.
+
+use std::time::Duration;
+
+use kedge_testkit::MemDisk;
+
+use crate::{
+    disasters::restart_from,
+    progress::PATIENCE,
+    regressions::cluster,
+    violation::Checked,
+    world::{Ending, MachineId, World},
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+impl World {
+    fn cut_power(&mut self, machines: impl IntoIterator<Item = MachineId>) {
+        (machines.into_iter()).for_each(|it| self.end_all(it, Ending::PowerLoss));
+    }
+
+    fn boot_all(&mut self, machines: impl IntoIterator<Item = MachineId>) {
+        machines.into_iter().for_each(|it| _ = self.boot(it));
+    }
+
+    /// How many nodes would derive a key, and how many would read.
+    fn serving(&self) -> (usize, usize) {
+        let gates = self
+            .running_nodes()
+            .filter_map(|it| self.processes[it].gate());
+        let all = Vec::from_iter(gates.map(|it| it.standing().clone()));
+        let deriving = all
+            .iter()
+            .filter(|it| it.derive_refusal().is_none())
+            .count();
+        (
+            deriving,
+            all.iter()
+                .filter(|it| it.service_refusal().is_none())
+                .count(),
+        )
+    }
+}
+
+#[test]
+fn after_a_power_cut_nothing_is_served_until_the_last_member_answers() -> Checked {
+    let mut world = cluster(3, 0)?;
+    world.cut_power(0..6);
+    world.boot_all(0..5);
+    for _ in 0..100 {
+        world.run_for(SECOND / 10)?;
+        assert_eq!(world.serving(), (0, 0));
+    }
+    restart_from(&mut world, 5, &MemDisk::default());
+    world.demand_progress(PATIENCE)
+}
+
+#[test]
+fn a_pause_of_long_ago_does_not_hold_up_a_restart_of_the_replicas() -> Checked {
+    let mut world = cluster(3, 0)?;
+    let pid = world.machines[3].running[0];
+    world.processes[pid].backlog.get_or_insert_default();
+    world.run_for(3 * SECOND)?;
+    world.resume(pid);
+    world.run_for(3 * SECOND)?;
+    world.cut_power([0, 1, 2, 5]);
+    world.run_for(20 * SECOND)?;
+    world.boot_all(0..3);
+    world.run_for(5 * SECOND)?;
+    assert_eq!(world.serving(), (2, 2));
+    Ok(())
+}
