@@ -29,9 +29,9 @@ The expected failure is `known_issue_a_replica_whose_clock_crawls_is_slow_to_kno
 | Only raise the upper bound by the delay | The late vote and the slow clock agree, and outvote the replica's own, which then casts no doubt |
 | Measure the delay by a third replica's clock | One host that races its clock could make all the others look late |
 
-**Open, and new with this fix.** A model tester restarted one replica 400 days ahead, and slowed the link between the other two to 8 s each way. A late vote agrees with no other (`is_agreed`), so that clock is never outvoted, `status` does not
-name it, and writes without `Date` get 503. The fix stays, since the old bug served what had expired. No mend was tried. Three tries at a rule test did not show it, since they slowed all of a replica's messages.
-`known_issue_a_slow_link_keeps_a_far_clock_from_being_outvoted` slows just that link, by 2 s. Then 10 of 15 confirms are in doubt, and only the wrong replica names its own clock. A clock that was outvoted before the link slowed stays outvoted.
+**New with this fix, and [mended later](a-slow-link-shielded-a-far-clock.md).** A model tester restarted one replica 400 days ahead, and slowed the link between the other two to 8 s each way. A late vote agrees with no other (`is_agreed`), so that clock is never outvoted, `status` does not
+name it, and writes without `Date` get 503. The fix stays, since the old bug served what had expired. Three tries at a rule test did not show it, since they slowed all of a replica's messages.
+`a_far_clock_is_outvoted_across_a_slow_link` slows just that link, by 2 s. Then 10 of 15 confirms were in doubt, and only the wrong replica named its own clock. A clock that was outvoted before the link slowed stays outvoted.
 
 **Cost.** A field of format 4 in the replicas' gossip. A late link together with a wrong clock can put the time in doubt, by as much as the link's round trip. Up to three times as many counts. Not measured.
 

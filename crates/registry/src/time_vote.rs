@@ -74,7 +74,7 @@ impl TimeVote {
         }
     }
 
-    /// Returns whether the process has been away, or its vote has leapt.
+    /// Returns whether the others' votes may be from before a pause.
     pub fn read(&mut self, clock: Clock, timer: Duration, state: &State) -> bool {
         let before_ms = self.vote_ms();
         self.wall_ms = clock.unix_ms;
@@ -119,12 +119,15 @@ impl TimeVote {
         }
         let is_settled =
             |until: &mut Duration| timer >= *until || wall <= self.vote + PLAUSIBLE_PAUSE;
-        if self.doubts_until.take_if(is_settled).is_some() {
+        let ends_doubt = self.doubts_until.take_if(is_settled).is_some();
+        if ends_doubt {
             self.vote = self.vote.max(wall);
         }
         // † Time that went back, or stood still, would keep certificates and secrets past their end.
         self.vote = self.vote.max(cluster);
-        step >= Some(LEAP) || Duration::from_millis(before_ms.abs_diff(self.vote_ms())) >= LEAP
+        let has_leapt = Duration::from_millis(before_ms.abs_diff(self.vote_ms())) >= LEAP;
+        // The pause came before the doubt, so the votes that were heard meanwhile are new.
+        step >= Some(LEAP) || (has_leapt && !ends_doubt)
     }
 }
 

@@ -105,19 +105,21 @@ impl BySlot {
             return;
         };
         let is_agreed = all.iter().filter(|it| it.abs_diff(low) < LEAP).count() > minority;
+        let may_be_at = |time| by_slot.values().filter(|it| it.may_be_near(time)).count();
+        let may_be_agreed = may_be_at(low).max(may_be_at(high)) > minority;
         for (slot, dissent) in self.0.iter_mut().enumerate() {
             let Some(reading) = by_slot.get(&slot) else {
                 continue;
             };
             let process = reading.process;
-            dissent.take_if(|it| it.process != process || !(is_agreed || it.is_lasting));
-            if is_agreed {
-                let [read, arrived] =
-                    [reading.ms, reading.on_arrival_ms()].map(Duration::from_millis);
-                // A gap that a delay explains begins no dissent.
-                let is_shown = read > high + MAX_GAP
-                    || arrived + MAX_GAP < low
-                    || dissent.is_some_and(|it| it.is_lasting);
+            let [read, arrived] = [reading.ms, reading.on_arrival_ms()].map(Duration::from_millis);
+            // A gap that a delay explains begins no dissent.
+            let is_far = read > high + MAX_GAP || arrived + MAX_GAP < low;
+            // A late reading speaks against a clock outside its span, but for none within it.
+            let is_judged = is_agreed || (may_be_agreed && is_far);
+            dissent.take_if(|it| it.process != process || !(is_judged || it.is_lasting));
+            if is_judged {
+                let is_shown = is_far || dissent.is_some_and(|it| it.is_lasting);
                 let since = dissent.map_or(cx.now, |it| it.since);
                 *dissent = (is_shown && read.abs_diff(low) > MAX_GAP).then(|| Dissent {
                     process,
@@ -133,6 +135,12 @@ impl Reading {
     /// The most that its clock showed by then.
     fn on_arrival_ms(&self) -> u64 {
         self.ms.saturating_add(self.late_ms)
+    }
+
+    /// Whether its clock may have shown about that time on its arrival.
+    fn may_be_near(&self, time: Duration) -> bool {
+        let [least, most] = [self.ms, self.on_arrival_ms()].map(Duration::from_millis);
+        time.clamp(least, most).abs_diff(time) < LEAP
     }
 
     /// Each clock has gone on since.

@@ -332,10 +332,9 @@ fn a_lifetime_that_counts_from_long_ago_is_not_anchored() {
     assert!(is_anchored(&mut world, sequencer, &anchor));
 }
 
-/// A known issue: see docs/known-issues.md. Once it stops doubting its clocks, the others' votes might be from before a pause.
+/// It stops doubting its clocks after 10 s.
 #[test]
-#[should_panic(expected = "writes wait 10100 ms after the jump")]
-fn known_issue_a_jump_of_the_leaders_clocks_pauses_writes() {
+fn a_jump_of_the_leaders_clocks_pauses_no_write() {
     const HOUR_MS: u64 = 3_600_000;
     for after_ms in [5000, 15_000, 10_100] {
         let mut world = World::with_replicas(3).with_members(5);

@@ -619,11 +619,10 @@ fn a_slow_link_alone_puts_no_time_in_doubt() {
     restart_beside_a_slow_link(0);
 }
 
-/// A known issue: see docs/known-issues.md. A late vote agrees with no other, so it outvotes nothing.
 #[test]
-#[should_panic(expected = "the time is in doubt")]
-fn known_issue_a_slow_link_keeps_a_far_clock_from_being_outvoted() {
+fn a_far_clock_is_outvoted_across_a_slow_link() {
     restart_beside_a_slow_link(MONTH);
+    restart_beside_a_slow_link(-MONTH);
 }
 
 /// A known issue: see docs/time.md. No server can tell this from a true outage.
