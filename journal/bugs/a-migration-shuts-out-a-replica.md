@@ -1,4 +1,4 @@
-# A migration shuts out a replica, by an order that never passed (open)
+# A migration shuts out a replica, by an order that never passed
 
 **Found by** a model, as a tester of upgrades.
 
@@ -8,4 +8,10 @@
 
 **Tried, and failed.** Noting a migrated view in the folder only once a group has named it. The tester's script failed as before. By the code, `Fellows` also takes its pins from that view, and passes them on in each hello. A fix must cover both, and still keep out a replica whose replacement did pass.
 
-**Test.** `known_issue_a_replacement_that_never_committed_takes_a_slot_in_a_migrated_log` in `crates/legacy/src/tests.rs` shows the cause, not the outage.
+**Fix.** Until a group has taken up a migrated log, its replica notes nothing in its folder, and pins its fellows by the last state that it knew to be committed, as after any restart. If it restarts in between, that state is gone. It then yields to any fellow's pins.
+
+**What is left.** If every replica restarts in between, none has better pins to give, and that one refuses the healthy replica as before. Its folder is unharmed now, so an empty `data` should end that. This was not run.
+
+**Cost.** None.
+
+**Test.** `a_migrated_replica_pins_a_replacement_only_if_it_was_committed_and_notes_nothing` in `crates/legacy/src/tests.rs`.
