@@ -12,11 +12,13 @@ if some value has no place at all.
 
 **What was weighed.** Removing segments with doubted values for room, as a copy may, would destroy the last copies in an outage.
 
-**What is left.** If the damage is found little by little, each value is fetched at once, and the disk can be nearly full before the repair turns to segments. It then waits for ever, as a model tester showed:
-`known_issue_damage_that_is_found_late_leaves_no_room_to_mend_it`. Emptying that disk mends it.
+**What was left.** If the damage is found little by little, each value is fetched at once, and the disk can be nearly full before the repair turns to segments. It then waited for ever, as a model tester showed.
 
 **A second fix was not kept.** It went by segments whenever the values would not fit twice, the emptiest first. That healed four runs of four. But two nodes that both lacked most values then did not write them off within 40 s, in five runs of five,
 and so served nothing. Why was not traced.
+
+**A third fix** leaves the choice of segments alone. The repair waited for upkeep once half of the reserve was gone, although upkeep could free nothing until a segment was mended. It now goes on while any one damaged segment and a checkpoint fit in what is free.
+`damage_that_is_found_little_by_little_is_mended_in_the_last_room` shows it. A disk with less room than that must still be emptied.
 
 **Cost.** Such a repair walks the index once for each segment. Not measured.
 

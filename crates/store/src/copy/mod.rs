@@ -254,7 +254,19 @@ impl Store {
             && self.copy.is_fed
             && self.is_short_of_room()
             && self.space().is_some_and(|it| it.used < it.capacity)
-            && !(self.goes_by_segments() && self.has_half_its_reserve())
+            && !(self.goes_by_segments()
+                && (self.has_half_its_reserve() || self.can_mend_a_segment()))
+    }
+
+    /// Whether all that is in doubt in any one segment fits. That segment then goes, so waiting would free no more.
+    fn can_mend_a_segment(&self) -> bool {
+        let (free, state) = (self.free_bytes(), self.shared.state.read());
+        let totals = state.index.totals();
+        let mut doubted = totals
+            .doubted
+            .keys()
+            .filter_map(|id| state.segments.get(id));
+        !totals.lacks_places() && doubted.all(|it| it.size() + totals.leaf_bytes <= free)
     }
 
     /// Whether the disk could not hold new copies of all that is in doubt beside the old. A segment goes only once it has none.

@@ -40,7 +40,10 @@ pub(super) fn run(shared: &Shared, start: &[u8], mut room: Room) -> Retried {
         true
     });
     drop(state);
-    let found = doubted.into_iter().filter(|(_, it)| it.read().is_some());
+    let found = doubted
+        .into_iter()
+        .inspect(|_| shared.count_read())
+        .filter(|(_, it)| it.read().is_some());
     Retried {
         found: found.map(|(key, it)| (key, it.placed)).collect(),
         next: next.or(unseen),

@@ -63,9 +63,11 @@ impl Search {
         let (segment, mut found) = (&self.segment, Vec::new());
         let end = self.offset + shared.tuning.batch_bytes as u64;
         let stretch = segment.read_stretch(self.offset..end, |frame| {
+            shared.count_read();
             let mut is_sound = frame.offset == self.sound_to;
             for (value, offset) in frame.values() {
                 if let Some(wanted) = missing.get(&value.version).filter(|it| it.1 == value) {
+                    shared.count_read();
                     let bytes = segment.read_value(offset, &value, Source::Disk);
                     is_sound &= bytes.is_some();
                     found.extend(bytes.map(|bytes| (wanted.clone(), bytes.into())));

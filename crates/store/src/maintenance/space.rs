@@ -72,7 +72,7 @@ impl Store {
     }
 
     /// What is free once all that waits is written, the ballast aside.
-    pub(super) fn free_bytes(&self) -> u64 {
+    pub(crate) fn free_bytes(&self) -> u64 {
         let (stats, space) = (self.stats(), self.maintenance.space.unwrap_or(u64::MAX));
         match self.shared.ballast.is_in_use() {
             true => 0,

@@ -333,10 +333,8 @@ fn a_disk_of_the_documented_size_is_mended_when_all_its_values_are_damaged() {
     }
 }
 
-/// A known issue: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "it is never mended")]
-fn known_issue_damage_that_is_found_late_leaves_no_room_to_mend_it() {
+fn damage_that_is_found_little_by_little_is_mended_in_the_last_room() {
     let mut truth = Truth::default();
     let writes = Vec::from_iter((0..3000).map(|n| Write::Put(n * 1237 % 3000, 300)));
     writes.chunks(10).for_each(|it| drop(truth.block(it)));
@@ -367,9 +365,10 @@ fn known_issue_damage_that_is_found_late_leaves_no_room_to_mend_it() {
     for _ in 0..3000 {
         fetch(&mut node);
         node.tick();
+        assert!(node.disk.used_bytes() < size);
     }
-    assert_eq!(node.store.space().unwrap().room, 0, "`status` goes by this");
     assert!(node.store.is_whole(), "it is never mended");
+    node.assert_holds(&truth);
 }
 
 #[test]
@@ -386,6 +385,41 @@ fn a_read_that_does_not_end_is_noticed() {
     assert_eq!(is_hung_after, [false, true]);
     node.store.finish(job.run());
     assert!(!node.store.is_hung());
+}
+
+#[test]
+fn a_read_that_hangs_is_noticed_in_every_job_that_only_reads() {
+    use std::sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    };
+    let mut truth = history(300, 1);
+    let (mut node, has_read) = (Node::with(1, &truth), Arc::new(AtomicBool::new(false)));
+    node.settle();
+    let noted = has_read.clone();
+    node.disk.make_cold(move || noted.store(true, Relaxed));
+    truth.block(&Vec::from_iter(
+        (0..300).filter(|n| n % 8 > 0).map(Write::Delete),
+    ));
+    for reads in [None, Some(BadReads::Fail)] {
+        node.disk.set_bad_reads(reads);
+        for _ in 0..200 {
+            truth.block(&puts([0]));
+            node.follow(&truth);
+            node.sync();
+            let Some(job) = node.store.maintain() else {
+                continue;
+            };
+            (0..200).for_each(|_| assert!(node.store.maintain().is_none()));
+            let is_noticed = node.store.is_hung();
+            has_read.store(false, Relaxed);
+            let (used, done) = (node.disk.used_bytes(), job.run());
+            let has_written = node.disk.used_bytes() != used;
+            assert!(is_noticed || has_written || !has_read.load(Relaxed));
+            node.store.finish(done);
+        }
+    }
+    assert!(node.store.stats().compacted_bytes > 0 && node.store.missing_values() > 0);
 }
 
 #[test]
