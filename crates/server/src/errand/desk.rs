@@ -20,7 +20,7 @@ use kedge_net::{Lane, Network};
 use kedge_node::Gate;
 use parking_lot::Mutex;
 
-use super::{Errand, PATIENCE, Reply, Request};
+use super::{Errand, NOT_SERVING, PATIENCE, Reply, Request};
 
 /// Each may keep a core busy.
 const MAX_ERRANDS: usize = 2;
@@ -135,7 +135,7 @@ impl Desk {
         let standing = self.gate.standing();
         // A trail is sealed already, and is most wanted from a node that is in trouble.
         if let (Some(refusal), Errand::Backup { .. }) = (standing.refusal(), errand) {
-            return Err(format!("it is not serving, because {refusal}"));
+            return Err(format!("{NOT_SERVING}, because {refusal}"));
         }
         let duty = match errand {
             Errand::Backup { .. } => Duty::Backup,

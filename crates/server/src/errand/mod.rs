@@ -15,6 +15,9 @@ use kedge_net::{Badge, BootKey, Connection, Endpoint, Lane, LinkError, MAX_FRAME
 use kedge_registry::admin::Session;
 use serde::{Deserialize, Serialize};
 
+/// How a node without the data begins its refusal of a backup, in every release.
+pub const NOT_SERVING: &str = "it is not serving";
+
 /// For one piece, on either side.
 const PATIENCE: Duration = Duration::from_secs(60);
 

@@ -11,9 +11,13 @@ use kedge_backup::{Base, Label};
 use kedge_core::{
     custody::{BackupNote, CustodyChange},
     error::{Code, Error},
+    ids::NodeId,
 };
 use kedge_registry::admin::{Action, Member, Members};
-use kedge_server::{errand::Errand, files};
+use kedge_server::{
+    errand::{Errand, NOT_SERVING},
+    files,
+};
 use tempfile::NamedTempFile;
 
 use super::open::{self, describe};
@@ -105,19 +109,51 @@ fn fetch(
     base: Option<Base>,
     new_draft: impl Fn() -> std::io::Result<NamedTempFile>,
 ) -> Result<NamedTempFile> {
-    let (height, mut failures) = (members.height, String::new());
-    for member in members.nodes.iter().take(MAX_TRIES) {
+    from_any(members.nodes.iter().map(|it| (it.node, it)), |member| {
         let mut draft = new_draft()?;
         let errand = Errand::Backup {
-            height,
+            height: members.height,
             base: base.clone(),
         };
         let write = |piece: &[u8]| Ok(draft.write_all(piece)?);
-        match registry.errand(operator, (members, member), errand, write)? {
-            Ok(()) => return Ok(draft),
-            Err(why) => failures += &format!("\n  node {}: {}", member.node, one_line(&why)),
+        let outcome = registry.errand(operator, (members, member), errand, write)?;
+        Ok(outcome.map(|()| draft))
+    })
+}
+
+/// The inner error is the node's.
+fn from_any<N, T>(
+    nodes: impl Iterator<Item = (NodeId, N)>,
+    mut ask: impl FnMut(N) -> Result<Result<T, String>>,
+) -> Result<T> {
+    let (mut failures, mut refusals) = (Vec::new(), Vec::new());
+    for (id, node) in nodes {
+        let why = match ask(node)? {
+            Ok(given) => return Ok(given),
+            Err(why) => format!("\n  node {id}: {}", one_line(&why)),
+        };
+        // A joiner passes for serving before it has the data, and says so at no cost.
+        match why.contains(NOT_SERVING) {
+            true => refusals.push(why),
+            false => failures.push(why),
+        }
+        if failures.len() == MAX_TRIES {
+            break;
         }
     }
-    let why = format!("no key node gave one; `kedge status` says why{failures}");
+    let reasons = String::from_iter(failures.into_iter().chain(refusals).take(MAX_TRIES));
+    let why = format!("no key node gave one; `kedge status` says why{reasons}");
     bail!(Error::new(Code::Unavailable, why))
+}
+
+#[test]
+fn a_crowd_of_joiners_uses_up_no_try() {
+    let is_reached = |why: &str| {
+        let nodes = (0..=140).map(|it| (NodeId([it; 16]), it));
+        from_any(nodes, |it| Ok((it == 140).then_some(()).ok_or(why.into()))).is_ok()
+    };
+    assert!(is_reached(
+        "it is not serving, because it is copying the data from its peers"
+    ));
+    assert!(!is_reached("the link broke"));
 }
