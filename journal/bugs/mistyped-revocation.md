@@ -17,3 +17,7 @@ Where `client-ca.key` or a user's own CA certifies, no record is complete, and a
 **Cost.** Such a command reads the whole admin log, after its order has passed. Not measured.
 
 **Test.** `a_mistyped_revocation_fails_where_the_registry_has_every_name`. What stays is `known_issue_a_mistyped_revocation_only_warns_where_a_key_file_certifies`.
+
+**Later.** With a key file too, the command exits with 3 if the name is unknown to the folder and one keystroke from a name that it has issued. The name is still revoked first, so nothing is refused on a guess.
+Names that differ only in their numbers don't count. Lists are checked too. Failing for every unknown name would break each script that revokes what another folder has issued.
+The test is `a_revocation_fails_if_it_misses_an_issued_name_by_a_keystroke`.

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
+    sync::LazyLock,
 };
 
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,7 @@ use crate::{
     crypto::Statement,
     guard::Guard,
     ids::{AppName, Hash, Nonce, PublicKey},
-    policy::Policy,
+    policy::{ClientId, Policy},
     roots::{RootChange, Roots},
     trust::{Endorsed, NotEndorsed, TrustRoot},
 };
@@ -44,10 +45,19 @@ pub struct Custody {
     /// It was restored as a rehearsal, beside the cluster that its backup is of.
     #[serde(with = "crate::format::since_5")]
     pub is_drill: bool,
+    /// Renewed certificates count only with this. It is new each time that renewals are turned on.
+    #[serde(with = "crate::format::since_6")]
+    pub renewal_mark: Option<ClientId>,
 }
 
 /// How long a certificate can outlast its certifier: the default lifetime, so that the usual ones run their course.
 pub const GRACE_MS: u64 = 90 * 24 * 3_600_000;
+
+/// The organizational unit in the subject of a certificate that may renew itself.
+pub const RENEWABLE: &str = "renewable";
+
+/// The end of a disowned key's certificates, whatever the clocks say.
+const ENDED: u64 = 0;
 
 /// Any `threshold` of the holders can open a backup together.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,11 +108,21 @@ pub enum CustodyChange {
     Guard(Guard),
     /// The registry's own, for [`Custody::graces`].
     Grace(PublicKey, Option<AppName>, u64),
+    /// The registry's own, for [`Custody::renewal_mark`].
+    MarkRenewals(ClientId),
+    /// As `Dismiss`, and what the key has certified ends at once.
+    Disown(PublicKey),
 }
 
 impl Custody {
     pub fn has(&self, key: &PublicKey, duty: &Duty) -> bool {
         (self.delegates.get(key)).is_some_and(|duties| duties.contains(duty))
+    }
+
+    /// What stands for the present [mark](Self::renewal_mark) in a renewed client's chain.
+    pub fn renewal_anchor(&self) -> ClientId {
+        static UNMARKED: LazyLock<ClientId> = LazyLock::new(|| ClientId::of(RENEWABLE));
+        self.renewal_mark.unwrap_or(*UNMARKED)
     }
 
     /// Whether what `certifier` had certified for the app may still be renewed.
@@ -116,7 +136,7 @@ impl Custody {
     pub fn has_ended(&self, certifier: &PublicKey, app: &AppName, time_ms: u64) -> bool {
         let ends = self.graces.get(certifier);
         let end = ends.and_then(|it| it.get(&Some(app.clone())).or(it.get(&None)));
-        end.is_some_and(|it| time_ms > *it) && !self.stands_by(certifier, app)
+        end.is_some_and(|it| *it == ENDED || time_ms > *it) && !self.stands_by(certifier, app)
     }
 
     /// For a restore, which is no raise: a backup from before format 4 has no ends.
@@ -134,6 +154,7 @@ impl Custody {
         self.upheld.clone_from(&old.upheld);
         self.upheld_admins.clone_from(&old.upheld_admins);
         self.graces.clone_from(&old.graces);
+        self.renewal_mark = old.renewal_mark;
         for (key, duties) in &old.delegates {
             self.upheld
                 .extend(duties.iter().filter_map(|duty| match duty {
@@ -168,6 +189,11 @@ impl Custody {
                 self.upheld_admins.remove(&key);
                 self.dismissed.insert(key);
             }
+            CustodyChange::Disown(key) => {
+                self.apply(CustodyChange::Dismiss(key));
+                self.graces.insert(key, [(None, ENDED)].into());
+            }
+            CustodyChange::MarkRenewals(mark) => self.renewal_mark = Some(mark),
             CustodyChange::BackedUp(note) => self.last_backup = Some(note),
             CustodyChange::Roots(change) => self.roots.apply(change),
             CustodyChange::Guard(guard) => self.guards.push(guard),
@@ -245,7 +271,7 @@ impl fmt::Display for CustodyChange {
             Self::Escrow(escrow) => escrow.statement.fmt(f),
             Self::Roots(change) => change.fmt(f),
             Self::Guard(_) => f.write_str("do what only the registry may do with the disks' keys"),
-            Self::Grace(..) => {
+            Self::Grace(..) | Self::MarkRenewals(_) => {
                 f.write_str("do what only the registry may do with certificates' ends")
             }
             Self::Grant(key, duties) => {
@@ -253,6 +279,10 @@ impl fmt::Display for CustodyChange {
                 write!(f, "let key {key} {}", duties.join(", "))
             }
             Self::Dismiss(key) => write!(f, "end the duties of key {key}"),
+            Self::Disown(key) => write!(
+                f,
+                "end the duties of key {key}, and cut off any clients that it has certified"
+            ),
             Self::BackedUp(BackupNote { id, version, .. }) => {
                 write!(f, "note backup {id}, through version {version}")
             }

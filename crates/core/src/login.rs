@@ -13,6 +13,7 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+pub use crate::custody::RENEWABLE;
 use crate::{
     crypto::{BadSeal, Cipher, Sealed, SecretKey, Signed, Statement, UnsealKey},
     error::Error,
@@ -29,8 +30,6 @@ pub const MAX_MESSAGE_BYTES: usize = 96 << 10;
 
 /// A client's certificate starts this far in the past, for verifiers whose clocks are behind.
 pub const BACKDATE: Duration = Duration::from_secs(24 * 60 * 60);
-/// The organizational unit in the subject of a certificate that may renew itself.
-pub const RENEWABLE: &str = "renewable";
 
 /// One byte. A node of release 0.4.0 closes the connection instead.
 pub const WELCOME: u8 = 1;

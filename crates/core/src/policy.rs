@@ -3,6 +3,7 @@
 mod apps;
 mod clients;
 mod identity;
+mod later;
 mod moment;
 mod named;
 mod pattern;
@@ -366,6 +367,15 @@ impl Policy {
 
     /// Returns the caller's app if it may ask at all at cluster time `time_ms`. [`Self::allow`] says what for.
     pub fn authorize(&self, caller: &Caller, time_ms: u64) -> Result<&App, Error> {
+        let app = self.authorize_by_own_name(caller, time_ms)?;
+        if caller.chain.anchor.is_some() {
+            self.check_other_names_of(caller)?;
+        }
+        Ok(app)
+    }
+
+    /// As release 0.5.0 judges, which knows of no other names of a token issuer.
+    pub fn authorize_by_own_name(&self, caller: &Caller, time_ms: u64) -> Result<&App, Error> {
         let forbid = |why: &str| Err(Error::new(Code::Forbidden, why));
         let Some(app) = self.apps.get_often(&caller.app) else {
             return forbid(
@@ -384,9 +394,6 @@ impl Policy {
                 "this instance has been revoked; ask for a certificate under a new instance name",
             );
         }
-        if scope == Scope::Uris {
-            self.check_other_names_of(caller)?;
-        }
         // † A serial number is in both, since a new mapping can give its certificate another app.
         let tables = [Scope::App(app.id), Scope::Uris].map(|it| self.revoked_clients.get(&it));
         let tables = || tables.iter().flatten();
@@ -400,12 +407,16 @@ impl Policy {
         if (caller.chain.root).is_some_and(|it| it < self.custody.roots.retired_below) {
             return forbid("the root that signed this certificate is retired; get a new one");
         }
+        // Hosts can keep a connection open while renewals go off and on.
+        if self.has_ended_renewal(caller) {
+            return forbid("`kedge ca renewals off` has ended this certificate; get a new one");
+        }
         // † It chose the certificate's lifetime itself.
-        if (caller.chain.certifier)
+        if (caller.chain.certifier.or(caller.chain.forwarded_certifier))
             .is_some_and(|it| self.custody.has_ended(&it, &caller.app, time_ms))
         {
             return forbid(
-                "the key that certified this client was dismissed over 90 days ago; get a new certificate",
+                "the key that certified this client has been dismissed; get a new certificate",
             );
         }
         if self.has_nearer_ca(caller) {

@@ -48,6 +48,9 @@ pub struct Roots {
     /// The newest to which clients have been moved.
     #[serde(with = "crate::format::since_4")]
     pub moved: u32,
+    /// The newest that plain HTTP clients were given. Before format 6, `moved` stands for them too.
+    #[serde(with = "crate::format::since_6")]
+    pub ca_given: u32,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,7 +62,7 @@ pub struct Root {
     pub copies: BTreeMap<NodeId, Sealed>,
 }
 
-/// Admins order the first two, and the last. The rest are the registry's own.
+/// Admins order the first two, and the last two. The rest are the registry's own.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RootChange {
     Order,
@@ -70,6 +73,8 @@ pub enum RootChange {
     Depart(NodeId),
     /// Clients are being moved to this one.
     Moved(u32),
+    /// Plain HTTP clients are being given this one's CA.
+    GaveCa(u32),
 }
 
 impl Roots {
@@ -92,6 +97,13 @@ impl Roots {
             ));
         }
         Ok(())
+    }
+
+    /// As [`Self::check_moved`], for plain HTTP clients.
+    pub fn check_ca_given(&self, given: u32) -> Result<(), String> {
+        (self.check_moved(given)).map_err(|why| {
+            format!("{why}. It is the plain HTTP clients that need `kedge root ca` again")
+        })
     }
 
     /// The numbers and node CAs of those that are not retired, oldest first. `first` is the trust root's.
@@ -119,6 +131,7 @@ impl Roots {
         self.ordered = self.ordered.max(other.ordered);
         self.retired_below = self.retired_below.max(other.retired_below);
         self.moved = self.moved.max(other.moved);
+        self.ca_given = self.ca_given.max(other.ca_given);
         self.former_replicas.extend(&other.former_replicas);
     }
 
@@ -127,6 +140,7 @@ impl Roots {
             RootChange::Order => self.ordered += 1,
             RootChange::Retire(below) => self.retired_below = below,
             RootChange::Moved(number) => self.moved = number,
+            RootChange::GaveCa(number) => self.ca_given = number,
             RootChange::Add(root) => self.later.push(root),
             RootChange::Copy(number, platform, sealed) => {
                 if let Some(root) = self.later.iter_mut().find(|it| it.number == number) {
@@ -152,6 +166,7 @@ impl fmt::Display for RootChange {
                 "retire the registry's roots before number {below}, and revoke their client CAs"
             ),
             Self::Moved(number) => write!(f, "note that clients move to root {number}"),
+            Self::GaveCa(number) => write!(f, "note that plain HTTP clients move to root {number}"),
             Self::Add(_) | Self::Copy(..) | Self::Depart(_) => {
                 f.write_str("do what only the registry may do with its roots")
             }

@@ -28,7 +28,8 @@ const MAX_OF_ONE_NAME: usize = 3;
 pub enum Grounds {
     /// For a token of this CA, signed by this key.
     Token(Hash, ClientId),
-    Renewal(Hash),
+    /// With the [mark](kedge_core::custody::Custody::renewal_mark) of its time.
+    Renewal(Hash, Option<ClientId>),
 }
 
 impl Grounds {
@@ -36,7 +37,15 @@ impl Grounds {
     pub fn to_subject(self) -> [String; 2] {
         match self {
             Self::Token(ca, key) => [ca.to_string(), hex::encode(key.0)],
-            Self::Renewal(ca) => [ca.to_string(), RENEWABLE.into()],
+            Self::Renewal(ca, _) => [ca.to_string(), RENEWABLE.into()],
+        }
+    }
+
+    /// The subject's state or province, which nothing else uses.
+    pub fn mark(self) -> Option<String> {
+        match self {
+            Self::Renewal(_, mark) => mark.map(|it| hex::encode(it.0)),
+            Self::Token(..) => None,
         }
     }
 
@@ -48,17 +57,19 @@ impl Grounds {
             .ok()?
             .parse()
             .ok()?;
+        let id = |text: &str| hex::FromHex::from_hex(text).ok().map(ClientId);
+        let mark = (subject.iter_state_or_province()).find_map(|it| id(it.as_str().ok()?));
         Some(
             match subject.iter_organizational_unit().next()?.as_str().ok()? {
-                RENEWABLE => Self::Renewal(ca),
-                key => Self::Token(ca, ClientId(hex::FromHex::from_hex(key).ok()?)),
+                RENEWABLE => Self::Renewal(ca, mark),
+                key => Self::Token(ca, id(key)?),
             },
         )
     }
 
     /// † The registry's signature counts only where the admins have allowed logins or renewals.
     fn roots<'a>(self, policy: &'a Policy, registry_ca: &'a [u8]) -> Vec<Root<'a>> {
-        let (Self::Token(hash, _) | Self::Renewal(hash)) = self;
+        let (Self::Token(hash, _) | Self::Renewal(hash, _)) = self;
         let Some(ca) = policy.client_cas.get(&hash) else {
             return Vec::new();
         };
@@ -74,14 +85,15 @@ impl Grounds {
                     .filter(|_| is_listed);
                 cas.map(|(_, der)| root(key, der)).collect()
             }
-            Self::Renewal(_) => {
+            // † Or `ca renewals on` would bring back what `off` has ended.
+            Self::Renewal(_, mark) if mark != policy.custody.renewal_mark => Vec::new(),
+            Self::Renewal(..) => {
+                let anchor = policy.custody.renewal_anchor();
                 // The newest root renews, also for a CA that was revoked when that root was made.
                 let roots = policy.custody.roots.node_cas(registry_ca);
                 let later = roots.filter(|it| it.0 > 0 && ca.renews()).map(|it| it.1);
                 let renewers = ca.renewers.iter().map(Vec::as_slice).chain(later);
-                renewers
-                    .map(|der| root(ClientId::of(RENEWABLE), der))
-                    .collect()
+                renewers.map(|der| root(anchor, der)).collect()
             }
         }
     }
@@ -141,7 +153,7 @@ pub fn identify(
             continue;
         };
         // The registry may have dated a renewal by a time that the admins have since set back.
-        let is_renewal = anchor_id == Some(ClientId::of(RENEWABLE));
+        let is_renewal = anchor_id == Some(policy.custody.renewal_anchor());
         let time_ms = time_ms.max(if is_renewal { terms.starts_ms } else { 0 });
         let time = UnixTime::since_unix_epoch(Duration::from_millis(time_ms));
         if !issuer_names.iter().any(|it| it.ends_with(&anchor.subject)) {

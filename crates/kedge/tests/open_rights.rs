@@ -1,4 +1,4 @@
-//! Known issues in which a client gains or loses access against the admins' wish.
+//! No client gains or loses access against the admins' wish.
 
 mod common;
 
@@ -56,29 +56,17 @@ fn with_a_withdrawn_proposal() -> Cluster {
 }
 
 #[test]
-#[should_panic(expected = "it is carried out with no warning")]
-fn known_issue_an_earlier_copy_of_a_withdrawn_proposal_is_carried_out() {
+fn an_earlier_copy_of_a_withdrawn_proposal_is_refused() {
     let cluster = with_a_withdrawn_proposal();
-    let next = run_until(&cluster, "c", "proposal sign first", &[1, 8]);
-    let last = run_until(&cluster, "d", "proposal sign first", &[0, 1, 8]);
-    assert!(
-        last.code != Some(0) || mentions(&next, "withdr"),
-        "it is carried out with no warning"
-    );
+    for copy in ["first", "second"] {
+        let shown = run_until(&cluster, "c", &format!("proposal show {copy}"), &[0]);
+        assert!(mentions(&shown, "withdrawn"), "it names no withdrawal");
+        run(&cluster, "c", &format!("proposal sign {copy}")).fails(1, "withdrawn");
+    }
 }
 
 #[test]
-#[should_panic(expected = "it names no withdrawal")]
-fn known_issue_proposal_show_names_no_withdrawal() {
-    let cluster = with_a_withdrawn_proposal();
-    let shown = run_until(&cluster, "c", "proposal show second", &[0]);
-    run(&cluster, "c", "proposal sign second").fails(1, "withdrawn");
-    assert!(mentions(&shown, "withdr"), "it names no withdrawal");
-}
-
-#[test]
-#[should_panic(expected = "the ended certificate works again")]
-fn known_issue_an_ended_certificate_comes_back_with_renewals() {
+fn an_ended_certificate_does_not_come_back_with_renewals() {
     let cluster = one_node();
     let turn_on_and_renew = |name: &str| {
         run(&cluster, ADMIN, "ca renewals on").ok();
@@ -96,12 +84,12 @@ fn known_issue_an_ended_certificate_comes_back_with_renewals() {
         !is_served(&cluster, "ended.toml"),
         "the ended certificate works again"
     );
+    run(&cluster, "ended.toml", "renew").fails(7, "");
 }
 
 /// The plain clients' `ca.pem` ends at root 1, so they trust no node once that is retired.
 #[test]
-#[should_panic(expected = "it retires the plain clients' root")]
-fn known_issue_one_repoint_lets_the_plain_clients_root_be_retired() {
+fn a_repoint_does_not_let_the_plain_clients_root_be_retired() {
     let cluster = one_node();
     let admin = |line| run(&cluster, ADMIN, line);
     for number in [1, 2] {
@@ -122,17 +110,19 @@ fn known_issue_one_repoint_lets_the_plain_clients_root_be_retired() {
         retired.code != Some(0),
         "it retires the plain clients' root"
     );
+    admin("root ca").ok();
+    run_until(&cluster, ADMIN, "root retire", &[0]);
 }
 
 /// Only the key node is lost, so the old registry could still tell of the revocation.
 #[test]
-#[should_panic(expected = "the revoked client is served, with no warning")]
-fn known_issue_a_restore_revives_a_client_that_was_revoked_after_the_backup() {
+fn a_restore_revives_no_client_that_was_revoked_after_the_backup() {
     let (mut cluster, ip) = (one_node(), own_ip());
     for line in [
         "app issue demo --instance stolen --out stolen.toml",
         "backup --out b",
         "app revoke demo --instance stolen",
+        "app revoke other",
     ] {
         run(&cluster, ADMIN, line).ok();
     }
@@ -149,11 +139,9 @@ fn known_issue_a_restore_revives_a_client_that_was_revoked_after_the_backup() {
     wait_until("the new cluster", || {
         is_served(&cluster, "dev/apps/demo.toml")
     });
-    let is_warned = ["revoke", "revocation"]
-        .iter()
-        .any(|it| mentions(&restored, it));
+    assert!(!is_served(&cluster, "stolen.toml"));
     assert!(
-        is_warned || !is_served(&cluster, "stolen.toml"),
-        "the revoked client is served, with no warning"
+        mentions(&restored, "1 of the clients of app demo") && mentions(&restored, "  app other")
     );
+    assert!(!mentions(&restored, "did not tell"));
 }

@@ -314,8 +314,7 @@ fn the_plan_and_each_signer_see_what_a_shorter_file_takes_away() {
 
 /// Only the registry knows when each setting was last set, and its status does not say.
 #[test]
-#[should_panic(expected = "it looks fresh")]
-fn known_issue_proposal_show_overlooks_a_setting_that_changed_and_came_back() {
+fn proposal_show_notices_a_setting_that_changed_and_came_back() {
     let office = Office::with_threshold(2);
     let versions = |count: u32| office.propose(&format!("apps.demo.versions = {count}"));
     let stale = versions(30);

@@ -97,6 +97,18 @@ fn a_cluster_whose_every_node_was_revoked_comes_back_whole() {
     assert_eq!(cluster.curl("demo", 2).get("name").ok(), "value");
 }
 
+#[test]
+fn a_revocation_fails_if_it_misses_an_issued_name_by_a_keystroke() {
+    let cluster = Cluster::start();
+    admin(&cluster, "app issue demo --instance api").ok();
+    fs::write(cluster.path("list.txt"), "pai\n").unwrap();
+    for target in ["--instance apl", "--from-file list.txt"] {
+        let mistyped = admin(&cluster, &format!("app revoke demo {target}"));
+        assert_eq!(mistyped.code, Some(3), "{}", mistyped.text());
+    }
+    admin(&cluster, "app revoke demo --instance apl --instance api").ok();
+}
+
 /// A copy of `client-ca.key` may have certified any name, on no record.
 #[test]
 #[should_panic(expected = "it exits with 0")]

@@ -26,12 +26,13 @@ use kedge_core::{
     format::{Format, since_2, since_3, since_5},
     ids::{AppName, ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey},
     policy::{Caller, ClientCa, Quota, Rates, Role, RoleName, UriScheme},
+    roots::RootChange,
     trust::{Endorsed, Succession},
     view::View,
 };
 pub use logbook::Logbook;
 pub use loss::Loss;
-pub use outlook::Outlook;
+pub use outlook::{Footing, Outlook};
 pub(crate) use revocations::Target;
 pub use revocations::{Destruction, Instances, Revocation};
 pub use rosters::Rosters;
@@ -51,6 +52,8 @@ pub const FOR_NOW: &str = "for now, ";
 /// A replica says so by its own state, which may be behind.
 pub const NO_ADMIN: &str =
     "this key is not one of the cluster's admins, nor a delegate for this: use another profile";
+/// To heirs, from a registry that the key nodes bear out.
+pub const NOT_IN_OFFICE: &str = "the `admin set` that names this key has not been carried out here: have a present admin finish it, or if the cluster has gone back, run `kedge recover` first";
 /// Begins what a recovery waits for when the wrong admins have signed it.
 pub(crate) const NEWER_ADMINS: &str =
     "the key nodes know of newer admins, or other admins, than those who signed";
@@ -137,6 +140,10 @@ pub enum Call {
     Successions,
     /// As `Order`, for a recovery at format 5.
     Recover(Box<Endorsed<Order>>, Rosters),
+    /// From format 6: whether a proposal has ended. Answered by [`Answer::Barred`].
+    Stands(Footing),
+    /// From format 6: as `Status`, with the revoked clients' ids.
+    WholeStatus,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -160,7 +167,7 @@ pub enum Answer {
     Audit(Vec<Trail>),
     /// A recovery that may accept a loss has found this one, and waits for an order that names it.
     WouldLose(Loss),
-    /// Why the policy turns the client away, if it does.
+    /// Why the client or the proposal is turned away, if it is.
     Barred(Option<String>),
     Foreseen(Outlook),
     Members(Members),
@@ -216,6 +223,14 @@ impl Order {
     pub fn hash(&self) -> Hash {
         Hash::of(Self::LABEL, self)
     }
+
+    /// The hash by which it is withdrawn. An escrow gets its order only with its last signature.
+    pub fn proposal(&self) -> Hash {
+        match &self.action {
+            Action::Custody(CustodyChange::Escrow(escrow)) => escrow.statement.hash(),
+            _ => self.hash(),
+        }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -250,7 +265,7 @@ pub enum Action {
     SetRole(AppName, RoleName, Option<Role>),
     /// The owner, the other app, and all the prefixes that it may read from now on.
     Share(AppName, AppName, BTreeSet<String>),
-    /// Ends the order with this hash, if it has the same admin's signature.
+    /// Ends the order with this hash, which only those who were given its proposal know.
     Withdraw(Hash),
     /// Drops the revoked clients whose certificates had all expired by this Unix time of the admin's.
     Prune {
@@ -285,6 +300,11 @@ impl Action {
             Self::DropSilentAbove(_) | Self::RemoveAsIssuer(..) => Format::V5,
             Self::LeaseDecrypts(..) | Self::ApplyPolicy(_) => Format::V5,
             Self::ExcuseAbsent(_) => Format::V6,
+            Self::Custody(
+                CustodyChange::Disown(_)
+                | CustodyChange::MarkRenewals(_)
+                | CustodyChange::Roots(RootChange::GaveCa(_)),
+            ) => Format::V6,
             Self::SetRole(.., Some(role)) if role.needs_format_5() => Format::V5,
             _ => Format::needed_by(self).max(Format::OLDEST),
         }

@@ -11,6 +11,7 @@ use kedge_consensus::Authorisation;
 use kedge_core::{
     attest::Platform,
     audit::AuditKey,
+    custody::Duty,
     format::Format,
     ids::{Hash, IncarnationId, NodeId, Nonce, PublicKey},
     policy::Caller,
@@ -22,8 +23,8 @@ pub(crate) use shelf::Shelf;
 use crate::{
     Clock, Output, Registry,
     admin::{
-        Action, Answer, Call, Delegates, FOR_NOW, Loss, NO_ADMIN, NOT_TAKEN_UP, OVERTAKEN, Order,
-        Recover, Reply, Request, Rosters, Session, Trail,
+        Action, Answer, Call, Delegates, FOR_NOW, Footing, Loss, NO_ADMIN, NOT_IN_OFFICE,
+        NOT_TAKEN_UP, OVERTAKEN, Order, Recover, Reply, Request, Rosters, Session, Trail,
     },
     candidate::{Lineage, MAX_SLOTS},
     message::Errand,
@@ -69,7 +70,10 @@ struct OpenCall {
 enum Wish {
     Members,
     Root(Box<Endorsed<Platform>>),
-    Status,
+    Status {
+        is_whole: bool,
+    },
+    Stands(Footing),
     /// Through this number.
     Actions(u64),
     Audit(Vec<NodeId>),
@@ -173,7 +177,9 @@ impl Registry {
             Call::RootFor(platform) => return Ok(Wish::Root(platform)),
             Call::Saved(epoch) => return Ok(Wish::Saved(epoch)),
             Call::Receipt(release) => return Ok(Wish::Receipt(release)),
-            Call::Status | Call::Successions => return Ok(Wish::Status),
+            Call::Status | Call::Successions => return Ok(Wish::Status { is_whole: false }),
+            Call::WholeStatus => return Ok(Wish::Status { is_whole: true }),
+            Call::Stands(footing) => return Ok(Wish::Stands(footing)),
             Call::Actions => return Ok(Wish::Actions(u64::MAX)),
             Call::ActionsThrough(last) => return Ok(Wish::Actions(last)),
             Call::Admits(caller) => return Ok(Wish::Admits(caller)),
@@ -323,10 +329,15 @@ impl Registry {
         if is_confirmed && !self.is_still_entitled(call) {
             return Some(Answer::Refused(NO_ADMIN.into()));
         }
+        if is_confirmed && self.acts_before_office(call) {
+            return Some(Answer::Refused(NOT_IN_OFFICE.into()));
+        }
         match &mut call.wish {
-            Wish::Status if is_confirmed || is_late => {
+            Wish::Status { is_whole } if is_confirmed || is_late => {
                 let mut status = self.status_as(is_confirmed);
-                Arc::make_mut(&mut status.view).policy = Arc::new(status.view.policy.outline());
+                if !*is_whole {
+                    Arc::make_mut(&mut status.view).policy = Arc::new(status.view.policy.outline());
+                }
                 // A profile learns of `admin set` only from the registry, and needs it to sign a recovery.
                 let remembered = &self.desk.remembered;
                 if remembered.len() > status.view.policy.successions.len()
@@ -348,6 +359,9 @@ impl Registry {
                 let barred = self.state().view.policy.authorize(caller, 0).err();
                 Some(Answer::Barred(barred.map(|error| error.message)))
             }
+            Wish::Stands(footing) if is_confirmed => {
+                Some(Answer::Barred(self.state().check_footing(footing).err()))
+            }
             Wish::Foresee(action) if is_confirmed => {
                 Some(Answer::Foreseen(self.state().preview((**action).clone())))
             }
@@ -357,6 +371,26 @@ impl Registry {
                 .or_else(|| is_late.then(|| Answer::Pending(self.obstacle_to(order)))),
             _ => is_late.then(|| Answer::Pending(self.obstacle())),
         }
+    }
+
+    /// † Heirs may be admins who were never put in office. Only a registry in doubt has to take their word.
+    fn acts_before_office(&self, call: &OpenCall) -> bool {
+        let (state, key) = (self.state(), &call.session.admin);
+        let policy = &state.view.policy;
+        let needs_office = match &call.wish {
+            Wish::Order(it) => {
+                it.signed.rests_on_heirs(policy)
+                    && !it.is_on_its_way
+                    && state.record_of(&it.hash).is_none()
+            }
+            Wish::Audit(_) | Wish::Actions(_) => {
+                !policy.admins.keys.contains(key) && !policy.custody.has(key, &Duty::Audit)
+            }
+            _ => false,
+        };
+        let is_borne_out =
+            state.is_open() && !state.is_on_probation() && self.genesis.admits(&state.view.secret);
+        needs_office && is_borne_out && !self.is_heir(key, &self.desk.remembered)
     }
 
     fn is_still_entitled(&self, call: &OpenCall) -> bool {
@@ -454,6 +488,7 @@ impl Registry {
         }
         let among = order.signed.spared_among.clone();
         let checked = (state.check_renewers(&order.signed.order.action, &self.trust))
+            .and_then(|()| state.check_no_copy_withdrawn(&order.signed.order))
             .and_then(|()| self.check_spare(&mut order.signed))
             .and_then(|()| self.check_readers(&mut order.signed));
         // The log passes over a copy that was judged among other replicas.

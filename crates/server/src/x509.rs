@@ -146,6 +146,9 @@ impl Ca {
         params
             .distinguished_name
             .push(DnType::OrganizationalUnitName, unit);
+        if let Some(mark) = online.grounds.mark() {
+            (params.distinguished_name).push(DnType::StateOrProvinceName, mark);
+        }
         name_certifier(&mut params, online.certifier);
         params.serial_number = online.serial.clone().map(Into::into);
         Ok(self.sign(&params, &online.key.0)?.der().to_vec())

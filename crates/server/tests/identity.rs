@@ -61,6 +61,7 @@ fn to(app: &str) -> Vec<UriMapping> {
 fn named(name: &str, anchors: Anchors) -> Named {
     Named {
         twins: Default::default(),
+        presumed_twins: Default::default(),
         name: name.parse().unwrap(),
         anchors,
         as_of_ms: 0,
@@ -212,7 +213,7 @@ fn the_newest_root_renews_for_a_ca_that_does_not_list_it() {
         app: "pay".parse().unwrap(),
         uri: "kedge://pay/api/read".into(),
         key: ClientKey::generate().unwrap().0,
-        grounds: Grounds::Renewal(Hash::of_bytes(b"own")),
+        grounds: Grounds::Renewal(Hash::of_bytes(b"own"), None),
         serial: None,
         certifier: None,
         lifetime: std::time::Duration::from_secs(600),

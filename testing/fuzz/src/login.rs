@@ -80,6 +80,7 @@ pub fn petition_seeds() -> Vec<Vec<u8>> {
 pub fn token(input: &[u8]) {
     let issuer = Named {
         twins: Default::default(),
+        presumed_twins: Default::default(),
         name: "ci".parse().unwrap(),
         anchors: notary::anchors::of_issuer(KEYS).unwrap(),
         as_of_ms: 0,

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     error::{Code, Error, Reason},
-    format::since_3,
+    format::{since_3, since_6},
     ids::{AppName, Hash, PublicKey},
 };
 
@@ -44,9 +44,12 @@ pub struct Chain {
     /// Which of the registry's roots signed it, after a login or a renewal.
     #[serde(with = "since_3")]
     pub root: Option<u32>,
-    /// The key that had the registry certify it. The first node checks it, so it stays there.
+    /// The key that had the registry certify it.
     #[serde(skip)]
     pub certifier: Option<PublicKey>,
+    /// The same, once the sequencer can read it.
+    #[serde(with = "since_6")]
+    pub forwarded_certifier: Option<PublicKey>,
     /// The CA as it was at the handshake. While it is the same, no mapping is matched again.
     #[serde(skip)]
     admitted_by: Aside<Option<Arc<ClientCa>>>,
@@ -183,6 +186,11 @@ impl Policy {
         let unmapped = "its CA's mappings no longer give this certificate this app; connect again";
         let unmapped = || Error::new(Code::Forbidden, unmapped).because(Reason::Reconnect);
         Ok(Some(access.ok_or_else(unmapped)?.1))
+    }
+
+    pub(super) fn has_ended_renewal(&self, caller: &Caller) -> bool {
+        (caller.chain.anchor).is_some_and(|it| it != self.custody.renewal_anchor())
+            && (self.client_cas.get(&caller.ca)).is_some_and(|it| it.named.is_none())
     }
 
     /// † The nearest CA's mappings decide, also for a client that came in by its root before they did.

@@ -46,6 +46,9 @@ pub struct Named {
     /// The other listings of its `iss` with which it has had a key in common. The registry adds to it.
     #[serde(with = "since_6")]
     pub twins: BTreeSet<Hash>,
+    /// The other listings that had its `iss` when it was added, unless the admins called it another issuer.
+    #[serde(with = "since_6")]
+    pub presumed_twins: BTreeSet<Hash>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,6 +166,7 @@ impl fmt::Display for ClientCa {
             anchors,
             keeper,
             tokens,
+            presumed_twins,
             ..
         }) = self.named.as_deref()
         else {
@@ -183,6 +187,7 @@ impl fmt::Display for ClientCa {
             )?;
             write!(f, ", with certificates for {lifetime_seconds} s")?;
         }
+        (presumed_twins.iter()).try_for_each(|it| write!(f, ", as the same issuer as {it:.16}"))?;
         keeper
             .iter()
             .try_for_each(|it| write!(f, ", whose keys {it:?} may replace"))

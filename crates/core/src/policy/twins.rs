@@ -73,8 +73,8 @@ impl Policy {
         new.twins.remove(&hash);
     }
 
-    /// Kubernetes clusters often have one `iss`. So two listings are of different issuers
-    /// while both are trusted and have never had a key in common.
+    /// Kubernetes clusters often have one `iss`. So the admins can call two listings different
+    /// issuers, which holds while both are trusted and have never had a key in common.
     fn twins_of<'a>(&'a self, hash: &'a Hash) -> impl Iterator<Item = (&'a Named, &'a Tokens)> {
         let own = self.client_cas.get(hash).and_then(|it| it.named.as_ref());
         self.listings().filter_map(move |(its_hash, other)| {
@@ -82,7 +82,9 @@ impl Policy {
             let is_twin = self.revoked_cas.contains_key(&its_hash)
                 || own.shares_a_key(other)
                 || own.twins.contains(&its_hash)
-                || other.twins.contains(hash);
+                || other.twins.contains(hash)
+                || own.presumed_twins.contains(&its_hash)
+                || other.presumed_twins.contains(hash);
             Some((other, other.tokens.as_ref().filter(|_| is_twin)?))
         })
     }

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use kedge_client::files::read_text;
 use kedge_core::{
+    format::Format,
     ids::Hash,
     policy::{CaName, ClientCa, UriMapping, UriScheme},
     view::View,
@@ -23,7 +24,7 @@ use kedge_server::{
 use serde_json::json;
 
 use super::{
-    Operator, Registry, issuers,
+    Operator, Registry, admins, issuers,
     naming::{parse_mapping, parse_pattern},
     proposal,
 };
@@ -122,6 +123,14 @@ impl Command {
                 let (policy, trust) = (&status.view.policy, operator.trust());
                 let own = policy.client_cas.get(&policy.own_ca(trust));
                 let mut ca = ClientCa::clone(own.context("the cluster's own CA is revoked")?);
+                if are_allowed && !ca.renews() && status.view.format < Format::V6 {
+                    let log = admins::actions_from(&Registry::connect(operator)?, 1)?;
+                    let mut passed = log.iter().filter(|it| it.refusal.is_none());
+                    ensure!(
+                        !passed.any(|it| it.description.ends_with(", with renewals")),
+                        "this would bring back the certificates that `ca renewals off` has ended; run `kedge format raise` first"
+                    );
+                }
                 if ca.renews() != are_allowed {
                     let newest = policy.custody.roots.node_cas(trust.ca_for_clients()).last();
                     ca.renewers =
@@ -144,6 +153,7 @@ impl Command {
             Self::Restore { id } => {
                 let status = Registry::connect(operator)?.status(operator)?;
                 let id = find(&status.view.policy.revoked_cas, &id)?;
+                issuers::check_keys_not_withdrawn(&status.view.policy, &id)?;
                 proposal::order(operator, Action::Restore(Revocation::ClientCa(id)))
             }
             Self::List => Ok(list(&Registry::connect(operator)?.status(operator)?)),

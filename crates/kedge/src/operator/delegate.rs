@@ -1,11 +1,16 @@
 //! `kedge delegate`: keys that are not admins', and can do only what the admins have given them to do.
 
-use std::{collections::BTreeSet, path::PathBuf};
+use std::{
+    collections::BTreeSet,
+    io::{IsTerminal, stderr, stdin},
+    path::PathBuf,
+};
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use kedge_core::{
     custody::{CustodyChange, Duty},
+    format::Format,
     ids::{AppName, PublicKey},
 };
 use kedge_registry::admin::Action;
@@ -35,8 +40,15 @@ pub enum Command {
         #[command(flatten)]
         duties: Duties,
     },
-    /// End all of a key's duties. Needs one admin
-    Remove { key: PublicKey },
+    /// End all of a key's duties, and cut off the clients that it has certified. Needs one admin
+    Remove {
+        key: PublicKey,
+        // Lets a job change its key while its clients run. Off, since the key's holder may have certified themselves.
+        // Use it for a key that nobody has misused. See journal/bugs/a-dismissed-certifier-read-on.md.
+        /// Let its certificates run out instead, within 90 days
+        #[arg(long)]
+        keep_clients: bool,
+    },
     /// List the keys that have duties
     List,
 }
@@ -88,9 +100,7 @@ impl Command {
                 let grant = CustodyChange::Grant(key, duties);
                 proposal::order(operator, Action::Custody(grant))
             }
-            Self::Remove { key } => {
-                proposal::order(operator, Action::Custody(CustodyChange::Dismiss(key)))
-            }
+            Self::Remove { key, keep_clients } => remove(operator, key, keep_clients),
             Self::List => {
                 let status = Registry::connect(operator)?.status(operator)?;
                 let custody = &status.view.policy.custody;
@@ -114,4 +124,36 @@ impl Command {
             }
         }
     }
+}
+
+fn remove(operator: &mut Operator, key: PublicKey, keep_clients: bool) -> Result<Report> {
+    let status = Registry::connect(operator)?.status(operator)?;
+    operator.check_genesis(&status.view)?;
+    let custody = &status.view.policy.custody;
+    let certifies = match custody.delegates.get(&key) {
+        Some(duties) => duties.iter().any(|it| matches!(it, Duty::Certify(_))),
+        None => custody.can_dismiss(&key),
+    };
+    let cuts_clients = !keep_clients && (certifies || custody.dismissed.contains(&key));
+    if !cuts_clients || status.view.format < Format::V6 {
+        let dismissal = Action::Custody(CustodyChange::Dismiss(key));
+        let mut report = proposal::order_at(operator, dismissal, &status)?;
+        if cuts_clients {
+            report.text += "\nIts certificates last for up to 90 days. To end them, revoke them, or run this again after `kedge format raise`.";
+        }
+        return Ok(report);
+    }
+    if stdin().is_terminal() && stderr().is_terminal() {
+        eprint!(
+            "This cuts off every client that the key has certified. To go on, type `cut off`: "
+        );
+        let mut typed = String::new();
+        stdin().read_line(&mut typed)?;
+        ensure!(
+            typed.trim() == "cut off",
+            "nothing was changed; to end only its duties, add --keep-clients"
+        );
+    }
+    let disowning = Action::Custody(CustodyChange::Disown(key));
+    proposal::order_at(operator, disowning, &status)
 }

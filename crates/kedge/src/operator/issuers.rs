@@ -10,14 +10,16 @@ use clap::Args;
 use kedge_client::{Login, files::read_text};
 use kedge_core::{
     format::Format,
-    policy::{Anchors, CaName, ClientCa, Named, Policy, Tokens, UriMapping, uri_prefix},
+    ids::Hash,
+    policy::{Anchors, CaName, ClientCa, Named, Policy, Scope, Tokens, UriMapping, uri_prefix},
+    view::View,
 };
 use kedge_registry::admin::{Action, Status};
 use kedge_server::{
     files,
     notary::{
         anchors,
-        overlap::{check_revives_none, twins_of},
+        overlap::{check_forgets_none, check_revives_none, twins_of},
         tokens::KUBERNETES_CLAIMS,
     },
 };
@@ -63,6 +65,11 @@ pub struct AddIssuer {
     /// Clients with a URI like this may replace its keys, with `kedge publish`
     #[arg(long, value_name = "PATTERN", value_parser = naming::parse_pattern)]
     keeper: Option<String>,
+    // Keeps two Kubernetes clusters' pods of one name apart. Off, since a renamed issuer's revoked clients would log in
+    // again. Use it when two issuers share a URL. See journal/bugs/an-issuer-with-a-new-name-and-keys.md.
+    /// It is another issuer than those listed with the same --issuer, so their clients' revocations are not its own
+    #[arg(long)]
+    separate: bool,
 }
 
 #[derive(Args)]
@@ -106,9 +113,16 @@ impl AddIssuer {
             claims,
             lifetime_seconds: self.lifetime.as_secs() as u32,
         };
-        let ca = named(self.name, anchors, self.keeper, Some(tokens), self.mappings)?;
+        let mut ca = named(self.name, anchors, self.keeper, Some(tokens), self.mappings)?;
         check_not_outdated(&self.keys, &ca, policy)?;
+        let kin = presume_twins(&mut ca, &status.view, self.separate)?;
         let mut report = order(operator, ca, &status)?;
+        if !kin.is_empty() {
+            report.text += &format!(
+                "\nIt has the --issuer of {kin}, so a client that is revoked under one name is revoked under all. \
+                 If it is another issuer, run this again with --separate."
+            );
+        }
         report.text += &format!("\nIts tokens need the audience {audience:?}.");
         report.json["audience"] = audience.into();
         Ok(report)
@@ -160,6 +174,35 @@ impl WriteProfile {
             json!({"profile": std::path::absolute(&out)?.to_string_lossy()}),
         ))
     }
+}
+
+/// † An issuer can change its name and all its keys at once, and only the admins can tell that from two issuers.
+/// Returns the names of the listings that a new one is taken to continue.
+fn presume_twins(ca: &mut ClientCa, view: &View, is_separate: bool) -> Result<String> {
+    let (policy, hash) = (&view.policy, Hash::of_bytes(&ca.der));
+    let by_keys = twins_of(policy, ca);
+    let Some(new) = ca.named.as_mut().filter(|_| !is_separate) else {
+        return Ok(String::new());
+    };
+    if let Some((_, listed)) = policy.listings().find(|it| it.0 == hash) {
+        new.presumed_twins.clone_from(&listed.presumed_twins);
+        return Ok(String::new());
+    }
+    let kin = Vec::from_iter(policy.listings().filter(|it| it.1.has_iss_of(new)));
+    let in_doubt =
+        (kin.iter()).filter(|it| !by_keys.contains(&it.0) && policy.client_cas.contains_key(&it.0));
+    let names = Vec::from_iter(in_doubt.map(|it| it.1.name.as_str())).join(", ");
+    if view.format >= Format::V6 {
+        new.presumed_twins = kin.iter().map(|it| it.0).collect();
+        return Ok(names);
+    }
+    ensure!(
+        names.is_empty()
+            || (policy.revoked_clients.get(&Scope::Uris)).is_none_or(|it| it.count() == 0),
+        "{names} has the same --issuer and other keys, so its revoked clients could log in under the new name. \
+         List the new keys under {names} first, or run `kedge format raise`. If this is another issuer, add --separate"
+    );
+    Ok(String::new())
 }
 
 pub fn check_can_match(issuer: &CaName, claims: &[String], mapping: &UriMapping) -> Result<()> {
@@ -215,6 +258,25 @@ pub fn check_not_outdated(path: &Path, ca: &ClientCa, policy: &Policy) -> Result
     Ok(())
 }
 
+/// A revoked listing has missed what its keeper has published under the issuer's other names.
+pub fn check_keys_not_withdrawn(policy: &Policy, id: &Hash) -> Result<()> {
+    let Some(own) = policy.revoked_cas.get(id).and_then(|it| it.named.as_ref()) else {
+        return Ok(());
+    };
+    for (hash, other) in policy.listings() {
+        let is_twin = own.twins.contains(&hash) || other.twins.contains(id);
+        ensure!(
+            !is_twin
+                || other.keeper.is_none()
+                || other.as_of_ms <= own.as_of_ms
+                || own.anchors.keys().all(|it| other.anchors.contains_key(it)),
+            "this would bring back a key that {} has withdrawn: run `kedge ca add-issuer` with the present keys instead",
+            other.name
+        );
+    }
+    Ok(())
+}
+
 /// A trusted one if there is any, and otherwise a revoked one. Of several, that with the newest keys.
 fn last_listing<'a>(policy: &'a Policy, name: &CaName) -> Option<&'a Named> {
     let listings = policy.listings().filter(|it| it.1.name == *name);
@@ -238,6 +300,7 @@ pub fn named(
             keeper,
             tokens,
             twins: Default::default(),
+            presumed_twins: Default::default(),
         },
         mappings,
     ))
@@ -253,6 +316,9 @@ pub fn order(operator: &mut Operator, mut ca: ClientCa, status: &Status) -> Resu
         named.twins = twins;
     }
     check_revives_none(&status.view.policy, &ca).map_err(anyhow::Error::msg)?;
+    if status.view.format < Format::V6 {
+        check_forgets_none(&status.view.policy, &ca).map_err(anyhow::Error::msg)?;
+    }
     proposal::order_at(operator, Action::AddClientCa(ca), status)
 }
 

@@ -3,6 +3,7 @@
 //! A name that no client can have is refused, or a thief would seem to be cut off.
 
 use std::{
+    collections::BTreeSet,
     fs::OpenOptions,
     io::Write,
     os::unix::fs::OpenOptionsExt,
@@ -133,6 +134,16 @@ pub fn last_issued(operator: &Operator, app: &AppName, instance: &str) -> Option
     let text = read_text_within(&issued_path(operator), MAX_ISSUED_MEBIBYTES).ok()?;
     let mut issued = text.lines().filter_map(Access::split_uri);
     Some(issued.rfind(|it| it.0 == *app && it.1 == instance)?.2)
+}
+
+/// The instances of the app that this profile's folder has issued.
+pub fn all_issued(operator: &Operator, app: &AppName) -> BTreeSet<String> {
+    let text = read_text_within(&issued_path(operator), MAX_ISSUED_MEBIBYTES).unwrap_or_default();
+    let issued = text.lines().filter_map(Access::split_uri);
+    issued
+        .filter(|it| it.0 == *app)
+        .map(|it| it.1.into())
+        .collect()
 }
 
 fn issued_path(operator: &Operator) -> PathBuf {

@@ -4,10 +4,11 @@
 
 use std::{path::Path, time::SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kedge_client::files::read_text_within;
 use kedge_core::{
     crypto::{Signed, Statement},
+    format::Format,
     ids::{ClusterId, Hash, PublicKey},
 };
 use kedge_registry::admin::{Action, CHANGED_SINCE, Order, Outlook, Status};
@@ -92,19 +93,29 @@ pub fn bind(operator: &mut Operator, order: &mut Order) -> Result<()> {
 
 /// For a signer who is not the last. Without the registry it passes, and the registry judges it later.
 pub fn check_early(operator: &Operator, order: &Order) -> Result<()> {
-    if !order.action.needs_basis() {
-        return Ok(());
-    }
     let registry = Registry::connect(operator)?;
     let Some(status) = registry.any_status().ok().filter(|it| it.confirmed) else {
         return Ok(());
     };
-    let is_its_basis = order.basis == Some(foresee(&registry, &status, &order.action)?.basis);
-    ensure!(
-        is_its_basis && order.era == status.view.era && order.after <= status.actions,
-        CHANGED_SINCE
-    );
+    if let Some(why) = end_of(&registry, &status, order)? {
+        bail!(why);
+    }
+    if order.action.needs_basis() {
+        let is_its_basis = order.basis == Some(foresee(&registry, &status, &order.action)?.basis);
+        ensure!(
+            is_its_basis && order.era == status.view.era && order.after <= status.actions,
+            CHANGED_SINCE
+        );
+    }
     Ok(())
+}
+
+/// A replica of release 0.5.0 could not read the question.
+fn end_of(registry: &Registry, status: &Status, order: &Order) -> Result<Option<String>> {
+    match status.view.format >= Format::V6 {
+        true => registry.end_of(order.footing(&status.view)),
+        false => Ok(None),
+    }
 }
 
 pub fn describe(
@@ -113,12 +124,13 @@ pub fn describe(
     origin: Option<&Origin>,
     mut report: Report,
 ) -> Report {
-    if let Some(order) = order.filter(|it| it.action.needs_basis()) {
+    if let Some(order) = order {
         match prospects(operator, order) {
             Ok((lines, takes_away)) => {
                 report.text += &lines;
                 report.json["takes_away"] = json!(takes_away);
             }
+            Err(_) if !order.action.needs_basis() => {}
             Err(_) => report.text += "Without the registry, what it would take away is unknown.\n",
         }
     }
@@ -136,10 +148,16 @@ fn prospects(operator: &Operator, order: &Order) -> Result<(String, Vec<String>)
     let registry = Registry::connect(operator)?;
     let status = registry.any_status()?;
     ensure!(status.confirmed, "the registry has no quorum");
-    let outlook = foresee(&registry, &status, &order.action)?;
-    let is_stale = order.basis != Some(outlook.basis);
+    let outlook = match order.action.needs_basis() {
+        true => foresee(&registry, &status, &order.action)?,
+        false => Outlook::default(),
+    };
+    let is_stale = order.action.needs_basis() && order.basis != Some(outlook.basis);
     let lost = outlook.takes_away.iter().map(|it| one_line(it));
     let lines = match Vec::from_iter(lost).join("\n  ") {
+        _ if let Some(why) = end_of(&registry, &status, order)? => {
+            format!("It can't be carried out: {}.\n", one_line(&why))
+        }
         _ if is_stale => format!("It can't be carried out: {CHANGED_SINCE}.\n"),
         _ if let Some(why) = &outlook.refusal => {
             format!("The registry would refuse it now: {}.\n", one_line(why))

@@ -230,9 +230,9 @@ impl Proposal {
                 "this proposal would allow its release even if its order lapsed; make it again"
             );
         }
-        match self.change.order() {
+        match self.change.order_to_come() {
             // The registry judges what the last signer sends it.
-            Some(order) if !is_last => origin::check_early(operator, &order.statement),
+            Some(order) if !is_last => origin::check_early(operator, &order),
             _ => Ok(()),
         }
     }
@@ -335,10 +335,9 @@ impl Proposal {
             effects.join("\n  ")
         );
         let json = json!({"effects": effects, "missing_signatures": missing});
-        let order = self.change.order().map(|it| &it.statement);
         origin::describe(
             operator,
-            order,
+            self.change.order_to_come().as_ref(),
             self.origin.as_ref(),
             Report::new(text, json),
         )
@@ -374,6 +373,20 @@ impl Change {
             | Self::Raise(order, _) => Some(order),
             Self::Release(_, order) => order.as_ref(),
             _ => None,
+        }
+    }
+
+    /// To ask the registry about. An escrow's true order is made only at its last signature.
+    fn order_to_come(&self) -> Option<Order> {
+        match self {
+            Self::Escrow(escrow) => Some(Order {
+                nonce: Nonce::default(),
+                era: 0,
+                after: 0,
+                action: escrow_action(escrow),
+                basis: None,
+            }),
+            _ => self.order().map(|it| it.statement.clone()),
         }
     }
 

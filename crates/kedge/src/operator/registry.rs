@@ -21,7 +21,7 @@ use kedge_core::{
 };
 use kedge_legacy::{HELD, is_held};
 use kedge_registry::admin::{
-    Action, ActionRecord, Answer, Call, FOR_NOW, GOES_ON_SOON, Member, Members, NO_ADMIN,
+    Action, ActionRecord, Answer, Call, FOR_NOW, Footing, GOES_ON_SOON, Member, Members, NO_ADMIN,
     NOT_TAKEN_UP, Order, Outlook, Status, Trail,
 };
 use kedge_server::{
@@ -335,6 +335,19 @@ impl Registry {
         match self.call(None, Call::Admits(Box::new(caller.clone())))? {
             Answer::Barred(why) => Ok(why),
             other => Err(unexpected(other)),
+        }
+    }
+
+    /// Why the proposal has ended, if it has. From format 6.
+    pub fn end_of(&self, mut footing: Footing) -> Result<Option<String>> {
+        const TOPICS_IN_A_CALL: usize = 16_384;
+        loop {
+            let rest = (footing.topics).split_off(footing.topics.len().min(TOPICS_IN_A_CALL));
+            match self.settled(Call::Stands(footing.clone()))? {
+                Answer::Barred(None) if !rest.is_empty() => footing.topics = rest,
+                Answer::Barred(why) => return Ok(why),
+                other => return Err(unexpected(other)),
+            }
         }
     }
 

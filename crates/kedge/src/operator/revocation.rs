@@ -105,7 +105,7 @@ impl Revoke {
         if is_mapped && given.iter().any(|it| !it.contains("://")) {
             report.text += "\nA bare name is that of a client of `app issue`. Any other goes by its whole URI.";
         }
-        typos::check(operator, view, app, &target.instances, &mut report);
+        typos::check(operator, view, app, &given, &mut report);
         Ok(report)
     }
 }

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use kedge_core::{
     custody::CustodyChange,
+    format::Format,
     roots::{RootChange, Roots},
 };
 use kedge_registry::admin::Action;
@@ -22,6 +23,9 @@ use crate::report::{Report, table};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(50);
+/// The names of the notes on each kind of client.
+const PROFILES: &str = "moved";
+const PLAIN: &str = "moved-plain";
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -48,7 +52,13 @@ impl Command {
         let change = match self {
             Self::List => return Ok(list(roots, &policy.replicas)),
             Self::Ca => {
-                note_moved(operator, roots)?;
+                // Before format 6 the registry has one number for both kinds of client.
+                match status.view.format >= Format::V6 {
+                    true if roots.ca_given == roots.newest() => {}
+                    true => tell_registry(operator, RootChange::GaveCa(roots.newest()))?,
+                    false => note_moved(operator, roots)?,
+                }
+                note_in_folder(operator, PLAIN, roots);
                 let cas = roots.node_cas(&trust.node_ca);
                 let pem: String = cas.map(|it| certificate_pem(it.1)).collect();
                 return Ok(Report::new(pem.trim_end(), json!({"ca": pem})));
@@ -60,8 +70,10 @@ impl Command {
                     "there is only one root; run `kedge root replace` first"
                 );
                 // The registry knows too, also of other folders' moves.
-                let moved = moved_to(operator)?.unwrap_or(0).max(roots.moved);
+                let moved = moved_to(operator, PROFILES)?.unwrap_or(0).max(roots.moved);
                 roots.check_moved(moved).map_err(anyhow::Error::msg)?;
+                let given = moved_to(operator, PLAIN)?.unwrap_or(0).max(roots.ca_given);
+                roots.check_ca_given(given).map_err(anyhow::Error::msg)?;
                 RootChange::Retire(roots.newest())
             }
         };
@@ -81,34 +93,43 @@ impl Stored for Moved {
     const KIND: &'static str = "moved clients";
 }
 
-fn moved_path(operator: &Operator) -> PathBuf {
-    operator.resolve(format!("moved-{:.8}.pem", operator.trust().cluster()).as_ref())
+fn moved_path(operator: &Operator, kind: &str) -> PathBuf {
+    operator.resolve(format!("{kind}-{:.8}.pem", operator.trust().cluster()).as_ref())
 }
 
 /// Before any client gets the newest root, so that no admin retires it unawares.
 pub(super) fn note_moved(operator: &Operator, roots: &Roots) -> Result<()> {
     if roots.moved < roots.newest() {
-        let registry = Registry::connect(operator)?;
-        let action = Action::Custody(CustodyChange::Roots(RootChange::Moved(roots.newest())));
-        (registry.carry_out(&registry.own_order(operator, action)?))
-            .context("cannot tell the registry which root the clients get")?;
+        tell_registry(operator, RootChange::Moved(roots.newest()))?;
     }
-    if let Err(error) = Moved(roots.newest()).write(&moved_path(operator)) {
+    note_in_folder(operator, PROFILES, roots);
+    Ok(())
+}
+
+fn tell_registry(operator: &Operator, change: RootChange) -> Result<()> {
+    let registry = Registry::connect(operator)?;
+    let action = Action::Custody(CustodyChange::Roots(change));
+    (registry.carry_out(&registry.own_order(operator, action)?))
+        .context("cannot tell the registry which root the clients get")?;
+    Ok(())
+}
+
+fn note_in_folder(operator: &Operator, kind: &str, roots: &Roots) {
+    if let Err(error) = Moved(roots.newest()).write(&moved_path(operator, kind)) {
         eprintln!("kedge: cannot note which root the clients have: {error:#}");
     }
-    Ok(())
 }
 
 /// For new clients. An earlier note stands, since its clients have not followed.
 pub(super) fn note_first_move(operator: &Operator, roots: &Roots) -> Result<()> {
-    match moved_to(operator)?.unwrap_or(0).max(roots.moved) {
+    match moved_to(operator, PROFILES)?.unwrap_or(0).max(roots.moved) {
         0 if roots.newest() > 0 => note_moved(operator, roots),
         _ => Ok(()),
     }
 }
 
-fn moved_to(operator: &Operator) -> Result<Option<u32>> {
-    let path = moved_path(operator);
+fn moved_to(operator: &Operator, kind: &str) -> Result<Option<u32>> {
+    let path = moved_path(operator, kind);
     let moved = path.try_exists()?.then(|| Moved::read(&path)).transpose()?;
     Ok(moved.map(|it| it.0))
 }

@@ -89,7 +89,7 @@ fn an_issuer_with_the_same_url_and_other_keys_is_another_until_it_replaces_the_f
     add(
         &cluster,
         "staging",
-        "--audience kedge --claim repo --claim run",
+        "--audience kedge --claim repo --claim run --separate",
     )
     .ok();
     log_in(&cluster, "staging", &other, "kedge").ok();
@@ -151,7 +151,6 @@ fn no_bundle_gains_a_revoked_ca_or_one_under_it() {
         add(&format!("{name}.pem --name other")).fails(1, why);
         add(&format!("{name}.crt")).fails(1, why);
     }
-    add("good.crt --name stolen").fails(1, "choose another name");
     publish(&cluster, "corp", "good.pem").ok();
     admin(&cluster, "ca restore stolen").ok();
     publish(&cluster, "corp", "stolen.pem").ok();
@@ -160,6 +159,17 @@ fn no_bundle_gains_a_revoked_ca_or_one_under_it() {
     admin(&cluster, "ca revoke stolen").ok();
     admin(&cluster, "ca restore corp").fails(1, "(stolen) is revoked");
     add("stolen.pem --name corp").fails(1, "(stolen) is revoked");
+    // Whichever was revoked last.
+    let listed = admin(&cluster, "ca list").ok();
+    let corp = &listed.lines().find(|it| it.contains("corp: ")).unwrap()[..64];
+    for _ in 0..3 {
+        admin(&cluster, &format!("ca revoke {corp}")).ok();
+    }
+    admin(&cluster, "ca restore corp").fails(1, "(stolen) is revoked");
+
+    add("good.crt --name stolen").ok();
+    add("stolen.pem --name corp").fails(1, "is revoked");
+    add("root.crt --name other").fails(1, "(corp) is revoked");
 }
 
 #[test]
@@ -188,6 +198,11 @@ fn a_retired_cas_successor_goes_on_rotating() {
     admin(&cluster, "ca revoke root --only").ok();
     certify(&cluster, "next", "-CA root.crt -CAkey root.key");
     publish(&cluster, "first", "next.crt").ok();
+    admin(&cluster, "ca revoke first").ok();
+    let listed = admin(&cluster, "ca list").ok();
+    let root = &listed.lines().find(|it| it.contains("root: ")).unwrap()[..64];
+    admin(&cluster, &format!("ca revoke {root}")).ok();
+    admin(&cluster, "ca restore first").ok();
 }
 
 #[test]
@@ -212,12 +227,11 @@ fn a_stale_file_is_refused_under_a_former_name() {
     admin(&cluster, "ca revoke ci").ok();
     withdraw_the_files_key(&cluster, "new");
     add(&cluster, "ci", "--claim repo --claim run").fails(1, "new has other keys");
+    admin(&cluster, "ca restore ci").fails(1, "that new has withdrawn");
 }
 
-/// Nothing tells the two from different issuers with one URL.
 #[test]
-#[should_panic(expected = "it logs in")]
-fn known_issue_a_revoked_client_returns_where_name_and_keys_change_at_once() {
+fn a_revoked_client_stays_out_where_name_and_keys_change_at_once() {
     let (cluster, _) = with_issuer(MAP);
     admin(
         &cluster,
@@ -227,8 +241,24 @@ fn known_issue_a_revoked_client_returns_where_name_and_keys_change_at_once() {
     let next = new_key();
     write_keys(&cluster, &[&next]);
     add(&cluster, "new", "--audience own --claim repo --claim run").ok();
-    assert!(
-        log_in(&cluster, "new", &next, "own").code != Some(0),
-        "it logs in"
-    );
+    log_in(&cluster, "new", &next, "own").fails(7, "revoked, as oidc://ci/");
+    add(&cluster, "new", "--claim repo --claim run --lifetime 2h").ok();
+    log_in(&cluster, "new", &next, "own").fails(7, "revoked, as oidc://ci/");
+    add(&cluster, "new", "--claim repo --claim run --separate").ok();
+    log_in(&cluster, "new", &next, "own").ok();
+}
+
+#[test]
+fn an_overlap_shows_whatever_its_signatures_hash() {
+    let cluster = Cluster::with(&["--nodes", "1"]);
+    certify(&cluster, "root", "-days 2");
+    certify(&cluster, "under", "-CA root.crt -CAkey root.key -sha512");
+    for name in ["root", "under"] {
+        admin(
+            &cluster,
+            &format!("ca add {name}.crt --name {name} --map spiffe://corp/{{app}}"),
+        )
+        .ok();
+    }
+    admin(&cluster, "ca revoke root").fails(1, "is an intermediate under it");
 }

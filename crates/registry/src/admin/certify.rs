@@ -27,8 +27,14 @@ pub struct Certify {
 
 impl Certify {
     /// How the admin log names its client.
-    pub fn words_for(app: &AppName, instance: &str) -> String {
+    fn words_for(app: &AppName, instance: &str) -> String {
         format!("as instance {instance:?} of app {app} ")
+    }
+
+    /// The instance of this app that a record of the admin log has certified, if any.
+    pub fn instance_in<'a>(description: &'a str, app: &AppName) -> Option<&'a str> {
+        let instance = description.split('"').nth(1)?;
+        (description.contains(&Self::words_for(app, instance))).then_some(instance)
     }
 }
 

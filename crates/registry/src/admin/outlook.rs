@@ -15,6 +15,17 @@ pub struct Outlook {
     pub refusal: Option<String>,
 }
 
+/// What it takes to tell whether a proposal has ended, besides its basis.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Footing {
+    /// By which it is withdrawn.
+    pub proposal: Hash,
+    /// Its order's `era` and `after`, if it can lapse.
+    pub made: Option<(u32, u64)>,
+    /// The settings that it would replace.
+    pub topics: Vec<Hash>,
+}
+
 impl Outlook {
     pub(crate) fn on(part: impl Serialize, changes: bool) -> Self {
         Self {

@@ -159,13 +159,17 @@ fn of_custody(change: &CustodyChange) -> Terms {
     match change {
         // An escrow carries the threshold's signatures, and the number of the one that it follows.
         CustodyChange::Escrow(_) | CustodyChange::Dismiss(_) => ONE_ADMIN,
+        CustodyChange::Disown(_) => ONE_ADMIN.cutting_clients(),
         CustodyChange::BackedUp(_) => ONE_ADMIN.or(Delegates::With(Duty::Backup)),
         // Whoever can move clients may note that.
-        CustodyChange::Roots(RootChange::Moved(_)) => ONE_ADMIN.or(Delegates::Any),
+        CustodyChange::Roots(RootChange::Moved(_) | RootChange::GaveCa(_)) => {
+            ONE_ADMIN.or(Delegates::Any)
+        }
         CustodyChange::Roots(RootChange::Retire(_)) => USUAL.cutting_clients(),
         CustodyChange::Grant(..)
         | CustodyChange::Guard(_)
         | CustodyChange::Grace(..)
+        | CustodyChange::MarkRenewals(_)
         | CustodyChange::Roots(
             RootChange::Order | RootChange::Add(_) | RootChange::Copy(..) | RootChange::Depart(_),
         ) => USUAL,

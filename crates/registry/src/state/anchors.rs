@@ -39,8 +39,11 @@ impl State {
         let Publication { keeper, ca, .. } = publication;
         let mut ca = ClientCa::clone(self.view.policy.client_cas.get(ca)?);
         let named = ca.named.as_mut()?;
+        // Replicas of release 0.5.0 apply the same log.
+        let passes_at_format_5 = self.view.format < Format::V6
+            && (self.view.policy.authorize_by_own_name(keeper, self.time_ms)).is_ok();
         // † Hosts can hold it back until its keeper is revoked, or its roots are withdrawn.
-        let is_due = self.view.authorize(keeper, self.time_ms).is_ok()
+        let is_due = (passes_at_format_5 || self.view.authorize(keeper, self.time_ms).is_ok())
             && named.is_kept_by(keeper)
             && publication.as_of_ms > named.as_of_ms;
         let is_news = named.anchors != publication.anchors;

@@ -2,12 +2,17 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kedge_core::ids::{Hash, PublicKey};
+use kedge_core::{
+    format::Format,
+    ids::{Hash, PublicKey},
+};
 
 use super::{State, orders::require};
+use crate::admin::Order;
 
 /// For each admin, so that none can push out another's.
 const MAX_WITHDRAWALS: usize = 1024;
+pub(super) const WITHDRAWN: &str = "an admin who signed this proposal has withdrawn it";
 
 /// The orders that each admin has withdrawn, oldest first.
 pub(super) type Withdrawals = BTreeMap<PublicKey, VecDeque<Hash>>;
@@ -18,13 +23,25 @@ impl State {
         hash: impl FnOnce() -> Hash,
         signers: &[PublicKey],
     ) -> Result<(), String> {
-        let withdrawn = signers.iter().filter_map(|it| self.withdrawals.get(it));
-        let mut withdrawn = withdrawn.flatten().peekable();
-        let hash = withdrawn.peek().map(|_| hash());
-        require(
-            withdrawn.all(|it| Some(*it) != hash),
-            "an admin who signed this proposal has withdrawn it",
-        )
+        if self.withdrawals.is_empty() {
+            return Ok(());
+        }
+        let hash = hash();
+        // A copy from before its withdrawer signed must end too. Release 0.5.0 applies the same log, and lets it pass.
+        let is_withdrawn = match self.view.format >= Format::V6 {
+            true => self.is_withdrawn(&hash),
+            false => signers.iter().any(|it| self.has_withdrawn(it, &hash)),
+        };
+        require(!is_withdrawn, WITHDRAWN)
+    }
+
+    /// † For the replica that takes the order, at any format.
+    pub fn check_no_copy_withdrawn(&self, order: &Order) -> Result<(), String> {
+        require(!self.is_withdrawn(&order.proposal()), WITHDRAWN)
+    }
+
+    pub(super) fn is_withdrawn(&self, order: &Hash) -> bool {
+        self.withdrawals.values().any(|it| it.contains(order))
     }
 
     pub(super) fn has_withdrawn(&self, admin: &PublicKey, order: &Hash) -> bool {
@@ -33,7 +50,10 @@ impl State {
 
     pub(super) fn withdraw(&mut self, order: Hash, signers: &[PublicKey]) {
         let admins = &self.view.policy.admins.keys;
-        self.withdrawals.retain(|key, _| admins.contains(key));
+        // A proposal can outlast its withdrawer's office.
+        let keeps_all = self.view.format >= Format::V6;
+        self.withdrawals
+            .retain(|key, _| keeps_all || admins.contains(key));
         for signer in signers {
             let orders = self.withdrawals.entry(*signer).or_default();
             orders.push_back(order);

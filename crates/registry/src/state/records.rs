@@ -9,7 +9,7 @@ use kedge_core::{ids::Hash, wire};
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::admin::{ActionRecord, Order};
+use crate::admin::ActionRecord;
 
 /// An order lapses after this many others of its weight, while its record is still at hand.
 const ORDER_LIFETIME: usize = 1024;
@@ -71,9 +71,8 @@ impl State {
     }
 
     /// Whether it would have a record at hand, had it been carried out.
-    pub(super) fn is_fresh(&self, order: &Order) -> bool {
-        order.era == self.view.era
-            && (self.oldest_fresh()..=self.action_count()).contains(&order.after)
+    pub(super) fn is_fresh(&self, era: u32, after: u64) -> bool {
+        era == self.view.era && (self.oldest_fresh()..=self.action_count()).contains(&after)
     }
 
     fn oldest_fresh(&self) -> u64 {

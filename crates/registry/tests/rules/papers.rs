@@ -85,16 +85,32 @@ fn what_a_dismissed_certifier_issued_ends_and_no_other_duty_prolongs_it() {
     assert!(has_ended(&world, &ops, later_ms) && !has_ended(&world, &ops, end_ms));
 }
 
-/// Or changing a job's key would cut off every client that it has certified.
 #[test]
-#[should_panic(expected = "its certificates still count")]
-fn known_issue_a_dismissed_certifiers_certificates_last_for_90_days() {
+fn what_a_disowned_certifier_issued_ends_at_once_and_returns_only_with_its_duty() {
     let mut world = World::serving(3);
     world.must(create(&["pay"]));
-    grant(&mut world, &pay());
-    let soon_ms = dismiss(&mut world) - GRACE_MS + 10_000;
+    for is_dismissed_first in [false, true] {
+        grant(&mut world, &pay());
+        assert!(!has_ended(&world, &pay(), 1));
+        if is_dismissed_first {
+            dismiss(&mut world);
+        }
+        let disown = Action::Custody(CustodyChange::Disown(CERTIFIER));
+        assert_eq!(alone(&mut world, 0, disown), None);
+        assert!(has_ended(&world, &pay(), 0));
+    }
+}
+
+/// Or replacing an admin would cut off every client that they have certified.
+#[test]
+#[should_panic(expected = "its certificates still count")]
+fn known_issue_a_former_admins_certificates_last_for_90_days() {
+    let mut world = World::serving(3);
+    let former = world.keys.admins[2].public();
+    crate::trust::leave_out_the_third(&mut world);
+    let soon_ms = world.stamp().time_ms + 10_000;
     assert!(
-        has_ended(&world, &pay(), soon_ms),
+        (world.view().policy.custody).has_ended(&former, &pay(), soon_ms),
         "its certificates still count"
     );
 }

@@ -81,15 +81,23 @@ fn a_proposal_lapses_though_its_setting_has_come_back_to_what_it_was() {
 }
 
 #[test]
-fn only_a_signer_can_withdraw_a_proposal() {
-    let mut world = with_app();
-    for (withdrawer, is_withdrawn) in [(2, false), (0, true)] {
-        let order = world.draft(Action::SetMinNodes(1));
-        let order = world.keys.sign(order, &world.keys.admins[..2]);
-        let withdrawal = world.draft(Action::Withdraw(order.statement.hash()));
-        let withdrawal = (world.keys).sign(withdrawal, &world.keys.admins[withdrawer..][..1]);
-        assert_eq!(refusal(&mut world, &withdrawal), None);
-        assert_eq!(refusal(&mut world, &order).is_some(), is_withdrawn);
+fn a_withdrawal_ends_every_copy_of_its_proposal_and_no_other() {
+    for format in [
+        kedge_core::format::Format::V5,
+        kedge_core::format::Format::V6,
+    ] {
+        let mut world = World::at_format(3, format).with_members(3);
+        for withdrawer in [2, 0] {
+            let [order, twin] = [(); 2].map(|()| {
+                let order = world.draft(Action::SetMinNodes(1));
+                world.keys.sign(order, &world.keys.admins[..2])
+            });
+            let withdrawal = world.draft(Action::Withdraw(order.statement.hash()));
+            let withdrawal = (world.keys).sign(withdrawal, &world.keys.admins[withdrawer..][..1]);
+            assert_eq!(refusal(&mut world, &withdrawal), None);
+            assert!(refusal(&mut world, &order).unwrap().contains("withdrawn"));
+            assert_eq!(refusal(&mut world, &twin), None);
+        }
     }
 }
 
@@ -119,6 +127,7 @@ fn a_keepers_file_counts_only_while_it_is_the_newest_and_the_keeper_is_not_revok
     let (uri, name) = ("kedge://pay/keeper/read", pay());
     let named = Named {
         twins: Default::default(),
+        presumed_twins: Default::default(),
         name,
         anchors: anchors(0),
         as_of_ms: 0,
@@ -206,4 +215,84 @@ fn a_full_list_refuses_only_growth() {
     world.must(share("ops", 64));
     world.must_refuse(share("web", 1), "at most 64 KiB");
     world.must(share("ops", 1));
+}
+
+/// Replicas of release 0.5.0 take it, and must stay in step.
+#[test]
+fn the_log_bars_a_keeper_under_its_issuers_other_name_only_from_format_6() {
+    use kedge_core::{
+        format::Format,
+        policy::{Tokens, UriMapping},
+    };
+    for (format, is_taken) in [(Format::V5, true), (Format::V6, false)] {
+        let mut world = World::at_format(3, format).with_members(3);
+        world.must(crate::orders::create(&["pay"]));
+        let anchors = |key: u8| Anchors::from([(ClientId([key; 8]), vec![key])]);
+        for name in ["old", "new"] {
+            let pattern = format!("oidc://{name}/*");
+            let tokens = Tokens {
+                issuer: "https://ci".into(),
+                audience: name.into(),
+                claims: vec!["sub".into()],
+                lifetime_seconds: 60,
+            };
+            let named = Named {
+                twins: Default::default(),
+                presumed_twins: Default::default(),
+                name: name.parse().unwrap(),
+                anchors: anchors(0),
+                as_of_ms: 0,
+                keeper: Some(pattern.clone()),
+                tokens: Some(tokens),
+            };
+            let mapping = UriMapping {
+                pattern,
+                app: Some(pay()),
+                may_write: false,
+                role: None,
+            };
+            world.must(Action::AddClientCa(ClientCa::named(named, vec![mapping])));
+        }
+        world.must(Action::Revoke(Revocation::Instance(
+            pay(),
+            "oidc://old/keeper".into(),
+        )));
+        let uri = ClientUri::parse("oidc://new/keeper").unwrap();
+        let mut keeper = world.view().policy.callers_with(uri).next().unwrap();
+        keeper.chain.anchor = Some(ClientId([0; 8]));
+        let (ca, anchors, as_of_ms) = (keeper.ca, anchors(1), 1);
+        world.process(0).unwrap().publish(Box::new(Publication {
+            keeper,
+            ca,
+            anchors,
+            as_of_ms,
+        }));
+        world.run(500);
+        assert_eq!(
+            world.view().policy.listings().any(|it| it.1.as_of_ms == 1),
+            is_taken
+        );
+    }
+}
+
+#[test]
+fn a_proposed_bundle_expires_only_with_a_listing_that_has_one_of_its_roots() {
+    let mut world = with_app();
+    let bundle = |name: &str, key: u8| {
+        let named = Named {
+            twins: Default::default(),
+            presumed_twins: Default::default(),
+            name: name.parse().unwrap(),
+            anchors: [(ClientId([key; 8]), vec![key])].into(),
+            as_of_ms: 0,
+            keeper: None,
+            tokens: None,
+        };
+        Action::AddClientCa(ClientCa::named(named, Vec::new()))
+    };
+    world.must(bundle("old", 1));
+    let [stale, other] = [bundle("new", 1), bundle("other", 3)].map(|it| propose(&mut world, it));
+    world.must(bundle("old", 2));
+    assert_eq!(refusal(&mut world, &stale).unwrap(), CHANGED_SINCE);
+    assert_eq!(refusal(&mut world, &other), None);
 }

@@ -572,9 +572,7 @@ fn an_order_that_is_on_its_way_to_the_log_is_not_refused() {
 fn a_registry_takes_no_revocation_from_admins_who_were_only_proposed() {
     let mut world = World::with_replicas(3);
     let heirs = vec![key("heir", 0), key("heir", 1)];
-    let mut next = succession(&world, heirs.iter().map(SigningKey::public).collect());
-    next.signatures
-        .retain(|it, _| *it == world.keys.admins[0].public());
+    let next = succession(&world, heirs.iter().map(SigningKey::public).collect());
     let order = world.draft(Action::Revoke(Revocation::Node(NodeId([1; 16]))));
     (world.keys.admins, world.keys.successions) = (heirs, vec![next]);
     let Answer::Refused(why) = world.submit(&world.keys.endorse(order), 5) else {
@@ -584,13 +582,32 @@ fn a_registry_takes_no_revocation_from_admins_who_were_only_proposed() {
     assert!(world.view().policy.banned_platforms.is_empty());
 }
 
+#[test]
+fn admins_whose_set_was_signed_and_never_carried_out_neither_revoke_nor_audit() {
+    let mut world = World::serving(3);
+    let heirs = vec![key("heir", 0), key("heir", 1)];
+    let next = succession(&world, heirs.iter().map(SigningKey::public).collect());
+    let order = world.draft(Action::Revoke(Revocation::Node(NodeId([1; 16]))));
+    (world.keys.admins, world.keys.successions) = (heirs, vec![next]);
+    for answer in [
+        world.submit(&world.keys.endorse(order), 5),
+        world.call(Call::Audit(Vec::new())),
+        world.call(Call::Actions),
+    ] {
+        assert!(matches!(answer, Answer::Refused(why) if why == NOT_IN_OFFICE));
+    }
+    assert!(world.view().policy.banned_platforms.is_empty());
+}
+
 /// A known issue: see docs/known-issues.md. A registry that has forgotten that `admin set` looks the same.
 #[test]
 #[should_panic(expected = "one who never took office revokes")]
-fn known_issue_admins_whose_set_was_signed_and_never_carried_out_can_revoke() {
-    let mut world = World::with_replicas(3);
+fn known_issue_admins_whose_set_was_signed_can_revoke_during_a_cold_start() {
+    let mut world = World::serving(3);
     let heirs = vec![key("heir", 0), key("heir", 1)];
     let next = succession(&world, heirs.iter().map(SigningKey::public).collect());
+    world.stop_nodes(0..3);
+    crate::time::restart(&mut world);
     let order = world.draft(Action::Revoke(Revocation::Node(NodeId([1; 16]))));
     (world.keys.admins, world.keys.successions) = (heirs, vec![next]);
     world.submit(&world.keys.endorse(order), 5);

@@ -296,7 +296,7 @@ fn renewal(caller: &Caller, certificate: &[u8], view: &View) -> Result<Online, E
         app: old.grant.app.clone(),
         uri: old.grant.uri(),
         key: old.key,
-        grounds: Grounds::Renewal(caller.ca),
+        grounds: Grounds::Renewal(caller.ca, view.policy.custody.renewal_mark),
         // Or a revocation by serial number would end at the next renewal.
         serial: Some(old.serial),
         certifier: old.certifier,

@@ -5,9 +5,12 @@ use std::collections::BTreeSet;
 use jsonwebtoken::jwk::{Jwk, ThumbprintHash};
 use kedge_core::{
     ids::Hash,
-    policy::{CaName, ClientCa, ClientId, Policy, Subject},
+    policy::{CaName, ClientCa, ClientId, Policy, UriScheme},
 };
-use x509_parser::parse_x509_certificate;
+use x509_parser::{
+    certificate::X509Certificate, error::X509Error, extensions::ParsedExtension,
+    oid_registry::OID_PKCS1_RSASSAPSS, parse_x509_certificate,
+};
 
 /// What vouches for a CA's clients.
 enum Anchor<'a> {
@@ -52,8 +55,10 @@ impl Anchor<'_> {
         let (Self::Root(issued), Self::Root(issuer)) = (self, other) else {
             return false;
         };
-        matches!([*issuer, *issued].map(parse_x509_certificate), [Ok((_, issuer)), Ok((_, issued))]
-            if issued.verify_signature(Some(issuer.public_key())).is_ok())
+        match [*issuer, *issued].map(parse_x509_certificate) {
+            [Ok((_, issuer)), Ok((_, issued))] => may_have_issued(&issuer, &issued),
+            _ => false,
+        }
     }
 
     /// How it vouches for some of the clients that `other` does.
@@ -63,6 +68,31 @@ impl Anchor<'_> {
             false => (self.is_issued_by(other)).then_some("is an intermediate under it"),
         }
     }
+}
+
+/// The parser can't check every signature that a node takes. For the others, this goes by whom the certificate names.
+fn may_have_issued(issuer: &X509Certificate<'_>, issued: &X509Certificate<'_>) -> bool {
+    let Err(error) = issued.verify_signature(Some(issuer.public_key())) else {
+        return true;
+    };
+    let own_id = issuer
+        .iter_extensions()
+        .find_map(|it| match it.parsed_extension() {
+            ParsedExtension::SubjectKeyIdentifier(id) => Some(id),
+            _ => None,
+        });
+    let named_id = issued
+        .iter_extensions()
+        .find_map(|it| match it.parsed_extension() {
+            ParsedExtension::AuthorityKeyIdentifier(it) => it.key_identifier.as_ref(),
+            _ => None,
+        });
+    let is_unchecked = error == X509Error::SignatureUnsupportedAlgorithm
+        || issued.signature_algorithm.algorithm == OID_PKCS1_RSASSAPSS;
+    issued.issuer().as_raw() == issuer.subject().as_raw()
+        && own_id
+            .zip(named_id)
+            .map_or(is_unchecked, |(own, named)| own.0 == named.0)
 }
 
 /// Another trusted CA through which some clients of CA `id` would come in after its revocation.
@@ -92,31 +122,29 @@ pub fn twins_of(policy: &Policy, new: &ClientCa) -> BTreeSet<Hash> {
 pub fn check_revives_none(policy: &Policy, new: &ClientCa) -> Result<(), String> {
     let is_it =
         |ca: &ClientCa| ca.der == new.der || name_of(ca).is_some_and(|it| Some(it) == name_of(new));
-    let revoked_at = |id: &Hash| {
-        policy
-            .standings
-            .get(&Subject::ClientCa(*id))
-            .map(|it| it.at)
-    };
     let anchors = Anchor::all_of(new);
     let trusted = policy.client_cas.values().find(|it| is_it(it));
     for (id, revoked) in &policy.revoked_cas {
         let barred = Anchor::all_of(revoked);
         if trusted.is_none() && is_it(revoked) {
-            check_forgets_none(&barred, &anchors)?;
             continue;
         }
-        // What it was left with at that revocation. Of two that are alike, either may come back first.
-        let mut listings = (policy.revoked_cas.iter()).filter(|(_, it)| is_it(it));
-        let is_alike = anchors.iter().all(|it| it.is_among(&barred));
-        let outlasted = listings.find(|it| is_alike || revoked_at(it.0) > revoked_at(id));
-        let had =
-            (trusted.or(outlasted.map(|it| it.1))).map_or(Vec::new(), |it| Anchor::all_of(it));
+        // If it has no other clients, an order that names it can only mean those.
+        let is_under = |own: &Anchor<'_>| barred.iter().any(|it| own.overlap_with(it).is_some());
+        let last = policy.revoked_cas.values().filter(|it| is_it(it));
+        let had = match trusted {
+            Some(trusted) => Anchor::all_of(trusted),
+            None if anchors.iter().all(is_under) => {
+                last.flat_map(|it| Anchor::all_of(it)).collect()
+            }
+            None => Vec::new(),
+        };
         if let Some(relation) = new_overlap(&had, &anchors, &barred) {
             let name = name_of(revoked).map_or(String::new(), |it| format!(" ({it})"));
             return Err(format!(
                 "client CA {id}{name} is revoked, and one of these roots or keys {relation}: \
-                 leave that one out, unless the admins first restore that CA or add it again"
+                 leave that one out. If its clients are to come back, the admins first restore that CA, \
+                 or add a revoked one again with only such roots or keys"
             ));
         }
     }
@@ -146,11 +174,21 @@ fn new_overlap(
 }
 
 /// Only its revoked listing keeps an intermediate's clients from coming in by way of its root.
-fn check_forgets_none(barred: &[Anchor<'_>], anchors: &[Anchor<'_>]) -> Result<(), String> {
+/// Before format 6, the registry keeps nothing of a listing that is replaced.
+pub fn check_forgets_none(policy: &Policy, new: &ClientCa) -> Result<(), String> {
+    let Some(revoked) = policy.revoked_cas.get(&Hash::of_bytes(&new.der)) else {
+        return Ok(());
+    };
+    let (barred, anchors) = (Anchor::all_of(revoked), Anchor::all_of(new));
     let is_intermediate = |it: &&Anchor<'_>| matches!(it, Anchor::Root(_)) && !it.is_issued_by(it);
-    match barred.iter().filter(is_intermediate).all(|it| it.is_among(anchors)) {
-        true => Ok(()),
-        false => Err("this would end the revocation of an intermediate CA that has this name: choose another name".into()),
+    let may_have_its_root = anchors
+        .iter()
+        .any(|it| !it.is_among(&barred) || it.is_issued_by(it))
+        || (policy.client_cas.values())
+            .any(|it| it.uris != UriScheme::Native && it.tokens().is_none());
+    match may_have_its_root && barred.iter().filter(is_intermediate).any(|it| !it.is_among(&anchors)) {
+        true => Err("this would end the revocation of an intermediate CA that has this name: choose another name, or first run `kedge format raise`".into()),
+        false => Ok(()),
     }
 }
 

@@ -107,8 +107,13 @@ pub enum Order {
 
 impl Client {
     /// `None` if the app has its share of the node's connections.
-    pub fn new(lane: Arc<Lane>, caller: Caller, format: Format) -> Option<Arc<Self>> {
-        let was_barred = view_for(&lane.service.gate, &caller).is_err();
+    pub fn new(lane: Arc<Lane>, mut caller: Caller, format: Format) -> Option<Arc<Self>> {
+        let view = view_for(&lane.service.gate, &caller);
+        let was_barred = view.is_err();
+        // This node may not hear of that key's dismissal.
+        if matches!(view, Ok(Some(it)) if it.format >= kedge_core::format::Format::V6) {
+            caller.chain.forwarded_certifier = caller.chain.certifier;
+        }
         let app = lane.app((!was_barred).then_some(&caller.app));
         let Some(place) = app.account.connections.hold(1) else {
             lane.meters.connections_refused.fetch_add(1, Relaxed);

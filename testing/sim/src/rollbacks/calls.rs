@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kedge_core::{ids::Nonce, trust::Endorsed, wire};
 use kedge_registry::admin::{
-    Action, Answer, Call, NO_ADMIN, Order, Request, Revocation, Session, Status,
+    Action, Answer, Call, NO_ADMIN, NOT_IN_OFFICE, Order, Request, Revocation, Session, Status,
 };
 use rand::seq::IndexedRandom;
 
@@ -133,9 +133,13 @@ impl Stage {
                     return Ok(true);
                 }
                 Some(Answer::Refused(why)) => {
+                    // If the key nodes went back too, heirs look like admins who never took office.
+                    let key = self.office.teams[team].admins.keys[0].public();
+                    let is_forgotten =
+                        why == NOT_IN_OFFICE && !status.view.policy.admins.keys.contains(&key);
                     require!(
                         P3Sealed,
-                        !(must_pass && self.must_obey(slot, team)),
+                        is_forgotten || !(must_pass && self.must_obey(slot, team)),
                         "an admin in office can't revoke: {why}"
                     );
                     if let Some(refused) = &newly_restored {

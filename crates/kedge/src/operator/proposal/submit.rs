@@ -243,6 +243,9 @@ fn next_step(action: &Action) -> Option<String> {
         Action::Restore(Revocation::Node(_) | Revocation::Issuer(_) | Revocation::Release(_)) => {
             Some("Restart the nodes that were cut off.".into())
         }
+        Action::Custody(CustodyChange::Disown(key)) => Some(format!(
+            "To bring an app's clients back, run `kedge delegate add {key} --certify APP`."
+        )),
         Action::SetMinNodes(_) => Some("Without --drop-silent, silent members keep their slots.".into()),
         _ => None,
     }

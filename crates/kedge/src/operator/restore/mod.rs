@@ -4,6 +4,7 @@ mod app;
 pub mod cluster;
 mod key;
 mod old;
+mod revoked;
 
 use std::{
     collections::BTreeSet,
@@ -90,7 +91,7 @@ pub struct Restore {
 
 impl Restore {
     pub fn run(mut self, profile: Option<Profile>) -> Result<Report> {
-        let opened = self.files.open(profile.as_ref())?;
+        let mut opened = self.files.open(profile.as_ref())?;
         let asks = !self.yes && stdin().is_terminal() && stderr().is_terminal();
         if let Some(app) = &self.app {
             self.selection.asks = asks;
@@ -145,9 +146,13 @@ impl Restore {
             _ if asks => Purpose::ask(stdin().lock())?,
             _ => bail!(old::UNDECLARED),
         };
-        let serves = old::serves(profile, &opened.contents.label);
+        let contents = &mut opened.contents;
+        let serves = old::serves(profile.clone(), &contents.label);
+        let purpose = purpose.check(serves)?;
+        let since = revoked::Since::take(profile, &contents.label, &mut contents.policy);
         let nodes = self.nodes.into_iter().map(options).collect();
-        let mut report = cluster::restore(&init, nodes, opened, purpose.check(serves)?)?;
+        let mut report = cluster::restore(&init, nodes, opened, purpose)?;
+        since.add_to(&mut report);
         report.json["old_cluster_serves"] = serves.into();
         Ok(report)
     }

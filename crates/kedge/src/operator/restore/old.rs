@@ -19,14 +19,20 @@ const FENCE: &str = "Writes that it takes are not in the new one: before any cli
 /// Time for an election, and for key nodes to report to a replica that has just started.
 const SETTLES_IN: Duration = Duration::from_secs(5);
 
-/// `None` without a profile of its own, or a quorum that answers.
-pub fn serves(profile: Option<Profile>, label: &Label) -> Option<bool> {
+/// `None` unless the profile is one of its admins', and a replica answers.
+pub fn reach(profile: Option<Profile>, label: &Label) -> Option<(Operator, Registry, Status)> {
     let operator = Operator::new(profile?).ok()?;
     let registry = Registry::connect(&operator).ok()?;
     let status = registry.any_status().ok()?;
     // A cluster that was restored has another id, and the same secret.
     let is_its_own = operator.trust().cluster() == label.cluster
         || status.view.secret.anchored_hash() == Some(label.secret);
+    is_its_own.then_some((operator, registry, status))
+}
+
+/// `None` without a profile of its own, or a quorum that answers.
+pub fn serves(profile: Option<Profile>, label: &Label) -> Option<bool> {
+    let (operator, registry, status) = reach(profile, label)?;
     let verdict = |it: Status| it.confirmed.then(|| it.nodes.iter().any(|it| it.live));
     let ask = || {
         Vec::from_iter(
@@ -35,7 +41,7 @@ pub fn serves(profile: Option<Profile>, label: &Label) -> Option<bool> {
                 .map(verdict),
         )
     };
-    is_its_own.then(|| by_any_replica(verdict(status), ask))?
+    by_any_replica(verdict(status), ask)
 }
 
 /// One replica's word shows that it serves. Only the lasting word of all shows that it does not.

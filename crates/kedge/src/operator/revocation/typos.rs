@@ -1,6 +1,12 @@
 //! Whether a name that was just revoked is that of any client.
 
-use kedge_core::{ids::AppName, policy::UriScheme, view::View};
+use std::collections::BTreeSet;
+
+use kedge_core::{
+    ids::AppName,
+    policy::{ClientId, UriScheme},
+    view::View,
+};
 use kedge_registry::admin::{ActionRecord, Certify};
 use serde_json::json;
 
@@ -10,6 +16,9 @@ use crate::{
     report::Report,
 };
 
+/// A longer list is a program's.
+const MAX_TYPED: usize = 64;
+
 /// It comes after the revocation, which must never wait for it, or be refused on a guess.
 pub fn check(
     operator: &Operator,
@@ -18,19 +27,17 @@ pub fn check(
     given: &[String],
     report: &mut Report,
 ) {
+    let mut known = naming::all_issued(operator, app);
     let is_unheard_of = |name: &&String| {
-        !name.contains("://") && naming::last_issued(operator, app, name).is_none()
+        !name.contains("://") && !ClientId::is_serial_name(name) && !known.contains(*name)
     };
     let mut names = Vec::from_iter(given.iter().filter(is_unheard_of));
     let log = (!names.is_empty())
         .then(|| every_certificate(operator, view))
         .flatten();
-    names.retain(|name| {
-        let words = Certify::words_for(app, name);
-        !log.iter()
-            .flatten()
-            .any(|it| it.refusal.is_none() && it.description.contains(&words))
-    });
+    let passed = log.iter().flatten().filter(|it| it.refusal.is_none());
+    known.extend(passed.filter_map(|it| Some(Certify::instance_in(&it.description, app)?.into())));
+    names.retain(|name| !known.contains(*name));
     let Some(name) = names.first() else {
         return;
     };
@@ -41,11 +48,42 @@ pub fn check(
             "No client was ever certified as instance {name:?} of app {app}, so that cuts off nobody now. The name is revoked all the same.\n\
              `kedge admin log --all` has the right one, and --certificate reads it."
         );
+    } else if let Some((name, meant)) = slip_among(&names, given, &known) {
+        report.exit = exit::NOT_FOUND;
+        report.json["perhaps_meant"] = json!(meant);
+        report.text = format!(
+            "This profile's folder has issued no instance {name:?} of app {app}, but has issued {meant:?}, which this does not cut off.\n\
+             {name:?} is revoked all the same, so if that name is right, nothing more is needed."
+        );
     } else {
         report.text += &format!(
             "\nThis profile's folder has issued no instance {name:?}. If that name is mistyped, its client is still served: --certificate reads the right one."
         );
     }
+}
+
+/// An unknown name, and a known one that is not given and is one keystroke from it.
+fn slip_among<'a>(
+    unknown: &[&'a String],
+    given: &[String],
+    known: &'a BTreeSet<String>,
+) -> Option<(&'a String, &'a String)> {
+    unknown.iter().take(MAX_TYPED).find_map(|&name| {
+        let meant = known
+            .iter()
+            .find(|it| is_slip(name, it) && !given.contains(it))?;
+        Some((name, meant))
+    })
+}
+
+/// Names that differ only in their numbers are a series, of which another folder may have issued the rest.
+fn is_slip(typed: &str, known: &str) -> bool {
+    let [typed, known] = [typed, known].map(str::to_ascii_lowercase);
+    let stem = |name: &str| name.replace(|it: char| it.is_ascii_digit(), "");
+    typed == known
+        || (known.len() > 2
+            && strsim::osa_distance(&typed, &known) == 1
+            && stem(&typed) != stem(&known))
 }
 
 /// The admin log, if it has every certificate of `app issue` that counts. A key file, a restore or a recovery leaves some out.
@@ -65,4 +103,15 @@ fn every_certificate(operator: &Operator, view: &View) -> Option<Vec<ActionRecor
         return None;
     }
     actions_from(&Registry::connect(operator).ok()?, 1).ok()
+}
+
+#[test]
+fn a_slip_is_one_keystroke_and_no_other_number() {
+    let typed = [
+        "apl-1", "pai-1", "api1", "API-1", "api-2", "api-10", "web-1",
+    ];
+    assert_eq!(
+        typed.map(|it| is_slip(it, "api-1")),
+        [true, true, true, true, false, false, false]
+    );
 }

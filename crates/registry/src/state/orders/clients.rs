@@ -1,10 +1,10 @@
 //! Orders that let clients in: a CA to trust, and a certificate from the registry.
 
 use kedge_core::{
-    custody::Duty,
+    custody::{CustodyChange, Duty},
     format::Format,
     ids::Hash,
-    policy::{ClientCa, Named, PolicyChange, Subject, UriMapping, UriScheme},
+    policy::{ClientCa, ClientId, Named, PolicyChange, Subject, UriMapping, UriScheme},
 };
 
 use super::{
@@ -25,17 +25,7 @@ impl Planner<'_> {
         );
         self.about(format!("ca {hash}"));
         self.rests_on((now, policy.standings.get(&subject)), changes);
-        // Its keys may have been withdrawn or revoked meanwhile under another listing.
-        let is_kin = |other: &Named| {
-            (new.named.as_ref()).is_some_and(|it| it.name == other.name || it.has_iss_of(other))
-        };
-        let kin = policy.listings().filter(|it| it.0 != hash && is_kin(it.1));
-        let kin = Vec::from_iter(
-            kin.map(|(id, it)| (&it.anchors, policy.standings.get(&Subject::ClientCa(id)))),
-        );
-        if self.view.format >= Format::V6 && !kin.is_empty() {
-            self.rests_on((self.plan.outlook.basis, kin), changes);
-        }
+        self.rests_on_kin(new);
         self.takes_away(now.into_iter().flat_map(|now| losses(now, new)));
         self.takes_away(is_revoked.then(|| format!("the revocation of {subject}")));
         self.state.check_named(new)?;
@@ -45,10 +35,18 @@ impl Planner<'_> {
             "there are already 64 client CAs: revoke one first",
         )?;
         let mut steps = Vec::from_iter(is_revoked.then(|| self.pronounce(subject, false)));
+        steps.extend(self.keep_revoked_roots(new));
         // Renewals are on or off for all of the cluster's own CAs together.
         let is_own = |ca: &ClientCa| ca.uris == UriScheme::Native;
+        let has_marks = self.view.format >= Format::V6;
+        // Also those that `ca add` has given mappings.
+        let ends_all = has_marks && !new.renews() && now.is_some_and(|it| it.renews());
+        if has_marks && new.renews() && !policy.client_cas.values().any(|it| it.renews()) {
+            let mark = CustodyChange::MarkRenewals(ClientId(self.signed.order.hash().truncated()));
+            steps.push(Step::Set(PolicyChange::Custody(mark)));
+        }
         for ca in policy.client_cas.values() {
-            if is_own(new) && is_own(ca) && ca.renews() != new.renews() {
+            if (ends_all || is_own(new) && is_own(ca)) && ca.renews() != new.renews() {
                 let mut ca = ClientCa::clone(ca);
                 ca.renewers.clone_from(&new.renewers);
                 steps.push(Step::Set(PolicyChange::AddClientCa(ca)));
@@ -56,6 +54,51 @@ impl Planner<'_> {
         }
         steps.push(Step::Set(self.state.listing(new.clone())));
         Ok(steps)
+    }
+
+    /// Its keys may have been withdrawn or revoked meanwhile under another listing.
+    pub(super) fn rests_on_kin(&mut self, new: &ClientCa) {
+        let (policy, hash, changes) = (
+            self.policy,
+            Hash::of_bytes(&new.der),
+            self.plan.outlook.changes,
+        );
+        let is_kin = |id: &Hash, other: &Named| {
+            (new.named.as_ref()).is_some_and(|own| {
+                let shares_a_key = own.anchors.keys().any(|it| other.anchors.contains_key(it));
+                own.name == other.name || shares_a_key || own.twins.contains(id)
+            })
+        };
+        let kin = policy
+            .listings()
+            .filter(|it| it.0 != hash && is_kin(&it.0, it.1));
+        let kin = Vec::from_iter(
+            kin.map(|(id, it)| (&it.anchors, policy.standings.get(&Subject::ClientCa(id)))),
+        );
+        if self.view.format >= Format::V6 && !kin.is_empty() {
+            self.rests_on((self.plan.outlook.basis, kin), changes);
+        }
+    }
+
+    /// † What a revoked bundle comes back without stays revoked, as a CA of its own. Its clients could come in by its root.
+    fn keep_revoked_roots(&self, new: &ClientCa) -> Vec<Step> {
+        let old = self.policy.revoked_cas.get(&Hash::of_bytes(&new.der));
+        let Some(old) = old.filter(|_| self.view.format >= Format::V6) else {
+            return Vec::new();
+        };
+        let mut steps = Vec::new();
+        for (_, der) in old.roots() {
+            let (hash, key) = (Hash::of_bytes(der), ClientId::of_ca(der));
+            if !new.roots().any(|it| ClientId::of_ca(it.1) == key)
+                && !self.policy.client_cas.contains_key(&hash)
+                && !self.policy.revoked_cas.contains_key(&hash)
+            {
+                let alone = ClientCa::new(der.into(), old.uris.clone());
+                steps.push(Step::Set(PolicyChange::AddClientCa(alone)));
+                steps.push(self.pronounce(Subject::ClientCa(hash), true));
+            }
+        }
+        steps
     }
 
     pub(super) fn set_mappings(&mut self, hash: Hash, mappings: &[UriMapping]) -> Planned {

@@ -24,11 +24,18 @@ impl Planner<'_> {
         match &mut change {
             CustodyChange::Escrow(escrow) => self.take_escrow(escrow)?,
             CustodyChange::Grant(key, duties) => self.check_grant(key, duties)?,
-            CustodyChange::Dismiss(key) => steps = self.before_dismissal(*key)?,
+            CustodyChange::Disown(key)
+                if self.policy.custody.dismissed.contains(key)
+                    && !self.policy.custody.can_dismiss(key) => {}
+            CustodyChange::Dismiss(key) | CustodyChange::Disown(key) => {
+                steps = self.before_dismissal(*key)?
+            }
             CustodyChange::Roots(change) => steps = self.before_root_change(change)?,
             // Or one wrong note would silence the warning for years.
             CustodyChange::BackedUp(note) => note.time_ms = note.time_ms.min(self.state.time_ms),
-            CustodyChange::Grace(..) => return Err("only the registry sets those ends".into()),
+            CustodyChange::Grace(..) | CustodyChange::MarkRenewals(_) => {
+                return Err("only the registry sets those ends".into());
+            }
             CustodyChange::Guard(_) => return Err("only the registry makes its guards".into()),
         }
         steps.push(Step::Set(PolicyChange::Custody(change)));
@@ -91,8 +98,10 @@ impl Planner<'_> {
         let roots = &self.policy.custody.roots;
         match change {
             RootChange::Order => Ok(Vec::new()),
-            RootChange::Moved(number) if *number == roots.newest() => Ok(Vec::new()),
-            RootChange::Moved(_) => {
+            RootChange::Moved(number) | RootChange::GaveCa(number) if *number == roots.newest() => {
+                Ok(Vec::new())
+            }
+            RootChange::Moved(_) | RootChange::GaveCa(_) => {
                 Err("the registry has made another root meanwhile: run this again".into())
             }
             RootChange::Retire(below) => self.retire_roots(*below),
@@ -109,6 +118,7 @@ impl Planner<'_> {
             "the root has been replaced since this was made: see `kedge root list`",
         )?;
         roots.check_moved(roots.moved)?;
+        roots.check_ca_given(roots.ca_given)?;
         // † If the order listed them, its drafter could leave out one whose key it has.
         let cas = self.policy.earlier_own_cas(self.signed.first_ca);
         let revoke = |ca| self.pronounce(Subject::ClientCa(ca), true);

@@ -14,9 +14,11 @@ use super::{
     signed::{SignedOrder, require},
 };
 use crate::{
-    admin::{Action, CHANGED_SINCE, Order, Outlook, When},
-    state::State,
+    admin::{Action, CHANGED_SINCE, Footing, Order, Outlook, When},
+    state::{State, proposals::WITHDRAWN},
 };
+
+const LAPSED: &str = "this order has lapsed: make and sign it again";
 
 impl State {
     /// What fails here leaves no record, so the same order can come again with more signatures.
@@ -69,6 +71,18 @@ impl State {
         }
     }
 
+    /// The reasons of [`Self::judge`] that no view shows.
+    pub fn check_footing(&self, footing: &Footing) -> Result<(), String> {
+        require(!self.is_withdrawn(&footing.proposal), WITHDRAWN)?;
+        footing.made.map_or(Ok(()), |(era, after)| {
+            require(self.is_fresh(era, after), LAPSED)?;
+            require(
+                !self.has_set_since(footing.topics.iter(), after),
+                CHANGED_SINCE,
+            )
+        })
+    }
+
     fn check_stage(&self, order: &Order) -> Result<(), String> {
         let when = order.action.terms().when;
         require(
@@ -79,8 +93,8 @@ impl State {
             },
         )?;
         require(
-            when == When::Always || self.is_fresh(order),
-            "this order has lapsed: make and sign it again",
+            when == When::Always || self.is_fresh(order.era, order.after),
+            LAPSED,
         )
     }
 
@@ -123,6 +137,16 @@ impl State {
 }
 
 impl Order {
+    pub fn footing(&self, view: &View) -> Footing {
+        let state = State::with_view(Arc::new(view.clone()));
+        let plan = state.plan(&SignedOrder::supposed(self.clone(), view), true);
+        Footing {
+            proposal: self.proposal(),
+            made: self.action.needs_basis().then_some((self.era, self.after)),
+            topics: plan.topic.into_iter().chain(plan.topics).collect(),
+        }
+    }
+
     /// † Its drafter could keep it, with the others' signatures, and undo a later order with it.
     pub(crate) fn check_has_basis(&self) -> Result<(), String> {
         require(

@@ -77,7 +77,12 @@ impl Planner<'_> {
                         );
                         self.check_not_destroyed(name)?
                     }
-                    Subject::ClientCa(hash) => steps.extend(self.restore_ca(hash)?),
+                    Subject::ClientCa(hash) => {
+                        if let Some(ca) = policy.revoked_cas.get(hash) {
+                            self.rests_on_kin(ca);
+                        }
+                        steps.extend(self.restore_ca(hash)?)
+                    }
                     Subject::Node(_) | Subject::Issuer(_) | Subject::Release(_) => {}
                 }
                 check(policy.is_revoked(&subject))?;

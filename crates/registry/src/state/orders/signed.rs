@@ -91,6 +91,13 @@ impl SignedOrder {
         }
     }
 
+    /// Whether it is a revocation that no admin in office has signed.
+    pub fn rests_on_heirs(&self, policy: &Policy) -> bool {
+        matches!(self.order.action, Action::Revoke(_))
+            && self.heirs.is_some()
+            && enough(&self.signers, 1, policy, "").is_err()
+    }
+
     /// For a preview: as if every admin had signed it, and every server could read it.
     pub(super) fn supposed(order: Order, view: &View) -> Self {
         Self {

@@ -1,0 +1,115 @@
+//! What a restored policy takes from a later one of the old cluster.
+//!
+//! That cluster may have been given up because it was broken into. So this takes nothing that lets
+//! a client in, or that the new admins could not undo.
+
+use std::sync::Arc;
+
+use super::{ClientCa, Expiry, Moment, Policy, PolicyChange, Scope, Standing, Subject};
+use crate::custody::CustodyChange;
+
+impl Policy {
+    /// † Cuts off the clients that `later` has cut off, and says which. An outline has no revoked instances to take.
+    pub fn cut_off_as(&mut self, later: &Self, at: Moment) -> Vec<String> {
+        let mut taken = self.narrow_cas_as(later);
+        let apps = self.apps.iter().filter(|(name, app)| {
+            !app.revoked && later.apps.get(*name).is_some_and(|it| it.revoked)
+        });
+        let cas = self.client_cas.iter().filter(|(hash, ca)| {
+            let has_no_key = |theirs: &Arc<ClientCa>| {
+                let both = ca.named.as_ref().zip(theirs.named.as_ref());
+                both.is_some_and(|(own, it)| {
+                    !own.anchors.keys().any(|id| it.anchors.contains_key(id))
+                })
+            };
+            later.revoked_cas.contains_key(hash)
+                || later.client_cas.get(hash).is_some_and(has_no_key)
+        });
+        let subjects = (apps.map(|it| Subject::App(it.0.clone())))
+            .chain(cas.map(|it| Subject::ClientCa(*it.0)));
+        for subject in Vec::from_iter(subjects) {
+            taken.push(subject.to_string());
+            self.apply(PolicyChange::Standing(
+                subject,
+                Standing { at, revoked: true },
+            ));
+        }
+        for (&scope, theirs) in &later.revoked_clients {
+            let own = self.revoked_clients.get(&scope);
+            let ids = Vec::from_iter(
+                theirs
+                    .ids()
+                    .filter(|&id| own.is_none_or(|it| !it.contains(id))),
+            );
+            if !ids.is_empty() {
+                taken.push(format!("{} of {}", ids.len(), later.clients_in(scope)));
+                self.apply(PolicyChange::Clients(
+                    scope,
+                    ids,
+                    at,
+                    Some(Expiry::NEVER),
+                    None,
+                ));
+            }
+        }
+        taken.extend(self.dismiss_as(later));
+        taken
+    }
+
+    /// Those among whom `outline` may have revoked more.
+    pub fn clients_in_doubt(&self, outline: &Self) -> Vec<String> {
+        let own = self.outline().revoked_clients;
+        let differing = (outline.revoked_clients.iter())
+            .filter(|(scope, theirs)| theirs.is_outline() && own.get(scope) != Some(theirs));
+        differing.map(|it| outline.clients_in(*it.0)).collect()
+    }
+
+    fn clients_in(&self, scope: Scope) -> String {
+        match self.apps.iter().find(|it| Scope::App(it.1.id) == scope) {
+            Some((name, _)) => format!("the clients of app {name}"),
+            None => "the clients that go by a URI or a serial number".into(),
+        }
+    }
+
+    /// Drops withdrawn keys, and ends renewed certificates.
+    fn narrow_cas_as(&mut self, later: &Self) -> Vec<String> {
+        let mut taken = Vec::new();
+        let is_marked_anew = self.custody.renewal_mark != later.custody.renewal_mark;
+        self.custody.edit().renewal_mark = later.custody.renewal_mark;
+        for (hash, own) in &mut self.client_cas {
+            let Some(theirs) = later.client_cas.get(hash) else {
+                continue;
+            };
+            let own = Arc::make_mut(own);
+            if own.renews() && (is_marked_anew || !theirs.renews()) {
+                taken.push(format!("the ended renewals of client CA {hash}"));
+                own.renewers.retain(|_| theirs.renews());
+            }
+            if let Some((own, theirs)) = own.named.as_mut().zip(theirs.named.as_ref()) {
+                let mut kept = own.anchors.clone();
+                kept.retain(|id, _| theirs.anchors.contains_key(id));
+                if (1..own.anchors.len()).contains(&kept.len()) {
+                    taken.push(format!("the withdrawn keys of {}", own.name));
+                    own.anchors = kept;
+                }
+            }
+        }
+        taken
+    }
+
+    fn dismiss_as(&mut self, later: &Self) -> Vec<String> {
+        let (own, theirs, mut taken) = (self.custody.edit(), &later.custody, Vec::new());
+        for (&key, ends) in &theirs.graces {
+            let mut duties = own.delegates.get(&key).cloned().unwrap_or_default();
+            let had = duties.len();
+            duties.retain(|duty| theirs.has(&key, duty));
+            if own.graces.get(&key) != Some(ends) || duties.len() < had {
+                taken.push(format!("key {key}, as a certifier"));
+                own.apply(CustodyChange::Dismiss(key));
+                own.apply(CustodyChange::Grant(key, duties));
+                own.graces.insert(key, ends.clone());
+            }
+        }
+        taken
+    }
+}
