@@ -207,6 +207,9 @@ pub struct WriteId {
     /// An anchored height known before the first attempt: no earlier block can hold this write.
     pub birth: u64,
     pub nonce: Nonce,
+    /// Its caller may repeat it under another id, so it can get [`Outcome::Overtaken`].
+    #[serde(with = "crate::format::since_6")]
+    pub may_be_repeated: bool,
 }
 
 impl WriteId {
@@ -224,7 +227,11 @@ impl WriteId {
             nonce.0[..5].copy_from_slice(&Self::TIMED);
             nonce.0[5..9].copy_from_slice(&seconds.to_be_bytes());
         }
-        Self { birth, nonce }
+        Self {
+            birth,
+            nonce,
+            may_be_repeated: false,
+        }
     }
 
     /// Also tells the time of this attempt, since the date may be an earlier attempt's. It needs
@@ -309,6 +316,8 @@ pub enum Outcome {
     TooLarge,
     /// Format 6's, and an error to clients.
     Restorable,
+    /// Format 6's. The same write has been decided since this one's birth, and another has followed that.
+    Overtaken,
 }
 
 impl Outcome {
@@ -364,6 +373,10 @@ impl Outcome {
             Self::Restorable => (
                 Code::VersionMismatch,
                 "a secret of this name is marked for deletion, and a lifetime would erase its versions; restore it through AWS's interface, or erase it with `kedge delete`",
+            ),
+            Self::Overtaken => (
+                Code::Overloaded,
+                "the same write and another have overtaken this one, so it was not applied; try again",
             ),
             Self::NotFound => (Code::NotFound, "no secret has this name"),
             Self::QuotaExceeded => (

@@ -136,6 +136,7 @@ pub fn frame_seeds() -> Vec<Vec<u8>> {
     };
     let write = Request::Write {
         id: WriteId {
+            may_be_repeated: false,
             birth: 1,
             nonce: Nonce::default(),
         },

@@ -223,7 +223,11 @@ fn all_frames() -> Vec<Frame<'static>> {
     ];
     all.extend(queries().into_iter().map(Frame::Query));
     all.extend(actions().into_iter().map(|action| Frame::Write {
-        id: WriteId { birth: 0, nonce },
+        id: WriteId {
+            may_be_repeated: false,
+            birth: 0,
+            nonce,
+        },
         write: match action {
             Action::Batch(parts) => write::Write::batch(parts),
             action => write::Write::new(NAME, action, Condition::Always),

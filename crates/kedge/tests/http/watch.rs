@@ -111,6 +111,7 @@ fn a_node_that_has_forgotten_an_apps_changes_says_so() {
         let writes = (0..2000).map(|_| {
             let (id, write) = (
                 WriteId {
+                    may_be_repeated: false,
                     birth,
                     nonce: Nonce(rand::random()),
                 },

@@ -345,6 +345,7 @@ fn decide(script: &mut Script, caller: Caller, writes: Vec<Write>) -> Vec<Outcom
         job: Some(ClientWrite {
             caller: caller.clone(),
             id: WriteId {
+                may_be_repeated: false,
                 birth,
                 nonce: Nonce(Hash::of("id", &(birth, key)).truncated()),
             },

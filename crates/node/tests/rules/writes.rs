@@ -441,6 +441,7 @@ fn request_write_born(script: &mut Script, name: &str, nonce: u128, birth: u64) 
         caller: Arc::new(caller()),
         floor: script.view.epoch,
         id: Some(WriteId {
+            may_be_repeated: false,
             birth,
             nonce: Nonce(nonce.to_le_bytes()),
         }),

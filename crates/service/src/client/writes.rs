@@ -98,6 +98,11 @@ impl Client {
         let format = || self.gate().standing().view.as_ref().map(|view| view.format);
         let stamp = call.stamp.filter(|_| format() >= Some(Format::V5));
         write.attempt_ms = stamp.map(|seconds| 1000 * u64::from(seconds));
+        // A sequencer of release 0.5.0 could read none of the writes that travel with it.
+        let id = id.map(|id| WriteId {
+            may_be_repeated: id.may_be_repeated && format() >= Some(Format::V6),
+            ..id
+        });
         let caller = self.caller.clone();
         let forward = Forward {
             write,

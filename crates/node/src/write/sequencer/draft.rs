@@ -14,6 +14,7 @@ mod named;
 mod overlay;
 mod parts;
 mod purge;
+mod repeats;
 mod reservations;
 mod restores;
 mod revisions;
@@ -44,6 +45,7 @@ use kedge_core::{
 use kedge_store::{Store, Usage};
 use lifetimes::Lifetimes;
 use overlay::Overlay;
+use repeats::Repeats;
 use reservations::Reservations;
 
 use super::{
@@ -96,6 +98,7 @@ pub(super) struct Draft {
     /// The apps whose shares all have their records.
     mounted: Option<Apps>,
     decided: Decided,
+    repeats: Repeats,
 }
 
 impl Draft {
@@ -143,6 +146,7 @@ impl Draft {
             next_lost: Vec::new(),
             mounted: None,
             decided: Decided::new(receipts.iter()),
+            repeats: Repeats::new(receipts.iter(), base.height),
         }
     }
 
@@ -178,20 +182,31 @@ impl Draft {
                 .ok();
             let app_id = app.map_or_else(|| job.caller.app.id(), |app| app.id);
             receipt.write = write_key(app_id, job.id.nonce);
-            receipt.request = job.hashed.request_hash;
-            receipt.outcome = match self.decided.get(&receipt.write) {
-                Some(&(request, outcome)) if job.hashed.repeats(request, &self.digest_key) => {
+            receipt.request = repeats::request_of(job, app_id);
+            let earlier = self.decided.get(&receipt.write).copied();
+            receipt.outcome = match earlier {
+                Some((request, outcome))
+                    if request == receipt.request
+                        || job.hashed.repeats(request, &self.digest_key) =>
+                {
                     outcome
                 }
                 Some(_) => Outcome::IdReused,
                 None if job.id.birth < facts.receipts_since => Outcome::IdTooOld,
                 // † A recovery can lower the head. A receipt at or below the birth could be forgotten unnoticed.
                 None if job.id.birth > self.header.height => Outcome::IdTooOld,
+                None if app.is_some() && self.is_overtaken(job, app_id, facts) => {
+                    Outcome::Overtaken
+                }
                 None => match self.decide(job, app, facts) {
                     Some(outcome) => outcome,
                     None => return self.keep(forwarded),
                 },
             };
+            if earlier.is_none() && job.id.may_be_repeated {
+                self.repeats.forget_through(facts.receipts_since);
+                (self.repeats).note(&receipt, self.header.height + 1, self.header.version);
+            }
         }
         if let Outcome::Done { version } | Outcome::Added { version, .. } = receipt.outcome
             && self.overlay.open_len() > effects

@@ -1,0 +1,85 @@
+//! Writes that their callers may repeat under another id, as Vault's and AWS's clients do after a time-out.
+//!
+//! A repeat is sent after its first attempt, and so is decided above that one's birth. Its receipt is therefore
+//! known to every sequencer that still takes the first attempt.
+
+use hashbrown::HashMap;
+use kedge_core::{
+    audit::Verb,
+    ids::{AppId, Hash},
+    log::Key,
+    write::{Outcome, Receipt},
+};
+
+use super::{Draft, Facts};
+use crate::{message::ClientWrite, write::receipts::binds};
+
+/// Starts the [`Receipt::request`] of such a write. Another that has it by chance only takes some memory.
+const MARK: [u8; 4] = *b"\xffRep";
+
+/// The last decision on each such request.
+#[derive(Default)]
+pub(super) struct Repeats(HashMap<[u8; 16], Last>);
+
+struct Last {
+    /// It was decided at this height or below.
+    height: u64,
+    /// No change up to this version came after it.
+    version: u64,
+}
+
+impl Repeats {
+    pub fn new<'a>(receipts: impl Iterator<Item = &'a Receipt>, height: u64) -> Self {
+        let mut repeats = Self::default();
+        receipts.for_each(|receipt| repeats.note(receipt, height, 0));
+        repeats
+    }
+
+    pub fn note(&mut self, receipt: &Receipt, height: u64, version: u64) {
+        let counts = binds(receipt) && receipt.outcome != Outcome::Overtaken;
+        if counts && receipt.request.starts_with(&MARK) {
+            self.0.insert(receipt.request, Last { height, version });
+        }
+    }
+
+    /// No write that was born below `height` is taken any more. It looks only once the table is full.
+    pub fn forget_through(&mut self, height: u64) {
+        if self.0.len() == self.0.capacity() {
+            self.0.retain(|_, it| it.height > height);
+            self.0.shrink_to(2 * self.0.len());
+            self.0.reserve(self.0.len());
+        }
+    }
+}
+
+/// For [`Receipt::request`]. It covers the app, or one app could test what another has written.
+pub(super) fn request_of(job: &ClientWrite, app: AppId) -> [u8; 16] {
+    let mut request = job.hashed.request_hash;
+    if job.id.may_be_repeated {
+        request = Hash::of("kedge repeated request", &(app, request)).truncated();
+        request[..MARK.len()].copy_from_slice(&MARK);
+    }
+    request
+}
+
+impl Draft {
+    /// Whether its repeat may have been decided already, and it could undo what has come since.
+    pub(super) fn is_overtaken(&self, job: &ClientWrite, app: AppId, facts: &Facts<'_>) -> bool {
+        let last = (job.id.may_be_repeated).then(|| self.repeats.0.get(&request_of(job, app)));
+        let Some(last) = last.flatten().filter(|it| it.height > job.id.birth) else {
+            return false;
+        };
+        Verb::each(&job.hashed.write).any(|(verb, name)| {
+            let key = match verb {
+                Verb::Key(_) => Key::named(app, name),
+                _ if name.is_empty() => Key::settings(app),
+                _ => Key::secret(app, name),
+            };
+            match self.record(&key, facts) {
+                // † Its caller has been answered by the repeat, and has gone on.
+                Some(record) => record.version > last.version,
+                None => verb != Verb::Delete,
+            }
+        })
+    }
+}

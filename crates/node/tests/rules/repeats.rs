@@ -1,0 +1,122 @@
+//! A write whose caller has repeated it under another id, as at another agent.
+
+use std::sync::Arc;
+
+use kedge_core::{
+    log::Block,
+    named::KeyChange,
+    policy::{Caller, PolicyChange, Quota},
+    revise::Revise,
+    write::{Action, Condition, Outcome, Part, Write, WriteId},
+};
+use kedge_node::{ClientWrite, Forwarded, HashedWrite, Message};
+use kedge_testkit::script::*;
+
+use super::lifetimes::Scene;
+
+impl Scene {
+    /// It is on its way from now on.
+    fn attempt(&self, caller: Caller, write: &Write) -> ClientWrite {
+        let hash = |bytes: &[u8]| secret().digest_key().value_hash(bytes);
+        let mut id = WriteId::new(self.script.stamp.head.height, None, &mut rand::rng());
+        id.may_be_repeated = true;
+        ClientWrite {
+            caller: Arc::new(caller),
+            id,
+            hashed: Arc::new(HashedWrite {
+                request_hash: hash(&kedge_core::wire::encode(write)),
+                value_hash: hash(write.action.value().map_or(&[], |it| it)),
+                generated: None,
+                write: write.clone(),
+            }),
+        }
+    }
+
+    fn deliver(&mut self, job: ClientWrite) -> Outcome {
+        let (term, job) = (self.script.stamp.term, Some(job));
+        let writes = vec![Forwarded { ticket: 0, job }];
+        (self.script).hear(
+            self.script.process(OTHER),
+            Message::Forward { term, writes },
+        );
+        let blocks = self.run();
+        blocks
+            .iter()
+            .flat_map(Block::receipts)
+            .next()
+            .unwrap()
+            .outcome
+    }
+
+    fn send(&mut self, write: &Write) -> Outcome {
+        self.deliver(self.attempt(caller(), write))
+    }
+}
+
+fn always(name: &str, action: Action) -> Write {
+    Write::new(name, action, Condition::Always)
+}
+
+fn put(value: &'static str) -> Write {
+    always("db", Action::put(value))
+}
+
+#[test]
+fn a_write_in_doubt_undoes_nothing_that_has_followed_its_repeat() {
+    let key = |change| always("key", Action::Key(change));
+    let purge = always("db", Action::Revise(Revise::Purge));
+    for (late, next) in [
+        (put("old"), put("new")),
+        (put("leaked"), purge.clone()),
+        (purge, put("new")),
+        (key(KeyChange::Enable), key(KeyChange::Disable)),
+        (Write::batch(vec![Part::put("db", "old")]), put("new")),
+    ] {
+        let mut scene = Scene::new();
+        scene.forward([key(KeyChange::Create(Default::default()))]);
+        scene.run();
+        let held = scene.attempt(caller(), &late);
+        scene.send(&late);
+        scene.write(next).into_result().unwrap();
+        assert_eq!(scene.deliver(held.clone()), Outcome::Overtaken);
+        scene.send(&late).into_result().unwrap();
+        assert_eq!(scene.deliver(held), Outcome::Overtaken);
+    }
+}
+
+#[test]
+fn the_next_sequencer_knows_of_the_repeat() {
+    let mut scene = Scene::new();
+    let held = scene.attempt(caller(), &put("old"));
+    scene.send(&put("old"));
+    scene.write(put("new"));
+    scene.script.begin_term(ME);
+    scene.run();
+    assert_eq!(scene.deliver(held), Outcome::Overtaken);
+    scene.send(&put("old")).into_result().unwrap();
+}
+
+#[test]
+fn the_same_writes_at_once_all_apply_and_each_only_once() {
+    let mut scene = Scene::new();
+    let all = [(); 3].map(|()| scene.attempt(caller(), &put("same")));
+    let versions = all
+        .clone()
+        .map(|it| scene.deliver(it).into_result().unwrap());
+    assert!(versions.is_sorted_by(|a, b| a < b));
+    assert_eq!(
+        all.map(|it| scene.deliver(it).into_result().unwrap()),
+        versions
+    );
+}
+
+#[test]
+fn another_apps_same_write_is_no_repeat() {
+    let (mut scene, mut other) = (Scene::new(), caller());
+    other.app = "other".parse().unwrap();
+    (scene.script).change_policy(PolicyChange::App(other.app.clone(), Quota::default()));
+    scene.run();
+    let held = scene.attempt(other, &put("guess"));
+    scene.send(&put("guess"));
+    scene.deliver(held).into_result().unwrap();
+}
