@@ -8,6 +8,7 @@ from http.client import HTTPConnection
 
 import pytest
 from conftest import KEDGE, PATIENCE, reserved_port, running, wait_until
+from test_late_attempts import paused
 
 
 def command(cluster, *options):
@@ -166,3 +167,57 @@ def test_a_value_that_comes_back_leaves_a_trace_for_slower_renderers(
         return (tmp_path / "..data").readlink()
 
     assert render() != render()
+
+
+@pytest.fixture
+def service():
+    with running("env", "--ignore-signal=HUP", "sleep", "infinity") as process:
+        yield process
+
+
+@pytest.mark.parametrize("has_pid_file", [False, True])
+def test_a_restart_does_not_make_an_agent_ready_whose_service_is_behind(
+    cluster, direct, folder, tmp_path, service, has_pid_file
+):
+    options = ["--render", f"{folder}/=db", "--on-change", "echo >>tries; rm listens"]
+    if has_pid_file:
+        (tmp_path / "pid").write_text(str(service.pid))
+        options += ["--pid-file", "pid", "--signal", "HUP"]
+    (tmp_path / "listens").touch()
+    with agent_in(tmp_path, cluster, *options) as is_ready:
+        wait_until(lambda: any(tmp_path.glob("db/..told-*")) and is_ready())
+        if not has_pid_file:
+            direct.put(f"{folder}/password", "new")
+            wait_until(lambda: len(text(tmp_path / "tries")) > 2)
+    direct.put(f"{folder}/password", "newer")
+    (tmp_path / "tries").write_text("")
+    with agent_in(tmp_path, cluster, *options) as is_ready:
+        wait_until(lambda: len(text(tmp_path / "tries")) > 1)
+        assert not is_ready()
+        (tmp_path / "listens").touch()
+        wait_until(is_ready)
+    assert len([*tmp_path.glob("db/..told-*")]) == 1
+
+
+def test_a_secret_that_came_and_went_while_its_agent_was_paused_is_told(
+    cluster, direct, folder, tmp_path
+):
+    render = ["--render", f"{folder}/=db"]
+    own = command(cluster, "--socket", "own", *render, "--on-change", "echo >>told")
+    direct.put(f"{folder}/password", "value")
+    with (
+        agent_in(tmp_path, cluster, *render) as is_ready,
+        running(*own, cwd=tmp_path) as agent,
+    ):
+        wait_until(lambda: any(tmp_path.glob("db/..told-*")) and is_ready())
+        # So that it is not paused in its turn.
+        fcntl.flock(lock := os.open(tmp_path / "db", os.O_RDONLY), fcntl.LOCK_EX)
+        with paused(agent.pid):
+            os.waitpid(agent.pid, os.WUNTRACED)
+            os.close(lock)
+            direct.put(f"{folder}/brief", "value")
+            wait_until((tmp_path / "db/brief").exists)
+            direct.delete(f"{folder}/brief")
+            wait_until(lambda: not (tmp_path / "db/brief").exists())
+            (tmp_path / "told").unlink()
+        wait_until((tmp_path / "told").exists)

@@ -97,17 +97,25 @@ impl Duties {
                 let stale = |why| Some(format!("{:?} is not current: {why}", rendering.folder));
                 // The claim outlasts a failure, or another prefix's agent could take the folder in an outage.
                 let (mut last, mut claim) = (None, None);
+                let has_failed = AtomicBool::new(false);
                 let mut hear = |news: News<'_>| match news {
                     News::Current => health.note(part, None),
                     News::Partial(why) => health.note(part, stale(why.into())),
                     News::Late => health.note(part, stale("it waits for the cluster".into())),
+                    News::Missed(it) if has_service => {
+                        _ = changed.send((it.untold(), Novelty::Change))
+                    }
+                    News::Missed(_) => {}
                     News::Installed(it) => {
+                        // No watch has shown what came and went since the last render.
+                        let was_blind = has_failed.swap(false, Relaxed);
                         claim.clone_from(&it.claim);
                         health.renders.inc_by(it.is_new.into());
                         // Another renderer may have made these files, or an earlier agent.
                         let novelty = match last.replace((it.digest, it.version.clone())) {
                             Some((digest, version)) => {
-                                let was_anothers = it.has_replaced_other_than(&version);
+                                let was_anothers = it.has_replaced_other_than(&version)
+                                    || was_blind && it.found.as_ref() != Some(&version);
                                 match digest != it.digest || it.was_empty || was_anothers {
                                     true => Novelty::Change,
                                     false => Novelty::Known,
@@ -123,6 +131,7 @@ impl Duties {
                 };
                 loop {
                     let Err(error) = rendering.follow(&client, &mut hear).await;
+                    has_failed.store(true, Relaxed);
                     health.note(part, stale(format!("{error:#}")));
                     sleep(RETRY_PAUSE.mul_f64(rand::random_range(1.0..3.0))).await;
                 }

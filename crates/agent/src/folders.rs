@@ -28,6 +28,8 @@ pub struct Rendering {
 
 pub(crate) enum News<'a> {
     Installed(&'a Installed),
+    /// Another renderer may have shown other files, between two renders that gave these same ones.
+    Missed(&'a Installed),
     /// A watch now keeps it so.
     Current,
     /// With why some secrets have no file.
@@ -111,19 +113,30 @@ impl Rendering {
         let (mut installed, mut version) = self.render(client, None).await?;
         tell(News::Installed(&installed));
         let (mut watch, mut is_due, mut is_repair) = (watch?, false, false);
+        // The newest change that the watch has shown, and the read after which another renderer came.
+        let (mut newest, mut overtaken) = (0, None);
         loop {
             let starts = watch.starts();
             // The watch misses an app that comes and goes during a render.
             is_due |= std::mem::replace(&mut app_changes, client.app_changes()) != app_changes;
             if is_due {
                 let (began, render) = (Instant::now(), self.render(client, None));
+                let (before, own) = ((version, installed.digest), installed.version.clone());
                 (installed, version) = unless_late(since, render, &mut tell).await?;
+                if installed.digest != before.1 {
+                    overtaken = None;
+                } else if installed.found.as_ref() != Some(&own) {
+                    overtaken = overtaken.or(Some(before.0));
+                }
                 // Two renderers that put files back must not take each other's versions for changes.
                 if std::mem::take(&mut is_repair) {
                     installed.found = None;
                 }
                 tell(News::Installed(&installed));
                 since = began;
+            }
+            if overtaken.take_if(|it| newest > *it).is_some() {
+                tell(News::Missed(&installed));
             }
             if let Some(why) = &installed.left_out {
                 tell(News::Partial(why));
@@ -139,6 +152,7 @@ impl Rendering {
                 ),
             };
             let changes = next?.changes;
+            newest = changes.last().map_or(newest, |it| it.version);
             is_due = changes.iter().any(|it| it.version > version);
             // A watch that has started again first gives what it has missed.
             if is_fresh && starts == watch.starts() && (is_due || changes.is_empty()) {

@@ -13,7 +13,7 @@ use kedge_client::files;
 use kedge_core::ids::Hash;
 use rustix::{
     io::Errno,
-    process::{Pid, Signal, kill_process, kill_process_group},
+    process::{Pid, Signal, kill_process, kill_process_group, test_kill_process},
 };
 use tokio::{
     process::{Child, Command},
@@ -90,9 +90,13 @@ impl Service {
                     if count == 0 {
                         return;
                     }
-                    owes_change |= heard.iter().any(|it| it.1 == Novelty::Change);
+                    owes_change |= heard.iter().any(|(it, novelty)| self.has_older_than(it, *novelty));
                     if heard.iter().any(|it| it.1 != Novelty::Known) {
                         (owes_signal, owes_command, pause) = (true, true, FIRST_PAUSE);
+                    }
+                    // A restart must not make the agent ready for the length of a try.
+                    if owes_change && heard.iter().any(|it| it.1 == Novelty::First) {
+                        is_behind(true);
                     }
                     untold.extend(heard.into_iter().map(|(it, _)| (it.folder.clone(), it)));
                 }
@@ -112,7 +116,23 @@ impl Service {
                     .for_each(|it| it.told(&name));
                 owes_change = false;
             }
+            if owes_change {
+                untold.values().for_each(|it| it.note_failure(&name));
+            }
             is_behind(owes_change);
+        }
+    }
+
+    /// Whether it runs with older files, as far as can be told.
+    fn has_older_than(&self, files: &Untold, novelty: Novelty) -> bool {
+        match (novelty, &self.signal) {
+            (Novelty::Known, _) => false,
+            (Novelty::Change, _) => true,
+            (Novelty::First, None) => files.has_failed(&self.name()),
+            (Novelty::First, Some((_, file))) => {
+                let runs = |pid| test_kill_process(pid) != Err(Errno::SRCH);
+                files.is_change_to(&self.name()) && process_in(file).is_ok_and(runs)
+            }
         }
     }
 

@@ -26,6 +26,8 @@ const VERSION: &str = "..kedge-";
 const OF_PREFIX: &str = "-of-";
 /// Before a service's name and the version that it last heard of: an empty folder.
 const TOLD: &str = "..told-";
+/// In place of a note's version, while the service can't be told of a change.
+const FAILING: &str = "..failing";
 /// The owner and the group, which is how a pod's containers share files.
 const FILE_MODE: u32 = 0o640;
 const FOLDER_MODE: u32 = 0o750;
@@ -268,6 +270,24 @@ impl Untold {
         for old in self.former_notes(service) {
             let _ = fs::remove_dir(old);
         }
+    }
+
+    /// Whether the service has been told of an earlier version.
+    pub fn is_change_to(&self, service: &str) -> bool {
+        self.former_notes(service).next().is_some()
+    }
+
+    /// It lasts until the service is [told](Self::told).
+    pub fn note_failure(&self, service: &str) {
+        let _ = (DirBuilder::new().mode(FOLDER_MODE)).create(self.failure(service));
+    }
+
+    pub fn has_failed(&self, service: &str) -> bool {
+        self.failure(service).exists()
+    }
+
+    fn failure(&self, service: &str) -> PathBuf {
+        self.folder.join(format!("{TOLD}{service}{FAILING}"))
     }
 
     fn note(&self, service: &str) -> PathBuf {
