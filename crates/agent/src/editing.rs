@@ -31,6 +31,20 @@ pub(crate) async fn edit<T, E: From<Error>, F>(
 where
     F: Future<Output = Result<Option<History>, Error>>,
 {
+    edit_under(backend, name, None, read, decide).await
+}
+
+/// Its first write has this idempotency key, unless an earlier attempt at the call has used that.
+pub(crate) async fn edit_under<T, E: From<Error>, F>(
+    backend: &Backend,
+    name: &str,
+    mut idempotency_key: Option<String>,
+    read: impl Fn() -> F,
+    decide: impl Fn(Option<History>) -> Result<(Option<Action>, T), E>,
+) -> Result<T, E>
+where
+    F: Future<Output = Result<Option<History>, Error>>,
+{
     let mut turn = backend.turn_to_patch(name).await?;
     // An answer that needs no write must not be undone by an earlier one either.
     turn.share(backend.settle(name).await)?;
@@ -39,10 +53,16 @@ where
         let Some(action) = action else {
             return Ok(answer);
         };
-        match backend
-            .write(Write::new(name, action, Condition::Always))
-            .await
-        {
+        let write = Write {
+            idempotency_key: idempotency_key.take(),
+            ..Write::new(name, action, Condition::Always)
+        };
+        let is_keyed = write.idempotency_key.is_some();
+        match backend.write(write).await {
+            // Nor may a lack of keys stop it.
+            Err(error)
+                if is_keyed
+                    && matches!(error.code, Code::IdempotencyKeyReused | Code::Overloaded) => {}
             Err(error) if error.code == Code::VersionMismatch => give_way(attempt).await,
             written => return Ok(written.map(|_| answer)?),
         }

@@ -5,6 +5,8 @@ use hyper::http::request::Parts;
 use super::{arn::Scope, failure::Failure, signature::Signature};
 use crate::backend::Backend;
 
+const INVOCATION: &str = "amz-sdk-invocation-id";
+
 pub(super) struct Call<'a> {
     pub backend: &'a Backend,
     pub scope: Scope,
@@ -39,11 +41,21 @@ impl<'a> Call<'a> {
 
     /// The same for each retry of one call, if the SDK marks those. Otherwise it is random.
     pub fn identity(&self) -> u128 {
-        let Some(id) = self.head.headers.get("amz-sdk-invocation-id") else {
+        let Some(id) = self.head.headers.get(INVOCATION) else {
             return rand::random();
         };
         let hash = blake3::keyed_hash(blake3::hash(id.as_bytes()).as_bytes(), self.body);
         u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"))
+    }
+
+    /// Whether the SDK marks its retries, and does not call this its first attempt.
+    pub fn may_be_a_retry(&self) -> bool {
+        let attempt = self.head.headers.get("amz-sdk-request");
+        let mut fields = attempt
+            .and_then(|it| it.to_str().ok())
+            .unwrap_or_default()
+            .split(';');
+        self.head.headers.contains_key(INVOCATION) && !fields.any(|it| it.trim() == "attempt=1")
     }
 
     /// Call it before sending what a node of release 0.4.0 can't read.

@@ -26,7 +26,8 @@ pub(super) async fn create(call: &Call<'_>, mut input: Input) -> Answer {
         return Err(Failure::new("InvalidAliasNameException", why));
     }
     let (target, _) = target(call, input).await?;
-    notes::edit(call, &name, |history| match history.version {
+    let is_done = |it: &History| Alias::of(it).is_ok_and(|it| it.target == target);
+    notes::edit_once(call, &name, is_done, |history| match history.version {
         0 => Ok(pointing(history, &target, now_s())),
         _ => Err(Failure::new(
             "AlreadyExistsException",
@@ -60,7 +61,8 @@ pub(super) async fn update(call: &Call<'_>, mut input: Input) -> Answer {
 pub(super) async fn delete(call: &Call<'_>, mut input: Input) -> Answer {
     let name = name(&mut input)?;
     input.finish()?;
-    notes::edit(call, &name, |history| {
+    let is_done = |it: &History| Alias::of(it).is_err();
+    notes::edit_once(call, &name, is_done, |history| {
         Alias::of(history).map(|_| Bytes::new())
     })
     .await?;
