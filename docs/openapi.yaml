@@ -82,6 +82,7 @@ paths:
                 prefixes: {type: array, items: {type: string}}
                 after: {type: [string, "null"], description: The last page's `next`}
                 batched_after: {type: [integer, "null"], minimum: 0, description: Only the secrets that `writeSecrets` has changed after this version}
+                changed: {type: [array, "null"], items: {type: integer, minimum: 0}, minItems: 2, maxItems: 2, description: "Only the secrets that changed after the first version and through the second, as they were then"}
       responses:
         "200":
           description: One page, in name order, of at most 1,000 secrets and 1 MiB of values

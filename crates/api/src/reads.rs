@@ -4,7 +4,7 @@ use std::fmt::Write as _;
 
 use base64::{Engine as _, engine::general_purpose::STANDARD};
 use kedge_core::{
-    error::Error,
+    error::{Code, Error},
     query::{Named, Query, Secrets, Selection},
 };
 use serde::Deserialize;
@@ -19,6 +19,7 @@ struct Read {
     prefixes: Vec<String>,
     after: Option<String>,
     batched_after: Option<u64>,
+    changed: Option<(u64, u64)>,
 }
 
 pub fn parse_read(body: &[u8]) -> Result<Query, Error> {
@@ -30,10 +31,15 @@ pub fn parse_read(body: &[u8]) -> Result<Query, Error> {
         after: read.after,
     };
     selection.check()?;
-    Ok(match read.batched_after {
-        Some(version) => Query::Batched(selection, version),
-        None => Query::Secrets(selection),
-    })
+    match (read.batched_after, read.changed) {
+        (None, None) => Ok(Query::Secrets(selection)),
+        (Some(version), None) => Ok(Query::Batched(selection, version)),
+        (None, Some(span)) => Ok(Query::Changed(selection, span)),
+        _ => Err(Error::new(
+            Code::Invalid,
+            "give `batched_after` or `changed`, not both",
+        )),
+    }
 }
 
 /// Written by hand, since base64 needs no search for escapes, nor a string of its own.

@@ -7,6 +7,7 @@ use std::{pin::pin, time::Duration};
 
 use futures_util::{StreamExt as _, stream};
 use kedge_core::{
+    format::Format,
     limits::{MAX_LONG_PAGE, MAX_PAGE},
     query::{Found, Query},
 };
@@ -19,6 +20,8 @@ const PAGES_AT_ONCE: usize = 8;
 const TOGETHER_WITHIN: Duration = Duration::from_secs(3);
 /// Before each new start of a read that batches have overtaken.
 const PAUSES_MS: [u64; 5] = [0, 250, 1000, 2000, 4000];
+/// How often a read that batches have overtaken moves on to a later moment, before it starts anew.
+const CATCH_UPS: usize = 8;
 
 impl Client {
     /// Many secrets at once. Up to 1,000 of them and 1 MiB of values take one round trip, and are
@@ -55,6 +58,7 @@ impl Client {
             return Ok(all);
         }
         let (mut page_size, mut may_guess) = (all.secrets.len(), at_once > 1);
+        let first = all.version;
         while let Some(next) = all.next.clone() {
             let starts = match (&selection.prefixes[..], may_guess) {
                 ([prefix], true) => self.guess_starts(prefix, next.clone(), page_size),
@@ -81,12 +85,54 @@ impl Client {
                 }
             }
         }
-        // † A batch may have come between two pages.
-        let batched = Query::Batched(selection.clone(), all.version);
-        let newer = patiently(|| self.page_of(batched.clone())).await?;
-        all.lay_over(newer);
+        self.make_whole(selection, first, &mut all).await?;
         all.missing.retain(|name| selection.names.contains(name));
+        all.version = first;
         Ok(all)
+    }
+
+    /// `all` was read between the version `after` and its own.
+    async fn make_whole(
+        &self,
+        selection: &Selection,
+        mut after: u64,
+        all: &mut Secrets,
+    ) -> Result<(), Error> {
+        let mut catch_ups = 0;
+        loop {
+            let batched = Query::Batched(selection.clone(), after);
+            match patiently(|| self.page_of(batched.clone())).await {
+                Err(error) if error.code == Code::TooOld && catch_ups < CATCH_UPS => catch_ups += 1,
+                Err(error) => return Err(error),
+                Ok(newer) => {
+                    // † A batch may have come between two pages.
+                    all.lay_over(newer);
+                    return Ok(());
+                }
+            }
+            let span = (std::mem::replace(&mut after, all.version), all.version);
+            self.catch_up(selection.clone(), span, all).await?;
+            if all.version == after {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Brings all to the span's end, but for values that are no longer kept.
+    async fn catch_up(
+        &self,
+        mut rest: Selection,
+        span: (u64, u64),
+        all: &mut Secrets,
+    ) -> Result<(), Error> {
+        let mut has_more = span.0 < span.1;
+        while has_more {
+            let mut page = patiently(|| self.page_of(Query::Changed(rest.clone(), span))).await?;
+            (rest.after, all.version) = (page.next.take(), all.version.max(page.version));
+            has_more = rest.after.is_some();
+            all.lay_over(page);
+        }
+        Ok(())
     }
 
     /// For a query that secrets answer.
@@ -99,6 +145,12 @@ impl Client {
                 version,
                 ..Secrets::default()
             });
+        }
+        if let Query::Changed(..) = query
+            && !self.has_format(Format::V6).await?
+        {
+            let why = "these secrets change too fast to be read before format 6; read fewer, or ask an admin to run `kedge format raise`";
+            return Err(Error::new(Code::TooOld, why));
         }
         match self.query(query).await? {
             Found::Secrets(page) => Ok(page),
@@ -129,4 +181,5 @@ fn append(all: &mut Secrets, page: Secrets) {
     (all.secrets).extend(page.secrets.into_iter().filter(|it| it.name > end));
     (all.missing).extend(page.missing.into_iter().filter(|name| *name > end));
     all.next = page.next.map(|next| next.max(end));
+    all.version = all.version.max(page.version);
 }

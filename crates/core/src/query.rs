@@ -60,6 +60,9 @@ pub enum Query {
     /// Answered by one page of [`Found::Secrets`]: those of the selection that a batch has written after this version.
     /// Laid over pages that were read since, it leaves no batch shown in part.
     Batched(Selection, u64),
+    /// Answered by pages of [`Found::Secrets`]: those of the selection that have changed after one version and through
+    /// another, as they were then. A page with a higher version has later values in place of some that are gone. It needs format 6.
+    Changed(Selection, (u64, u64)),
 }
 
 /// The changes under a prefix that are dated after a second of cluster time.
@@ -226,7 +229,10 @@ impl Found {
             ) | (Self::Key(_), Query::Key(_) | Query::KeyState(_))
                 | (Self::Timeline(_), Query::Timeline(_))
                 | (Self::Settings(_), Query::Settings)
-                | (Self::Secrets(_), Query::Secrets(_) | Query::Batched(..))
+                | (
+                    Self::Secrets(_),
+                    Query::Secrets(_) | Query::Batched(..) | Query::Changed(..)
+                )
         )
     }
 }
@@ -249,7 +255,9 @@ impl Query {
             }
             Self::Settings => Ok(()),
             Self::Timeline(period) => limits::check_name_part(&period.prefix),
-            Self::Secrets(selection) | Self::Batched(selection, _) => selection.check(),
+            Self::Secrets(selection)
+            | Self::Batched(selection, _)
+            | Self::Changed(selection, _) => selection.check(),
         }
     }
 }

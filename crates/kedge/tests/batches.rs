@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use common::{Cluster, Run};
 use kedge_client::{Client, Code, Part, Profile, Selection};
+use kedge_core::query::Query;
 use serde_json::{Value, json};
 
 fn client(cluster: &Cluster) -> Client {
@@ -167,6 +168,48 @@ async fn a_read_of_several_pages_shows_no_batch_in_part() {
         () = writes => unreachable!(),
         () = reads => {}
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_ends_although_over_a_page_of_it_is_rewritten_after_each_answer() {
+    let cluster = Cluster::start();
+    let (writer, reader) = (client(&cluster), client(&cluster));
+    let turns = std::sync::atomic::AtomicU8::new(0);
+    let rewrite = move || {
+        let turn = turns.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        for half in 0..2 {
+            let put = |it| Part::put(&format!("{it}-{half}"), vec![turn; 60_000]);
+            let write = || {
+                tokio::runtime::Handle::current()
+                    .block_on(writer.write_all((0..10).map(put).collect()))
+            };
+            common::wait_until("the write", || tokio::task::block_in_place(write).is_ok());
+        }
+    };
+    rewrite();
+    reader.observe(move |it| {
+        if let kedge_client::Sighting::Reached("0-0" | "9-1", _) = it {
+            rewrite();
+        }
+    });
+    let read = reader.read(Selection::prefix("")).await.unwrap().secrets;
+    assert_eq!(read.len(), 20);
+    assert!(read.iter().all(|it| it.value == read[0].value));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reads_last_steps_tell_of_what_has_been_erased() {
+    let cluster = Cluster::start();
+    let (client, all) = (client(&cluster), || Selection::prefix(""));
+    let first = client.put("other", "").await.unwrap().version;
+    let last = client.put("gone", "").await.unwrap().version;
+    client.delete("gone").await.unwrap();
+    let parts = vec![Part::delete("gone"), Part::put("new", "")];
+    client.write_all(parts).await.unwrap();
+    let batched = client.page_of(Query::Batched(all(), last)).await.unwrap();
+    assert_eq!(batched.missing, ["gone"]);
+    let changed = client.page_of(Query::Changed(all(), (first, last))).await;
+    assert!(changed.unwrap().version > last);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -20,7 +20,7 @@ from ._errors import Invalid, TooOld, Unavailable
 from ._exchange import UnixConnection
 from ._keys import Keys
 from ._login import Login
-from ._pages import ahead
+from ._pages import ahead, overlays
 from ._tls import Connection, FilePath, Files
 from ._transport import App, Transport
 
@@ -257,15 +257,18 @@ class Client:
             return [secret["name"] for secret in listed]
 
         guessed = iter(()) if prefix is None else ahead(page, read_after, list_after)
-        found, has_pages = _found(page), page["next"] is not None
+        found, has_pages, last = _found(page), page["next"] is not None, version
         while page["next"] is not None:
             page = next(guessed, None) or read_after(page["next"], may_wait=True)
             found |= _found(page)
+            last = max(last, page["version"])
         if has_pages:
-            # A server of release 0.4.0 refuses the field.
-            with suppress(Invalid):
-                batched = request | {"batched_after": version}
-                found |= _found(ask("POST", "/v1/read", batched, True))
+            for page in overlays(
+                version,
+                last,
+                lambda more: ask("POST", "/v1/read", request | more, True),
+            ):
+                found |= _found(page)
         secrets = {name: it for name in sorted(found) if (it := found[name])}
         return Secrets(secrets, sorted({*request["names"]} - {*secrets}), version)
 

@@ -9,13 +9,15 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import copy_context
 from typing import Any
 
-from ._errors import KedgeError
+from ._errors import Invalid, KedgeError, TooOld
 
 Page = dict[str, Any]
 
 _AT_ONCE = 8
 _FULL_PAGE = 1000
 _LONGEST_LISTING = 20_000
+# How often a read that has been overtaken moves on to a later moment, before it starts anew.
+_CATCH_UPS = 8
 
 
 def ahead(
@@ -52,9 +54,34 @@ def ahead(
                 return
 
 
+def overlays(first: int, last: int, read: Callable[[Page], Page]) -> Iterator[Page]:
+    """What to lay over pages from between these versions, so that no write shows in part."""
+    for _ in range(_CATCH_UPS):
+        try:
+            yield read({"batched_after": first})
+            return
+        except Invalid:
+            # A server of release 0.4.0 refuses the field.
+            return
+        except TooOld:
+            span, after = [first, last], None
+        first, has_more = last, first < last
+        while has_more:
+            try:
+                yield (page := read({"changed": span, "after": after}))
+            except Invalid:
+                raise TooOld("a server of release 0.5.0 refuses the field") from None
+            last, after = max(last, page["version"]), page["next"]
+            has_more = after is not None
+        if first == last:
+            return
+    raise TooOld("the values that it needs are not kept for long enough")
+
+
 def _after(page: Page, end: str) -> Page:
     return {
         "secrets": [it for it in page["secrets"] if it["name"] > end],
         "missing": [name for name in page["missing"] if name > end],
         "next": page["next"] and max(page["next"], end),
+        "version": page["version"],
     }

@@ -67,7 +67,7 @@ impl Client {
                 self.denied("list", prefix, error)
             }
             Query::Settings => self.denied("settings", "", error),
-            Query::Secrets(asked) | Query::Batched(asked, _) => {
+            Query::Secrets(asked) | Query::Batched(asked, _) | Query::Changed(asked, _) => {
                 match asked.names.len() + asked.prefixes.len() {
                     0 => self.denied("read", "", error),
                     // A record costs a read, as it does when the request is allowed.

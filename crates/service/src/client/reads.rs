@@ -181,6 +181,9 @@ impl Client {
         ticket: Option<&Ticket>,
     ) -> Result<Found, Error> {
         query.check()?;
+        if let Query::Changed(..) = query {
+            self.check_changed()?;
+        }
         Ok(match query {
             Query::Use(uses) => Found::Used(self.use_keys(uses, height, call, ticket).await?),
             Query::Timeline(period) => Found::Timeline(self.timeline(period, call).await?),
@@ -204,6 +207,9 @@ impl Client {
         let found = match source {
             Source::Own(ticket) if let Query::Batched(asked, after) = query => {
                 Box::pin(self.batched(&ticket, asked, *after, call)).await
+            }
+            Source::Own(ticket) if let Query::Changed(asked, span) = query => {
+                Box::pin(self.changed(&ticket, asked, *span, call)).await
             }
             Source::Own(ticket) => self.query_store(&ticket, query, call).await,
             Source::Peer(loan) => loan.into_result().and_then(|lent| match lent {
@@ -229,7 +235,9 @@ impl Client {
                 self.record_get(name, Err(error.map_or(Code::NotFound, |it| it.code)));
             }
             (
-                Query::Secrets(selection) | Query::Batched(selection, _),
+                Query::Secrets(selection)
+                | Query::Batched(selection, _)
+                | Query::Changed(selection, _),
                 Ok(Found::Secrets(page)),
             ) => {
                 (selection.prefixes.iter()).for_each(|prefix| self.record(Event::List { prefix }));

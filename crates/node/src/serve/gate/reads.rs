@@ -131,7 +131,9 @@ impl Permit {
                     Found::Names(reader.key_names(&prefix, after.as_deref(), is_listed)?)
                 }
                 Query::Use(_) => unreachable!("uses go through `unlock`"),
-                Query::Timeline(_) | Query::Batched(..) => unreachable!("the store has none"),
+                Query::Timeline(_) | Query::Batched(..) | Query::Changed(..) => {
+                    unreachable!("the store has none")
+                }
                 Query::Settings => {
                     judge.touch(Key::settings(judge.app.id));
                     Found::Settings(Some(reader.settings(judge.app.id)?))
