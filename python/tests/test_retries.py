@@ -39,6 +39,8 @@ def two_nodes(scenario, attempts):
     class Node(BaseHTTPRequestHandler):
         def do_GET(self):
             self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if self.path == "/v1/status":
+                return self.answer(200, "{}")
             attempts.append(self.headers)
             answer = scenario["answers"][: len(attempts)][-1]
             code, _, reason = answer.partition("/")

@@ -27,7 +27,8 @@ def client_of(answer, tmp_path):
 
         def do_GET(self):
             self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            if (given := answer(self)) is None:
+            given = (200, {}, {}) if self.path == "/v1/status" else answer(self)
+            if given is None:
                 self.close_connection = True
                 return
             status, body, headers = given

@@ -7,7 +7,7 @@ import socket
 import subprocess
 import threading
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
@@ -69,7 +69,11 @@ def mover(request, cluster, folder, tmp_path):
 
     with (
         agent_for(
-            cluster, "--socket", tmp_path / "s", profile=tmp_path / "own.toml"
+            cluster,
+            "--socket",
+            tmp_path / "s",
+            "--cache-secrets=3600",
+            profile=tmp_path / "own.toml",
         ) as url,
         kedge.Client.agent(url, timeout=PATIENCE)
         if request.param == "agent"
@@ -90,15 +94,7 @@ def after_the_first(monkeypatch, target, then):
     monkeypatch.setattr(Transport, "_attempt", interrupted)
 
 
-@pytest.mark.parametrize(
-    "mover, knows_its_app",
-    [
-        ("direct", False),
-        ("direct", True),
-        ("agent", True),
-    ],
-    indirect=["mover"],
-)
+@pytest.mark.parametrize("knows_its_app", [False, True])
 def test_a_write_whose_answer_is_lost_is_not_repeated_in_the_next_app(
     mover, folder, monkeypatch, knows_its_app
 ):
@@ -114,6 +110,75 @@ def test_a_write_whose_answer_is_lost_is_not_repeated_in_the_next_app(
     with pytest.raises(kedge.OutcomeUnknown):
         client.put(folder, "of demo")
     assert not client.list().secrets
+
+
+def test_a_first_write_is_not_repeated_at_an_agent_that_restarts_as_another_app(
+    cluster, folder, tmp_path, monkeypatch
+):
+    def restart():
+        agents.close()
+        agents.enter_context(
+            agent_for(cluster, *options, profile=tmp_path / "new.toml")
+        )
+        raise kedge.OutcomeUnknown("no answer")
+
+    admin(cluster, f"app create app-{folder}")
+    admin(cluster, f"app issue app-{folder} --write --out {tmp_path}/new.toml")
+    options = ["--socket", tmp_path / "s"]
+    after_the_first(monkeypatch, f"/v1/secrets/{folder}", restart)
+    with ExitStack() as agents:
+        url = agents.enter_context(agent_for(cluster, *options))
+        with kedge.Client.agent(url, timeout=PATIENCE) as client:
+            with pytest.raises(kedge.OutcomeUnknown):
+                client.put(folder, "of demo")
+            assert not client.list().secrets
+
+
+def ask(tmp_path, request, headers, body=""):
+    """The head of the answer from the agent of `mover`."""
+    head = f"{request} HTTP/1.1\r\nHost: kedge\r\nContent-Length: {len(body)}\r\n"
+    head += "".join(f"{it}\r\n" for it in headers)
+    with socket.socket(socket.AF_UNIX) as caller:
+        caller.connect(str(tmp_path / "s"))
+        caller.sendall(f"{head}\r\n{body}".encode())
+        caller.shutdown(socket.SHUT_WR)
+        return caller.recv(1 << 16).decode().partition("\r\n\r\n")[0]
+
+
+CALLS = {
+    "keyed": ["PUT /v1/secrets/NAME", ["Idempotency-Key: NAME"], "value"],
+    "aws": [
+        "POST /",
+        ["X-Amz-Target: secretsmanager.CreateSecret", "amz-sdk-invocation-id: 7"],
+        '{"Name": "NAME", "SecretString": "value"}',
+    ],
+}
+
+
+@pytest.mark.parametrize("mover", ["agent"], indirect=True)
+def test_a_repeat_that_names_no_app_stays_in_its_first(mover, folder, tmp_path):
+    client, move = mover
+    calls = [
+        json.loads(json.dumps(call).replace("NAME", f"{folder}-{kind}"))
+        for kind, call in CALLS.items()
+    ]
+    answered = [f"POST /v1/secret/data/{folder}", [], '{"data": {}}']
+    for call in [*calls, answered]:
+        wait_until(lambda call=call: " 200 " in ask(tmp_path, *call))
+    move()
+    for call in calls:
+        assert " 200 " not in ask(tmp_path, *call)
+    assert not client.list().secrets
+    wait_until(lambda: " 200 " in ask(tmp_path, *answered))
+
+
+@pytest.mark.parametrize("mover", ["agent"], indirect=True)
+def test_a_cached_answer_names_its_app_and_goes_to_no_other(mover, folder, tmp_path):
+    client, get = mover[0], f"GET /v1/secrets/{folder}"
+    client.put(folder, "of demo")
+    client.get(folder)
+    assert "kedge-app: demo" in ask(tmp_path, get, [])
+    assert " 403 " in ask(tmp_path, get, ["Kedge-App: other"])
 
 
 def test_the_pages_of_a_read_are_one_apps(mover, folder, monkeypatch):

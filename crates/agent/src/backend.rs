@@ -6,9 +6,10 @@ use std::{
     time::Duration,
 };
 
+use hyper::http::request::Parts;
 use kedge_client::{
-    Action, Client, Code, Condition, DeriveRequest, Error, Key, Reason, RequestId, Secret, Which,
-    Write, Written,
+    Action, Client, Code, Condition, DeriveRequest, Error, Key, KeyChange, Reason, RequestId,
+    Secret, Which, Write, Written,
 };
 use kedge_core::{
     ids::Hash,
@@ -21,7 +22,13 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{cache::Cache, doubts::Doubts, token};
+use crate::{
+    cache::Cache,
+    doubts::Doubts,
+    repeats::{CallId, Repeats},
+    socket::Stream,
+    token,
+};
 
 /// At most 64 MiB of the longest keys.
 const CACHED_KEYS: usize = 65_536;
@@ -65,6 +72,9 @@ pub(crate) struct Backend {
     pub client: Client,
     /// The caller's own `Date`.
     date_ms: Option<u64>,
+    call: Option<CallId>,
+    caller: Option<Stream>,
+    repeats: Arc<Repeats>,
     keys: Cached<Hash, Key>,
     secrets: Cached<String, Secret>,
     histories: Cached<String, Option<History>>,
@@ -95,6 +105,9 @@ impl Backend {
         Self {
             client,
             date_ms: None,
+            call: None,
+            caller: None,
+            repeats: Default::default(),
             keys: (caching.keys).map(|lifetime| Cache::new(lifetime, CACHED_KEYS).into()),
             secrets,
             histories,
@@ -105,10 +118,16 @@ impl Backend {
         }
     }
 
-    /// All of its steps are for one app: the one that it names, or that of its first.
-    pub fn for_request(&self, id: Option<RequestId>, app: Option<&str>) -> Self {
-        let mut backend = self.clone();
-        backend.client = self.client.for_one_app(app);
+    /// All of its steps are for one app: the one that it names, or that of its first step or attempt.
+    pub fn for_request(&self, head: &Parts, id: Option<RequestId>, caller: &Stream) -> Self {
+        let (mut backend, app) = (self.clone(), kedge_api::app::meant(&head.headers));
+        (backend.call, backend.caller) = (CallId::of(head), Some(caller.clone()));
+        // One write would otherwise apply in both apps.
+        let first = backend.call.and_then(|it| self.repeats.first(it));
+        backend.client = match (app, first) {
+            (None, Some(first)) => self.client.for_app_of(&first),
+            _ => self.client.for_one_app(app),
+        };
         if let Some(id) = id {
             backend.client = backend.client.with_request_id(id);
         }
@@ -129,8 +148,20 @@ impl Backend {
         (self.date_ms).is_none_or(|it| token::now_s().abs_diff(it / 1000) <= SAME_CLOCK_S)
     }
 
-    fn for_app<K>(&self, key: K) -> (u64, K) {
-        (self.client.app_changes(), key)
+    async fn cached<K: std::hash::Hash + Eq + Clone, V: Clone, E>(
+        &self,
+        cache: &Cache<K, V>,
+        key: K,
+        fetch: impl Future<Output = Result<V, E>>,
+    ) -> Result<V, E> {
+        let app = self.client.app_changes();
+        cache
+            .get_or((app, key), || self.client.stays_app(app), fetch)
+            .await
+    }
+
+    fn is_awaited(&self) -> bool {
+        self.caller.as_ref().is_none_or(Stream::is_open)
     }
 
     pub async fn derive(&self, request: &DeriveRequest<'_>) -> Result<Key, Error> {
@@ -139,7 +170,7 @@ impl Backend {
             Some(keys) if request.generation != kedge_client::NEWEST => {
                 // A new policy may have retired its generation, or taken the right to it.
                 let key = Hash::of("kedge cached key", &(request, self.client.epoch()));
-                keys.get_or(self.for_app(key), fetch).await
+                self.cached(keys, key, fetch).await
             }
             _ => fetch.await,
         }
@@ -149,7 +180,7 @@ impl Backend {
         let fetch = self.client.get_version(name, which);
         match &self.secrets {
             Some(secrets) if which == Which::Current && self.may_share_reads() => {
-                secrets.get_or(self.for_app(name.into()), fetch).await
+                self.cached(secrets, name.into(), fetch).await
             }
             _ => fetch.await,
         }
@@ -161,7 +192,7 @@ impl Backend {
         let Some(histories) = self.histories.as_ref().filter(may_cache) else {
             return fetch.await;
         };
-        let history = histories.get_or(self.for_app(name.into()), fetch).await?;
+        let history = self.cached(histories, name.into(), fetch).await?;
         // Like a plain read, it keeps no absence.
         if history
             .as_ref()
@@ -179,7 +210,7 @@ impl Backend {
         alias: &str,
         fetch: impl Future<Output = Result<String, E>>,
     ) -> Result<String, E> {
-        self.aliases.get_or(self.for_app(alias.into()), fetch).await
+        self.cached(&self.aliases, alias.into(), fetch).await
     }
 
     /// Patches of one secret that run together would make each other start over. Those that wait share an outage's error.
@@ -211,6 +242,12 @@ impl Backend {
         self.doubts.settle(&self.client, name).await
     }
 
+    /// Returns the number of the key's newest version.
+    pub async fn change_key(&self, name: &str, change: KeyChange) -> Result<u32, Error> {
+        let written = self.write(Write::new(name, Action::Key(change), Condition::Always));
+        Ok(written.await?.added.map_or(0, |it| it.number as u32))
+    }
+
     pub async fn revise(&self, name: &str, revise: Revise) -> Result<Written, Error> {
         let write = Write::new(name, Action::Revise(revise), Condition::Always);
         self.write(write).await
@@ -225,8 +262,20 @@ impl Backend {
         let names = kedge_core::audit::Verb::each(&write).map(|(_, name)| name.to_owned());
         let cached = caches.map(|caches| (caches, Vec::from_iter(names)));
         let alias = matches!(write.action, Action::LabelKey { .. }).then(|| write.name.clone());
-        let send = |write, nonce| self.client.write_under(write, Some(nonce));
-        let written = match self.doubts.write(&self.client, write, send).await {
+        let caller = self.caller.clone();
+        let is_awaited = move || caller.as_ref().is_none_or(Stream::is_open);
+        let send = |write: Write, nonce| async move {
+            // Its caller may have repeated it, and gone on, while this attempt was reading or waiting.
+            if write.idempotency_key.is_none() && !self.is_awaited() {
+                let why = "the caller has closed its connection, so the write was not sent; keep it open until the answer";
+                return Err(Error::new(Code::Unavailable, why));
+            }
+            self.client.write_under(write, Some(nonce)).await
+        };
+        self.call
+            .inspect(|it| self.repeats.begin_write(*it, &self.client));
+        let written = self.doubts.write(&self.client, write, send, is_awaited);
+        let written = match written.await {
             Err(error)
                 if error.code == Code::Unavailable && age_s >= IDEMPOTENCY_WINDOW.as_secs() =>
             {
@@ -236,13 +285,16 @@ impl Backend {
             }
             written => written,
         };
+        let may_yet_apply = (written.as_ref()).is_err_and(|it| it.code == Code::OutcomeUnknown);
+        if let Some(call) = self.call.filter(|_| !may_yet_apply && self.is_awaited()) {
+            self.repeats.end_write(call);
+        }
         if let Some(alias) = alias {
             self.aliases.invalidate(&alias);
         }
         if let Some(((secrets, histories), names)) = cached {
-            // Nothing tells when such a write applies, and no clock bounds that.
-            let may_yet_apply = (written.as_ref()).is_err_and(|it| it.code == Code::OutcomeUnknown);
             for name in names {
+                // Nothing tells when such a write applies, and no clock bounds that.
                 if may_yet_apply {
                     secrets.bar(&name);
                     histories.bar(&name);

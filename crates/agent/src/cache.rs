@@ -57,6 +57,7 @@ impl<K: Hash + Eq + Clone, V: Clone> Cache<K, V> {
     pub async fn get_or<E>(
         &self,
         (app, key): (u64, K),
+        may_reuse: impl Fn() -> bool,
         fetch: impl Future<Output = Result<V, E>>,
     ) -> Result<V, E> {
         let asked = uptime();
@@ -66,7 +67,7 @@ impl<K: Hash + Eq + Clone, V: Clone> Cache<K, V> {
                 Some(Place {
                     value: Some((at, value)),
                     ..
-                }) if asked < *at + self.lifetime => return Ok(value.clone()),
+                }) if asked < *at + self.lifetime && may_reuse() => return Ok(value.clone()),
                 Some(place) => Some((place.number, place.least_version)),
                 None => self.make_place(&mut state, app, key.clone()).zip(Some(0)),
             }
@@ -151,7 +152,7 @@ mod tests {
 
     async fn read(cache: &Cache<u32, u32>, key: u32, fresh: u32) -> u32 {
         cache
-            .get_or((0, key), async { Ok::<_, ()>(fresh) })
+            .get_or((0, key), || true, async { Ok::<_, ()>(fresh) })
             .await
             .unwrap()
     }
@@ -180,7 +181,7 @@ mod tests {
             wake_at(4);
             Ok::<_, ()>(1)
         };
-        assert_eq!(cache.get_or((0, 0), slow).await, Ok(1));
+        assert_eq!(cache.get_or((0, 0), || true, slow).await, Ok(1));
         assert_eq!(read(&cache, 0, 2).await, 1);
         wake_at(5);
         assert_eq!(read(&cache, 0, 2).await, 2);
@@ -193,7 +194,7 @@ mod tests {
             cache.invalidate(&0);
             Ok::<_, ()>(1)
         };
-        assert_eq!(cache.get_or((0, 0), overtaken).await, Ok(1));
+        assert_eq!(cache.get_or((0, 0), || true, overtaken).await, Ok(1));
         assert_eq!(read(&cache, 0, 2).await, 2);
     }
 
@@ -201,7 +202,7 @@ mod tests {
     async fn a_slow_read_does_not_replace_a_newer_one() {
         let cache = Cache::of_versions(Duration::from_secs(500), 8, |it| u64::from(*it));
         let overtaken = async { Ok::<_, ()>(read(&cache, 0, 2).await - 1) };
-        assert_eq!(cache.get_or((0, 0), overtaken).await, Ok(1));
+        assert_eq!(cache.get_or((0, 0), || true, overtaken).await, Ok(1));
         assert_eq!(read(&cache, 0, 3).await, 2);
     }
 

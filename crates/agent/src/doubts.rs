@@ -2,21 +2,31 @@
 //! repeat it unasked. So it could apply after their call has succeeded, and undo what came next.
 //!
 //! A sequencer decides one write under each nonce. So before a name's next write, another that does nothing takes that nonce.
+//! Another agent does not know the nonce. There the sequencer refuses the late write, as [`Outcome::Overtaken`].
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::HashMap,
+    sync::{Arc, Weak},
+};
 
 use kedge_client::{Action, Client, Code, Condition, Error, Revise, SharedNonce, Write, Written};
-use kedge_core::{audit::Verb, format::Format, policy::Right};
+use kedge_core::{audit::Verb, format::Format, policy::Right, write::Outcome};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+/// Each costs a new lease, and together they must end within a request's time.
+const OVERTAKEN_ATTEMPTS: usize = 10;
+
 #[derive(Default)]
 pub struct Doubts {
-    nonces: Mutex<HashMap<Subject, Vec<SharedNonce>>>,
+    /// The writes that are not known to have ended. Each is in doubt, unless its caller still waits for it.
+    nonces: Mutex<HashMap<Subject, Vec<Open>>>,
     /// The writes in flight that have no idempotency key, by name. Each one's channel closes when it ends.
     flights: Mutex<HashMap<String, Vec<Flight>>>,
 }
 
+type Open = (SharedNonce, Weak<IsAwaited>);
+type IsAwaited = dyn Fn() -> bool + Send + Sync;
 type Flight = (Action, watch::Receiver<()>);
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -26,11 +36,10 @@ enum Subject {
     Key(String),
 }
 
-/// A write in flight. Its caller may also hang up, so it is in doubt unless it is known to have ended.
+/// A write in flight.
 struct Sent<'a> {
     doubts: &'a Doubts,
-    subjects: Vec<Subject>,
-    nonce: SharedNonce,
+    is_awaited: Option<Arc<IsAwaited>>,
     name: String,
     end: watch::Sender<()>,
 }
@@ -41,7 +50,8 @@ impl Doubts {
         &self,
         client: &Client,
         write: Write,
-        send: impl FnOnce(Write, SharedNonce) -> F,
+        send: impl Fn(Write, SharedNonce) -> F,
+        is_awaited: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Result<Written, Error> {
         write.check()?;
         let subjects = Verb::each(&write).filter_map(|(verb, name)| match verb.right() {
@@ -51,21 +61,44 @@ impl Doubts {
             _ => None,
         });
         let subjects = Vec::from_iter(subjects);
-        let mut sent = Sent {
+        let strong: Arc<IsAwaited> = Arc::new(is_awaited);
+        let weak = Arc::downgrade(&strong);
+        let is_awaited = || weak.upgrade().is_some_and(|it| it());
+        let sent = Sent {
             doubts: self,
-            subjects: Vec::new(),
-            nonce: SharedNonce::default(),
+            is_awaited: Some(strong),
             name: write.name.clone(),
             end: watch::Sender::new(()),
         };
         let twins = self.take_off(&write, &sent);
         self.settle_all(client, &subjects).await?;
-        sent.subjects.clone_from(&subjects);
-        let written = send(write, sent.nonce.clone()).await;
+        let attempt = || async {
+            let nonce = SharedNonce::default();
+            for subject in subjects.iter().cloned() {
+                let open = (nonce.clone(), weak.clone());
+                self.nonces.lock().entry(subject).or_default().push(open);
+            }
+            let written = send(write.clone(), nonce.clone()).await;
+            if !matches!(&written, Err(it) if it.code == Code::OutcomeUnknown) {
+                subjects.iter().for_each(|it| self.forget(it, &nonce));
+            }
+            written
+        };
+        let mut written = attempt().await;
+        for _ in 1..OVERTAKEN_ATTEMPTS {
+            if !written.as_ref().is_err_and(is_overtaken) {
+                break;
+            }
+            written = match client.renew_lease().await {
+                // † Only while its caller waits is the same write before it surely another call's.
+                Ok(()) if is_awaited() => attempt().await,
+                Ok(()) => break,
+                Err(error) => Err(error),
+            };
+        }
         if matches!(&written, Err(it) if it.code == Code::OutcomeUnknown) {
             return written;
         }
-        sent.subjects.clear();
         drop(sent);
         // A caller with a short time-out repeats a write that is still in flight. That one must end before this answer.
         for mut twin in twins {
@@ -85,7 +118,8 @@ impl Doubts {
     async fn settle_all(&self, client: &Client, subjects: &[Subject]) -> Result<(), Error> {
         for subject in subjects {
             let nonces = self.nonces.lock().get(subject).cloned();
-            for nonce in nonces.unwrap_or_default() {
+            let is_in_doubt = |it: &Open| it.1.upgrade().is_none_or(|waits| !waits());
+            for (nonce, _) in nonces.unwrap_or_default().into_iter().filter(is_in_doubt) {
                 // † Or the earlier write could replace or erase what this one stores.
                 Box::pin(settle(client, subject, &nonce)).await?;
                 self.forget(subject, &nonce);
@@ -110,10 +144,14 @@ impl Doubts {
     fn forget(&self, subject: &Subject, nonce: &SharedNonce) {
         let mut doubts = self.nonces.lock();
         if let Some((subject, mut nonces)) = doubts.remove_entry(subject) {
-            nonces.retain(|it| !Arc::ptr_eq(it, nonce));
+            nonces.retain(|it| !Arc::ptr_eq(&it.0, nonce));
             doubts.extend((!nonces.is_empty()).then_some((subject, nonces)));
         }
     }
+}
+
+fn is_overtaken(error: &Error) -> bool {
+    (Outcome::Overtaken.into_result()).is_err_and(|it| it.message == error.message)
 }
 
 /// Afterwards the write with this nonce has applied, or never will.
@@ -152,14 +190,11 @@ async fn settle(client: &Client, subject: &Subject, nonce: &SharedNonce) -> Resu
 impl Drop for Sent<'_> {
     fn drop(&mut self) {
         // A repeat must find it either in flight or in doubt.
+        self.is_awaited = None;
         let (mut flights, own) = (self.doubts.flights.lock(), self.end.subscribe());
         if let Some((name, mut all)) = flights.remove_entry(&self.name) {
             all.retain(|it| !it.1.same_channel(&own));
             flights.extend((!all.is_empty()).then_some((name, all)));
-        }
-        for subject in self.subjects.drain(..) {
-            let mut doubts = self.doubts.nonces.lock();
-            doubts.entry(subject).or_default().push(self.nonce.clone());
         }
     }
 }

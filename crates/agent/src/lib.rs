@@ -21,6 +21,8 @@ mod listener;
 mod local;
 mod marks;
 mod native;
+mod repeats;
+mod socket;
 mod telling;
 mod token;
 mod vault;
@@ -39,21 +41,17 @@ use std::{
 use futures_util::{StreamExt as _, stream};
 use hyper::{Method, http::request::Parts};
 use kedge_api::{
-    Connection, Response, app,
+    Connection, Response,
     http1::Headers,
     listen,
     places::{Place, Places},
     render, stamp, trace,
 };
-use kedge_client::{Client, RequestId};
+use kedge_client::Client;
 use rustix::process::{Resource, getrlimit};
 use tokio::{io::BufReader, sync::watch};
 
-use crate::{
-    backend::Backend,
-    listener::{Protocol, Stream},
-    token::Token,
-};
+use crate::{backend::Backend, listener::Protocol, socket::Stream, token::Token};
 pub use crate::{
     backend::Caching,
     duties::Duties,
@@ -134,11 +132,11 @@ impl Agent {
                 return drop(Box::pin(calls).await);
             }
         };
-        let mut connection = Connection::new(BufReader::with_capacity(READ_BYTES, stream));
+        let mut connection = Connection::new(BufReader::with_capacity(READ_BYTES, stream.clone()));
         let steps = AtomicU64::new(0);
         tokio::select! {
             biased;
-            ended = self.run(&mut connection, token, &place, &steps) => if ended.is_err() { return },
+            ended = self.run((&mut connection, &stream), token, &place, &steps) => if ended.is_err() { return },
             () = idle(&steps) => {}
         }
         connection.close().await;
@@ -147,7 +145,7 @@ impl Agent {
     /// `steps` counts the starts and the ends of requests.
     async fn run(
         &self,
-        caller: &mut Caller,
+        (caller, stream): (&mut Caller, &Stream),
         token: Option<&Token>,
         place: &Place,
         steps: &AtomicU64,
@@ -166,7 +164,8 @@ impl Agent {
             let is_head = parts.as_ref().is_some_and(|it| it.method == Method::HEAD);
             let mut response = match parts {
                 Some(parts) => {
-                    Box::pin(self.answer(&parts, head.id.clone(), caller, token, place)).await
+                    let backend = self.backend.for_request(&parts, head.id.clone(), stream);
+                    Box::pin(self.answer(&parts, backend, caller, token, place)).await
                 }
                 None => {
                     place.keep();
@@ -190,12 +189,11 @@ impl Agent {
     async fn answer(
         &self,
         head: &Parts,
-        id: Option<RequestId>,
+        backend: Backend,
         body: &mut Caller,
         token: Option<&Token>,
         place: &Place,
     ) -> Response {
-        let backend = self.backend.for_request(id, app::meant(&head.headers));
         if aws::is_meant(head) {
             return Box::pin(aws::answer(&backend, token, head, body, place)).await;
         }

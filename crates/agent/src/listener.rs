@@ -12,11 +12,11 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use kedge_api::{Connection, listen};
 use tokio::{
-    io::{AsyncRead, AsyncWrite, BufReader},
+    io::BufReader,
     net::{TcpListener, UnixListener, UnixStream},
 };
 
-use crate::{local::Local, token::Token};
+use crate::{local::Local, socket::Stream, token::Token};
 
 pub struct Listener(Kind);
 
@@ -41,10 +41,6 @@ enum Kind {
         token: Token,
     },
 }
-
-pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
-pub(crate) type Stream = Box<dyn Duplex>;
 
 impl Listener {
     /// Replaces a socket that an agent left behind when it was killed.
@@ -132,7 +128,7 @@ impl Listener {
 
     pub(crate) async fn accept(&self) -> Stream {
         let (listener, owner) = match &self.0 {
-            Kind::Tcp { listener, .. } => return Box::new(listen::accept(listener).await),
+            Kind::Tcp { listener, .. } => return Stream::tcp(listen::accept(listener).await),
             Kind::Unix {
                 listener, owner, ..
             } => (listener, *owner),
@@ -142,7 +138,7 @@ impl Listener {
                 // The file's mode is not enough: it is set only after the socket exists.
                 Ok((stream, _)) => match stream.peer_cred().map(|peer| peer.uid()) {
                     Ok(user) if user == owner || user == 0 => match Local::new(stream) {
-                        Ok(local) => return Box::new(local),
+                        Ok(local) => return Stream::unix(local),
                         Err(error) => tracing::warn!("cannot take a connection: {error}"),
                     },
                     _ => tracing::warn!("refused a connection from another user"),

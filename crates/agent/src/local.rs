@@ -7,7 +7,10 @@
 use std::{
     io::{self, IoSlice, Read as _, Write as _},
     net::Shutdown,
-    os::unix::net::UnixStream,
+    os::{
+        fd::{AsFd, BorrowedFd},
+        unix::net::UnixStream,
+    },
     pin::Pin,
     task::{Context, Poll, ready},
 };
@@ -48,6 +51,12 @@ impl Local {
 )]
 fn watch(socket: UnixStream, interest: Interest) -> io::Result<AsyncFd<UnixStream>> {
     AsyncFd::with_interest(socket, interest)
+}
+
+impl AsFd for Local {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
 }
 
 impl AsyncRead for Local {

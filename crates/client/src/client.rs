@@ -114,6 +114,16 @@ impl Client {
         self.learnt.app_changes.load(SeqCst)
     }
 
+    /// For an answer from a cache. Whether the client has not changed since it had so many
+    /// [changes of app](Self::app_changes), and this clone may be that app, which it then stays.
+    #[doc(hidden)]
+    pub fn stays_app(&self, changes: u64) -> bool {
+        let app = self.learnt.app.lock();
+        let stays = self.app_changes() == changes && self.asker.may_be(app.as_deref());
+        self.asker.settle_on(app.as_ref().filter(|_| stays));
+        stays
+    }
+
     /// Its lease's. It rises with each change to what the client may do, among others.
     #[doc(hidden)]
     pub fn epoch(&self) -> u64 {
@@ -136,9 +146,15 @@ impl Client {
     #[doc(hidden)]
     pub async fn has_format(&self, format: Format) -> Result<bool, Error> {
         if self.format() < Some(format) {
-            self.call(Operation::Format(uptime())).await?;
+            self.renew_lease().await?;
         }
         Ok(self.format() >= Some(format))
+    }
+
+    /// Later writes are born after all that was decided before this call.
+    #[doc(hidden)]
+    pub async fn renew_lease(&self) -> Result<(), Error> {
+        self.call(Operation::Format(uptime())).await.map(drop)
     }
 
     pub(crate) async fn needs_format_5(&self, what: &str) -> Result<(), Error> {
@@ -171,6 +187,14 @@ impl Client {
         let mut clone = self.clone();
         let only = || app.map_or_else(Arc::default, |it| Arc::new(OnceLock::from(Arc::from(it))));
         clone.asker.app.get_or_insert_with(only);
+        clone
+    }
+
+    /// A clone for a repeat of the job that `first`, a clone [for one app](Self::for_one_app), was for.
+    #[doc(hidden)]
+    pub fn for_app_of(&self, first: &Self) -> Self {
+        let mut clone = self.clone();
+        clone.asker.app.clone_from(&first.asker.app);
         clone
     }
 

@@ -20,8 +20,8 @@ fn applies_late(cluster: &Cluster, agents: [&Doubts; 2], late: Write, next: Acti
             async { Err(Error::new(Code::OutcomeUnknown, "it is held")) }
         };
         let next = Write::new(&late.name, next, Condition::Always);
-        assert!(agents[0].write(&client, late, hold).await.is_err());
-        agents[1].write(&client, next, send).await.unwrap();
+        assert!(agents[0].write(&client, late, hold, || true).await.is_err());
+        agents[1].write(&client, next, send, || true).await.unwrap();
         let (write, nonce) = held.take().unwrap();
         match send(write, nonce).await {
             Err(error) if error.code == Code::IdempotencyKeyReused => false,
@@ -67,9 +67,9 @@ fn a_write_is_ended_by_its_repeat_while_in_flight_and_by_a_call_that_only_reads(
         };
         let put = || always("db", Action::put("first"));
         for is_repeated in [true, false] {
-            let first = agent.write(&client, put(), hold);
+            let first = agent.write(&client, put(), hold, || true);
             if is_repeated {
-                tokio::join!(first, agent.write(&client, put(), send))
+                tokio::join!(first, agent.write(&client, put(), send, || true))
                     .1
                     .unwrap();
             } else {
@@ -86,14 +86,59 @@ fn a_write_is_ended_by_its_repeat_while_in_flight_and_by_a_call_that_only_reads(
 }
 
 #[test]
-#[should_panic(expected = "it undid a later write")]
-fn known_issue_a_write_in_doubt_can_apply_after_its_repeat_at_another_agent() {
-    let agents = [&Doubts::default(), &Doubts::default()];
-    let (late, next) = (always("db", Action::put("old")), Action::put("new"));
-    assert!(
-        !applies_late(&Cluster::start(), agents, late, next),
-        "it undid a later write"
-    );
+fn a_write_in_flight_is_in_doubt_once_its_caller_has_hung_up() {
+    let (cluster, agent) = (Cluster::start(), Doubts::default());
+    let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (client, gate) = (
+            Client::from_profile(&profile).unwrap(),
+            tokio::sync::Notify::new(),
+        );
+        let send = |write, nonce| client.write_under(write, Some(nonce));
+        let hold = |write, nonce| async {
+            gate.notified().await;
+            send(write, nonce).await
+        };
+        let put = |value| always("db", Action::put(value));
+        let second = async {
+            agent
+                .write(&client, put("second"), send, || true)
+                .await
+                .unwrap();
+            gate.notify_one();
+        };
+        let (first, ()) =
+            tokio::join!(biased; agent.write(&client, put("first"), hold, || false), second);
+        assert_eq!(first.unwrap_err().code, Code::IdempotencyKeyReused);
+    });
+}
+
+#[test]
+fn a_write_that_is_overtaken_is_sent_anew_only_while_its_caller_waits() {
+    let (cluster, agent) = (Cluster::start(), Doubts::default());
+    let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::from_profile(&profile).unwrap();
+        let send = |write, nonce| client.write_under(write, Some(nonce));
+        let put = |turn: usize, waits: bool| {
+            let write = always("db", Action::put(["old", "new"][turn % 2]));
+            agent.write(&client, write, send, move || waits)
+        };
+        // Under one lease the third has the first one's birth, like an attempt that was held.
+        let mut turn = 0;
+        while put(turn, false).await.is_ok() {
+            turn += 1;
+            assert!(turn < 200, "each undid a later write");
+        }
+        assert_eq!(
+            client.get("db").await.unwrap().value,
+            ["new", "old"][turn % 2]
+        );
+        for turn in turn..turn + 20 {
+            let version = put(turn, true).await.unwrap().version;
+            assert_eq!(client.get("db").await.unwrap().version, version);
+        }
+    });
 }
 
 #[test]

@@ -121,7 +121,7 @@ class Transport:
         files: Files | None = None,
     ) -> None:
         self._files = files
-        # As the last answer named it.
+        # As the last answer named it. Empty at servers before release 0.6.0, which name none.
         self._app: str | None = None
         self._servers = Servers(urls)
         self._dialer = dialer
@@ -168,12 +168,14 @@ class Transport:
     def _in_one_app(self, write: Request) -> Callable[[Server, Limit], Answer]:
         """An idempotency key is one app's, so a repeat in another would apply there too."""
         app, first, in_doubt = self._app, self._certificate(), False
-        repeat = write._replace(headers={**(write.headers or {}), **_only_for(app)})
 
         def attempt(server: Server, limit: Limit) -> Answer:
-            nonlocal in_doubt
+            nonlocal app, in_doubt
+            if app is None:
+                app = self._app = self._app_at(server, limit)
             if in_doubt and not app and self._certificate() is not first:
                 raise Forbidden("the new certificate may be another app's")
+            repeat = write._replace(headers={**(write.headers or {}), **_only_for(app)})
             try:
                 return self._attempt(server, limit, repeat if in_doubt else write)
             except OutcomeUnknown:
@@ -181,6 +183,13 @@ class Transport:
                 raise
 
         return attempt
+
+    def _app_at(self, server: Server, limit: Limit) -> str:
+        try:
+            answer, _ = self._attempt(server, limit, Request("GET", "/v1/status"))
+        except OutcomeUnknown as error:
+            raise Unavailable(str(error)) from None
+        return answer.headers.get("Kedge-App", "")
 
     def _certificate(self) -> ssl.SSLContext | None:
         source = self._files or self._directory

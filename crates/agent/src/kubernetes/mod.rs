@@ -11,7 +11,7 @@ use hyper::Request;
 use kedge_client::{Client, Code, Error, KeyOp, KeyUse};
 
 use self::messages::{DecryptRequest, EncryptResponse, Plaintext, StatusResponse};
-use crate::{answers, listener::Stream};
+use crate::{answers, socket::Stream};
 
 /// So this socket opens nothing that the app has encrypted for another purpose.
 const ASSOCIATED: &str = "kubernetes kms v2";

@@ -79,6 +79,8 @@ pub(crate) type Observer = Box<dyn Fn(Sighting<'_>) + Send + Sync>;
 pub(crate) struct Learnt {
     /// How often the client has become another app.
     pub app_changes: AtomicU64,
+    /// Its lock is held while they are counted.
+    pub app: Mutex<Option<Arc<str>>>,
     /// The lease's. It rises with each change of policy.
     pub epoch: AtomicU64,
     pub format: Mutex<Option<Format>>,

@@ -161,8 +161,14 @@ impl Operation {
             Self::Format(_) => false,
             // † The beacon does not name the format, which decides whether nodes take a date.
             _ if lease.format.is_none() && self.is_dated() => false,
+            _ if lease.format < Some(Format::V6) && self.may_be_repeated() => lease.is_held(),
             _ => lease.is_good(),
         }
+    }
+
+    /// Whether it is another program's write, which nothing ties to that program's next attempt.
+    fn may_be_repeated(&self) -> bool {
+        matches!(self, Self::Write(it) if it.nonce.is_some() && it.write.idempotency_key.is_none())
     }
 
     /// Whether it tells a time that needs format 5: a read's, or that of a keyed write's present attempt.
@@ -187,6 +193,7 @@ impl Operation {
         date_ms: Option<u64>,
     ) -> Request<'_> {
         let tells_time = self.is_dated() && lease.format >= Some(Format::V5);
+        let may_be_repeated = self.may_be_repeated();
         // A watch outlasts any one date, so it goes by this machine's clock.
         if let Self::Watch { .. } = self
             && let Some(clock_ms) = unix_ms().filter(|_| tells_time)
@@ -217,7 +224,12 @@ impl Operation {
                         .attempted_at(now_ms.filter(|_| tells_time));
                     let shared = write.nonce.as_ref();
                     let nonce = shared.map_or(id.nonce, |it| *it.get_or_init(|| id.nonce));
-                    WriteId { nonce, ..id }
+                    let may_be_repeated = may_be_repeated && lease.format >= Some(Format::V6);
+                    WriteId {
+                        nonce,
+                        may_be_repeated,
+                        ..id
+                    }
                 }),
                 write: write.write.clone(),
             },

@@ -73,7 +73,10 @@ impl Driver {
         if !self.pool.follow_app(now) {
             return;
         }
+        let mut learnt = self.learnt.app.lock();
+        learnt.clone_from(&self.pool.app);
         self.learnt.app_changes.fetch_add(1, SeqCst);
+        drop(learnt);
         let app = self.pool.app.as_deref();
         // † One write would otherwise apply in both apps.
         for call in self.calls.values_mut().filter(|it| it.is_a_sent_write()) {

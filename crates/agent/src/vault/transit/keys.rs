@@ -20,6 +20,8 @@ use crate::vault::{
 #[derive(Clone, Copy)]
 pub(super) struct Keys<'a> {
     pub client: &'a Client,
+    /// For changes, which may be in doubt.
+    pub backend: &'a crate::backend::Backend,
     pub folder: &'a str,
 }
 
@@ -49,7 +51,7 @@ pub(super) async fn create(keys: Keys<'_>, name: &str, mut fields: Fields) -> An
         1.. if is_one_write => KeyChange::CreateRotating(kind, period_s),
         _ => KeyChange::Create(kind),
     };
-    match keys.client.change_key(name, create).await {
+    match keys.backend.change_key(name, create).await {
         // As in Vault, making it again changes nothing.
         Err(error) if error.code == Code::VersionMismatch => {
             let info = keys.client.key(name).await?;
@@ -62,7 +64,7 @@ pub(super) async fn create(keys: Keys<'_>, name: &str, mut fields: Fields) -> An
         Ok(_) if is_one_write => changed(keys, name).await,
         Ok(_) => {
             let set = keys
-                .client
+                .backend
                 .change_key(name, KeyChange::RotateEvery(period_s))
                 .await;
             set.map_err(|it| {
@@ -110,7 +112,7 @@ pub(super) async fn restore(keys: Keys<'_>, name: &str, mut fields: Fields) -> A
 
 pub(super) async fn rotate(keys: Keys<'_>, name: &str, fields: &Fields) -> Answer {
     fields.refuse_rest(&["name"])?;
-    (keys.client.change_key(name, KeyChange::Rotate).await).map_err(refused)?;
+    (keys.backend.change_key(name, KeyChange::Rotate).await).map_err(refused)?;
     changed(keys, name).await
 }
 
@@ -144,7 +146,7 @@ pub(super) async fn configure(keys: Keys<'_>, name: &str, mut fields: Fields) ->
         .into_iter()
         .flatten()
     {
-        let done = keys.client.change_key(name, change).await;
+        let done = keys.backend.change_key(name, change).await;
         done.map_err(|error| match has_changed {
             true => error
                 .in_doubt("some of these settings are made, but the next got")
@@ -168,7 +170,7 @@ pub(super) async fn delete(keys: Keys<'_>, name: &str) -> Answer {
         ));
     } else if state.doomed_from_s.is_none() {
         let destroy = keys
-            .client
+            .backend
             .change_key(name, KeyChange::Destroy(DEFAULT_WAIT_SECONDS));
         destroy.await.map_err(refused)?;
     }

@@ -29,11 +29,15 @@ pub(super) async fn answer(
 ) -> Answer {
     let [list] = decode_query(head.uri.query(), ["list"])?;
     let (client, (section, name)) = (&backend.client, path.split_once('/').unwrap_or((path, "")));
-    let keys = Keys { client, folder };
+    let keys = Keys {
+        client,
+        backend,
+        folder,
+    };
     let stored = |name: &str| format!("{folder}{name}");
     let hashed = async |op, (name, hash): (&str, Option<&str>), shows_data_key| {
         uses::run(
-            client,
+            backend,
             op,
             (&stored(name), hash),
             fields.clone(),

@@ -6,7 +6,7 @@ use base64::{
 };
 use hyper::StatusCode;
 use kedge_api::render;
-use kedge_client::{Client, Code, Error, KeyChange, KeyOp, KeyUse, Kind, Used};
+use kedge_client::{Code, Error, KeyChange, KeyOp, KeyUse, Kind, Used};
 use kedge_core::named::{from_vaults, to_vaults, with_context};
 use serde_json::{Value, json};
 
@@ -39,7 +39,7 @@ struct Options {
 }
 
 pub(super) async fn run(
-    client: &Client,
+    backend: &crate::backend::Backend,
     op: KeyOp,
     (key, hash): (&str, Option<&str>),
     mut fields: Fields,
@@ -69,7 +69,7 @@ pub(super) async fn run(
     let mut items = batch.unwrap_or(vec![fields]);
     // Only the key's kind says how a signature is written.
     if matches!(op, KeyOp::Sign | KeyOp::Verify) {
-        options.kind = client.key_state(key).await.map_err(refused)?.kind;
+        options.kind = backend.client.key_state(key).await.map_err(refused)?.kind;
     }
 
     let read = |item: &mut Fields| {
@@ -84,20 +84,20 @@ pub(super) async fn run(
     };
     let asked = Vec::from_iter(items.iter_mut().map(read));
     let uses = Vec::from_iter(asked.iter().flatten().cloned());
-    let mut results = checks::run(client, options.choice, &uses).await?;
+    let mut results = checks::run(&backend.client, options.choice, &uses).await?;
     let is_missing =
         |it: &Result<Used, Error>| it.as_ref().is_err_and(|it| it.code == Code::NotFound);
     let fits_a_new_key = uses.iter().any(|it| it.version <= 1);
     if op == KeyOp::Encrypt && fits_a_new_key && results.iter().any(is_missing) {
         // As in Vault, the first encryption makes the key. Another client may be making it too.
-        match client
+        match backend
             .change_key(key, KeyChange::Create(Kind::Aes256))
             .await
         {
             Err(error) if error.code != Code::VersionMismatch => return Err(error.into()),
-            Err(_) => results = client.use_keys(uses).await?,
+            Err(_) => results = backend.client.use_keys(uses).await?,
             Ok(_) => {
-                let used = client.use_keys(uses).await.and_then(blame_key);
+                let used = backend.client.use_keys(uses).await.and_then(blame_key);
                 results = used.map_err(|it| it.in_doubt("the key was made, and its use got"))?;
             }
         }

@@ -1,0 +1,72 @@
+"""An attempt whose caller has given up does nothing that the caller's later calls can't see."""
+
+import os
+import signal
+import socket
+import subprocess
+from contextlib import contextmanager
+
+import conftest
+import pytest
+import test_whole_calls as calls
+from conftest import KEDGE, reserved_port, running, wait_until
+
+mover = calls.mover
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """One of its own, since its nodes are paused."""
+    yield from conftest.cluster.__wrapped__(tmp_path_factory)
+
+
+@contextmanager
+def paused(*pids):
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("path", ["secret/data", "transit/keys"])
+def test_a_caller_that_has_hung_up_starts_no_write(
+    cluster, direct, token_file, folder, path
+):
+    port, profile = reserved_port(), cluster["apps"]["demo"]["profile"]
+    options = [f"--listen=127.0.0.1:{port}", "--token-file", token_file]
+    body = '{"data": {}}' if path.startswith("secret") else "{}"
+    with running(
+        KEDGE, "--profile", profile, "--json", "agent", *options, stdout=subprocess.PIPE
+    ) as agent:
+        agent.stdout.readline()
+        head = f"POST /v1/{path}/{folder} HTTP/1.1\r\nHost: kedge\r\nContent-Length: {len(body)}\r\n"
+        head += f"X-Vault-Token: {token_file.read_text().strip()}\r\n\r\n"
+        with socket.create_connection(("127.0.0.1", port)) as caller:
+            with paused(agent.pid):
+                os.waitpid(agent.pid, os.WUNTRACED)
+                caller.sendall((head + body).encode())
+                caller.shutdown(socket.SHUT_WR)
+            assert caller.recv(1 << 16).startswith(b"HTTP/1.1 503")
+    assert not direct.list(folder).secrets and not direct.keys.list(folder)
+
+
+@pytest.mark.parametrize("mover", ["agent"], indirect=True)
+def test_vaults_repeat_of_a_write_in_doubt_stays_in_its_app(
+    cluster, mover, folder, tmp_path
+):
+    client, move = mover
+    call = [f"POST /v1/secret/data/{folder}", [], '{"data": {}}']
+
+    def is_left_in_doubt():
+        client.put(folder, "up")
+        with paused(*(it["pid"] for it in cluster["nodes"])):
+            return " 504 " in calls.ask(tmp_path, *call)
+
+    wait_until(is_left_in_doubt)
+    move()
+    client.put("up", "")
+    assert " 403 " in calls.ask(tmp_path, *call)
+    assert not client.list(folder).secrets
