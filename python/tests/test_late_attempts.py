@@ -50,7 +50,7 @@ def test_a_caller_that_has_hung_up_starts_no_write(
                 caller.sendall((head + body).encode())
                 caller.shutdown(socket.SHUT_WR)
             assert caller.recv(1 << 16).startswith(b"HTTP/1.1 503")
-    assert not direct.list(folder).secrets and not direct.keys.list(folder)
+    assert not direct.list(folder).secrets and not direct.keys.names(folder)
 
 
 @pytest.mark.parametrize("mover", ["agent"], indirect=True)
