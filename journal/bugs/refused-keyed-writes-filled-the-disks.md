@@ -8,6 +8,8 @@
 
 **Fix.** A keyed write that has changed nothing is refused, and its key is not kept, once its app could not replace a value either. One that has changed something must keep its key.
 
-**Cost.** On such disks a keyed write gets 429 in place of 412. Deletes were refused too at first, which a tester showed to break a promise. So keyed deletes that free nothing can still fill the disks: `known_issue_full_disks_keep_the_key_of_a_delete_that_frees_nothing`.
+**Cost.** On such disks a keyed write gets 429 in place of 412. Deletes were refused too at first, which a tester showed to break a promise. Keyed deletes that free nothing could then fill the disks.
 
-**Test.** `on_full_disks_only_a_write_that_changes_something_gets_its_key_kept` in `crates/node/tests/rules/quotas.rs`.
+**Those deletes.** No design answers each of them, stops each late repeat, and takes no room: without its key, a repeat could delete a secret that was made since. So an app that is over its share gets 10,000 of them under one sequencer, about 2 MB, and then 429 until there is room. A delete that deletes something is never refused. A limit on the app's stored keys would need no count, but would refuse a busy app's very first such delete. Hundreds of apps that all flood a small disk can still fill it.
+
+**Test.** `on_full_disks_only_a_write_that_changes_something_gets_its_key_kept` and `full_disks_keep_only_so_many_keys_of_deletes_that_free_nothing` in `crates/node/tests/rules/quotas.rs`.

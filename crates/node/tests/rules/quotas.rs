@@ -377,17 +377,42 @@ fn decide(script: &mut Script, caller: Caller, writes: Vec<Write>) -> Vec<Outcom
     }
 }
 
-/// A known issue: see docs/known-issues.md. Its key would take room, and it frees none.
 #[test]
-#[should_panic(expected = "its key takes room")]
-fn known_issue_full_disks_keep_the_key_of_a_delete_that_frees_nothing() {
+fn full_disks_keep_only_so_many_keys_of_deletes_that_free_nothing() {
     let mut script = Script::sequencing();
-    for seat in [OTHER, SEQUENCER] {
-        script.hear(script.process(seat), Message::Room(0));
+    let put = Write::new(
+        "name",
+        Action::Put {
+            value: "x".into(),
+            ttl_seconds: None,
+        },
+        Condition::Always,
+    );
+    let with_room = |script: &mut Script, bytes| {
+        for seat in [OTHER, SEQUENCER] {
+            script.hear(script.process(seat), Message::Room(bytes));
+        }
+        script.pass(11 * MOMENT);
+    };
+    let named = |name: &str, write| Write {
+        name: name.into(),
+        ..write
+    };
+    decide(&mut script, caller(), vec![named("there", put)]);
+    for keys in Vec::from_iter(0..MIN_IDEMPOTENCY_KEYS).chunks(1000) {
+        with_room(&mut script, 0);
+        let outcomes = delete_under(&mut script, keys);
+        assert!(outcomes.iter().all(|it| *it == Outcome::NotFound));
     }
-    script.pass(11 * MOMENT);
-    let outcomes = delete_under(&mut script, &[0]);
-    assert_eq!(outcomes, [Outcome::NotFound], "a delete is refused");
-    let stores = |it: &Output| matches!(it, Output::Applied(block) if block.values().count() > 0);
-    assert!(!script.outputs.iter().any(stores), "its key takes room");
+    let outcomes = delete_under(&mut script, &[0, MIN_IDEMPOTENCY_KEYS]);
+    assert_eq!(outcomes, [Outcome::NotFound, Outcome::DisksFull]);
+    let frees = Write {
+        idempotency_key: Some("frees".into()),
+        ..Write::new("there", Action::Delete, Condition::Always)
+    };
+    let outcomes = decide(&mut script, caller(), vec![frees]);
+    assert!(matches!(outcomes[..], [Outcome::Done { .. }]));
+    with_room(&mut script, 1 << 30);
+    let outcomes = delete_under(&mut script, &[MIN_IDEMPOTENCY_KEYS]);
+    assert_eq!(outcomes, [Outcome::NotFound]);
 }

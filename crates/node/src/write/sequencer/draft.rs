@@ -6,6 +6,7 @@ mod bin;
 mod decided;
 mod forgotten;
 mod hiding;
+mod idle_answers;
 mod import;
 mod labels;
 mod lifetimes;
@@ -28,7 +29,6 @@ use bytes::Bytes;
 use decided::{Decided, WriteKey};
 use hashbrown::HashMap;
 use kedge_core::{
-    audit::Verb,
     clock::Span,
     crypto::SecretKey,
     format::Format,
@@ -99,6 +99,7 @@ pub(super) struct Draft {
     mounted: Option<Apps>,
     decided: Decided,
     repeats: Repeats,
+    idle_deletes: idle_answers::IdleDeletes,
 }
 
 impl Draft {
@@ -145,6 +146,7 @@ impl Draft {
             purged_through: None,
             next_lost: Vec::new(),
             mounted: None,
+            idle_deletes: Default::default(),
             decided: Decided::new(receipts.iter()),
             repeats: Repeats::new(receipts.iter(), base.height),
         }
@@ -327,11 +329,7 @@ impl Draft {
         ) {
             return Some(outcome);
         }
-        // An answer takes room too. That of a delete, or of a write which has changed something, is kept all the same.
-        if self.header.version == version
-            && !self.is_within_share(app.id, true, facts)
-            && Verb::each(&job.hashed.write).any(|(verb, _)| verb != Verb::Delete)
-        {
+        if self.header.version == version && !self.has_room_for_answer(app.id, job, facts) {
             return Some(Outcome::DisksFull);
         }
         if let Some(end_ms) = old.as_ref().and_then(|it| it.expires_ms) {
