@@ -18,4 +18,4 @@ A registry on probation gives no header unless a member is being removed. Its di
 
 **Test.** `survivors_that_have_missed_only_empty_blocks_go_on` and `survivors_that_have_missed_a_write_wait` in `testing/sim/src/dropping.rs`. The mutations in `testing/mutations/progress.toml` name the tests of each guard.
 
-**Still open.** A model, as a tester, found that a survivor that has missed a write can take minutes to copy it from one that has stepped. It probably asks the dead members first. `known_issue_a_survivor_that_has_missed_a_write_is_slow_to_get_it_from_one_that_has_stepped` shows it.
+**Afterwards.** A survivor that had missed a write [took minutes to copy it](a-survivor-asked-the-dead-first.md) from one that had stepped.

@@ -243,28 +243,27 @@ fn survivors_that_have_missed_only_empty_blocks_go_on() -> Checked {
     Ok(())
 }
 
-/// A known issue: see docs/known-issues.md. The other has stepped, and so has no blocks to give.
+/// The other has stepped, and so has no blocks to give.
 #[test]
-#[should_panic(expected = "it is still copying")]
-fn known_issue_a_survivor_that_has_missed_a_write_is_slow_to_get_it_from_one_that_has_stepped() {
-    let members = || -> Checked<usize> {
-        let mut world = loaded(12, 3, 0)?;
+fn a_survivor_that_has_missed_a_write_soon_copies_it_from_the_only_other() -> Checked {
+    for (seed, fate) in (0..4).zip([Fate::Killed, Fate::CutOff].repeat(2)) {
+        let mut world = loaded(12, 3, seed)?;
         world.set_load(None);
         world.run_for(60 * SECOND)?;
         let nodes = Vec::from_iter(world.nodes());
-        world.befall(Fate::Killed, &nodes[..1]);
+        world.befall(fate, &nodes[..1]);
         world.await_a_write(&nodes[1..])?;
         world.run_for(SECOND)?;
         world.befall(Fate::Killed, &nodes[1..2]);
         world.run_for(4 * SECOND)?;
         world.befall(Fate::Killed, &nodes[2..]);
-        for survivor in [nodes[1], nodes[0]] {
-            world.revive(&[survivor]);
-            world.run_for(15 * SECOND)?;
-        }
-        Ok(world.member_count())
-    };
-    assert_eq!(members().unwrap(), 3, "it is still copying");
+        world.boot(nodes[1]);
+        world.run_for(15 * SECOND)?;
+        world.revive(&nodes[..1]);
+        world.run_for(15 * SECOND)?;
+        assert_eq!(world.member_count(), 3, "{fate:?}: it is still copying");
+    }
+    Ok(())
 }
 
 #[test]

@@ -1,6 +1,9 @@
 //! The questions that are out, whom to ask next, and how many bytes may be on their way.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kedge_core::{
     ids::IncarnationId,
@@ -46,6 +49,8 @@ pub(super) struct Peers {
     slowness: Duration,
     window: usize,
     prompt: Seats,
+    /// Those who have answered since this node last had everything.
+    heard: BTreeSet<IncarnationId>,
     /// Those who left a question unanswered, and until when they are passed over.
     silent: BTreeMap<IncarnationId, Duration>,
     /// Likewise for bulk questions, those who were busy, slow or lacked something.
@@ -74,6 +79,7 @@ impl Default for Peers {
             slowness: Duration::ZERO,
             window: FIRST_WINDOW,
             prompt: Seats::default(),
+            heard: BTreeSet::new(),
             silent: BTreeMap::new(),
             resting: BTreeMap::new(),
             failures: 0,
@@ -145,6 +151,7 @@ impl Peers {
             return None;
         }
         let asked = self.asked.remove(&id)?;
+        self.heard.insert(from);
         let window = match now < asked.at + TIMELY {
             true => self.window + asked.ask.budget(),
             false => self.window.saturating_sub(asked.ask.budget() / 2),
@@ -177,6 +184,7 @@ impl Peers {
             .collect();
         for (id, asked) in &lost {
             self.given_up.insert(*id, (asked.peer, asked.at));
+            self.heard.remove(&asked.peer);
             self.silent.insert(asked.peer, cx.now + 4 * PATIENCE);
             self.window = (self.window.saturating_sub(asked.ask.budget())).max(WINDOWS.0);
         }
@@ -198,6 +206,7 @@ impl Peers {
     pub fn on_sated(&mut self, has_gap: bool) {
         (self.lacking, self.window, self.slowness) = (None, FIRST_WINDOW, Duration::ZERO);
         self.giver = None;
+        self.heard.clear();
         if !has_gap {
             self.failures = 0;
         }
@@ -261,8 +270,8 @@ impl Peers {
         picked
     }
 
-    /// For a bulk question: the least busy of the best kind of peer. A member that stores new blocks
-    /// in time comes first, and then one in this region. `None` while all of that kind are busy enough.
+    /// For a bulk question: the least busy of the best kind of peer. Once one is silent, those that have answered come first, then a member that
+    /// stores new blocks in time, and then one in this region. `None` while all of that kind are busy enough.
     /// `is_shared` lets this region's joiners count too.
     pub fn pick_for_bulk(
         &mut self,
@@ -280,7 +289,10 @@ impl Peers {
             (may_have || (is_shared && !is_far)) && !is_passed_over
         };
         let best = choose(cx, |seat, slot, id, is_far| {
-            is_fit(slot, id, is_far).then(|| (!self.prompt.contains(seat), is_far, load(id)))
+            // When most members have died, no block comes to say that they are no longer prompt.
+            let may_be_dead = !self.silent.is_empty() && !self.heard.contains(id);
+            is_fit(slot, id, is_far)
+                .then(|| (may_be_dead, !self.prompt.contains(seat), is_far, load(id)))
         });
         if let Some((_, id)) = &best {
             return best.filter(|_| load(id) < PEER_WINDOW);
