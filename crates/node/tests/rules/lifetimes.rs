@@ -229,6 +229,24 @@ fn short_disks_erase_expired_secrets_early_once_a_writers_clock_agrees() {
 }
 
 #[test]
+fn expiries_slow_down_as_the_disks_fill_but_never_stop() {
+    let mut scene = Scene::new();
+    scene.forward((0..1000).map(|n| put(&n.to_string(), Some(10))));
+    scene.run();
+    let mut expire_with = |room| {
+        for seat in [OTHER, SEQUENCER] {
+            (scene.script).hear(scene.script.process(seat), Message::Room(room));
+        }
+        scene.script.pass(11 * MOMENT);
+        scene.set_time(scene.script.stamp.time_ms + 30_000);
+        changes(&scene.run()).len()
+    };
+    let on_full_disks = expire_with(0);
+    assert!((1..50).contains(&on_full_disks), "{on_full_disks}");
+    assert_eq!(expire_with(8 << 20), 1000 - on_full_disks);
+}
+
+#[test]
 fn time_that_is_pushed_ahead_erases_nothing() {
     for clock_ms in [Some(START), None] {
         let mut scene = Scene::new();

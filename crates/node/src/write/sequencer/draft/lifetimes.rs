@@ -36,6 +36,8 @@ const HELD_BACK_MS: u64 = 3_600_000;
 const SWEEP: usize = 2000;
 /// An expiry carries its whole record, so one counts once more for each this many revisions. A sweep so adds about 1 MiB to a block.
 const REVISIONS_A_RECORD: usize = 16;
+/// A second's sweeps so take about the room that the members have last told of, and none that upkeep needs.
+const ROOM_AN_EXPIRY: u64 = 4 << 10;
 /// Between searches of an app that is short of keys.
 const SEARCH_PAUSE_MS: u64 = 60_000;
 const WINDOW_MS: u64 = IDEMPOTENCY_WINDOW.as_millis() as u64;
@@ -325,7 +327,8 @@ impl Draft {
             let next = &mut self.lifetimes.next_app[turn];
             let apps;
             (apps, *next) = facts.store.apps_due(queue, facts.time_ms, *next, SWEEP);
-            let mut left = SWEEP;
+            // An expiry takes room, and frees none yet. Reads hide what has ended meanwhile.
+            let mut left = (facts.disk_room / ROOM_AN_EXPIRY).clamp(1, SWEEP as u64) as usize;
             for (done, &app) in apps.iter().enumerate() {
                 if left == 0 {
                     self.lifetimes.next_app[turn] = app;
