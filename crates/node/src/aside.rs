@@ -2,7 +2,7 @@
 //!
 //! | Label | Made | Removed |
 //! |---|---|---|
-//! | `recovery-ERA-HEIGHT-HASH` | On hearing of a recovery | Once the recovered chain has passed through the same state. Otherwise only by hand |
+//! | `recovery-ERA-HEIGHT-HASH` | On hearing of a recovery, unless that went on from further along this node's chain | Once the recovered chain has passed through the same state. Otherwise only by hand |
 //! | `recovery-ERA-unread` | In place of that, if the recovery has given up some of the disk's keys | Only by hand |
 //! | `unread-ERA-HEIGHT` | For files that the node had no key for or could not open, once it has caught up without them | Only by hand |
 //! | `copy-ERA-HEIGHT` | Before a copy over a usable state, whose source may die half way | Once a later state of that era is whole and on disk, or the disk can't hold both |
@@ -11,7 +11,11 @@
 
 use std::sync::Arc;
 
-use kedge_core::log::{Digest, ERA_SHIFT, Header};
+use kedge_core::{
+    branches::{Branch, TermEnd, are_near},
+    log::{Digest, ERA_SHIFT, Header},
+    view::View,
+};
 use kedge_store::{Disk, Store, is_store_file, set_aside};
 
 use crate::sealed_files::{KEYS_FILE, MARK_FILE, SECRET_FILE, VIEW_FILE};
@@ -68,6 +72,37 @@ fn copy_prefix(era: u32) -> String {
     format!("copy-{era}-")
 }
 
+/// Whether this history has gone on past that block. A node that is far behind copies, and so never sees its own state come again.
+fn was_passed(tip: &Header, view: &View) -> bool {
+    let branches = &view.branches.0;
+    let later = &branches[branches.partition_point(|it| it.epoch <= tip.floor)..];
+    // The chains of these terms, and of their branches' later ones, have what was anchored of it.
+    let mut terms = vec![tip.term];
+    let keeps = |branch: &Branch| {
+        let follows = |end: &&TermEnd| {
+            terms
+                .iter()
+                .any(|&it| it <= end.term && are_near(it, end.term))
+        };
+        let reached = match branch.is_recovery() {
+            true => (branch
+                .weighed
+                .chain
+                .iter()
+                .filter(follows)
+                .map(|it| it.height))
+            .min(),
+            false => Some(branch.after.head.height),
+        };
+        terms.push(branch.term);
+        reached >= Some(tip.height) && branch.after.head.height > tip.height
+    };
+    let is_listed = later.first().is_some_and(|it| tip.floor <= it.after.epoch);
+    let is_complete = later.last().is_some_and(|it| it.era == view.era);
+    // † Any one of them may have gone on without it.
+    is_listed && is_complete && later.iter().any(Branch::is_recovery) && later.iter().all(keeps)
+}
+
 impl Asides {
     pub fn new(disk: Arc<dyn Disk>, store: &Store) -> Self {
         Self {
@@ -82,8 +117,9 @@ impl Asides {
     }
 
     /// † A recovery may have resumed from a chain that lacks this node's writes, so they are set aside first.
-    pub fn on_era(&mut self, era: u32, tip: &Header, store: &mut Store) {
-        if era > self.era && tip.height > 0 {
+    pub fn on_era(&mut self, view: &View, tip: &Header, store: &mut Store) {
+        let era = view.era;
+        if era > self.era && tip.height > 0 && !was_passed(tip, view) {
             let label = format!("recovery-{era}-{}-{:.8}", tip.height, tip.head().hash);
             tracing::warn!(
                 "keeps its data in set-aside/{label}, which goes only if the recovery has kept all of it"

@@ -265,7 +265,7 @@ impl Node {
             && header.floor <= self.cx.view.epoch
             && self.catch_up.have_peers_failed(self.cx.now)
             && let Some(ledger) = self.disk.checked_mut()
-            && ledger.step_to(header)
+            && ledger.step_to(header, &self.cx.view)
         {
             self.catch_up.reset(ledger);
             self.on_jumped();
@@ -288,7 +288,7 @@ impl Node {
             self.reaching = Reaching::beginning(self.cx.now);
         }
         if let Some(ledger) = self.disk.ledger_mut() {
-            ledger.enter_era(self.cx.view.era);
+            ledger.enter_era(&self.cx.view);
         }
         self.permits.on_view(&self.cx.view);
         self.relay.on_view(old.epoch, &self.cx);

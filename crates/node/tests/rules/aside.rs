@@ -1,8 +1,9 @@
 //! What a node keeps when a recovery, a copy or a second genesis would take its data.
 
 use kedge_core::{
+    branches::{Cause, Extent, TermEnd},
     ids::Hash,
-    log::{Block, Digest, Header},
+    log::{Block, Digest, ERA_SHIFT, Header},
     session::{Admission, ToNode, ToRegistry},
     status::Refusal,
     view::{Change, SecretState},
@@ -48,6 +49,40 @@ fn writes_that_a_recovery_leaves_out_stay_set_aside() {
             assert!(names.contains(&"secret".into()) && names.len() > 2);
         }
     }
+}
+
+/// Lists a recovery from the anchored head, whose chain leaves the present term at `height`.
+pub fn list_recovery(script: &mut Script, height: u64) {
+    let term = script.stamp.term;
+    script.start_cold(1 << 21);
+    script.view.era += 1;
+    script.stamp.era += 1;
+    let branch = script.view.branches.0.last_mut().unwrap();
+    (branch.cause, branch.era) = (Cause::Recovery, script.view.era);
+    branch.first_version = u64::from(branch.era) << ERA_SHIFT;
+    branch.weighed.chain = vec![TermEnd { term, height }];
+    branch.weighed.extents = vec![Extent::of(&branch.after)];
+}
+
+#[test]
+fn a_node_that_was_off_keeps_only_a_state_that_a_recovery_may_have_lost() {
+    let keeps = |chains_end_at: &[u64]| {
+        let mut script = Script::serving();
+        let last = with_writes(&script);
+        assert_eq!(last.head().height, 2);
+        script.spread(&last);
+        script.anchor(&block(Header {
+            height: 100,
+            ..script.header.clone()
+        }));
+        (chains_end_at.iter()).for_each(|&it| list_recovery(&mut script, it));
+        script.replace(OTHER);
+        script.confirm();
+        script.pass(SECOND);
+        labels(&script).iter().any(|it| it.starts_with("recovery-"))
+    };
+    assert!(!keeps(&[100]) && !keeps(&[2]) && !keeps(&[100, 100]));
+    assert!(keeps(&[1]) && keeps(&[100, 1]) && keeps(&[1, 100]));
 }
 
 #[test]

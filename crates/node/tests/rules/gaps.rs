@@ -259,6 +259,27 @@ fn a_node_steps_only_to_an_anchored_header_of_its_own_state() {
 }
 
 #[test]
+fn a_node_steps_over_a_recoverys_empty_blocks_unless_it_has_missed_a_write() {
+    let steps = |missed_versions| {
+        let mut script = Script::serving();
+        let mut header = child_of(child_of(&script.header).header()).header().clone();
+        header.version += missed_versions;
+        script.anchor(&block(header.clone()));
+        crate::aside::list_recovery(&mut script, header.height);
+        script.replace(OTHER);
+        let last = block(Header {
+            version: script.view.first_version(),
+            term: script.stamp.term,
+            floor: script.view.epoch,
+            ..child_of(&header).header().clone()
+        });
+        script.anchor(&last);
+        steps_to(&mut script, &last)
+    };
+    assert!(steps(0) && !steps(2));
+}
+
+#[test]
 fn a_node_that_has_only_stored_the_last_write_applies_it_and_steps_on_durably() {
     let mut script = Script::serving();
     let effects = store::history(1, 1).blocks[0].effects().to_vec();
