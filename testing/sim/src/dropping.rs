@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kedge_core::{
     ids::{NodeId, Nonce},
+    status::Refusal,
     view::SlotState,
     write::Outcome,
 };
@@ -79,6 +80,11 @@ impl World {
                 None => _ = self.boot(machine),
             }
         }
+    }
+
+    /// `status` advises a recovery's loss to nodes that say that they lack the data.
+    fn awaits_the_others(&self, machine: MachineId) -> bool {
+        self.processes[self.machines[machine].running[0]].refusal() == Some(Refusal::NoMajority)
     }
 
     fn member_count(&self) -> usize {
@@ -263,6 +269,42 @@ fn a_survivor_that_has_missed_a_write_soon_copies_it_from_the_only_other() -> Ch
         world.run_for(15 * SECOND)?;
         assert_eq!(world.member_count(), 3, "{fate:?}: it is still copying");
     }
+    Ok(())
+}
+
+#[test]
+fn cold_survivors_with_every_write_lack_no_data_and_wait_only_for_the_admins() -> Checked {
+    let (mut world, left) = outlive_the_rest(Fate::Killed, false)?;
+    let disks = copy_disks(&world, world.replicas());
+    (disks.iter()).for_each(|(machine, disk)| restart_from(&mut world, *machine, disk));
+    world.revive(&left);
+    world.run_for(20 * SECOND)?;
+    assert!(left.iter().all(|&it| world.awaits_the_others(it)));
+    let lost = world.nodes().skip(left.len());
+    (lost.clone()).for_each(|it| world.machines[it].retired = true);
+    world.order(Action::RemoveWithLoss(
+        lost.map(|it| world.machines[it].node).collect(),
+    ));
+    world.await_orders()?;
+    world.demand_progress(PATIENCE)
+}
+
+#[test]
+fn old_disks_that_step_over_empty_blocks_serve_nothing_for_another_nodes_removal() -> Checked {
+    let mut world = loaded(9, 3, 0)?;
+    world.set_load(None);
+    world.run_for(60 * SECOND)?;
+    let nodes = Vec::from_iter(world.nodes());
+    let mut old = copy_disks(&world, nodes[0]..nodes[6]);
+    world.run_for(SECOND)?;
+    old.extend(copy_disks(&world, world.replicas()));
+    world.await_a_write(&nodes)?;
+    world.befall(Fate::Killed, &nodes[6..]);
+    (old.iter()).for_each(|(machine, disk)| restart_from(&mut world, *machine, disk));
+    world.run_for(10 * SECOND)?;
+    world.order(Action::Remove(vec![world.machines[nodes[8]].node]));
+    world.run_for(15 * SECOND)?;
+    assert!(nodes[..6].iter().all(|&it| world.awaits_the_others(it)));
     Ok(())
 }
 

@@ -27,12 +27,9 @@ impl State {
         self.view.drop_floor().is_some() && self.is_open() && !self.is_on_probation()
     }
 
-    /// For the nodes that have missed only blocks without effects.
+    /// For the nodes that have missed only blocks without effects. After a cold start they still wait for the [roll call](crate::roll).
     pub fn idle_header(&self) -> Option<Box<Header>> {
-        // † On probation, those that stored it may be the ones that would object, unless the admins have given them up.
-        let may_do_without =
-            !self.is_on_probation() || self.view.slots.values().any(|it| it.is_removed());
-        (self.idle.clone()).filter(|_| self.is_open() && may_do_without)
+        (self.idle.clone()).filter(|_| self.is_open())
     }
 
     pub(super) fn mark_silent(&mut self, node: NodeId, is_silent: bool) {

@@ -373,7 +373,7 @@ fn a_dropped_node_whose_return_is_interrupted_can_return_again() {
 }
 
 #[test]
-fn an_idle_header_is_given_only_while_the_log_stands_still_and_not_on_probation() {
+fn an_idle_header_is_given_only_while_the_log_stands_still() {
     let is_given = |world: &mut World| {
         world.nodes[0].boot.heard.clear();
         world.send(0, ToRegistry::FetchCarried);
@@ -391,9 +391,5 @@ fn an_idle_header_is_given_only_while_the_log_stands_still_and_not_on_probation(
     (0..5).for_each(|slot| world.kill_replica(slot));
     (0..5).for_each(|slot| world.start_replica(slot));
     world.run(15_000);
-    assert!(!is_given(&mut world));
-    world.must(Action::Remove(
-        (3..9).map(|it| world.nodes[it].id()).collect(),
-    ));
     assert!(is_given(&mut world));
 }
