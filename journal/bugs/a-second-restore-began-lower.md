@@ -1,10 +1,14 @@
-# A second restore of one backup began below the first
+# A second restore began below the first
 
-**The problem.** The manual says that a later restore starts above an earlier one, since the first version rises with the clock. In 3 runs of 5 it did not. No version was repeated, and a condition on the old one still failed.
-An earlier run of the same check had passed by chance, and was counted as a pass.
+**Found by** a model, as a tester.
 
-**Cause.** A restored cluster's first start is a cold start, so versions leapt by 2^33 to 2^34. That is one to two hours of the clock. Recoveries had been given a small leap for just this reason, and restores were overlooked.
+**How it showed.** A restored cluster had a power cut or a recovery, and was lost before its first backup. The same backup was restored again, and new writes got lower versions than clients had seen.
 
-**Fix.** Whatever begins an era takes the small leap. The price: if the folders that `restore` wrote are started twice, from copies, a new version equals a given lost one once in a million, and not once in 8 billion. That is the same as after a recovery.
+**Cause.** Only the clock put one restore above another, and a recovery leaps as far as the clock goes in three days.
 
-A faster clock would have kept both, but versions must stay below 2^53. So a restored cluster that has since started cold can still be ahead of a restore in the next hours.
+**Fix.** A restore notes its era in a file beside the backup, and the next skips as many eras from there as from the backup's own.
+No rule by the clock alone can do it: a cluster may be recovered at any moment, and there are only 8,192 eras. So a restore from a copy without that file is still a known issue.
+
+**Cost.** Each repeat of a real restore uses up as many eras as a restore of a restored cluster. Drills leave no note.
+
+**Test.** `a_second_restore_begins_above_the_first_ones_recoveries` in `crates/kedge/tests/backup.rs`.

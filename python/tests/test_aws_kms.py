@@ -342,10 +342,29 @@ def test_a_key_under_a_new_name_opens_its_blobs(kms, cluster, folder):
         kms.re_encrypt(SourceKeyId=to, DestinationKeyId=to, **blob)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
-def test_known_issue_a_blob_with_an_altered_name_opens_with_a_key_id(kms):
-    key = create(kms)
+def refuses_an_altered_name(kms, key):
     blob = bytearray(seal(kms, key))
-    blob[blob.index(b"-")] = ord("x")
+    blob[7] ^= 1
     with refused("IncorrectKey"):
         kms.decrypt(KeyId=key, CiphertextBlob=bytes(blob))
+
+
+def test_a_blob_with_an_altered_name_does_not_open(kms):
+    refuses_an_altered_name(kms, create(kms))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
+def test_known_issue_a_blob_with_an_altered_name_opens_with_an_imported_key(
+    kms, cluster, folder
+):
+    import_as(cluster, f"abc{folder}")
+    refuses_an_altered_name(kms, f"abc{folder}")
+
+
+def test_a_retired_versions_mac_is_not_called_false(kms, direct, folder):
+    direct.keys.create(folder, kind="hmac")
+    asked = {"KeyId": folder, "Message": b"m", "MacAlgorithm": "HMAC_SHA_256"}
+    mac = kms.generate_mac(**asked)["Mac"]
+    direct.keys.retire(folder, below=direct.keys.rotate(folder))
+    with refused("KMSInvalidState", "retired"):
+        kms.verify_mac(Mac=mac, **asked)

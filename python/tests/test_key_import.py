@@ -443,3 +443,9 @@ def test_the_page_moves_secrets_a_key_and_a_sops_file(there, cluster, tmp_path):
         timeout=PATIENCE,
     )
     assert printed == "pin: 1234\nhunter2"
+
+
+def test_a_data_key_takes_no_associated_data(here):
+    here.encrypt(b"which makes the key")
+    with pytest.raises(InvalidRequest, match="associated_data"):
+        here.ask("datakey/plaintext", associated_data=b64(b"7"))

@@ -174,3 +174,14 @@ def test_a_rollback_to_when_delete_secret_stood_hides_every_version(
     assert "to hide: 0" in run(*undo)
     manager.restore_secret(SecretId=folder)
     assert {it.state for it in direct.history(folder)} == {"kept", "current"}
+
+
+def test_a_repeat_knows_the_kind_of_a_version_that_the_rollback_pushed_out(
+    manager, cluster, folder
+):
+    manager.create_secret(Name=folder, SecretString="good")
+    undo = rollback_to_now(cluster, folder)
+    for _ in range(9):
+        manager.put_secret_value(SecretId=folder, SecretString="bad")
+    assert "Restored: 1" in run(*undo)
+    assert "To restore: 0" in run(*undo)

@@ -186,6 +186,8 @@ def test_a_key_from_vault_works_on_both_sides(there, here, kind):
             assert [it["valid"] for it in results] == [False, True], made
         if kind.startswith("rsa"):
             assert two.decrypt(one.encrypt(b"4242", context=b64(b"7"))) == b"4242"
+            with pytest.raises(InvalidRequest, match="associated_data"):
+                one.encrypt(b"4242", associated_data=b64(b"7"))
     for name in ("/sha1", "/sha2-224", "/sha2-384", "/sha2-512"):
         assert here.ask("hmac", name, input=message) == there.ask(
             "hmac", name, input=message

@@ -34,6 +34,9 @@ pub struct Note {
     /// The newest number that an import has brought.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub imported: Option<u64>,
+    /// The revision that the last rollback made, and the time that it went back to.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub put_back: Option<(u64, u32)>,
     /// Which of the revisions from a deleted secret of this name are binary. The sequencer writes it.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub inherited_binaries: Vec<u64>,
@@ -85,6 +88,7 @@ impl Note {
     pub fn essence(&self) -> Self {
         Self {
             imported: None,
+            put_back: None,
             ..self.clone()
         }
     }

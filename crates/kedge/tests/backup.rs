@@ -339,6 +339,20 @@ fn nothing_is_written_to_a_file_named_like_standard_output() {
     );
 }
 
+#[test]
+fn a_second_restore_begins_above_the_first_ones_recoveries() {
+    let (old, ip) = (Cluster::start(), own_ip());
+    admin(&old, "backup --out b").ok();
+    admin(&old, "backup share b --out share").ok();
+    let shape = format!("--authority {ip}:7400 --registry a={ip}:7410 --node a={ip}:7443");
+    let [first, second] = ["first", "second"].map(|out| {
+        let restore = format!("restore b --share share --out {out} --old-is-dead {shape} --json");
+        let version = run(&old.path(""), None, &restore).json()["first_version"].as_u64();
+        version.unwrap() >> kedge_core::log::ERA_SHIFT
+    });
+    assert!(second >= first + 512);
+}
+
 /// A limit: see docs/trust-model.md. Without a profile of the old cluster, `restore` can't reach it.
 #[test]
 #[should_panic(expected = "the old cluster takes a write")]

@@ -228,36 +228,39 @@ fn a_key_that_ignores_a_context_does_so_after_rotations_and_a_restore() {
     }
 }
 
-/// A known issue: see docs/numbers.md. An import must keep its numbers, and nothing tells it from the old key's restore.
 #[test]
-#[should_panic(expected = "one number for two keys")]
-fn known_issue_an_import_takes_the_numbers_of_a_destroyed_key_of_its_name() {
+fn an_import_gives_a_destroyed_keys_number_only_to_the_same_key() {
     let cluster = Cluster::start();
+    keys(&cluster, "create k", "").ok();
+    let check = format!("check-hmac k {}", keys(&cluster, "hmac k", "m").ok().trim());
+    back_up(&cluster);
+    destroy(&cluster);
+    // Another key's life must not make it forget.
     keys(&cluster, "create k", "").ok();
     destroy(&cluster);
     keys(
         &cluster,
         "import k --aes - --encoding hex",
         &"1f".repeat(32),
-    );
-    let hmac = keys(&cluster, "hmac k", "m").text();
-    assert!(!hmac.starts_with("1:"), "one number for two keys");
+    )
+    .fails(4, "destroyed");
+    restore_as(&cluster, "k").ok();
+    keys(&cluster, &check, "m").ok();
 }
 
-/// A known issue. It looks like a repeat of an older backup, after the version was brought back.
 #[test]
-#[should_panic(expected = "it stays in use")]
-fn known_issue_a_later_backup_with_no_new_version_retires_nothing() {
+fn a_later_backup_with_no_new_version_retires_once() {
     let cluster = Cluster::start();
     keys(&cluster, "create k", "").ok();
     for line in ["rotate k", "retire k --below 2"] {
         keys(&cluster, line, "").ok();
+        _ = std::fs::remove_file(cluster.path("backup"));
         back_up(&cluster);
         restore_as(&cluster, "copy").ok();
-        std::fs::remove_file(cluster.path("backup")).unwrap();
     }
-    assert!(
-        keys(&cluster, "show copy", "").ok().contains("retired"),
-        "it stays in use"
-    );
+    let is_retired = || keys(&cluster, "show copy", "").ok().contains("retired");
+    assert!(is_retired());
+    keys(&cluster, "retire copy --below 1", "").ok();
+    assert!(restore_as(&cluster, "copy").ok().contains("--below 2"));
+    assert!(!is_retired());
 }

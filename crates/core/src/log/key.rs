@@ -68,6 +68,14 @@ impl Key {
         }
     }
 
+    /// Its value tells the versions of this name's destroyed keys from others. No key's name starts with a slash.
+    pub fn tombstone(&self) -> Self {
+        Self {
+            name: format!("#/{}", self.name).into(),
+            ..Self::settings(self.app)
+        }
+    }
+
     /// The reverse of [`Self::reservation`].
     pub fn reserved_for(&self) -> Self {
         Self::named(self.app, &self.name[1..])

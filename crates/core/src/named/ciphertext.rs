@@ -70,7 +70,7 @@ pub fn with_context(context: &[u8], associated: &[u8]) -> Vec<u8> {
 }
 
 /// The reverse of [`with_context`]. Other associated data has an empty context.
-pub(super) fn split_context(associated: &[u8]) -> (&[u8], &[u8]) {
+pub fn split_context(associated: &[u8]) -> (&[u8], &[u8]) {
     let split = || {
         let (length, rest) = associated.strip_prefix(CONTEXT_MARK)?.split_first_chunk()?;
         rest.split_at_checked(u64::from_be_bytes(*length).try_into().ok()?)

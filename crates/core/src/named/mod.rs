@@ -15,7 +15,9 @@ mod seed;
 mod signer;
 
 use bytes::Bytes;
-pub use ciphertext::{from_vaults, to_vaults, version_of, with_context, with_version};
+pub use ciphertext::{
+    from_vaults, split_context, to_vaults, version_of, with_context, with_version,
+};
 pub use import::{ImportedVersion, KeyImport};
 pub use kind::{Algorithm, ContextUse, Kind, Scheme};
 pub use material::Material;
@@ -121,7 +123,7 @@ pub enum KeyRefusal {
     OutOfNumbers,
     /// Only an import gets it.
     #[error(
-        "a key with this name exists, and it is another key or its newest version was made here; an import replaces nothing, so choose another name"
+        "a key with this name exists or was destroyed, and it is another key or its newest version was made here; an import replaces nothing, so choose another name"
     )]
     Differs,
     /// With the app's least wait. From format 5, and an error to clients too.

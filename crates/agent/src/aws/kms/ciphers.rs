@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kedge_client::{Code, KeyOp, KeyUse, Kind, Used, with_version};
-use kedge_core::named::to_vaults;
+use kedge_core::named::{to_vaults, version_of};
 use rand::Rng as _;
 use serde_json::json;
 
@@ -208,10 +208,14 @@ async fn source<'a>(
         None => Key::named(call, name),
     };
     let doubt = Doubt((key.id.name != name).then_some(field));
+    if doubt.0.is_some() && !key.has_imported(version_of(sealed)?).await? {
+        let why = format!("this blob was made with another key than {field} names");
+        return Err(Failure::new("IncorrectKeyException", why));
+    }
     Ok((key, sealed.into(), doubt))
 }
 
-/// The field that gives another name than the blob does. A key may have been restored under a new one, so it is tried.
+/// The field that gives another name than the blob does. An imported version may have had that one, so it is tried.
 struct Doubt(Option<&'static str>);
 
 impl Doubt {

@@ -77,6 +77,12 @@ impl<'a> Key<'a> {
         Ok(self.call.backend.client.key(&self.id.name).await?)
     }
 
+    pub async fn has_imported(&self, version: u32) -> Result<bool, Failure> {
+        let info = self.info().await?;
+        check_finished(&info)?;
+        Ok(info.version(version).is_some_and(|it| it.is_imported))
+    }
+
     pub async fn change(&self, change: KeyChange) -> Result<Option<Added>, Failure> {
         self.change_by(change, Action::Key(change)).await
     }

@@ -112,7 +112,15 @@ pub(super) async fn check(call: &Call<'_>, mut input: Input, proof: &Proof) -> A
     let check = KeyUse::new(asked.op, &asked.key.id.name, asked.message, given);
     let check = check.by(specs::method(&asked.algorithm));
     let found = (asked.key).try_versions(&info, Code::VersionMismatch, |it| check.clone().at(it));
-    found.await?.ok_or_else(mismatch)?;
+    let unchecked = || {
+        let why =
+            "it matches no version of this key that is in use, and the retired ones can't be tried";
+        Failure::new("KMSInvalidStateException", why)
+    };
+    match found.await? {
+        None if info.versions.iter().any(|it| it.is_retired) => return Err(unchecked()),
+        found => found.ok_or_else(mismatch)?,
+    };
     Ok(json!({
         "KeyId": asked.key.id.arn(),
         proof.verdict_field: true,

@@ -1,7 +1,7 @@
-//! Checks that take a second try, since Vault's clients leave something open.
+//! Uses that take a second look, since Vault's clients leave something open.
 
-use kedge_client::{Client, Code, Error, KeyUse, Padding, Sha, Used};
-use kedge_core::named::rsa_public;
+use kedge_client::{Client, Code, Error, KeyOp, KeyUse, Kind, Padding, Sha, Used};
+use kedge_core::named::{rsa_public, split_context, to_vaults};
 use num_bigint::BigUint;
 
 use super::methods::Choice;
@@ -15,6 +15,7 @@ pub(super) async fn run(
     uses: &[KeyUse],
 ) -> Result<Results, Error> {
     let mut results = with_any_padding(client, choice, uses).await?;
+    refuse_what_vault_cannot_open(client, uses, &mut results).await?;
     // cosign stores no version, and takes it to be 1. A new key's first may have leapt.
     let assume_one = failed(uses, &results, Code::Invalid, |it| {
         it.op.is_check() && it.version == 1
@@ -35,6 +36,36 @@ pub(super) async fn run(
         results[place] = result;
     }
     Ok(results)
+}
+
+async fn refuse_what_vault_cannot_open(
+    client: &Client,
+    uses: &[KeyUse],
+    results: &mut Results,
+) -> Result<(), Error> {
+    let mut kind = None;
+    let bound = uses.iter().zip(results);
+    for (asked, result) in
+        Vec::from_iter(bound.filter(|it| !split_context(&it.0.extra).1.is_empty()))
+    {
+        let length = result.as_ref().map_or(0, |it| to_vaults(&it.data).len());
+        // The usual ciphertext shows by its length that the key need not be read.
+        let may_be_rsa = Kind::ALL.iter().any(|it| it.rsa_bytes() == Some(length));
+        if asked.op == KeyOp::Encrypt && may_be_rsa && kind.is_none() {
+            kind = Some(client.key_state(&asked.key).await?.kind);
+        }
+        let why = match asked.op {
+            KeyOp::Encrypt if kind.is_some_and(Kind::is_rsa) => {
+                "an RSA key takes no `associated_data`"
+            }
+            KeyOp::DataKey => {
+                "Vault passes over a data key's `associated_data`; leave it out, or give a `context`"
+            }
+            _ => continue,
+        };
+        *result = Err(Error::new(Code::Invalid, why));
+    }
+    Ok(())
 }
 
 async fn with_any_padding(

@@ -53,7 +53,7 @@ impl Stored for Shares {
 
 pub struct Opened<'a> {
     pub contents: Contents<fs::File>,
-    paths: &'a [PathBuf],
+    pub paths: &'a [PathBuf],
 }
 
 pub fn file(path: &Path) -> Result<File<fs::File>> {

@@ -1,5 +1,7 @@
 //! A new cluster, with keys of its own, whose first members' disks hold a backup's secret and data.
 
+mod earlier;
+
 use std::{
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
@@ -17,6 +19,7 @@ use kedge_core::{
 use kedge_registry::Beginning;
 use kedge_store::{FsDisk, Store};
 
+use self::earlier::EarlierRestores;
 use super::Purpose;
 use crate::{
     operator::{
@@ -57,9 +60,13 @@ pub fn restore(
         purpose != Purpose::Replacement || !opened.contents.policy.custody.is_drill,
         "nothing was restored, since the backup is of a drill, whose writes are thrown away. Use one of the real cluster"
     );
+    let label = &opened.contents.label;
+    let earlier = EarlierRestores::beside(&opened.paths[0], label.secret);
+    // An earlier restore's cluster may have been recovered since, as the backup's may.
+    let version = first_version(label.era.max(earlier.era()?), label.time_ms, clock_ms()?);
     let mut secrets = 0;
     let made = init.found(|founding, beginning| {
-        secrets = begin(founding, beginning, &nodes, &mut opened, purpose)?;
+        secrets = begin(founding, beginning, &nodes, &mut opened, (purpose, version))?;
         Ok(())
     })?;
     let (backup, backup_json) = describe(&opened.contents.label);
@@ -71,7 +78,7 @@ pub fn restore(
             "This is a drill, so check it with a new client from `kedge app issue`"
         }
     };
-    let text = format!(
+    let mut text = format!(
         "{backup}\nRestored {} to {}. Start each on its machine:\n  kedge serve node {}\n{}\n\
          {next}: see docs/backup.md.",
         count(secrets, "secret"),
@@ -79,8 +86,14 @@ pub fn restore(
         quoted(Path::new("node-N").join(machine::CONFIG)),
         made.text
     );
+    if purpose == Purpose::Replacement
+        && let Err(error) = earlier.note((version >> ERA_SHIFT) as u32)
+    {
+        text += &format!("\n{error:#}.");
+    }
     let mut json = made.json;
     json["backup"] = backup_json;
+    json["first_version"] = version.into();
     json["secrets"] = secrets.into();
     json["nodes"] = serde_json::to_value(folders)?;
     Ok(Report::new(text, json))
@@ -92,7 +105,7 @@ fn begin(
     beginning: &mut Beginning,
     nodes: &[FirstNode],
     opened: &mut Opened<'_>,
-    purpose: Purpose,
+    (purpose, version): (Purpose, u64),
 ) -> Result<usize> {
     let (label, view) = (opened.contents.label.clone(), &mut beginning.view);
     inherit(
@@ -113,7 +126,6 @@ fn begin(
             ));
         }
     }
-    let version = first_version(label.era, label.time_ms, clock_ms()?);
     view.era = (version >> ERA_SHIFT) as u32;
     view.secret = SecretState::Anchored {
         generation: 0,
@@ -173,7 +185,7 @@ fn begin(
     Ok(secrets)
 }
 
-/// Restores know nothing of each other, so only the clock can put a later one's versions above an earlier one's.
+/// If restores know nothing of each other, only the clock can put a later one's versions above an earlier one's.
 fn first_version(era: u32, backup_ms: u64, now_ms: u64) -> u64 {
     let age = now_ms.saturating_sub(backup_ms) / 1000;
     let by_backup = u64::from(era) * SECONDS_AN_ERA + age.min(1024 * SECONDS_AN_ERA);
@@ -344,7 +356,7 @@ mod tests {
         assert!(first_version(0, monday_ms, u64::MAX) < 1 << 53);
     }
 
-    /// A known issue: see docs/known-issues.md. A recovery leaps further than the clock goes in an hour.
+    /// A known issue: see docs/known-issues.md. Without the first one's note, a recovery leaps further than the clock goes in an hour.
     #[test]
     #[should_panic(expected = "versions fall")]
     fn known_issue_a_second_restore_can_begin_below_where_the_first_has_leapt_to() {

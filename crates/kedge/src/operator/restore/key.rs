@@ -9,7 +9,7 @@ use kedge_core::{
     ids::AppName,
     log::{Key, Record, ValueRef},
     named::{ImportedVersion, KeyImport, KeyInfo, KeyState, Material},
-    query::{Found, Query},
+    query::{Found, History, Query},
 };
 use serde_json::json;
 
@@ -32,6 +32,8 @@ pub struct OneKey {
 struct SavedKey {
     import: KeyImport,
     state: KeyState,
+    /// Of its last change.
+    version: u64,
     /// AWS's description and tags.
     labels: Option<Bytes>,
 }
@@ -59,11 +61,11 @@ impl OneKey {
             self.new_name.as_deref().unwrap_or(name),
             &opened.contents.label,
         );
-        let is_taken = as_writer(app, profile, label.secret, async |client| {
+        let (is_taken, unretired) = as_writer(app, profile, label.secret, async |client| {
             if dry_run {
                 return match patiently(|| client.key_state(name)).await {
-                    Err(error) if error.code == Code::NotFound => Ok(false),
-                    found => Ok(found.map(|_| true)?),
+                    Err(error) if error.code == Code::NotFound => Ok((false, None)),
+                    found => Ok(found.map(|_| (true, None))?),
                 };
             }
             let written = patiently(|| saved.write(client, name)).await;
@@ -75,9 +77,7 @@ impl OneKey {
                 "Nothing was written. A key has that name. If it is the same key and is not to be destroyed, or with another name for --as, a real run would restore"
             }
             true => "Nothing was written. A real run would restore",
-            false if is_taken => {
-                "It was there already, and keeps its settings. It gains retirements only with new versions. Restored"
-            }
+            false if is_taken => "It was there already, and keeps its settings. Restored",
             false => "Restored",
         };
         let state = if saved.state.is_disabled && !is_taken {
@@ -85,12 +85,16 @@ impl OneKey {
         } else {
             ""
         };
+        let advice = unretired.map(|below| {
+            format!(" Versions that the backup has retired stay in use, since the key has changed here since; `kedge keys retire --below {below}` retires them.")
+        });
         Ok(Report::new(
             format!(
-                "{backup}\n{verb} the key {name:?} with {}{state}.",
-                count(versions, "version")
+                "{backup}\n{verb} the key {name:?} with {}{state}.{}",
+                count(versions, "version"),
+                advice.unwrap_or_default()
             ),
-            json!({"backup": backup_json, "dry_run": dry_run, "key": name, "versions": versions}),
+            json!({"backup": backup_json, "dry_run": dry_run, "key": name, "versions": versions, "unretired_below": unretired}),
         ))
     }
 }
@@ -124,21 +128,28 @@ impl SavedKey {
                 allows_deletion: state.allows_deletion,
             },
             state,
+            version: record.version,
             labels: stored(record.details.as_ref().and_then(|it| it.labels)).cloned(),
         })
     }
 
-    /// It can be repeated. Returns whether the key was there.
-    async fn write(&self, client: &Client, name: &str) -> Result<bool, Error> {
+    /// It can be repeated. Returns whether the key was there, and the backup's first version in use if one below it stays in use.
+    async fn write(&self, client: &Client, name: &str) -> Result<(bool, Option<u32>), Error> {
         let (mut import, found) = (self.import.clone(), client.key_if_any(name).await?);
         let can_mark = client.has_format(Format::V6).await?;
         let Some(key) = found.filter(|it| !it.is_unfinished()) else {
-            return self.create(client, name, can_mark).await.map(|()| false);
+            return self
+                .create(client, name, can_mark)
+                .await
+                .map(|()| (false, None));
         };
-        let is_later = (import.versions.last()).is_some_and(|it| key.version(it.number).is_none());
+        let is_later = (import.versions.last()).is_some_and(|it| key.version(it.number).is_none())
+            || labels_of(client, name)
+                .await?
+                .is_some_and(|it| it.version < self.version);
         for it in &mut import.versions {
             if let Some(held) = key.version(it.number) {
-                // † Only a backup that adds versions is known to be newer than the key.
+                // † Only a backup that adds versions, or has a later change, is known to be newer than the key.
                 it.is_retired = held.is_retired || (is_later && it.is_retired);
                 it.created_s = it.created_s.filter(|_| held.is_imported);
             }
@@ -148,7 +159,11 @@ impl SavedKey {
             self.label(client, name).await?;
             self.check_settings(&key)?;
         }
-        Ok(true)
+        let saved = &self.import.versions;
+        let differs =
+            std::iter::zip(saved, &import.versions).any(|(a, b)| a.is_retired && !b.is_retired);
+        let first = saved.iter().find(|it| differs && !it.is_retired);
+        Ok((true, first.map(|it| it.number)))
     }
 
     /// Before format 6 nothing tells an interrupted restore from a key that was changed since.
@@ -195,7 +210,7 @@ impl SavedKey {
 
     async fn label(&self, client: &Client, name: &str) -> Result<(), Error> {
         if let Some(labels) = self.labels.clone()
-            && let Found::History(Some(now)) = client.query(Query::KeyLabels(name.into())).await?
+            && let Some(now) = labels_of(client, name).await?
             && now.labels.is_empty()
         {
             let unchanged_since = now.version;
@@ -209,5 +224,12 @@ impl SavedKey {
                 .await?;
         }
         Ok(())
+    }
+}
+
+async fn labels_of(client: &Client, name: &str) -> Result<Option<History>, Error> {
+    match client.query(Query::KeyLabels(name.into())).await? {
+        Found::History(history) => Ok(history),
+        _ => unreachable!("a query's answer is of its kind"),
     }
 }

@@ -82,7 +82,7 @@ impl Rollback {
         }
         // The question may have outlasted the first one.
         asker.patience = Patience::new();
-        let mut outcomes = asker.carry_out(&plan).await;
+        let mut outcomes = asker.carry_out(&plan, self.to).await;
         if plan.blind.is_none() && outcomes.values().all(Result::is_ok) {
             match asker.plan_by_changes(&self.prefix, self.to).await {
                 Ok(left) => plan.add_what_is(left, &mut outcomes),
@@ -168,6 +168,7 @@ impl Asker<'_> {
                     history.expires_ms = end_ms;
                     kept.map(Step::Restore)
                 }
+                Lifetime::Ended => Some(Step::Lost(Loss::Ended)),
                 _ => self.unless_done(&name, &history, step).await?,
             };
             let step = step.map(|it| match it {
@@ -314,11 +315,11 @@ impl Asker<'_> {
         }
     }
 
-    async fn carry_out(&self, plan: &Plan) -> Outcomes {
+    async fn carry_out(&self, plan: &Plan, time_s: u32) -> Outcomes {
         let writer = Writer::new(self.client, &self.patience, self.format).keyed();
         let prepare = async |(name, (step, history)): (&str, &(Step, History))| {
             let is_undelete = matches!(*step, Step::Restore(it) if is_hidden_on_top(history, it));
-            let prepared = match self.part(name, *step, history).await {
+            let prepared = match self.part(name, *step, history, time_s).await {
                 Ok(_) if is_undelete && self.format < Format::V6 => {
                     self.undelete(&writer, name, history).await.map(Break)
                 }
@@ -384,7 +385,13 @@ impl Asker<'_> {
     }
 
     /// The one write that takes this step.
-    async fn part(&self, name: &str, step: Step, history: &History) -> Result<Part, Error> {
+    async fn part(
+        &self,
+        name: &str,
+        step: Step,
+        history: &History,
+        time_s: u32,
+    ) -> Result<Part, Error> {
         let has_format_6 = self.format >= Format::V6;
         // No condition of an earlier format tells one hidden version from another.
         if !has_format_6
@@ -398,7 +405,10 @@ impl Asker<'_> {
                 (To::Kept(number), None, None)
             }
             Step::Restore(number) if has_format_6 => {
-                (To::Kept(number), None, labels_for(history, number))
+                let labels = labels_for(history, number);
+                let noted = is_binary(history, number)
+                    .and_then(|_| kinds::noting_put_back(history, labels.as_ref(), time_s));
+                (To::Kept(number), None, noted.or(labels))
             }
             Step::Restore(number) => {
                 let value = self.value(name, number).await?.ok_or_else(changed)?;

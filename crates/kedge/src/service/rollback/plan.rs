@@ -30,6 +30,7 @@ pub enum Loss {
     NoLongerKept,
     Destroyed,
     Erased,
+    Ended,
     Damaged,
     NeedsFormat6,
     /// An import at this later time has brought the version that another store had.
@@ -47,6 +48,8 @@ pub enum Lifetime {
     Stays,
     /// It is to end then, in Unix time, or never.
     Becomes(Option<u64>),
+    /// The one that it had is over.
+    Ended,
     /// It has one, and nothing tells whether it had.
     Unknown,
 }
@@ -173,10 +176,7 @@ impl Judge {
                     Lifetime::Stays
                 }
                 end_ms if end_ms > now_ms => Lifetime::Becomes(Some(end_ms)),
-                end_ms => {
-                    let left_ms = end_ms.saturating_sub(1000 * u64::from(self.time_s));
-                    Lifetime::Becomes(Some(now_ms + left_ms))
-                }
+                _ => Lifetime::Ended,
             },
         }
     }
@@ -244,6 +244,7 @@ impl Judge {
         match then.filter(|it| !it.is_destroyed) {
             Some(then) => (kind(then) != current(history).and_then(kind))
                 .then_some(Step::Restore(then.number)),
+            None if kinds::was_put_back(history, self.time_s) => None,
             None if has_kept && kinds::is_of_one_kind_since(history, self.time_s) => None,
             None => Some(Step::Lost(Loss::PerhapsOtherKind)),
         }
@@ -313,6 +314,7 @@ impl Loss {
             Self::NoLongerKept => "it has been overwritten more often than versions are kept",
             Self::Destroyed => "that version was destroyed",
             Self::Erased => "a delete or its lifetime has erased it since",
+            Self::Ended => "the lifetime that it had then is over",
             Self::Damaged => "no disk has that version's value any more",
             Self::NeedsFormat6 => {
                 "that version is deleted; undelete it, or ask an admin to run `kedge format raise`, and run this again"

@@ -3,7 +3,10 @@
 use bytes::Bytes;
 use kedge_agent::aws::Secret;
 use kedge_client::{History, Kept};
-use kedge_core::stages::{CURRENT, MAX_VERSIONS, Note, Version};
+use kedge_core::{
+    limits::MAX_VALUE_BYTES,
+    stages::{CURRENT, MAX_VERSIONS, Note, Version},
+};
 
 /// Whether this revision is a `SecretBinary`. `None` if the labels no longer tell.
 pub fn is_binary(labels: &[u8], number: u64, created_s: u32) -> Option<bool> {
@@ -46,6 +49,24 @@ pub fn is_of_one_kind_since(history: &History, time_s: u32) -> bool {
         |it| noted_kind(&note, it).is_some_and(|it| Some(it) == noted_kind(&note, newest));
     // A secret that has taken a kept one's name since knows nothing of the versions which that had lost.
     history.settings.is_none() || (history.created_s <= time_s && numbers.all(is_alike))
+}
+
+/// Whether a rollback to this time has made the newest revision.
+pub fn was_put_back(history: &History, time_s: u32) -> bool {
+    let newest = history.revisions.last().map_or(0, |it| it.number);
+    Note::of(&history.labels).is_some_and(|it| it.put_back == Some((newest, time_s)))
+}
+
+/// The labels for that, if nothing else would tell a second run the kind once the first has pushed the old version out.
+pub fn noting_put_back(history: &History, labels: Option<&Bytes>, time_s: u32) -> Option<Bytes> {
+    let labels = labels.unwrap_or(&history.labels);
+    let note = Note {
+        put_back: Some((history.revisions.last()?.number + 1, time_s)),
+        ..Note::of(labels).unwrap_or_default()
+    };
+    let is_needed = note.newest > 0 || (history.settings.is_some() && history.created_s > time_s);
+    note.within(labels)
+        .filter(|it| is_needed && it.len() <= MAX_VALUE_BYTES)
 }
 
 /// The labels that make the revision after `newest` a `SecretBinary`. `None` if they are a Rust program's own.

@@ -184,3 +184,20 @@ fn a_history_that_was_imported_since_is_left_alone() {
     assert_eq!(step(10), Some(Step::Lost(Loss::Imported(70))));
     assert_eq!(step(55), Some(Step::Hide));
 }
+
+#[test]
+fn a_lifetime_that_is_over_does_not_begin_again() {
+    let put = Turn {
+        end: End::At(70),
+        ..turn(60, Shown::Value(1), Shown::Value(2))
+    };
+    let (history, since) = (
+        history(&[(1, 10, None), (2, 60, None)]),
+        JUDGE.since(None, (2, put)),
+    );
+    let at = |now_ms| JUDGE.lifetime(&history, since.as_ref(), now_ms);
+    assert_eq!(
+        [65_000, 75_000].map(at),
+        [Lifetime::Becomes(Some(70_000)), Lifetime::Ended]
+    );
+}

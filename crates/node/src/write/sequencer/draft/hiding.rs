@@ -98,6 +98,15 @@ impl Edit {
         self.undelete(&numbers);
     }
 
+    /// The same, but an older revision's copy on top stays hidden, since its writer's next put expects no current value.
+    pub fn reopen_to_copy(&mut self, number: u64) {
+        let top = self.record.revisions.last().copied();
+        self.reopen(number);
+        if let Some(top) = top.filter(|it| it.number != number) {
+            self.change(&[top.number], |it| it.deleted_s = top.deleted_s);
+        }
+    }
+
     fn reopen_whole(&mut self, newest: u64) {
         if self.record.value(newest).is_some() {
             self.change(&self.hidden_with(newest), |it| it.deleted_s = None);

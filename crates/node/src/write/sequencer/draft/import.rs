@@ -50,6 +50,23 @@ impl Draft {
         }
     }
 
+    /// Whether it gives one of a destroyed key's numbers other material. `None` if that can't be told yet.
+    pub(super) fn takes_a_destroyed_number(
+        &mut self,
+        key: &Key,
+        import: &KeyImport,
+        facts: &Facts<'_>,
+    ) -> Option<bool> {
+        let (tombstone, record) = (self.tombstone(key, facts)?, self.record(key, facts));
+        let is_new = |number| record.as_ref().and_then(|it| it.value(number)).is_none();
+        Some(import.versions.iter().any(|given| {
+            let (number, stored) = (given.number.into(), wire::encode(&given.material));
+            let mut forms = given.material.seed().into_iter().chain([&stored[..]]);
+            let had = tombstone.get(&number).filter(|_| is_new(number));
+            had.is_some_and(|had| !forms.any(|it| self.digest_key.value_hash(it).starts_with(had)))
+        }))
+    }
+
     /// The record after each new version, with that version's material. An effect brings only one value.
     fn import_steps(
         &self,

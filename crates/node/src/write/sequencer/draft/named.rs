@@ -114,10 +114,13 @@ impl Draft {
         };
         record.version = version;
         if change == KeyChange::Confirm {
+            // It is read first, since nothing may wait once the key is gone.
+            let tombstone = self.tombstone(&key, facts)?;
             self.delete(key, old, facts);
             // † Or the next key of this name would call this one's signatures false.
             if facts.format >= Format::V5 {
                 self.reserve_numbers_of(&record, chance, facts);
+                self.bury(&record, tombstone, facts);
             }
         } else if let Some(labels) = job.hashed.write.action.value().filter(|it| !it.is_empty()) {
             // An effect brings only one value.

@@ -4,6 +4,8 @@
 //! The next sequencer never sees them, but it finds the reservation and skips the number.
 //! A destroyed key leaves one too, so that the next key of its name goes on from its numbers.
 
+mod tombstones;
+
 use std::collections::VecDeque;
 
 use bytes::Bytes;

@@ -6,7 +6,7 @@ use kedge_core::{
     ids::AppId,
     limits::MAX_VALUE_BYTES,
     log::{Effect, Key, Record, Revision, Settings, ValueRef},
-    named::KeyChange,
+    named::{KeyChange, KeyRefusal},
     policy::Quota,
     revise::{Added, MAX_KEPT, Revise, copy_name},
     status::DiskSpace,
@@ -65,7 +65,12 @@ impl Draft {
                 unchanged_since, ..
             } => return Some(self.label_key((app, quota), unchanged_since, job, facts)),
             Action::ImportKey(ref import) => {
-                return Some(self.import_key((app, quota), &write.name, import, facts));
+                let key = Key::named(app, &write.name);
+                // † Or this key would call a destroyed one's signatures false.
+                return Some(match self.takes_a_destroyed_number(&key, import, facts)? {
+                    true => Outcome::KeyRefused(KeyRefusal::Differs),
+                    false => self.import_key((app, quota), &write.name, import, facts),
+                });
             }
             Action::Batch(ref parts) => return self.write_parts((app, quota), parts, job, facts),
             Action::Revise(Revise::ConfigureApp(_)) => Key::settings(app),
@@ -175,6 +180,13 @@ impl Draft {
                 edit.record.expires_ms =
                     ttl_seconds.map(|it| self.lifetimes.end_after(it.into(), job));
                 self.put_within(quota, old, &mut edit, stored, facts);
+                Verdict::Store(Outcome::Done { version })
+            }
+            Action::Revise(Revise::Undelete(numbers))
+                if is_of_a_rollback(write)
+                    && matches!(numbers[..], [it] if edit.record.value(it).is_some()) =>
+            {
+                edit.reopen_to_copy(numbers[0]);
                 Verdict::Store(Outcome::Done { version })
             }
             Action::Revise(revise) => self.revise(revise, &mut edit, seen, [value, stored], facts),
@@ -439,6 +451,11 @@ impl Draft {
         self.settings.insert(app, settings);
         settings
     }
+}
+
+/// Below format 6, and from release 0.5.0, a rollback's undelete is told from Vault's only by this.
+fn is_of_a_rollback(write: &Write) -> bool {
+    (write.idempotency_key.as_ref()).is_some_and(|it| it.starts_with("rollback-"))
 }
 
 /// What versions that nobody has asked for may fill.

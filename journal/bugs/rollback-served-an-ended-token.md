@@ -1,0 +1,13 @@
+# `rollback` served a token after its end
+
+**Found by** a model, as a tester.
+
+**How it showed.** A secret with a lifetime was replaced by a lasting value. After that lifetime, a rollback served the old token with a new end, and that end then erased the whole history.
+
+**Cause.** For an end that had passed, the plan gave the secret as long again as it had had left.
+
+**Fix.** The secret is `lost`, and stays as it is.
+
+**Cost.** None.
+
+**Test.** `a_lifetime_that_is_over_does_not_begin_again` in `crates/kedge/src/service/rollback/plan/tests.rs`.
