@@ -325,7 +325,7 @@ def test_a_failed_import_shows_nothing_until_it_is_repeated(
     assert command(profile, "history", name).count("kept") == 24
 
 
-def test_a_rollback_goes_by_an_imported_history(
+def test_a_rollback_hides_an_import_only_if_vault_did_not_have_it_then(
     real_vault, direct, cluster, copy, folder
 ):
     there, name = real_vault.secrets.kv.v2, f"{folder}/a"
@@ -336,8 +336,8 @@ def test_a_rollback_goes_by_an_imported_history(
         there.create_or_update_secret(name, {"n": number})
     there.delete_secret_versions(name, [2])
     copy("--history")
-    command(*to_the_first)
-    assert json.loads(direct.get(name).value) == {"n": 1}
+    assert "imported only at" in command(*to_the_first, code=3)
+    assert json.loads(direct.get(name).value) == {"n": 3}
     command(*before_all)
     with pytest.raises(kedge.NotFound):
         direct.get(name)

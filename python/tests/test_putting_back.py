@@ -137,8 +137,7 @@ def test_a_restored_lifetime_erases_no_deleted_secret(
     assert direct.get(folder).value == b"lasting"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_a_rollback_calls_a_staged_version_lost(manager, cluster, folder):
+def roll_back_to_a_staged_version(manager, cluster, folder, is_deleted):
     good = manager.create_secret(Name=folder, SecretString="good")["VersionId"]
     manager.update_secret_version_stage(
         SecretId=folder, VersionStage="GOOD", MoveToVersionId=good
@@ -146,7 +145,21 @@ def test_known_issue_a_rollback_calls_a_staged_version_lost(manager, cluster, fo
     undo = rollback_to_now(cluster, folder)
     for _ in range(11):
         manager.put_secret_value(SecretId=folder, SecretString="bad")
+    if is_deleted:
+        manager.delete_secret(SecretId=folder)
     run(*undo)
+    assert manager.get_secret_value(SecretId=folder)["SecretString"] == "good"
+
+
+def test_a_rollback_reaches_a_version_that_only_a_stage_has_kept(
+    manager, cluster, folder
+):
+    roll_back_to_a_staged_version(manager, cluster, folder, is_deleted=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_a_rollback_calls_a_staged_version_lost(manager, cluster, folder):
+    roll_back_to_a_staged_version(manager, cluster, folder, is_deleted=True)
 
 
 def test_a_deleted_binary_whose_name_has_expired_comes_back_as_one(
@@ -179,7 +192,7 @@ def test_a_rollback_to_when_delete_secret_stood_hides_every_version(
 def test_a_repeat_knows_the_kind_of_a_version_that_the_rollback_pushed_out(
     manager, cluster, folder
 ):
-    manager.create_secret(Name=folder, SecretString="good")
+    manager.create_secret(Name=folder, SecretBinary=b"good")
     undo = rollback_to_now(cluster, folder)
     for _ in range(9):
         manager.put_secret_value(SecretId=folder, SecretString="bad")

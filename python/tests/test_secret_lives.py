@@ -124,13 +124,19 @@ def test_an_import_leaves_a_secret_made_in_the_same_second(own_cluster):
         assert app.plain.get(f"/v1/secrets/{name}").text == "ours"
 
 
-@known_issue
-def test_known_issue_an_import_fills_a_destroyed_secret_of_the_same_second(own_cluster):
+def test_an_import_leaves_a_destroyed_secret_of_the_same_second(own_cluster):
     with new_app(own_cluster, Settings()) as app:
         name = write_to_both_in_one_second(app)
         app.plain.ask("POST", f"/v1/secret/destroy/{name}", {"versions": [1]})
-        if import_later_history(app, name) == 0:
-            raise Differs("it wrote into a secret that was made here")
+        assert import_later_history(app, name) == 4
+
+
+@known_issue
+def test_known_issue_a_rollback_reopens_a_version_that_was_undeleted_since(own_cluster):
+    sequence = "keep; put a; put a; kv_delete a 1; mark 1; kv_undelete a 1; delete a"
+    if find := run(own_cluster, f"{sequence}; rollback"):
+        assert find.kind == "rollback, previous", find
+        raise Differs(find)
 
 
 @known_issue

@@ -71,12 +71,17 @@ impl Copier<'_> {
             && tags(&here.labels) == tags(&self.source.labels())
             && !here.revisions.iter().any(is_unfinished)
             && to_hide.is_empty();
+        // With no note and no value, a twin that was made here in the same second looks just like a copy.
+        let may_be_a_twin = note.imported.is_none()
+            && newest > 0
+            && here.revisions.iter().all(|it| it.is_destroyed);
         let fate = match (is_new, is_current, policy.overwrite) {
             (true, ..) => Fate::Created,
             // With a lifetime it would be gone later, when the source may be too.
             (_, true, _) if self.will_end().await? => return Ok(Fate::Conflict),
             (_, true, _) => return Ok(Fate::Unchanged),
             (.., false) => return Ok(Fate::Conflict),
+            _ if may_be_a_twin => return Ok(Fate::Conflict),
             _ => Fate::Replaced,
         };
         // Several writes would hide it from its readers until the last.
@@ -171,8 +176,8 @@ impl Copier<'_> {
             (is_same, copied) = (true, copied.max(Some(kept.number)));
         }
         // A version that Vault no longer gives can't be compared, and may have been written here.
-        let is_copy =
-            (here.revisions.iter()).all(|it| it.is_destroyed || Some(it.number) <= copied);
+        let is_copy = (here.revisions.iter())
+            .all(|it| (it.is_destroyed && noted.is_none()) || Some(it.number) <= copied);
         Ok((is_copy && (is_same || gone.is_empty())).then_some(gone))
     }
 

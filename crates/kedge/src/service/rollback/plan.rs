@@ -64,6 +64,10 @@ pub struct Since {
     was_erased: bool,
     /// The first version at which an erasure or an expiry may have taken its versions.
     cut: Option<u64>,
+    /// At least so many of the changes have added a version.
+    puts: u64,
+    /// Whether the last did. A write with several effects is listed twice.
+    has_just_put: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -92,6 +96,13 @@ impl Since {
         })
     }
 
+    /// Whether the changes account for every number above this version's.
+    fn has_put_all_after(&self, then: &Kept, history: &History) -> bool {
+        self.cut.is_none()
+            && current(history)
+                .is_some_and(|it| it.version == self.last.0 && it.number == then.number + self.puts)
+    }
+
     /// Whether its first change was an import of a secret that its source had by this time.
     fn has_imported(&self, history: &History, time_s: u32) -> bool {
         let is_old = |it: &Kept| it.version >= self.first_version && it.created_s <= time_s;
@@ -117,10 +128,15 @@ impl Judge {
             (it.was_erased || it.has_ended_by(self.latest_s)) && it.first.time_s <= self.latest_s
         };
         let is_backdated = turn.time_s <= self.time_s;
+        let is_repeat = earlier.is_some_and(|it| it.has_just_put && it.last.1 == turn);
+        let is_put =
+            !is_repeat && turn.after != Shown::Nothing && turn.before != Some(Shown::Nothing);
         (!is_backdated || earlier.is_some_and(may_be_new)).then(|| Since {
             first: earlier.map_or(turn, |it| it.first),
             first_version: earlier.map_or(version, |it| it.first_version),
             last,
+            puts: earlier.map_or(0, |it| it.puts) + u64::from(is_put),
+            has_just_put: is_put,
             was_erased: was_erased || turn.erases || is_backdated,
             cut: cut.or((turn.erases || is_backdated).then_some(version)),
         })
@@ -144,7 +160,10 @@ impl Judge {
         }
         let then = then.map(|at| &history.revisions[at]);
         // † A version with one of AWS's stages outlasts later ones, so any number can be missing.
-        let is_dropped = next.is_some_and(|it| it.number > then.map_or(0, |it| it.number) + 1);
+        let is_dropped = next.is_some_and(|it| it.number > then.map_or(0, |it| it.number) + 1)
+            && !since
+                .zip(then)
+                .is_some_and(|(it, then)| it.has_put_all_after(then, history));
         let then = then.filter(|_| !is_dropped);
         match self.sees_all {
             true => self.by_changes(history, then, is_dropped, since?),
