@@ -1,4 +1,6 @@
-//! The attestation authority: it checks a booting process's evidence and signs the verdict. It keeps no state.
+//! The attestation authority: it checks a booting process's evidence and signs the verdict.
+//!
+//! It keeps no state but the [retirements](crate::retirements) of replicas.
 
 use std::path::Path;
 
@@ -19,9 +21,11 @@ use tokio::sync::mpsc;
 
 use crate::{
     config::{AuthorityConfig, ConfigFile},
-    files::{AuthorityKey, Stored},
+    files::{AuthorityKey, Stored, folder_of},
+    genesis::Memory,
     metrics,
     process::{self, StopSignals},
+    retirements::{Tidings, refuse_the_retired},
 };
 
 /// The reply to [`Evidence`]. An error says why it was refused.
@@ -55,6 +59,7 @@ async fn serve(config: AuthorityConfig) -> Result<()> {
         "{} is another cluster's authority key; use the one that `kedge init` made with this trust root",
         config.key.display()
     );
+    let mut memory = Memory::of(folder_of(&config.trust_root), &root)?.saving_aside()?;
     let listener = process::listen("listen", config.listen).await?;
     tracing::info!("the authority listens on {}", listener.local_addr()?);
     let endpoint = Endpoint::new(
@@ -82,31 +87,44 @@ async fn serve(config: AuthorityConfig) -> Result<()> {
     }
 
     loop {
-        let (from, evidence, _charge) = tokio::select! {
+        let (from, request, _charge) = tokio::select! {
             Some(request) = queue.recv() => request,
             () = signals.next() => return Ok(()),
+        };
+        let evidence = match request {
+            Request::Attest(evidence) => evidence,
+            Request::Hear(tidings) => {
+                let is_believed = tidings.take(&from.id, &root, &mut memory);
+                network.reply(from.id, wire::encode(&is_believed).into());
+                continue;
+            }
         };
         if Format::all().any(|it| evidence.claims.unverified().nonce == probe_for(it)) {
             let ruling: Ruling = Err("this authority reads that format".into());
             network.reply(from.id, wire::encode(&ruling).into());
             continue;
         }
-        let ruling: Ruling = evidence
-            .attest(&root, &key)
-            .map_err(|error| error.to_string());
+        let ruling: Ruling = refuse_the_retired(&evidence, &memory)
+            .and_then(|()| (evidence.attest(&root, &key)).map_err(|error| error.to_string()));
         if ruling.is_ok() { &granted } else { &refused }.inc();
         network.reply(from.id, wire::encode(&ruling).into());
     }
 }
 
-struct Requests(mpsc::Sender<(Peer, Evidence, Charge)>);
+enum Request {
+    Attest(Evidence),
+    Hear(Tidings),
+}
+
+struct Requests(mpsc::Sender<(Peer, Request, Charge)>);
 
 impl Inbox for Requests {
     const STRANGER_MESSAGE_BYTES: usize = MESSAGE_BYTES;
 
     async fn deliver(&self, from: Peer, message: &Bytes, charge: Charge) {
-        if let Ok(evidence) = wire::decode(message) {
-            let _ = self.0.send((from, evidence, charge)).await;
+        let request = wire::decode(message).map(Request::Hear);
+        if let Ok(request) = request.or_else(|_| wire::decode(message).map(Request::Attest)) {
+            let _ = self.0.send((from, request, charge)).await;
         }
     }
 }

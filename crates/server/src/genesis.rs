@@ -12,7 +12,7 @@ use std::{
 use anyhow::Result;
 use kedge_core::{
     format::Format,
-    foundings::{leads_to_heirs, sets},
+    foundings::{extends, leads_to_heirs, sets},
     genesis::Genesis,
     ids::{Hash, NodeId},
     roots::Roots,
@@ -51,6 +51,17 @@ pub struct RegistryMemo {
     pub roots: Roots,
     #[serde(with = "kedge_core::format::since_5")]
     founding: u64,
+}
+
+impl RegistryMemo {
+    pub(crate) fn departs_from(&self, root: &TrustRoot) -> bool {
+        self.replicas != root.replicas || !self.successions.is_empty()
+    }
+
+    /// Or their heirs, or a later founding has given them up.
+    pub(crate) fn has_admins_of(&self, other: &Self) -> bool {
+        extends(&self.successions, &other.successions) || self.founding > other.founding
+    }
 }
 
 impl Stored for RegistryMemo {
@@ -151,6 +162,17 @@ impl Memory {
         if self.note_registry(epoch, lineup, roots) {
             self.save();
         }
+    }
+
+    /// For an authority, which hears only what the replicas' folders remember.
+    pub(crate) fn note_memo(&mut self, memo: &RegistryMemo) {
+        let lineup = Lineup {
+            successions: memo.successions.clone(),
+            replicas: memo.replicas.clone(),
+            banned: Default::default(),
+            founding: memo.founding,
+        };
+        self.note_lineup(memo.epoch, lineup, &memo.roots);
     }
 
     fn save(&self) {

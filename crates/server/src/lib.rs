@@ -25,6 +25,7 @@ pub mod overview;
 mod process;
 pub mod replica;
 mod request;
+mod retirements;
 mod successions;
 pub mod vetting;
 pub mod x509;

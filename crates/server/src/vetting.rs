@@ -93,6 +93,10 @@ impl Vetting {
         }
     }
 
+    pub(crate) fn memo(&self) -> Option<Arc<RegistryMemo>> {
+        self.known.lock().registry.clone()
+    }
+
     pub(crate) fn trust(&self) -> &TrustRoot {
         &self.trust
     }
@@ -192,25 +196,29 @@ impl Known {
         let Role::Replica { slot } = peer.role else {
             return Ok(());
         };
-        let papers @ ReplicaPapers { platform, admins } =
-            (self.processes.get(&peer.id)).ok_or("it shows no evidence")?;
+        let papers = (self.processes.get(&peer.id)).ok_or("it shows no evidence")?;
         // † A host can delete what the folder remembers.
         if !self.guards.iter().all(|it| it.admits(papers)) {
             return Err("this node's disk has keys from after its time");
         }
-        let Some(memo) = &self.registry else {
-            return Ok(());
-        };
-        let present = memo.successions.last().map(|it| &it.admins);
-        match memo.replicas.get(usize::from(slot)) == Some(platform) {
-            true => Ok(()),
-            // † It has the root, and so has whoever has its platform's key.
-            _ if memo.roots.former_replicas.contains(platform) => Err("it has lost its slot"),
-            // † Whoever ran `init` may have had all of the first admins' keys.
-            _ if present.is_some_and(|it| !admins.contains(&it.hash())) => {
-                Err("it has no slot, and former admins certified it")
-            }
-            _ => Ok(()),
+        (self.registry.as_ref()).map_or(Ok(()), |memo| judge_by(memo, slot, papers))
+    }
+}
+
+pub(crate) fn judge_by(
+    memo: &RegistryMemo,
+    slot: u8,
+    ReplicaPapers { platform, admins }: &ReplicaPapers,
+) -> Result<(), &'static str> {
+    let present = memo.successions.last().map(|it| &it.admins);
+    match memo.replicas.get(usize::from(slot)) == Some(platform) {
+        true => Ok(()),
+        // † It has the root, and so has whoever has its platform's key.
+        _ if memo.roots.former_replicas.contains(platform) => Err("it has lost its slot"),
+        // † Whoever ran `init` may have had all of the first admins' keys.
+        _ if present.is_some_and(|it| !admins.contains(&it.hash())) => {
+            Err("it has no slot, and former admins certified it")
         }
+        _ => Ok(()),
     }
 }
