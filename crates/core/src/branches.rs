@@ -242,7 +242,7 @@ impl Branch {
 
     /// Whether this is a later recovery that knew of `seen`, or that was allowed to lose it. `end` is the
     /// last epoch of its branch, if that is in this history.
-    fn has_weighed(&self, seen: &Mark, end: Option<u64>) -> bool {
+    fn has_weighed(&self, seen: &Mark, end: Option<u64>, may_be_lost: bool) -> bool {
         let own = Extent {
             epoch: end.unwrap_or(seen.epoch),
             ..Extent::of(seen)
@@ -252,7 +252,7 @@ impl Branch {
             && match self.cause {
                 _ if !seen.is_of_view() && self.has_kept_block(seen.term, seen.head) => true,
                 // † A branch that it never heard of may have begun after it, from older disks.
-                Cause::Loss => end.is_some() || extents.next().is_some(),
+                Cause::Loss if may_be_lost => end.is_some() || extents.next().is_some(),
                 _ if seen.is_of_view() => extents.any(|it| seen.epoch <= it.epoch),
                 _ => extents.any(|it| seen.head.height <= it.height),
             }
@@ -317,11 +317,18 @@ impl Branches {
     /// † What was seen is measured by where its own branch ends, and not by the present counters.
     /// Only a recovery that has weighed it excuses its loss.
     pub fn has_dropped(&self, seen: &Mark) -> bool {
+        self.has_dropped_if(seen, true)
+    }
+
+    /// Unless it `may_be_lost`, a founding covers only as much of it as a plain recovery would.
+    pub(crate) fn has_dropped_if(&self, seen: &Mark, may_be_lost: bool) -> bool {
         let later = self.after(seen.epoch);
         let is_foreign = self.is_foreign(seen);
         let end = self.end_of(seen.epoch).filter(|_| !is_foreign);
         (later.first()).is_some_and(|next| is_foreign || !next.keeps(seen))
-            && !later.iter().any(|it| it.has_weighed(seen, end))
+            && !later
+                .iter()
+                .any(|it| it.has_weighed(seen, end, may_be_lost))
     }
 
     /// The last that began by this epoch.

@@ -79,13 +79,20 @@ impl View {
     /// † When the branch of `served`, a view that a majority bore out, began: if that was after every founding here, and
     /// this history lacks it. The admins can't have given up its writes. Only clocks tell, so this only ever adds a refusal.
     pub fn later_start_of(&self, served: &View) -> Option<u64> {
-        let began_ms = served.branches.last()?.began_ms.min(MAX_FOUNDING_BY_CLOCK);
-        let foundings = self
-            .branches
-            .foundings()
-            .map(|it| it.began_ms.max(it.weighed.founding));
-        let is_later = began_ms > foundings.max()? && !self.has_been_on(served.epoch);
-        is_later.then_some(began_ms)
+        let began_ms = served.branches.last()?.began_ms;
+        (self.later_service(served.epoch, began_ms)).filter(|_| !self.has_been_on(served.epoch))
+    }
+
+    /// The same for any time at which the branch of that epoch had a block anchored.
+    pub fn later_service(&self, epoch: u64, time_ms: u64) -> Option<u64> {
+        let (time_ms, last) = (
+            time_ms.min(MAX_FOUNDING_BY_CLOCK),
+            self.branches.foundings().last()?,
+        );
+        let mut foundings = self.branches.foundings();
+        let is_later = foundings.all(|it| time_ms > it.began_ms.max(it.weighed.founding))
+            && !(epoch >= last.epoch && self.has_been_on(epoch));
+        is_later.then_some(time_ms)
     }
 
     /// For a node that knew this line of admins at `seen`.

@@ -44,6 +44,9 @@ pub struct Generation {
     pub hash: Hash,
     /// In cluster time.
     pub since_ms: u64,
+    /// Its seed was written by this version of the log. 0 if it was anchored before format 6.
+    #[serde(with = "crate::format::since_6")]
+    pub version: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

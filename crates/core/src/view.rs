@@ -21,6 +21,8 @@ use crate::{
 
 /// With members in this many regions, those that store a block must span two.
 pub const SPANNED_FROM: usize = 3;
+/// A node that is forgotten can only make a recovery wait.
+const MAX_VACATED: usize = 256;
 
 /// Cheap to clone. Waiting nodes have no slot.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +44,9 @@ pub struct View {
     /// The epoch of the last change to the policy. A history that has been through it has all of this one's orders.
     #[serde(with = "since_5")]
     pub policy_epoch: u64,
+    /// The last few nodes to lose their slots, each with the epoch in which it last did.
+    #[serde(with = "crate::format::since_6")]
+    pub vacated: Vec<(NodeId, u64)>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,6 +177,7 @@ impl View {
             key_generation: 0,
             branches: Branches::default(),
             policy_epoch: 0,
+            vacated: Vec::new(),
         }
     }
 
@@ -181,7 +187,10 @@ impl View {
         let is_unheard = seen.era < self.era && seen.epoch > self.epoch;
         let is_present = (self.branches.since_epoch()..=self.epoch).contains(&seen.epoch);
         let is_foreign = is_present && self.branches.is_foreign(seen);
-        seen.era <= self.era && (is_unheard || is_foreign || self.branches.has_dropped(seen))
+        // † A branch that a founding knew may have gone on since, out of the admins' reach.
+        let is_later = self.format >= Format::V6 && seen.founding > Some(self.founding());
+        seen.era <= self.era
+            && (is_unheard || is_foreign || self.branches.has_dropped_if(seen, !is_later))
     }
 
     /// Whether this view descends from the one of that epoch.
@@ -242,10 +251,21 @@ impl View {
                 }
             }
             Change::Slot(seat, slot) => drop(self.slots.insert(seat, slot)),
-            Change::Vacate(seat) => drop(self.slots.remove(&seat)),
+            Change::Vacate(seat) => self.vacate(seat),
             Change::Secret(secret) => self.secret = secret,
             Change::RotateKeys => self.key_generation += 1,
             Change::Format(format) => self.raise(format),
+        }
+    }
+
+    fn vacate(&mut self, seat: Seat) {
+        if let Some(slot) = self.slots.remove(&seat)
+            && self.format >= Format::V6
+        {
+            let vacated = &mut self.vacated;
+            vacated.retain(|it| it.0 != slot.node);
+            vacated.push((slot.node, self.epoch + 1));
+            vacated.drain(..vacated.len().saturating_sub(MAX_VACATED));
         }
     }
 

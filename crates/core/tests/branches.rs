@@ -144,14 +144,3 @@ fn a_founding_lets_on_only_the_clients_of_branches_that_it_heard_of() {
     founded.0[0].weighed.extents = vec![Extent::of(&Mark::of_epoch(0, epoch))];
     assert!(!founded.has_forgotten(epoch, 11));
 }
-
-/// See docs/known-issues.md. No block says whether it was anchored before the founding, or after.
-#[test]
-#[should_panic(expected = "it is given up")]
-fn known_issue_a_founding_covers_what_a_branch_that_it_knew_goes_on_to_anchor() {
-    let mut founded = history(&[(Cause::Loss, 10)]);
-    founded.0[0].era = 1;
-    let mut later = Mark::of_epoch(0, 5);
-    later.head.height = 1_000_000;
-    assert!(founded.has_dropped(&later), "it is given up");
-}

@@ -87,7 +87,11 @@ impl Cluster {
         assert_eq!(self.generations.pending(self.era).unwrap().number, number);
         self.generations.apply(GenerationChange::Anchor(
             number,
-            Generation { hash, since_ms },
+            Generation {
+                hash,
+                since_ms,
+                version: 0,
+            },
         ));
         assert_eq!(self.generations.newest(), number);
         number

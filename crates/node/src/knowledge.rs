@@ -6,12 +6,14 @@ use kedge_core::{
     branches::{Mark, are_near},
     crypto::SecretKey,
     format::Format,
+    foundings::MAX_FOUNDING_BY_CLOCK,
     genesis::Genesis,
     ids::{Hash, NodeId, PublicKey},
     keying::Keying,
     log::{ERA_SHIFT, Head, Header},
     policy::Subject,
     session::Stamp,
+    status::Refusal,
     timing::{MAX_REGISTRY_SILENCE, OUT_OF_TOUCH},
     trust::Succession,
     view::{SignedView, View, ViewUpdate},
@@ -23,7 +25,7 @@ use crate::{
     Setup,
     context::Context,
     kept_file::KeptFile,
-    mark_note,
+    mark_note::{self, Noted},
     sealed_files::{MARK_FILE, VIEW_FILE},
     serve::time::Reckoning,
 };
@@ -43,7 +45,9 @@ pub(crate) struct Knowledge {
     /// A newer one, which waits for an anchor that bears it out.
     unkept: Option<SignedView>,
     /// How far an earlier boot noted that the log went, until a confirm has found the registry not behind that.
-    noted: Option<KeptFile<Header>>,
+    noted: Option<KeptFile<Noted>>,
+    /// The registry's epoch and time when it last told this process that a majority had stored more.
+    served: Option<(u64, u64)>,
     /// When the whole view may next be written, and shown.
     keep_at: Duration,
     /// Of the last view that is known to be on the disk.
@@ -61,7 +65,7 @@ pub(crate) struct Knowledge {
     abandoned: Range<u64>,
     /// That of the last whole view that the registry has offered, whether or not this node took it.
     pub offered_format: Format,
-    /// When the saved view's branch began, if that was after the foundings in that last whole view.
+    /// When this node's history last served, if that was after the foundings in that last whole view.
     served_since_ms: Option<u64>,
     /// Whether the registry's last word was that another node has objected.
     pub is_disputed: bool,
@@ -127,6 +131,7 @@ impl Knowledge {
             genesis,
             unkept: None,
             noted: Some(noted),
+            served: None,
             keep_at: Duration::ZERO,
             saved_epoch: 0,
             show_at: Duration::ZERO,
@@ -155,7 +160,17 @@ impl Knowledge {
     }
 
     pub fn noted_log_end(&self) -> Option<Stamp> {
-        self.noted.as_ref()?.get().map(least_stamp_after)
+        self.note().map(|it| least_stamp_after(&it.header))
+    }
+
+    fn note(&self) -> Option<&Noted> {
+        self.noted.as_ref()?.get()
+    }
+
+    /// An epoch of the branch on which it last served, and when.
+    fn last_service(&self) -> Option<(u64, u64)> {
+        let noted = |it: &Noted| Some((it.header.floor, it.origin?.time_ms));
+        self.served.or_else(|| noted(self.note()?))
     }
 
     /// What the data folder says comes first, since it says what the data there belongs to.
@@ -238,9 +253,12 @@ impl Knowledge {
     }
 
     /// For a node without a slot, which leaves the check to the registry.
-    pub fn marks_to_tell(&self, known: &Known) -> Vec<Mark> {
+    pub fn marks_to_tell(&self, known: &Known, refusal: &Refusal) -> Vec<Mark> {
+        // † One that is turned away will see no view, so the registry must compare that time with its foundings.
+        let served = (self.last_service()).filter(|_| matches!(refusal, Refusal::Rejected(_)));
+        let served_ms = served.map(|(_, time_ms)| time_ms.min(MAX_FOUNDING_BY_CLOCK));
         let marks = self.marks(known).filter(|it| it.epoch > 0);
-        marks.map(|it| self.to_tell(it)).collect()
+        marks.map(|it| self.to_tell(it).dated(served_ms)).collect()
     }
 
     /// † A registry that has gone back to release 0.4.0 must still be able to read an objection.
@@ -255,8 +273,12 @@ impl Knowledge {
     pub fn on_offered(&mut self, update: Option<&ViewUpdate>) {
         if let Some(ViewUpdate::Whole(signed)) = update {
             self.offered_format = signed.view.format;
-            self.served_since_ms =
-                (self.file.get()).and_then(|it| signed.view.later_start_of(&it.view));
+            let began_ms = (self.file.get()).and_then(|it| signed.view.later_start_of(&it.view));
+            // † Its branch may be older than the founding, and its view may be lost.
+            let served = self.last_service();
+            let served_ms =
+                served.and_then(|(epoch, time_ms)| signed.view.later_service(epoch, time_ms));
+            self.served_since_ms = began_ms.max(served_ms);
         }
     }
 
@@ -336,7 +358,12 @@ impl Knowledge {
 
     fn place(&self, seen: Mark, known: &Known) -> Mark {
         let seen = self.newest_view().map_or(seen, |own| own.view.place(seen));
-        known.keying.as_ref().map_or(seen, |it| it.place(seen))
+        let seen = known.keying.as_ref().map_or(seen, |it| it.place(seen));
+        let note = self
+            .note()
+            .filter(|it| are_near(it.header.floor, seen.epoch));
+        let founding = seen.founding.or_else(|| Some(note?.origin?.founding));
+        Mark { founding, ..seen }
     }
 
     fn marks(&self, known: &Known) -> impl Iterator<Item = Mark> + use<> {
@@ -346,7 +373,11 @@ impl Knowledge {
         let memory = Some(known.memory).filter(|it| is_kept(it.epoch));
         let stamps = [memory, known.log_end, known.noted, known.store];
         let stamps = stamps.map(|it| it.map(|it| self.place(it.mark(), known)));
-        let stamps = stamps.into_iter().flatten();
+        let served_ms = self.served_since_ms;
+        let stamps = stamps
+            .into_iter()
+            .flatten()
+            .map(move |it| it.dated(served_ms));
         stamps
             .chain(known.view.filter(|it| is_kept(it.epoch)))
             .chain(saved.map(|it| it.view.mark()))
@@ -478,7 +509,9 @@ impl Knowledge {
         }
         self.stamp.time_ms = self.stamp.time_ms.max(news.time_ms);
         (self.stamp.epoch, self.stamp.leader) = (self.stamp.epoch.max(news.epoch), news.leader);
-        self.stamp.stored = self.stamp.stored.max(news.stored);
+        if news.stored > self.stamp.stored {
+            (self.stamp.stored, self.served) = (news.stored, Some((news.epoch, news.time_ms)));
+        }
         self.on_anchored(news.term, news.head);
         self.on_stored(news.term, news.stored);
     }
@@ -518,6 +551,7 @@ impl Knowledge {
     /// A node that was cut off refuses until it has caught up, since its reads would only wait for that.
     pub fn on_confirmed(&mut self, known: &Known, round_started_at: Duration, now: Duration) {
         if known.noted == self.noted_log_end() {
+            self.served = self.last_service();
             self.noted.take_if(|it| !it.is_unread());
         }
         let last = self.confirmed_at.replace(round_started_at);

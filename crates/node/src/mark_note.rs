@@ -18,11 +18,13 @@ use kedge_core::{
     crypto::{Cipher, SecretKey},
     ids::Hash,
     log::{ERA_SHIFT, Header},
+    view::View,
     wire,
 };
 use kedge_store::{Disk, DiskError, File};
+use serde::{Deserialize, Serialize};
 
-use crate::sealed_files::MARK_FILE;
+use crate::{context::Context, sealed_files::MARK_FILE};
 
 /// A sync for each mark would double the disk's work.
 const SYNC_PERIOD: Duration = Duration::from_secs(1);
@@ -31,6 +33,36 @@ const PREFIX: &[u8] = b"kedge mark\n";
 const PLACE_BYTES: usize = 512;
 const SYNCED_PLACES: [u64; 2] = [0, 4096];
 const PROMPT_PLACE: u64 = 8192;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Noted {
+    pub header: Header,
+    pub origin: Option<Origin>,
+}
+
+/// Where a block stands among the [foundings](kedge_core::foundings), which its header does not say.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    /// The number of the last one before it.
+    pub founding: u64,
+    /// A time at which its branch ran.
+    pub time_ms: u64,
+}
+
+impl Origin {
+    /// `time_ms` is the last that the registry has told, in this view.
+    fn of(block: &Header, view: &View, time_ms: u64) -> Option<Self> {
+        let is_before = |it: &&kedge_core::branches::Branch| it.epoch <= block.floor;
+        let foundings = view.branches.foundings().filter(is_before);
+        view.has_been_through(block.floor).then(|| Self {
+            founding: foundings.map(|it| it.weighed.founding).max().unwrap_or(0),
+            time_ms: match block.floor >= view.branches.since_epoch() {
+                true => time_ms,
+                false => (view.branches.0.iter().rfind(is_before)).map_or(0, |it| it.began_ms),
+            },
+        })
+    }
+}
 
 pub(crate) fn file_key(sealing_key: &SecretKey) -> SecretKey {
     sealing_key.subkey("kedge mark note", &[])
@@ -46,7 +78,7 @@ pub(crate) fn read(
     disk: &dyn Disk,
     stem: &str,
     keys: &[SecretKey],
-) -> Result<Option<Header>, DiskError> {
+) -> Result<Option<Noted>, DiskError> {
     let key = keys.last().expect("a kept file needs a key");
     let file = match disk.open(&file_name(stem, key)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -60,11 +92,11 @@ pub(crate) fn read(
 }
 
 /// A recovery can lower the height, but raises the era.
-fn rank(header: &Header) -> (u64, u64) {
-    (header.version >> ERA_SHIFT, header.height)
+fn rank(Noted { header, origin }: &Noted) -> (u64, u64, Option<Origin>) {
+    (header.version >> ERA_SHIFT, header.height, *origin)
 }
 
-fn read_place(file: &dyn File, place: u64, key: &SecretKey) -> io::Result<Option<Header>> {
+fn read_place(file: &dyn File, place: u64, key: &SecretKey) -> io::Result<Option<Noted>> {
     if file.size()? < place + PLACE_BYTES as u64 {
         return Ok(None);
     }
@@ -73,13 +105,13 @@ fn read_place(file: &dyn File, place: u64, key: &SecretKey) -> io::Result<Option
     Ok(open(&bytes, key))
 }
 
-fn open(bytes: &[u8], key: &SecretKey) -> Option<Header> {
+fn open(bytes: &[u8], key: &SecretKey) -> Option<Noted> {
     let ((salt, sealed), _) = wire::decode_prefix(bytes.strip_prefix(PREFIX)?).ok()?;
     wire::decode(&cipher(key, &salt).open(0, &[], sealed)?).ok()
 }
 
-fn seal(header: &Header, key: &SecretKey) -> Vec<u8> {
-    let mut sealed = wire::encode(header);
+fn seal(noted: &Noted, key: &SecretKey) -> Vec<u8> {
+    let mut sealed = wire::encode(noted);
     // From the content, so that no clone or rollback uses one key for two headers.
     let salt = *key.subkey("salt", &sealed).expose();
     cipher(key, &salt).seal(0, &[], &mut sealed, 0);
@@ -110,7 +142,7 @@ struct Target {
 /// To be written once the log has that mark, and before any client is told of the block.
 pub(crate) struct MarkNote {
     target: Arc<Target>,
-    header: Header,
+    noted: Noted,
     syncs: bool,
 }
 
@@ -128,7 +160,13 @@ impl MarkWriter {
         }
     }
 
-    pub fn note(&mut self, anchored: &Header, now: Duration) -> Option<Box<MarkNote>> {
+    pub fn note_in(&mut self, anchored: &Header, cx: &Context) -> Option<Box<MarkNote>> {
+        let mut note = self.note(anchored, cx.now)?;
+        note.noted.origin = Origin::of(anchored, &cx.view, cx.gate.time_ms());
+        Some(note)
+    }
+
+    fn note(&mut self, anchored: &Header, now: Duration) -> Option<Box<MarkNote>> {
         if self.target.has_failed.load(Relaxed) {
             (self.written, self.synced) = (None, None);
         }
@@ -140,7 +178,10 @@ impl MarkWriter {
         (std::mem::replace(&mut self.written, news) != news || syncs).then(|| {
             Box::new(MarkNote {
                 target: self.target.clone(),
-                header: anchored.clone(),
+                noted: Noted {
+                    header: anchored.clone(),
+                    origin: None,
+                },
                 syncs,
             })
         })
@@ -165,7 +206,7 @@ impl MarkNote {
             Err(error) if error.kind() == io::ErrorKind::NotFound => (disk.create(&name)?, true),
             file => (file?, false),
         };
-        let bytes = seal(&self.header, key);
+        let bytes = seal(&self.noted, key);
         if !self.syncs && !is_new {
             return file.write_at(PROMPT_PLACE, &bytes);
         }
@@ -217,7 +258,7 @@ mod tests {
 
     fn height(disk: &MemDisk, platform: u8) -> Option<u64> {
         let noted = read(disk, MARK_FILE, &[file_key(&key(platform))]);
-        noted.unwrap().map(|it| it.height)
+        noted.unwrap().map(|it| it.header.height)
     }
 
     #[test]

@@ -29,7 +29,11 @@ impl State {
             let since_ms = self.time_ms;
             self.change_generations(GenerationChange::Anchor(
                 number,
-                Generation { hash, since_ms },
+                Generation {
+                    hash,
+                    since_ms,
+                    version: 0,
+                },
             ));
         }
     }

@@ -162,7 +162,14 @@ mod tests {
         let (number, hash) = (1, secret.hash());
         let mut view = View::first(&TrustRoot::empty(Format::NEWEST));
         let anchored = &mut Arc::make_mut(&mut view.policy).generations.edit().anchored;
-        anchored.insert(number, Generation { hash, since_ms: 0 });
+        anchored.insert(
+            number,
+            Generation {
+                hash,
+                since_ms: 0,
+                version: 0,
+            },
+        );
         let rotation = Rotation {
             number,
             order: hash,

@@ -131,7 +131,7 @@ impl Node {
             self.cx.tell_registry(slot, ToRegistry::Fenced(appeal));
         }
         if !refusal.is_stranger() {
-            for seen in self.knowledge.marks_to_tell(&self.known()) {
+            for seen in self.knowledge.marks_to_tell(&self.known(), refusal) {
                 self.cx.tell_registry(slot, ToRegistry::Object(seen));
             }
         }

@@ -539,3 +539,60 @@ fn known_issue_a_node_that_has_heard_old_disks_objects_to_the_true_ones_of_that_
     script.confirm();
     assert!(!has_objected(&script), "it objects to the true disks");
 }
+
+/// The node's history anchors an order at this time. A founding at 2000 has not heard it, but may know its branch.
+fn served_at(time_ms: u64, is_branch_known: bool) -> Script {
+    let mut script = Script::serving();
+    let (view, stamp, header) = (script.view.clone(), script.stamp, script.header.clone());
+    if !is_branch_known {
+        script.start_cold(LEAP);
+    }
+    script.stamp.time_ms = time_ms;
+    script.change_policy(PolicyChange::MinNodes(2));
+    for _ in 0..3 {
+        script.confirm();
+        script.commit_in_term();
+    }
+    script.pass(SECOND);
+    (script.view, script.stamp, script.header) = (view, stamp, header);
+    recover(&mut script, Cause::Loss);
+    script.view.branches.0[0].weighed.heard.clear();
+    script
+}
+
+fn stops_the_cluster(script: &Script) -> bool {
+    let node = script.view.slots[&ME].node;
+    script.outputs.iter().any(|output| {
+        matches!(output, Output::Registry { message: ToRegistry::Object(seen), .. }
+            if script.view.relate(&node, seen) == kedge_core::foundings::Relation::Forked)
+    })
+}
+
+#[test]
+fn a_founding_covers_nothing_that_was_anchored_after_it() {
+    for (time_ms, is_branch_known) in [(1000, false), (1000, true), (3000, false), (3000, true)] {
+        for (reboots, loses_view) in [(false, false), (true, false), (true, true)] {
+            let mut script = served_at(time_ms, is_branch_known);
+            if loses_view {
+                script.disk.remove("view").unwrap();
+            }
+            if reboots {
+                script.reboot();
+            }
+            script.confirm();
+            script.confirm();
+            let case = (time_ms, is_branch_known, reboots, loses_view);
+            assert_eq!(stops_the_cluster(&script), time_ms > 2000, "{case:?}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_it_if_the_node_is_turned_away() {
+    for time_ms in [1000, 3000] {
+        let mut script = served_at(time_ms, false);
+        script.reboot();
+        script.tell(ToNode::Denied(Refusal::Rejected("a full cap".into())));
+        assert_eq!(stops_the_cluster(&script), time_ms > 2000);
+    }
+}

@@ -94,7 +94,14 @@ fn a_seed_is_reported_once_it_is_stored_and_used_once_it_is_anchored() {
         };
         change(
             &mut script,
-            GenerationChange::Anchor(1, Generation { hash, since_ms: 0 }),
+            GenerationChange::Anchor(
+                1,
+                Generation {
+                    hash,
+                    since_ms: 0,
+                    version: 0,
+                },
+            ),
         );
         let expected = is_the_one.then_some(1).ok_or(Code::Unavailable);
         assert_eq!([derive(&script, 1), derive(&script, NEWEST)], [expected; 2]);

@@ -28,7 +28,17 @@ impl State {
         let pending = self.view.policy.generations.pending(self.view.era);
         if pending.is_some_and(|it| it.number == number) {
             let since_ms = self.time_ms;
-            let anchor = GenerationChange::Anchor(number, Generation { hash, since_ms });
+            let version = (self.stored_version)
+                .filter(|_| self.view.format >= Format::V6)
+                .unwrap_or(0);
+            let anchor = GenerationChange::Anchor(
+                number,
+                Generation {
+                    hash,
+                    since_ms,
+                    version,
+                },
+            );
             self.set(PolicyChange::Generations(anchor));
         }
     }

@@ -102,3 +102,26 @@ fn a_revocation_that_the_kept_history_has_undone_is_not_listed() {
     await_done(&mut world, &order);
     assert!(dropped(&world).is_empty());
 }
+
+#[test]
+fn a_generation_is_listed_if_only_the_lost_nodes_had_its_seed() {
+    for misses_it in [true, false] {
+        let mut world = with_app(3);
+        write_up_to(&mut world, 10);
+        world.stop_nodes(0..usize::from(misses_it));
+        write_up_to(&mut world, 20);
+        world.script(0..3, |it| {
+            (it.anchors, it.seed) = (true, Some((1, Hash([1; 32]))))
+        });
+        world.must(Action::Rotate);
+        world.until(10_000, |it| it.view().policy.generations.newest() == 1);
+        write_up_to(&mut world, 20);
+        world.stop_nodes([0]);
+        write_up_to(&mut world, 30);
+        world.stop_nodes(1..3);
+        world.reboot(0);
+        crate::recovery::accept_named_loss(&mut world);
+        let is_listed = dropped(&world).iter().any(|it| it.starts_with(GENERATION));
+        assert_eq!(is_listed, misses_it);
+    }
+}

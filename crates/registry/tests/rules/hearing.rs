@@ -190,10 +190,23 @@ fn a_node_that_the_kept_history_has_revoked_again_holds_no_recovery_up() {
     await_done(&mut world, &order);
 }
 
-/// See docs/known-issues.md. No view says on which branch the node lost its slot.
+/// The registry may have gone back at that start, from writes that only this node has.
 #[test]
-#[should_panic(expected = "gets no keys")]
-fn known_issue_a_node_removed_before_a_cold_start_holds_up_a_plain_recovery() {
+fn a_node_removed_after_a_cold_start_that_it_missed_holds_up_a_plain_recovery() {
+    let mut world = World::serving(4);
+    world.stop_nodes([3]);
+    let same = disks(&world);
+    restart_from(&mut world, same);
+    world.must(Action::Remove(vec![world.nodes[3].id()]));
+    world.until(5000, |it| it.members() == 3);
+    world.must(Action::DeprecateRelease(RELEASE));
+    world.reboot(3);
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "gets no keys");
+}
+
+#[test]
+fn a_node_removed_before_a_cold_start_holds_up_no_recovery() {
     let mut world = with_a_node_turned_away();
     let same = disks(&world);
     restart_from(&mut world, same);

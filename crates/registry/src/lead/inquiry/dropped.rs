@@ -14,8 +14,8 @@ use super::{Review, histories::Choice};
 const MAX_LISTED: usize = 256;
 
 impl Review<'_> {
-    /// It logs them all, and returns those for which the view has room.
-    pub(super) fn dropped_orders(&self, choice: &Choice) -> Vec<String> {
+    /// It logs them all, and returns those for which the view has room. The writes up to `kept_version` stay.
+    pub(super) fn dropped_orders(&self, choice: &Choice, kept_version: u64) -> Vec<String> {
         let state = self.cx.state();
         let with = |view: &View, changes: Vec<_>| {
             let mut view = view.clone();
@@ -29,6 +29,13 @@ impl Review<'_> {
             .filter(|it| !choice.view.has_been_through(it.epoch));
         let others = Vec::from_iter(others.chain([&told]).map(|it| &*it.policy));
         let mut lines = Vec::from_iter(lacked_by(&kept.policy, &others));
+        // The view keeps its hash, but its seed is a write like any other.
+        let generations = kept.policy.generations.anchored.iter();
+        let unseeded =
+            generations.filter(|(_, it)| self.inquiry.may_lose && it.version > kept_version);
+        lines.extend(unseeded.map(|(number, _)| {
+            format!("generation {number} of the master secret, unless its seed is among the last writes that stay")
+        }));
         for line in &lines {
             tracing::warn!("the recovery goes on without {line}");
         }

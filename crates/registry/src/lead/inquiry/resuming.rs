@@ -70,9 +70,13 @@ impl Review<'_> {
             self.require_disks()?;
         }
         let resume = |tip: &Header, chain: Option<Chain>, onset, sure_version| {
-            let (term, height) = match onset {
-                Onset::Carried => (state.head_term, state.head.height),
-                Onset::Block { term, head, .. } => (term, head.height),
+            let (term, height, version) = match onset {
+                Onset::Carried => (state.head_term, state.head.height, state.descent.version),
+                Onset::Block {
+                    term,
+                    head,
+                    version,
+                } => (term, head.height, version),
             };
             let earlier = chain.iter().flat_map(|it| &it.disk.term_ends);
             let earlier = earlier.filter(|it| it.height <= height).copied();
@@ -86,7 +90,7 @@ impl Review<'_> {
                 founding: self.founding(),
                 sure_version,
                 orders: state.word_ids(),
-                dropped: self.dropped_orders(choice),
+                dropped: self.dropped_orders(choice, version.least()),
                 kept: chain.map_or(Vec::new(), |it| self.kept(it, choice.view, &evidence)),
             };
             self.resume(choice, tip, onset, weighed)
@@ -326,12 +330,20 @@ impl Review<'_> {
         let Some(own) = witness.view.and_then(|it| self.panel.view(&it)) else {
             return false;
         };
-        [choice.view, &self.recovery.own_view].iter().any(|later| {
-            later.branches == own.branches
-                && later.epoch > own.epoch
-                && later.seat_of_node(&witness.node).is_none()
-                && choice.view.has_been_through(later.epoch)
-        })
+        let kept = choice.view;
+        let is_noted = kept.vacated.iter().any(|&(node, epoch)| {
+            node == witness.node
+                && epoch > own.epoch
+                && kept.branch_of(epoch) == own.branch_of(own.epoch)
+                && kept.seat_of_node(&node).is_none()
+        });
+        is_noted
+            || [choice.view, &self.recovery.own_view].iter().any(|later| {
+                later.branches == own.branches
+                    && later.epoch > own.epoch
+                    && later.seat_of_node(&witness.node).is_none()
+                    && choice.view.has_been_through(later.epoch)
+            })
     }
 
     fn chains(

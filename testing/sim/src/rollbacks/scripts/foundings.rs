@@ -383,10 +383,9 @@ fn an_old_note_makes_no_stranger_of_a_later_foundings_node() -> Checked {
     the_first_node_alone_objects(&mut stage)
 }
 
-/// A known issue: see docs/known-issues.md. Its blocks do not say which of the two foundings was the later.
+/// Only its mark says which of the two foundings was the later.
 #[test]
-#[should_panic(expected = "it stops the cluster")]
-fn known_issue_a_stranger_that_has_lost_its_view_and_its_note_can_stop_the_cluster() {
+fn a_stranger_that_has_lost_its_view_and_its_note_stops_nothing() {
     let mut stage = return_without_a_view(false).unwrap();
     let status = stage.status(0).unwrap().unwrap();
     assert!(status.objectors.is_empty(), "it stops the cluster");
