@@ -92,11 +92,17 @@ fn a_plain_recovery_weighs_the_last_block_of_a_node_that_is_turned_away() {
     stays_pending(&mut world, &order, "was anchored");
 }
 
+/// The node lost its slot after a cold start that it missed, so it may have writes which that start forgot.
 #[test]
 fn a_plain_recovery_waits_for_a_shut_disk_but_not_for_an_empty_one() {
-    let mut world = with_a_node_turned_away();
+    let mut world = World::serving(4);
+    world.stop_nodes([3]);
     let same = disks(&world);
     restart_from(&mut world, same);
+    world.must(Action::Remove(vec![world.nodes[3].id()]));
+    world.until(5000, |it| it.members() == 3);
+    world.must(Action::DeprecateRelease(RELEASE));
+    world.reboot(3);
     write_up_to(&mut world, 10);
     let order = world.recovery(|_| {});
     stays_pending(&mut world, &order, "gets no keys");
@@ -188,21 +194,6 @@ fn a_node_that_the_kept_history_has_revoked_again_holds_no_recovery_up() {
     restart_from(&mut world, old);
     let order = world.recovery(|_| {});
     await_done(&mut world, &order);
-}
-
-/// The registry may have gone back at that start, from writes that only this node has.
-#[test]
-fn a_node_removed_after_a_cold_start_that_it_missed_holds_up_a_plain_recovery() {
-    let mut world = World::serving(4);
-    world.stop_nodes([3]);
-    let same = disks(&world);
-    restart_from(&mut world, same);
-    world.must(Action::Remove(vec![world.nodes[3].id()]));
-    world.until(5000, |it| it.members() == 3);
-    world.must(Action::DeprecateRelease(RELEASE));
-    world.reboot(3);
-    let order = world.recovery(|_| {});
-    stays_pending(&mut world, &order, "gets no keys");
 }
 
 #[test]

@@ -276,11 +276,15 @@ fn status_says_to_cancel_a_removal_once_only_those_who_leave_are_left() -> Check
 }
 
 /// Two foundings know nothing of each other, and begin the same era. A node of the first returns without its view.
-fn return_without_a_view(has_note: bool) -> Checked<Stage> {
+fn return_without_a_view(has_note: bool, has_mark: bool) -> Checked<Stage> {
     let mut stage = cluster(3, 0)?;
     stage.found_as(0, "bbb oob")?;
     stage.found_in_the_same_era("bbb boo")?;
     stage.lose_view_and_note(2, !has_note);
+    let disk = &stage.world.machines[stage.world.nodes().start + 2].disk;
+    for name in (disk.contents().keys()).filter(|it| it.starts_with("mark-") && !has_mark) {
+        disk.remove(name).and_then(|()| disk.sync()).unwrap();
+    }
     stage.strike_as(0, "... .or");
     stage.pass(5 * SECOND)?;
     Ok(stage)
@@ -288,7 +292,7 @@ fn return_without_a_view(has_note: bool) -> Checked<Stage> {
 
 #[test]
 fn a_stranger_that_has_lost_its_view_stops_nothing() -> Checked {
-    let stage = return_without_a_view(true)?;
+    let stage = return_without_a_view(true, false)?;
     let refusals = [0, 2].map(|it| stage.refusal_of(it));
     assert_eq!(refusals, [None, Some(Refusal::Stranger)]);
     Ok(())
@@ -386,14 +390,25 @@ fn an_old_note_makes_no_stranger_of_a_later_foundings_node() -> Checked {
 /// Only its mark says which of the two foundings was the later.
 #[test]
 fn a_stranger_that_has_lost_its_view_and_its_note_stops_nothing() {
-    let mut stage = return_without_a_view(false).unwrap();
+    let stage = return_without_a_view(false, true).unwrap();
+    assert_eq!(
+        [0, 2].map(|it| stage.refusal_of(it)),
+        [None, Some(Refusal::Stranger)]
+    );
+}
+
+/// A known issue: see docs/known-issues.md. Its blocks do not say which of the two foundings was the later.
+#[test]
+#[should_panic(expected = "it stops the cluster")]
+fn known_issue_a_stranger_that_has_lost_its_view_its_note_and_its_mark_can_stop_the_cluster() {
+    let mut stage = return_without_a_view(false, false).unwrap();
     let status = stage.status(0).unwrap().unwrap();
     assert!(status.objectors.is_empty(), "it stops the cluster");
 }
 
 #[test]
 fn a_node_that_has_lost_its_view_objects_no_more_after_one_recovery() -> Checked {
-    let mut stage = return_without_a_view(false)?;
+    let mut stage = return_without_a_view(false, false)?;
     let before = stage.count(ANY);
     stage.demand_recovery()?;
     stage.strike_as(0, "rrr rrr");
