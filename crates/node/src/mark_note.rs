@@ -24,7 +24,7 @@ use kedge_core::{
 use kedge_store::{Disk, DiskError, File};
 use serde::{Deserialize, Serialize};
 
-use crate::{context::Context, sealed_files::MARK_FILE};
+use crate::sealed_files::MARK_FILE;
 
 /// A sync for each mark would double the disk's work.
 const SYNC_PERIOD: Duration = Duration::from_secs(1);
@@ -160,9 +160,14 @@ impl MarkWriter {
         }
     }
 
-    pub fn note_in(&mut self, anchored: &Header, cx: &Context) -> Option<Box<MarkNote>> {
-        let mut note = self.note(anchored, cx.now)?;
-        note.noted.origin = Origin::of(anchored, &cx.view, cx.gate.time_ms());
+    pub fn note_in(
+        &mut self,
+        anchored: &Header,
+        (view, time_ms): (&View, u64),
+        now: Duration,
+    ) -> Option<Box<MarkNote>> {
+        let mut note = self.note(anchored, now)?;
+        note.noted.origin = Origin::of(anchored, view, time_ms);
         Some(note)
     }
 
