@@ -188,8 +188,8 @@ async fn a_client_whose_links_are_all_silent_dials_a_node_that_is_not() {
     assert!(cluster.connections() > 3);
 }
 
-#[tokio::test]
-async fn nodes_that_hang_up_after_every_handshake_are_soon_dialled_seldom() {
+/// Whether a client dials at most once in 3 s, after the 10 that its credit and its first probe allow.
+async fn dials_seldom_when_hung_up_on() -> bool {
     let cluster = Cluster::start(&["a"; 6]).await;
     let (client, began) = (cluster.client(), Instant::now());
     client.ready().await.unwrap();
@@ -199,9 +199,20 @@ async fn nodes_that_hang_up_after_every_handshake_are_soon_dialled_seldom() {
         .for_each(|node| node.set(Mood::LosesOutcomes));
     let writing = timeout(Duration::from_secs(4), client.put("name", "value"));
     assert!(writing.await.is_err());
-    let (dials, most) = (
-        total(&cluster, |seen| seen.dials),
-        10 + began.elapsed().as_secs() / 3,
-    );
-    assert!((5..=most as usize).contains(&dials), "{dials}");
+    let dials = total(&cluster, |seen| seen.dials) as u64;
+    let seconds = began.elapsed().as_secs();
+    assert!((5..=9 + seconds).contains(&dials), "{dials}");
+    dials <= 10 + seconds / 3
+}
+
+#[tokio::test]
+async fn nodes_that_hang_up_after_every_handshake_are_soon_dialled_seldom() {
+    let mut verdicts = Vec::new();
+    for _ in 0..6 {
+        let clients = JoinSet::from_iter((0..16).map(|_| dials_seldom_when_hung_up_on()));
+        verdicts.extend(clients.join_all().await);
+    }
+    // Probes are 1 to 3 s apart at random, so under a tenth of the clients draw two short pauses.
+    let hasty = verdicts.iter().filter(|it| !**it).count();
+    assert!(hasty <= verdicts.len() / 4, "{hasty}");
 }

@@ -215,6 +215,8 @@ impl Pool {
     pub fn answered(&mut self, index: usize, pace: Pace, spent: Option<u8>, now: Instant) {
         let link = &mut self.links[index];
         link.served(pace, now);
+        // A pong does not count: a node may give one, and then hang up on every request.
+        self.search.served();
         match link.paused_until() {
             Some(until) => self.paced_until = self.paced_until.max(until + (until - now)),
             None => self.credit.earn(pace == Pace::Lease),
@@ -318,7 +320,6 @@ impl Pool {
                 link.served(Pace::Write, now);
             }
             self.credit.found(0);
-            self.search.served();
             self.atlas.forgive(link.connection.incarnation);
             self.call_off_search();
         }
