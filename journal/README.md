@@ -197,8 +197,10 @@ One file for each design decision: the problem, the options with their numbers, 
 One file for each: who found it, how it showed, its cause, the fix and its test.
 
 - [A `SecretBinary` came back as text](bugs/a-binary-secret-came-back-as-text.md)
+- [A blob with an altered name opened](bugs/a-blob-with-an-altered-name-opened.md)
 - [A keeper's bundle let a revoked CA's clients back in](bugs/a-bundle-revived-a-revoked-ca.md)
 - [A cache fell behind what its own agent had said](bugs/a-cache-fell-behind-its-agent.md)
+- [A cached answer ignored `Kedge-App`](bugs/a-cached-answer-ignored-its-app.md)
 - [A certificate from before the genesis could get keys of two secrets](bugs/a-certificate-from-before-the-genesis.md)
 - [A change of keys stopped nodes whose disks were full](bugs/a-change-of-keys-stopped-full-disks.md)
 - [A node with only a claim held up a recovery for ever](bugs/a-claim-held-up-a-recovery.md)
@@ -217,18 +219,21 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A deleted or destroyed password was read from a copy](bugs/a-deleted-password-had-a-copy.md)
 - [A demoted replica passed `/readyz`](bugs/a-demoted-replica-said-ready.md)
 - [A replica with a disk from an abandoned recovery never voted again](bugs/a-disk-from-an-abandoned-recovery.md)
+- [A dismissed certifier read on for 90 days](bugs/a-dismissed-certifier-read-on.md)
 - [A recovery dropped revocations along with their history](bugs/a-dropped-historys-revocations.md)
 - [A dropped node whose return was interrupted could never join](bugs/a-dropped-node-was-locked-out.md)
 - [A failed import left an old value current](bugs/a-failed-import-served-an-old-value.md)
 - [A failover passed for a fork](bugs/a-failover-passed-for-a-fork.md)
 - [A fenced node stuck to a dead replica](bugs/a-fenced-node-stuck-to-a-dead-replica.md)
 - [A folder kept the secrets of an app that came and went](bugs/a-folder-kept-a-passing-app.md)
+- [A former member held up a plain recovery](bugs/a-former-member-held-up-a-recovery.md)
 - [A full key stayed overdue after the advised write](bugs/a-full-key-stayed-overdue.md)
 - [A guard that was given up barred every later replica](bugs/a-given-up-guard-barred-new-replicas.md)
 - [The store's random test failed once in a few thousand cases](bugs/a-glance-past-a-damaged-checkpoint.md)
 - [A node that had only glimpsed old disks brought a given-up admin back](bugs/a-glimpse-of-old-disks-revived-an-admin.md)
 - [A key was in use between the writes of its import or restore](bugs/a-half-imported-key-was-used.md)
 - [A confirm that was held back doubled a revoked client's keys](bugs/a-held-confirm-doubled-the-keys.md)
+- [A read that hung in a compaction or a repair went unnoticed](bugs/a-hung-compaction-went-unnoticed.md)
 - [A mount that hung stopped derives](bugs/a-hung-mount-stopped-derives.md)
 - [A joiner that was cut from its region failed every read](bugs/a-joiner-asked-only-silent-lenders.md)
 - [A joiner with one unreadable file never asked again](bugs/a-joiner-with-a-bad-file-stays-out.md)
@@ -258,23 +263,33 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A key did not match its own backup](bugs/a-key-did-not-match-its-own-backup.md)
 - [A lab test failed now and then for a taken port](bugs/a-lab-test-took-the-other-labs-port.md)
 - [A cache hid a write that applied after its 504](bugs/a-late-write-left-the-cache.md)
+- [A late write undid what had followed its repeat at another agent](bugs/a-late-write-undid-what-followed-its-repeat.md)
+- [A later backup of a key retired nothing](bugs/a-later-backup-retired-nothing.md)
 - [A later backup put its retired versions in use](bugs/a-later-backup-revived-retired-versions.md)
 - [A leftover proposal undid a destruction, or its calling off](bugs/a-leftover-proposal-undid-a-destruction.md)
+- [A long read tore among many deletes, or never ended](bugs/a-long-read-tore-or-never-ended.md)
 - [A recovery asked leave to drop writes that were never anchored](bugs/a-loss-was-asked-for-unanchored-writes.md)
+- [A recovery that lost nothing pinned a returning node's old state](bugs/a-lossless-recovery-pinned-a-disk.md)
+- [An accepted loss did not list a generation whose seed it gave up](bugs/a-lost-generation-was-not-listed.md)
 - [A migration shuts out a replica, by an order that never passed (open)](bugs/a-migration-shuts-out-a-replica.md)
 - [After a cold start, cosign could not verify with a new key](bugs/a-new-key-had-no-version-one.md)
 - [A new key took the numbers of the destroyed one whose name it had](bugs/a-new-key-took-a-destroyed-ones-numbers.md)
 - [A new secret passed for the deleted one of its name](bugs/a-new-secret-passed-for-the-deleted-one.md)
+- [A service was not told that a passing secret had gone](bugs/a-passing-secret-was-not-told.md)
 - [`status` hid the step for a last member that lacks a value](bugs/status-hid-the-step-for-a-last-member.md)
 - [`--keep` was offered a node that its own history had revoked](bugs/keep-was-offered-a-revoked-stranger.md)
 - [A node said that it served while its certificate had expired](bugs/a-node-served-with-an-expired-certificate.md)
 - [A node without news refused good certificates](bugs/a-node-without-news-refused-certificates.md)
 - [A paused agent stopped the other renderers of its folder](bugs/a-paused-agent-stopped-other-renderers.md)
+- [A pong ended a client's back-off](bugs/a-pong-ended-the-back-off.md)
 - [A promise that was called off barred a replica's restart for good](bugs/a-promise-that-was-called-off.md)
 - [A recovery went on from a majority that never heard of its removal](bugs/a-recovery-from-a-majority-that-was-removed.md)
 - [A recovery asked for admins whom its registry refused](bugs/a-recovery-asked-for-admins-whom-it-refused.md)
 - [A plain recovery passed over a node whose disk it kept shut](bugs/a-recovery-passed-over-a-shut-disk.md)
+- [Survivors could not step over a recovery's empty blocks](bugs/a-recovery-stopped-the-step.md)
+- [A repeat applied in two apps](bugs/a-repeat-applied-in-two-apps.md)
 - [At format 5 a repeated create with a period was refused](bugs/a-repeated-create-was-refused.md)
+- [A restart made an agent ready while its service had old secrets](bugs/a-restart-made-an-agent-ready.md)
 - [A node that alone remembered its restoration was not heard](bugs/a-restored-node-was-not-heard.md)
 - [Another history's drop let a node in](bugs/another-historys-drop-let-a-node-in.md)
 - [A restarted node did not save an order](bugs/a-restarted-node-did-not-save-an-order.md)
@@ -306,6 +321,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A replica that restarted while another of three was down stopped the registry](bugs/a-restart-beside-a-lost-replica.md)
 - [A restart forgets which clock was outvoted (open)](bugs/a-restart-forgot-an-outvoted-clock.md)
 - [`app restore --between` freed a client that was revoked at another time](bugs/a-restoration-by-time-freed-a-thief.md)
+- [A whole restore served clients that were revoked after its backup](bugs/a-restore-revived-revoked-clients.md)
 - [A restored cluster could not dismiss the old one's certifiers](bugs/a-restored-certifier-stayed.md)
 - [A restored cluster could not recover at its first start](bugs/a-restored-cluster-could-not-recover.md)
 - [A restored key gave a lost version's number to another seed](bugs/a-restored-key-reused-a-number.md)
@@ -328,6 +344,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [`registry replace` with the slot's own key said that the old machine was shut out](bugs/a-slots-own-key-replaced-it.md)
 - [An admin's slow clock could make a recovery needed twice](bugs/a-slow-admin-numbered-the-group.md)
 - [A replica's slow clock was never outvoted](bugs/a-slow-clock-was-never-outvoted.md)
+- [A slow link kept a far clock from being outvoted](bugs/a-slow-link-shielded-a-far-clock.md)
 - [A stale file of keys passed while its issuer was revoked](bugs/a-stale-file-revived-a-withdrawn-key.md)
 - [A profile with an abandoned line of admins is refused by an older registry](bugs/a-stale-line-shuts-an-admin-out.md)
 - [A stalled reader of the log froze a server](bugs/a-stalled-log-reader-froze-a-server.md)
@@ -336,30 +353,41 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A stopping agent left patches unanswered](bugs/a-stopping-agent-dropped-requests.md)
 - [A stopping leader handed over to nobody](bugs/a-stopping-leader-had-no-heir.md)
 - [A storm of joins that was short of CPU fed itself](bugs/a-storm-of-joins-fed-itself.md)
+- [A survivor that had missed a write asked the dead first](bugs/a-survivor-asked-the-dead-first.md)
 - [One admin could prolong a probation, and so stay in office](bugs/a-thief-prolonged-the-probation.md)
 - [A torn audit file failed every export](bugs/a-torn-audit-file-fails-every-export.md)
 - [A read showed half of a write just after the format was raised](bugs/a-torn-read-after-the-raise.md)
+- [A keeper that was revoked under another name split old and new replicas](bugs/a-twins-keeper-split-the-replicas.md)
 - [A client without a lease yet read behind itself](bugs/a-vouched-client-read-behind-itself.md)
 - [A recovery that only waited let another history's admins rule](bugs/a-waiting-recovery-gave-another-history-the-rule.md)
 - [A write was dated before its sequencer's machine slept](bugs/a-write-dated-before-a-suspension.md)
 - [Nodes signed for callers who had gone](bugs/abandoned-batches.md)
 - [`admin set` said that the registry refused, although it was carried out](bugs/admin-set-refused-but-applied.md)
+- [Admins who never took office could revoke in a healthy cluster](bugs/admins-who-never-took-office-revoked.md)
 - [A recovery adopted two views in turn for ever](bugs/adoptions-without-end.md)
 - [Three messages misled an operator who had only the manual](bugs/advice-that-led-nowhere.md)
 - [The agent aborted if it could not write its log](bugs/agent-dies-of-its-log.md)
 - [The agent dated a repeated write anew](bugs/agent-dropped-a-writes-date.md)
 - [An agent was healthy without a role, and its patches queued through an outage](bugs/agent-healthy-without-a-role.md)
 - [With a million revoked clients, writes stalled at every snapshot](bugs/all-replicas-wrote-their-snapshots-at-once.md)
+- [An abandoned attempt undid later calls](bugs/an-abandoned-attempt-undid-later-calls.md)
 - [An accepted loss was reported as none](bugs/an-accepted-loss-was-not-stated.md)
 - [An agent locked itself out of a folder that it had taken over](bugs/an-agent-locked-itself-out-of-a-folder.md)
 - [An agent was ready for too long](bugs/an-agent-was-ready-for-too-long.md)
+- [The retry of an alias call reported a failure after it had applied](bugs/an-alias-retry-reported-a-failure.md)
+- [An earlier copy of a withdrawn proposal was carried out](bugs/an-earlier-copy-outlived-its-withdrawal.md)
 - [An earlier `recover` took the place of a later one](bugs/an-earlier-recovery-overtook-a-later.md)
 - [Survivors with every write stayed down for an empty block](bugs/an-empty-block-stopped-the-survivors.md)
+- [A certificate that `renewals off` had ended came back](bugs/an-ended-certificate-came-back.md)
+- [An expiry forgot the kinds and copies of inherited versions](bugs/an-expiry-forgot-inherited-kinds-and-copies.md)
 - [An export took a silent node's trail for absent](bugs/an-export-did-not-say-who-was-silent.md)
 - [A joiner with a full disk kept dead members from being dropped](bugs/an-idle-joiner-stopped-the-drop.md)
+- [An import filled a destroyed secret that was made here](bugs/an-import-filled-a-destroyed-secret.md)
+- [An import took a destroyed key's numbers](bugs/an-import-took-a-destroyed-keys-numbers.md)
 - [An import took a secret of the same second for its own copy](bugs/an-import-took-a-twin-for-its-copy.md)
 - [At format 5 an import's marks became retirements](bugs/an-imports-marks-became-retirements.md)
 - [An issuer whose nodes were all dropped was taken for a typing mistake](bugs/an-issuer-of-dropped-nodes-was-unknown.md)
+- [An issuer with a new name and all new keys ended its revocations](bugs/an-issuer-with-a-new-name-and-keys.md)
 - [A PSS signature with an unusual salt was called false](bugs/an-odd-salt-was-called-false.md)
 - [An old agent erased a history again](bugs/an-old-agent-erased-a-history-again.md)
 - [One old entry let replicas follow their clocks' step back](bugs/an-old-entry-bore-out-a-step-back.md)
@@ -373,6 +401,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A date that could not be read lost its veto](bugs/an-unreadable-date-lost-its-veto.md)
 - [0.5.0 could not read 0.4.0's audit cursor](bugs/an-upgrade-broke-the-audit-cursor.md)
 - [Long answers were charged only once they were ready to send](bugs/answers-were-charged-too-late.md)
+- [`AWSPREVIOUS` gave a version from further back](bugs/awsprevious-gave-an-older-version.md)
 - [A backup held the policy of one moment and the records of an earlier one](bugs/backup-of-two-moments.md)
 - [`backup --out -` succeeded, and piped no backup](bugs/backup-to-a-dash.md)
 - [One bad sector hid the rest of an audit file](bugs/bad-sector-hid-an-audit-file.md)
@@ -387,6 +416,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Five small oversights in the clients](bugs/clients-small-oversights.md)
 - [Small ways in which clients stuck](bugs/clients-small-stalls.md)
 - [Library clients that were not answered sent more](bugs/clients-that-are-not-answered-send-more.md)
+- [After a cold start, survivors with every write were said to lack the data](bugs/cold-survivors-were-said-to-lack-the-data.md)
 - [Compaction filled short disks, and freed nothing on full ones](bugs/compaction-ignored-the-room.md)
 - [Custody left the first admin's CAs and delegates](bugs/custody-leaves-a-way-in.md)
 - [A node that was cut off stranded the clients of a new app](bugs/cut-off-node-stranded-a-new-app.md)
@@ -411,6 +441,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Two recoveries gave out one era](bugs/era-given-out-twice.md)
 - [Messages that named no cause, or a safeguard that was not there](bugs/errors-that-named-no-cause.md)
 - [Expired secrets got new ones refused on short disks](bugs/expired-secrets-held-the-disks.md)
+- [Expiries filled short disks, and stopped every app's reads](bugs/expiries-filled-the-disks.md)
 - [One app's expiries made a block that no link carried](bugs/expiries-make-too-large-a-block.md)
 - [An export called a stopped member's records lost](bugs/export-cried-gap-for-a-stopped-member.md)
 - [After 2,000 boots of a node, no export with a cursor got its trail](bugs/export-died-after-a-crash-loop.md)
@@ -457,6 +488,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [After `admin set`, new issuers and nodes could not join](bugs/issuer-made-again-is-dead.md)
 - [Two joiners that were sent back too soon](bugs/joiners-after-a-recovery.md)
 - [Joiners with bad disks stopped a healthy majority](bugs/joiners-cost-the-majority.md)
+- [A crowd of joiners used up a backup's tries](bugs/joiners-used-up-a-backups-tries.md)
 - [The status offered nodes that `--keep` then refused](bugs/keep-was-offered-nodes-that-it-refused.md)
 - [One keeper locked out another CA's clients](bugs/keeper-locks-out-others.md)
 - [Keeping a stranger never ended, if a release had been revoked](bugs/keeping-a-stranger-never-ended.md)
@@ -468,6 +500,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A node wrote under keys that the cluster had given up](bugs/keys-of-an-unchecked-registry.md)
 - [Keys stopped rotating after a wrong clock was mended](bugs/keys-stopped-rotating-after-a-wrong-clock.md)
 - [A disk got keys that no saved view led to](bugs/keys-that-no-view-led-to.md)
+- [KMS called a retired version's proof false](bugs/kms-called-a-retired-versions-proof-false.md)
 - [KV version 1 differed from Vault's in three answers](bugs/kv-1-differed-from-vault.md)
 - [The signatures of a lapsed proposal still allowed its release](bugs/lapsed-proposal-allows-its-release.md)
 - [The registry's largest state did not fit a link](bugs/largest-view-outgrew-a-link.md)
@@ -525,6 +558,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [One value that no disk had stopped every app for good](bugs/one-lost-value-stops-all.md)
 - [One name froze a whole rendered folder](bugs/one-name-froze-a-folder.md)
 - [The first rule for doubt let one replica's clock stop service](bugs/one-replicas-clock-stopped-service.md)
+- [One `repoint` let `root retire` cut off the plain clients](bugs/one-repoint-disarmed-root-retire.md)
 - [Small untruths of the operator's commands and manual](bugs/operators-false-sentences.md)
 - [An order with no basis never went stale](bugs/order-without-a-basis.md)
 - [`node remove` said "Done" after it was called off](bugs/orders-that-wait.md)
@@ -597,6 +631,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Sixteen restores took versions past 2^53](bugs/restores-used-up-the-versions.md)
 - [`root retire` cut off the clients that had moved](bugs/retire-cuts-off-the-moved.md)
 - [`root retire` from another admin's folder cut off moved clients](bugs/retire-from-another-folder.md)
+- [Retired replicas made a registry, and served old values](bugs/retired-replicas-made-a-registry.md)
 - [One write id applied twice](bugs/retry-applied-twice.md)
 - [A returning node dropped blocks that it had acknowledged](bugs/returning-node-drops-its-blocks.md)
 - [Revocations in a row took half a second each](bugs/revocations-in-a-row-took-half-a-second-each.md)
@@ -604,9 +639,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Replicas could not roll off a release that was revoked first](bugs/revoked-release-blocks-the-roll.md)
 - [Two histories with an `admin set` each leave no way on](bugs/rival-admins-left-no-way-on.md)
 - [`rollback` trusted dates that `time set` had made wrong](bugs/rollback-across-a-correction.md)
+- [`rollback` called a staged version lost](bugs/rollback-called-a-staged-version-lost.md)
 - [`rollback` kept a bad deploy's lifetime](bugs/rollback-kept-a-bad-lifetime.md)
+- [`rollback` left the versions of a deleted secret open](bugs/rollback-left-a-deleted-secrets-versions-open.md)
 - [A rollback left a revived secret](bugs/rollback-left-a-revived-secret.md)
 - [`rollback` left bad values, revived hidden ones, and exited with 0](bugs/rollback-misjudges.md)
+- [`rollback` overlooked an import that had old dates](bugs/rollback-overlooked-an-import.md)
+- [`rollback` served a token after its end](bugs/rollback-served-an-ended-token.md)
+- [`rollback` took equal bytes for the same kind](bugs/rollback-took-equal-bytes-for-one-kind.md)
 - [`rollback` changed one secret in several writes](bugs/rollback-took-several-writes.md)
 - [`rollback` took a long-deleted value for the one of its time](bugs/rollback-took-what-an-expiry-left.md)
 - [After a time that was set back, a rollback changed nothing and exited with 0](bugs/rollback-trusted-a-lowered-floor.md)
@@ -623,6 +663,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A returning node with a disk of the documented size never caught up](bugs/set-aside-fills-the-disk.md)
 - [A watch stayed silent when its prefix became a share](bugs/share-under-a-watch.md)
 - [A recovery lost more than it showed, or asked where nothing was lost](bugs/shown-loss-untrue.md)
+- [A restarted cluster took a member's silence for consent](bugs/silence-was-taken-for-consent.md)
 - [Silent callers took every file of a server](bugs/silent-callers-took-every-file.md)
 - [Behind random cuts, writes waited longer than the tests admitted](bugs/slow-behind-random-cuts.md)
 - [On a slow link a node never caught up](bugs/slow-link-never-catches-up.md)
@@ -643,7 +684,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [The tests' fake beacon died of a stray datagram](bugs/the-fake-beacon-died-of-a-stray-datagram.md)
 - [A cut-off node lost its last refusal over HTTP/2](bugs/the-last-refusal-over-http2-was-lost.md)
 - [The last acknowledged write went when the registry went back a moment](bugs/the-last-write-before-a-power-loss.md)
+- [The `rollback` of 0.5.0 failed at new servers](bugs/the-old-rollback-failed-at-new-servers.md)
 - [Replacing the only replica lost every later root](bugs/the-only-replica-was-replaced.md)
+- [The order of two CAs' revocations decided whether one revived the other](bugs/the-order-of-two-revocations-decided.md)
 - [The test of slow readers needed a fast machine](bugs/the-slow-readers-test-needed-a-fast-machine.md)
 - [Three errors of the lab](bugs/three-errors-of-the-lab.md)
 - [Three more bugs where two interfaces meet on one secret](bugs/three-more-where-interfaces-meet.md)
@@ -654,6 +697,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A watch was too old although nodes remembered](bugs/too-old-although-a-node-remembers.md)
 - [What a copy could not write stayed, uncounted](bugs/torn-copy-stays.md)
 - [Nodes with torn logs waited for a block that needed their acks](bugs/torn-logs-wait-for-a-block.md)
+- [Transit bound associated data where Vault does not](bugs/transit-bound-data-that-vault-does-not.md)
 - [Transit dropped settings and contexts, and said 200](bugs/transit-drops-fields.md)
 - [Transit went on publishing a disabled key](bugs/transit-published-a-disabled-key.md)
 - [Transit's refusal of a passed-over field misled, or was missing](bugs/transits-refusals-misled-or-were-missing.md)
