@@ -84,6 +84,8 @@ impl Store {
         }
         let pending = self.maintenance.checkpoints.pending.as_ref()?;
         match &pending.draft {
+            // Its draft would take the log's last room, at each try.
+            None if !self.may_fit_a_checkpoint() => None,
             None => {
                 let file = self.log.new_file(Kind::Checkpoint, pending.order);
                 Some(Task::WriteCheckpoint(Arc::new(file), pending.start.clone()))

@@ -80,6 +80,11 @@ impl Store {
         }
     }
 
+    pub(super) fn may_fit_a_checkpoint(&self) -> bool {
+        let least = self.shared.state.read().index.totals().leaf_bytes;
+        (self.maintenance.space).is_none_or(|it| self.stats().disk_bytes + least <= it)
+    }
+
     pub(super) fn allowance(&self) -> Allowance {
         let Some(((usable, live), space)) = self.usable_and_live().zip(self.maintenance.space)
         else {

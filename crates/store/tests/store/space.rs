@@ -154,6 +154,26 @@ fn a_disk_that_something_else_has_filled_takes_deletes_and_offers_no_room() {
     assert_eq!(node.disk.ballast(), ballast);
 }
 
+#[test]
+fn no_checkpoint_is_drafted_until_the_index_fits() {
+    let mut truth = history(2000, 1);
+    let mut node = Node::with(1, &truth);
+    node.settle();
+    let before = node.files("index");
+    for _ in 0..400 {
+        node.disk.set_size(node.disk.used_bytes() + (10 << 10));
+        (0..11).for_each(|_| node.tick());
+        truth.block(&[Write::Put(0, 2000)]);
+        node.follow(&truth);
+    }
+    assert_eq!(node.files("index"), before);
+    node.disk.set_size(1 << 30);
+    node.settle();
+    assert_ne!(node.files("index"), before);
+    node.crash();
+    node.assert_holds(&truth);
+}
+
 /// The node has missed an overwrite of most values, and has jumped. Old and new don't both fit its disk.
 fn jumped_on_a_small_disk(count: u32, len: usize) -> (Node, Node, Truth, u64) {
     let mut truth = Truth::default();
