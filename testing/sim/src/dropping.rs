@@ -9,6 +9,7 @@ use kedge_core::{
     write::Outcome,
 };
 use kedge_registry::admin::{Action, Logbook, Order, Revocation};
+use kedge_server::overview::Overview;
 use kedge_testkit::MemDisk;
 use rand::{SeedableRng, seq::SliceRandom};
 
@@ -287,6 +288,24 @@ fn cold_survivors_with_every_write_lack_no_data_and_wait_only_for_the_admins() -
     ));
     world.await_orders()?;
     world.demand_progress(PATIENCE)
+}
+
+#[test]
+fn status_advises_no_removal_while_a_recovery_bars_it() -> Checked {
+    let mut world = settled(5, 0)?;
+    world.befall(Fate::Killed, &Vec::from_iter(world.nodes().skip(2)));
+    let advises_removal = |world: &mut World| -> Checked<bool> {
+        world.run_for(10 * SECOND)?;
+        let findings = Overview::of(&world.ready_leader().unwrap().status()).findings;
+        let short = findings
+            .iter()
+            .find(|it| it.problem.starts_with("a majority needs"));
+        Ok(short.unwrap().remedy.contains("node remove"))
+    };
+    assert!(advises_removal(&mut world)?);
+    order_recovery(&mut world, false);
+    assert!(!advises_removal(&mut world)?);
+    Ok(())
 }
 
 #[test]

@@ -326,6 +326,9 @@ fn of_majority(status: &Status, nodes: &[Node]) -> Option<Finding> {
         let short = count(margin.spare.unsigned_abs() as usize, "more key node");
         // The registry removes no last member, and without a majority no joiner becomes one.
         let remedy = match do_only_leavers_run(status) {
+            _ if status.recovery.is_some() => {
+                "bring back the silent members, or end the recovery first"
+            }
             true => {
                 "only members that are being removed still run: bring back another, or run \
                  `kedge node remove --cancel`, and then remove those that are gone for good"
