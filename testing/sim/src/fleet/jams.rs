@@ -99,7 +99,9 @@ async fn a_way_that_has_only_got_longer_does_not_keep_a_fleet_paced() {
 async fn known_issue_a_load_that_is_suddenly_near_the_capacity_is_late_at_first() {
     let mut fleet = Fleet::behind_tunnels(DEEP).await;
     let span = fleet.run(3, USUAL).await;
-    assert!(fleet.share(span).await > 0.99, "its start is late");
+    let share = fleet.share(span).await;
+    assert!(share > 0.8, "it has got worse: {share}");
+    assert!(share > 0.99, "its start is late");
 }
 
 #[tokio::test(start_paused = true)]
@@ -109,6 +111,7 @@ async fn known_issue_a_deep_queue_takes_ten_seconds_to_drain() {
     fleet.change_tunnels(|it| it.each_packet *= TIMES);
     let span = fleet.run(10, USUAL).await;
     let goodput = fleet.share(span).await * f64::from(TIMES);
+    assert!(goodput > 0.1, "it has got worse: {goodput}");
     assert!(goodput > 0.5, "most of the goodput is lost");
 }
 
@@ -118,5 +121,7 @@ async fn known_issue_a_deep_queue_takes_ten_seconds_to_drain() {
 async fn known_issue_a_longer_way_is_paced_for_some_seconds() {
     let mut fleet = Fleet::on_a_longer_way().await;
     let span = fleet.run(5, USUAL).await;
-    assert!(fleet.share(span).await > 0.99, "it is taken for a jam");
+    let share = fleet.share(span).await;
+    assert!(share > 0.5, "it has got worse: {share}");
+    assert!(share > 0.99, "it is taken for a jam");
 }

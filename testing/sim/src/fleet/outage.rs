@@ -49,6 +49,16 @@ impl Fleet {
         late
     }
 
+    /// For a known issue, which must get no worse than its row says.
+    async fn stays_late_under(&mut self, most_ms: u64) -> Duration {
+        let late = self.stays_late().await;
+        assert!(
+            late.as_millis() < most_ms.into(),
+            "it has got worse: {late:?}"
+        );
+        late
+    }
+
     /// No node knows of it, so none calls back.
     async fn cut_for(&mut self, seconds: usize) {
         self.cut(true);
@@ -130,7 +140,7 @@ async fn known_issue_near_the_capacity_a_long_stall_leaves_a_fleet_late_for_over
     let mut fleet = Fleet::on_machines(Udp::Open, true).await;
     fleet.stall(|_| true, 10);
     fleet.run(10, USUAL).await;
-    let late = fleet.stays_late().await;
+    let late = fleet.stays_late_under(3000).await;
     assert!(late < AT_ONCE, "it stays late for {late:?}");
 }
 
@@ -140,6 +150,14 @@ async fn small_fleet(nodes: u8) -> Fleet {
     fleet.grow(CLIENTS / 6);
     fleet.run(20, USUAL).await;
     fleet
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_fleet_is_on_time_at_once_after_a_cut_that_its_leases_outlast() {
+    let mut fleet = small_fleet(6).await;
+    fleet.cut_for(3).await;
+    let late = fleet.stays_late().await;
+    assert!(late < AT_ONCE, "{late:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -160,7 +178,7 @@ async fn known_issue_a_few_of_a_small_fleet_are_slow_to_return_after_a_cut_that_
     let mut fleet = small_fleet(6).await;
     for seconds in [8, 9, 20] {
         fleet.cut_for(seconds).await;
-        let late = fleet.stays_late().await;
+        let late = fleet.stays_late_under(1000).await;
         assert!(late < AT_ONCE, "it stays late for {late:?}");
         fleet.run(15, USUAL).await;
     }
@@ -182,7 +200,7 @@ async fn a_small_fleet_is_on_time_within_a_second_of_its_only_nodes_restart() {
 async fn known_issue_a_crowd_is_slow_to_return_after_a_cut_in_its_own_network() {
     let mut fleet = Fleet::on_machines(Udp::Open, true).await;
     fleet.cut_for(8).await;
-    let late = fleet.stays_late().await;
+    let late = fleet.stays_late_under(7000).await;
     assert!(late < AT_ONCE, "it stays late for {late:?}");
 }
 
@@ -194,6 +212,7 @@ async fn known_issue_a_crowd_is_slow_to_leave_blocked_udp() {
     fleet.settle().await;
     fleet.lose(100);
     let late = fleet.stays_late().await;
+    fleet.stays_late_under(7000).await;
     assert!(late < 4 * AT_ONCE, "it stays late for {late:?}");
 }
 
@@ -224,5 +243,6 @@ async fn known_issue_clients_whose_own_nodes_fall_silent_together_are_slow_to_tr
     let silent = ["node-0", "node-1", "node-2", "node-3"];
     fleet.stall(|entry| silent.contains(&&*entry.address), 100);
     let late = fleet.stays_late().await;
+    fleet.stays_late_under(8000).await;
     assert!(late.is_zero(), "some are late for {late:?}");
 }
