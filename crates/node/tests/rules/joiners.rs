@@ -6,6 +6,7 @@ use kedge_core::{
     format::Format,
     ids::Nonce,
     log::{Digest, Header},
+    seats::Seat,
     session::{ToNode, ToRegistry},
     status::{Refusal, Report},
     view::{Change, Slot, SlotState},
@@ -210,19 +211,40 @@ pub fn seat_members(script: &mut Script, regions: &str) {
     script.confirm();
 }
 
+fn is_ready_without(script: &mut Script, unheard: Option<Seat>) -> bool {
+    report_after(script, |script| {
+        let block = child_of(&script.header);
+        let (mut news, seats) = (script.news_of(&block), script.view.slots.keys().copied());
+        news.route.heard = seats.filter(|it| Some(*it) != unheard).collect();
+        script.hear(script.process(SEQUENCER), Message::Spread(news));
+        script.anchor(&block);
+    });
+    script.node.gate().is_spare()
+}
+
+#[test]
+fn of_two_joiners_for_two_lone_members_only_the_first_is_ready_early() {
+    let is_ready = |members: &str, is_first| {
+        let mut script = joiner();
+        seat_members(&mut script, &format!("{members}b"));
+        let seat = members.len() as Seat + 1;
+        let mut other = Slot::clone(&script.view.slots[&seat]);
+        other.state = SlotState::Joining;
+        other.incarnation.as_mut().unwrap().since_epoch *= u64::from(is_first);
+        script.change(Change::Slot(seat, Arc::new(other)));
+        script.confirm();
+        is_ready_without(&mut script, None)
+    };
+    assert!(is_ready("aaaabc", true) && !is_ready("aaaabc", false));
+    assert!(is_ready("aaabbc", false));
+}
+
 #[test]
 fn a_joiner_is_ready_early_only_if_any_stop_leaves_members_in_two_regions() {
     let is_ready = |regions: &str, unheard| {
         let mut script = joiner();
         seat_members(&mut script, regions);
-        report_after(&mut script, |script| {
-            let block = child_of(&script.header);
-            let (mut news, seats) = (script.news_of(&block), script.view.slots.keys().copied());
-            news.route.heard = seats.filter(|it| Some(*it) != unheard).collect();
-            script.hear(script.process(SEQUENCER), Message::Spread(news));
-            script.anchor(&block);
-        });
-        script.node.gate().is_spare()
+        is_ready_without(&mut script, unheard)
     };
     assert!(is_ready("aaaaabc", None));
     assert!(!is_ready("aaaaabc", Some(7)));

@@ -229,6 +229,27 @@ fn short_disks_erase_expired_secrets_early_once_a_writers_clock_agrees() {
 }
 
 #[test]
+fn a_write_that_short_disks_refused_passes_once_other_secrets_have_expired() {
+    let mut scene = Scene::new();
+    let token = |name: &str| {
+        let (value, ttl_seconds) = (vec![0; 50_000].into(), Some(45));
+        Write::new(name, Action::Put { value, ttl_seconds }, Condition::Always)
+    };
+    scene.write(token("first"));
+    let try_another = |scene: &mut Scene| {
+        for seat in [OTHER, SEQUENCER] {
+            (scene.script).hear(scene.script.process(seat), Message::Room(12_000));
+        }
+        scene.script.pass(11 * MOMENT);
+        scene.write(put("second", None))
+    };
+    assert!((0..3).all(|_| try_another(&mut scene) == Outcome::DisksFull));
+    scene.set_time(START + 60_000);
+    scene.clock_ms = Some(START + 60_000);
+    assert!((0..3).any(|_| matches!(try_another(&mut scene), Outcome::Done { .. })));
+}
+
+#[test]
 fn expiries_slow_down_as_the_disks_fill_but_never_stop() {
     let mut scene = Scene::new();
     scene.forward((0..1000).map(|n| put(&n.to_string(), Some(10))));

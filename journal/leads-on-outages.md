@@ -1,0 +1,29 @@
+# Leads on outages: what became of each
+
+Models that tested 0.5.0 left leads on membership, disks and hangs. "By reading" means that nothing was run.
+
+## Shown, and fixed
+[A hung compaction](bugs/a-hung-compaction-went-unnoticed.md), [an index larger than the room](bugs/a-checkpoint-that-could-not-fit.md), [keys on full disks](bugs/refused-keyed-writes-filled-the-disks.md), [an empty block](bugs/an-empty-block-stopped-the-survivors.md), [a survivor that asks the dead](bugs/a-survivor-asked-the-dead-first.md), [a backup among joiners](bugs/joiners-used-up-a-backups-tries.md), and [the step on probation](bugs/cold-survivors-were-said-to-lack-the-data.md).
+
+## Ruled out, by reading
+| Lead | Why |
+|---|---|
+| With two of three regions gone for good, new nodes there never become members | True, and meant: a joiner's ack is no second region's copy of the state. `node remove` of the dead ends it. `cuts.md` said "a node" for "a member" |
+| A node that was dropped just before a wave returns only as a joiner | One member of three runs, and that is no majority |
+| An idle joiner needs no bad disk to stop a drop | [The fix](bugs/an-idle-joiner-stopped-the-drop.md) goes by whether it stores blocks, and not by why |
+| With `--keep-deleted`, a delete frees no disk | It must not. A shorter setting applies to what is kept, and `storage.md` now says so |
+| Survivors stay down if they have missed only an expiry. A tester showed this | They can't tell it from a client's write, since they have only the digest after it |
+
+## Open
+**One lost record stops every app.** Nothing was built. The header could name the damaged app in 16 more bytes: beside the XOR of all records' digests, keep the sum of each digest times its app's id, in GF(2^128). If one app's records are wrong, the quotient of the two differences is its id. That is the small part. No node is whole then, so none may sequence or acknowledge. A majority would have to write the app off in a block that changes the digest, every read, write, copy and backup would have to refuse that app, and the admins would need a way to restore it. That is a new protocol in the part that keeps acknowledged writes.
+
+**A copy that new blocks have filled.** [Two earlier fixes lost values](bugs/paused-node-fills-its-own-disk.md). On paper, a node could refuse blocks only until a peer first answers. But it must then fetch those blocks, which takes the same room.
+
+**Scattered deletes on a disk that something else has filled** use up the ballast and free nothing, since no segment becomes three quarters garbage. A tester saw it twice, with 18,000 of 100,000 secrets.
+
+**Untraced.** One hang in a run of batches, one `recover` that gave no answer, a pause of 55 s, and replicas out of reach in two runs. None was seen again, and none was looked for here.
+
+## Three cases that could not finish their set-up
+- `cold-start-never-ends` needs 6,300 writes in a row within 240 s, through relays in its own Python process, in four parts at once. It stopped there on 0.5.0's executable too. One cluster alone made 50 to 90 writes a second on either. Its two parts that have the trigger pass when each runs alone.
+- `ready-joiners-end-two-regions` waits 150 s for a second joiner, whose copy takes longer. That one must wait: were it ready, the two stops would leave members in one region. `of_two_joiners_for_two_lone_members_only_the_first_is_ready_early` has its layout.
+- `expired-secrets-hold-the-disks` waits for a refusal that no longer comes, since its secrets of one second are erased as room gets short. `a_write_that_short_disks_refused_passes_once_other_secrets_have_expired` asks what it asks.
