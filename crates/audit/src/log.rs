@@ -19,6 +19,8 @@ use crate::{Record, reach::Reach, record::Account};
 pub const CAPACITY: usize = 16 << 20;
 /// So that a flood fills the log only if the disk is slower than the flood.
 const SEAL_EARLY_BYTES: usize = 1 << 20;
+/// In cluster time, which moves about once a second.
+const SEALED_WITHIN_MS: u64 = 2000;
 
 #[derive(Default)]
 pub struct Log {
@@ -26,6 +28,8 @@ pub struct Log {
     /// Gathered, or sealed and not yet written.
     pub(crate) unwritten_bytes: AtomicUsize,
     pub(crate) sealer: OnceLock<Thread>,
+    /// The time of the oldest record that no reported head covers, or 0.
+    unsealed_since_ms: AtomicU64,
     state: Mutex<State>,
 }
 
@@ -41,6 +45,8 @@ pub(crate) struct Gathered {
     pub bytes: Vec<u8>,
     pub records: u64,
     pub dropped: u64,
+    /// As [`Log::unsealed_since_ms`], of these.
+    since_ms: u64,
     /// Of the dropped ones too.
     pub reach: Reach,
 }
@@ -51,6 +57,10 @@ impl Log {
         self.made.fetch_add(1, Relaxed);
         let State { gathered, taken } = &mut *self.state.lock();
         gathered.reach.extend(Reach::of(record));
+        if gathered.since_ms == 0 {
+            gathered.since_ms = record.time_ms.max(1);
+            _ = (self.unsealed_since_ms).compare_exchange(0, gathered.since_ms, Relaxed, Relaxed);
+        }
         let start = gathered.bytes.len();
         gathered.bytes = wire::encode_onto(record, mem::take(&mut gathered.bytes));
         let bytes = gathered.bytes.len() - start;
@@ -72,6 +82,21 @@ impl Log {
         if (start + 1..=start + bytes).contains(&SEAL_EARLY_BYTES) {
             self.sealer.get().inspect(|sealer| sealer.unpark());
         }
+    }
+
+    /// Whether a record should have been sealed by this cluster time. If so, it wakes the sealer, whose clock may stand still.
+    pub fn is_overdue(&self, time_ms: u64) -> bool {
+        let since_ms = self.unsealed_since_ms.load(Relaxed);
+        // † Or a host could stall the sealer, and hide any length of reads by a kill.
+        let is_late = since_ms > 0 && time_ms.abs_diff(since_ms) > SEALED_WITHIN_MS;
+        is_late && self.sealer.get().inspect(|it| it.unpark()).is_some()
+    }
+
+    /// Once all that was taken is in a reported head.
+    pub(crate) fn note_sealed(&self) {
+        let state = self.state.lock();
+        self.unsealed_since_ms
+            .store(state.gathered.since_ms, Relaxed);
     }
 
     pub(crate) fn is_half_full(&self) -> bool {

@@ -42,6 +42,9 @@ pub struct Chain {
     pub anchored: u64,
     /// If not, the node still runs, or it was killed and its last records may never have been sealed.
     pub closed: bool,
+    /// When a later chain began, if that was read. Its boot was over by then.
+    #[serde(skip)]
+    pub followed_ms: Option<u64>,
     /// If not 0, it is no chain, and stands for so many old ones of which the registry has only a sum.
     pub summed: u64,
     pub problems: Vec<Problem>,
@@ -131,7 +134,7 @@ impl Folder {
     ) -> io::Result<Vec<Chain>> {
         let mut predecessors = Vec::new();
         let mut each = |entry: Entry<'_>| match entry.record.event {
-            Event::Follows(head) => predecessors.push(head),
+            Event::Follows(head) => predecessors.push((head, entry.record.time_ms)),
             _ => each(entry),
         };
         let mut readers = Readers {
@@ -184,8 +187,9 @@ impl Folder {
                 }
             }
         }
-        for head in predecessors {
+        for (head, time_ms) in predecessors {
             let reader = readers.of(head.chain);
+            reader.found.followed_ms = reader.found.followed_ms.max(Some(time_ms));
             reader.followed_at = reader.followed_at.max(head.records);
         }
         let sum = heads.iter().find(is_sum).map(|it| readers.check_sum(it));
@@ -256,6 +260,7 @@ impl Reader {
                 records: 0,
                 anchored: 0,
                 closed: false,
+                followed_ms: None,
                 summed: 0,
                 problems: Vec::new(),
                 end: at,

@@ -406,14 +406,13 @@ fn no_recent_record_is_passed_over_whatever_the_order_of_times_or_the_node_sends
     assert_eq!(problems, [Problem::Missing { first: 1, last: 5 }]);
 }
 
-/// A node answers every read whose record its log takes. A kill now would lose both without a trace.
+/// Reads wait while a record is overdue.
 #[test]
-#[should_panic(expected = "it takes more reads while nothing is sealed")]
-fn known_issue_a_stalled_sealer_holds_up_no_read() {
+fn a_stalled_sealer_leaves_its_records_overdue() {
     let (folder, node) = (TempDir::new().unwrap(), Node::default());
     let head = node.head.clone();
     // The sealer waits for this lock before it reports or writes a batch.
-    let _stall = head.lock().unwrap();
+    let stall = head.lock().unwrap();
     let trail = start(&folder, node);
     let record = |time_ms| Record {
         time_ms,
@@ -425,12 +424,11 @@ fn known_issue_a_stalled_sealer_holds_up_no_read() {
             version: Ok(1),
         },
     };
-    trail.log(0).record(&record(0));
-    std::thread::sleep(Duration::from_secs(3));
-    trail.log(0).record(&record(3000));
-    assert_eq!(bytes_in(folder.path()), 0);
-    assert!(
-        trail.records() < 2,
-        "it takes more reads while nothing is sealed"
-    );
+    let log = trail.log(0);
+    [1000, 4000]
+        .into_iter()
+        .for_each(|it| log.record(&record(it)));
+    assert!(!log.is_overdue(2000) && log.is_overdue(4000));
+    drop(stall);
+    until(|| !log.is_overdue(60_000));
 }

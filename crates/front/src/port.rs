@@ -185,6 +185,11 @@ impl Front {
         self.service.close_trail().await;
     }
 
+    /// After [`Self::drain`]: the room that the audit trail still needs on the disk, unless it is written.
+    pub fn trail_needs(&self) -> Option<u64> {
+        self.service.trail_needs()
+    }
+
     async fn until_all_have_gone(&self, order: Order, patience: Duration) {
         let deadline = Instant::now() + patience;
         self.datagrams.iter().for_each(|it| it.order_all(order));

@@ -1,4 +1,4 @@
-//! Known issues of the audit trail around an orderly stop.
+//! The audit trail around an orderly stop.
 
 mod common;
 
@@ -28,8 +28,7 @@ fn says_cut_off(ran: &Ran) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "it reports a gap in a span that is whole")]
-fn known_issue_a_node_that_has_left_fails_every_export_of_a_later_span() {
+fn a_node_that_has_left_fails_no_export_of_a_later_span() {
     let mut cluster = Cluster::with(&["--nodes", "4"]);
     let node = |cluster: &Cluster| cluster.manifest.nodes[3].clone();
     let leaver = node(&cluster);
@@ -64,12 +63,14 @@ fn known_issue_a_node_that_has_left_fails_every_export_of_a_later_span() {
         !says_cut_off(&export),
         "it reports a gap in a span that is whole"
     );
+    assert!(says_cut_off(
+        &cluster.admin(&["audit", "export", "--since", "1h"])
+    ));
 }
 
 /// A file in the folder's place stands for a full disk, on which the ballast lets only the store go on.
 #[test]
-#[should_panic(expected = "an answered read has no record")]
-fn known_issue_a_planned_stop_drops_the_records_that_wait_for_room() {
+fn a_planned_stop_waits_for_the_records_that_wait_for_room() {
     let mut cluster = Cluster::start();
     let node = |cluster: &Cluster| cluster.manifest.nodes[0].clone();
     let [trail, away] = ["audit", "../away"].map(|it| node(&cluster).data.join(it));
@@ -80,9 +81,18 @@ fn known_issue_a_planned_stop_drops_the_records_that_wait_for_room() {
     cluster.restart(&node(&cluster));
     read(&cluster, 0, "without-room");
 
-    cluster.stop(&node(&cluster), Signal::TERM);
-    fs::remove_file(&trail).unwrap();
-    fs::rename(&away, &trail).unwrap();
+    let log = node(&cluster).log;
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            wait_until("its wait", || {
+                fs::read_to_string(&log)
+                    .unwrap()
+                    .contains("waiting for the disk")
+            });
+            fs::remove_file(&trail).unwrap();
+        });
+        cluster.stop(&node(&cluster), Signal::TERM);
+    });
     cluster.restart(&node(&cluster));
     let export = read_and_export(&cluster, 0, "with-room");
     assert!(

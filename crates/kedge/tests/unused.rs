@@ -74,8 +74,7 @@ fn a_secret_is_unused_unless_someone_got_its_value_and_a_doubtful_trail_says_so(
 
 /// The node may have answered a read in its last second, and no record can say otherwise.
 #[test]
-#[should_panic(expected = "it calls the trail whole")]
-fn known_issue_a_killed_nodes_last_reads_raise_no_doubt() {
+fn a_killed_nodes_last_reads_raise_a_doubt() {
     let mut cluster = Cluster::start();
     cluster.curl("demo", 0).put("name", "value").ok();
     let node = cluster.manifest.nodes[0].clone();
@@ -88,12 +87,17 @@ fn known_issue_a_killed_nodes_last_reads_raise_no_doubt() {
     cluster.kill(&node);
     cluster.restart(&node);
     cluster.await_safe();
-    let trail = cluster.admin(&["audit", "export"]).ok();
+    let trail = wait_for("its next chain", || {
+        Some(cluster.admin(&["audit", "export"]).text())
+            .filter(|it| it.contains(r#""event":"unclosed""#))
+    });
     let first = json!({"time": "2020-01-01T00:00:00Z", "event": "list", "from_block": false});
     let unused = common::kedge(&cluster.manifest.admin)
         .args("--json audit unused --app demo --since 30d -".split(' '))
         .feed(format!("{first}\n{trail}").as_bytes())
-        .json();
+        .text();
+    let unused: serde_json::Value = serde_json::from_str(&unused).unwrap();
+    assert_eq!(unused["killed"], json!([node.id]));
     assert_eq!(unused["unused"][0]["name"], "name");
     assert_ne!(unused["to"], first["time"]);
     assert!(unused["whole"] == false, "it calls the trail whole");

@@ -189,6 +189,9 @@ pub struct Trail {
     pub keys: Vec<AuditKey>,
     /// One for each boot, oldest first.
     pub heads: Vec<AuditHead>,
+    /// If it has left: a cluster time after which it made no record.
+    #[serde(with = "kedge_core::format::since_6")]
+    pub ended_ms: Option<u64>,
 }
 
 /// An action, made unique so that it is carried out at most once.

@@ -429,6 +429,7 @@ impl Registry {
             node,
             keys: AuditKey::all(&self.root.node_keys(&node, state.view.key_generation)).collect(),
             heads,
+            ended_ms: state.trail_ended_ms(&node),
         };
         heads.into_iter().map(trail).collect()
     }

@@ -1,10 +1,11 @@
 //! The node as its audit trail sees it.
 
-use std::{collections::HashMap, net::IpAddr, sync::Arc};
+use std::{collections::HashMap, net::IpAddr, sync::Arc, time::Duration};
 
 use kedge_audit::{Event, Owner, Record};
 use kedge_core::{
     audit::{AuditHead, AuditKey},
+    error::{Code, Error},
     format::Format,
     ids::{AppId, AppName, NodeId},
     log::Block,
@@ -13,6 +14,9 @@ use kedge_core::{
     trace::RequestId,
 };
 use kedge_node::Gate;
+use tokio::time::{Instant, sleep};
+
+const SEAL_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Audited(pub Arc<Gate>);
 
@@ -28,6 +32,22 @@ impl Log {
         let id = id.filter(|_| self.has_format_5());
         let id = id.map_or("", RequestId::as_str);
         self.record_of(caller.app.as_str(), &caller.instance, id, event);
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.log.is_overdue(self.gate.time_ms())
+    }
+
+    pub async fn await_seal(&self, deadline: Instant) -> Result<(), Error> {
+        let deadline = deadline.min(Instant::now() + SEAL_PATIENCE);
+        while self.is_overdue() {
+            if Instant::now() >= deadline {
+                let why = "this node's audit trail is stalled; try another node";
+                return Err(Error::new(Code::Unavailable, why));
+            }
+            sleep(SEAL_PATIENCE / 200).await;
+        }
+        Ok(())
     }
 
     pub fn record_stranger(&self, event: Event<'_>) {

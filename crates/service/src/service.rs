@@ -169,13 +169,18 @@ impl Service {
         let deadline = Instant::now() + TRAIL_PATIENCE;
         let Some(trail) = &self.trail else { return };
         trail.close();
-        if trail.records() == 0 {
-            return;
-        }
         while !trail.is_closed() && Instant::now() < deadline {
             sleep(TRAIL_PATIENCE / 100).await;
         }
-        sleep(REPORT_WAIT).await;
+        if trail.records() > 0 {
+            sleep(REPORT_WAIT).await;
+        }
+    }
+
+    /// After [`Self::close_trail`]: the room that its records still need on the disk, unless all are there.
+    pub fn trail_needs(&self) -> Option<u64> {
+        let trail = self.trail.as_ref()?;
+        (!trail.is_closed() && trail.unwritten_bytes() > 0).then(|| trail.room_needed())
     }
 
     /// Of every app. It takes milliseconds, so no client thread calls it.

@@ -12,6 +12,7 @@ impl Policy {
     /// † Cuts off the clients that `later` has cut off, and says which. An outline has no revoked instances to take.
     pub fn cut_off_as(&mut self, later: &Self, at: Moment) -> Vec<String> {
         let mut taken = self.narrow_cas_as(later);
+        taken.extend(self.bar_newer_cas(later, at));
         let apps = self.apps.iter().filter(|(name, app)| {
             !app.revoked && later.apps.get(*name).is_some_and(|it| it.revoked)
         });
@@ -71,6 +72,26 @@ impl Policy {
         }
     }
 
+    /// Only a listing keeps a revoked intermediate's clients from its root, and an issuer's from its other names.
+    fn bar_newer_cas(&mut self, later: &Self, at: Moment) -> Vec<String> {
+        let twins = later.client_cas.iter().filter(|(_, ca)| {
+            (ca.named.as_ref()).is_some_and(|it| it.twins.len() + it.presumed_twins.len() > 0)
+        });
+        let mut taken = Vec::new();
+        for (hash, ca) in later.revoked_cas.iter().chain(twins) {
+            if !self.client_cas.contains_key(hash) && !self.revoked_cas.contains_key(hash) {
+                let subject = Subject::ClientCa(*hash);
+                taken.push(format!("{subject}, which is newer than the backup"));
+                self.client_cas.insert(*hash, ca.clone());
+                self.apply(PolicyChange::Standing(
+                    subject,
+                    Standing { at, revoked: true },
+                ));
+            }
+        }
+        taken
+    }
+
     /// Drops withdrawn keys, and ends renewed certificates.
     fn narrow_cas_as(&mut self, later: &Self) -> Vec<String> {
         let mut taken = Vec::new();
@@ -112,4 +133,38 @@ impl Policy {
         }
         taken
     }
+}
+
+#[test]
+fn it_takes_newer_revoked_cas_and_ended_certificates_but_no_destruction() {
+    use super::{ClientId, Fate, UriScheme};
+    use crate::{
+        format::Format,
+        ids::{AppName, Hash, PublicKey},
+        trust::TrustRoot,
+    };
+
+    let (pay, key): (AppName, _) = ("pay".parse().unwrap(), PublicKey([1; 32]));
+    let mut own = Policy::first(&TrustRoot::empty(Format::NEWEST));
+    own.apply(PolicyChange::App(pay.clone(), Default::default()));
+    own.custody.edit().apply(CustodyChange::Grant(
+        key,
+        [crate::custody::Duty::Certify(pay.clone())].into(),
+    ));
+    let (mut later, at, stolen) = (own.clone(), Moment::default(), Hash::of_bytes(b"stolen"));
+    for change in [
+        PolicyChange::AddClientCa(ClientCa::new(b"stolen".into(), UriScheme::Native)),
+        PolicyChange::AddClientCa(ClientCa::new(b"planted".into(), UriScheme::Native)),
+        PolicyChange::Standing(Subject::ClientCa(stolen), Standing { at, revoked: true }),
+        PolicyChange::Custody(CustodyChange::Disown(key)),
+        PolicyChange::Custody(CustodyChange::MarkRenewals(ClientId([2; 8]))),
+        PolicyChange::Fate(pay.clone(), Fate::Destroyed),
+    ] {
+        later.apply(change);
+    }
+    own.cut_off_as(&later, at);
+    assert!(own.revoked_cas.contains_key(&stolen) && own.client_cas.len() == 1);
+    assert!(own.custody.has_ended(&key, &pay, 0));
+    assert_eq!(own.custody.renewal_mark, later.custody.renewal_mark);
+    assert!(own.apps[&pay].revoked && own.apps[&pay].fate == Fate::Kept);
 }

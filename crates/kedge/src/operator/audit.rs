@@ -117,7 +117,10 @@ impl Trails {
         // Listed again, so that a running node's files are ahead of its head.
         let files = self.files()?;
         let (mut chains, mut writes) = (Vec::new(), Writes::default());
-        for Trail { node, keys, heads } in trails {
+        for Trail {
+            node, keys, heads, ..
+        } in trails
+        {
             let read = files.read(node, &keys, &heads, |entry| {
                 writes.note(&entry.record);
                 each(entry, &policy);

@@ -150,6 +150,9 @@ fn a_cut_tail_and_a_deleted_boot_show_and_a_failing_disk_loses_nothing() {
     // The heads outlive the node's process, and the registry's too.
     drop(client);
     cluster.run_again(crate::common::KEDGE);
+    // The new chain begins with a record that names the old one.
+    await_anchored(&cluster, 3);
+    wait_until("that record's file", || problems(&cluster) == json!([]));
     fs::write(&file, early).unwrap();
     assert_eq!(
         problems(&cluster),
@@ -159,13 +162,12 @@ fn a_cut_tail_and_a_deleted_boot_show_and_a_failing_disk_loses_nothing() {
     fs::remove_dir_all(folder).unwrap();
     assert_eq!(
         problems(&cluster),
-        json!([{"cut": {"first": 1, "last": 2}}])
+        json!([{"cut": {"first": 1, "last": 2}}, {"cut": {"first": 1, "last": 1}}])
     );
 
     fs::write(folder, "not a folder").unwrap();
     let mut client = Plain::new(&cluster, "demo", 0);
     client.get("a").fails(404, "not_found");
-    // The new chain begins with a record that names the old one.
     await_anchored(&cluster, 4);
     assert_eq!(
         problems(&cluster)[1],
@@ -174,7 +176,9 @@ fn a_cut_tail_and_a_deleted_boot_show_and_a_failing_disk_loses_nothing() {
     assert!(metric(&cluster, 0, "kedge_audit_unwritten_bytes") > 0.0);
     fs::remove_file(folder).unwrap();
     wait_until("the record to be written", || {
-        problems(&cluster) == json!([{"cut": {"first": 1, "last": 2}}])
+        // The link went with the folder.
+        problems(&cluster)
+            == json!([{"cut": {"first": 1, "last": 2}}, {"missing": {"first": 1, "last": 1}}])
     });
     assert_eq!(metric(&cluster, 0, "kedge_audit_records_lost_total"), 0.0);
 }

@@ -25,6 +25,7 @@ use inquiry::Inquiry;
 use judging::Judging;
 use kedge_consensus::ProposalId;
 use kedge_core::{
+    audit::AuditHead,
     branches::Cause,
     format::Format,
     genesis::Genesis as Known,
@@ -53,6 +54,8 @@ pub(crate) struct Leader {
     since: Duration,
     rng: ChaCha20Rng,
     audit_at: Duration,
+    /// The newest of the nodes whose slots may go before `audit_at`.
+    parting_heads: BTreeMap<NodeId, AuditHead>,
     terms: Terms,
     judging: Judging,
     /// The replica's count, as of this call.
@@ -121,6 +124,7 @@ impl Leader {
             rng,
             since: now,
             audit_at: now,
+            parting_heads: BTreeMap::new(),
             terms: Terms::new(state, census, now),
             time: Time::default(),
             judging: Judging::default(),
@@ -259,6 +263,7 @@ impl Leader {
         if cx.needs_branch() {
             return self.decide(cx, Lane::Branch, |it, cx| it.branch(cx));
         }
+        self.note_parting_heads(cx);
         self.decide(cx, Lane::Audit, |it, cx| it.audit_heads(cx));
         self.decide(cx, Lane::Slots, |it, cx| it.slot_changes(cx));
         if cx.state().is_open() {
@@ -302,6 +307,12 @@ impl Leader {
         ))
     }
 
+    fn note_parting_heads(&mut self, cx: &Context) {
+        let parting = (cx.census.seated.values()).filter(|it| it.slot.leaving || !it.is_member());
+        let heads = parting.filter_map(|it| Some((it.slot.node, it.live_report(cx.now)?.audit?)));
+        self.parting_heads.extend(heads);
+    }
+
     fn audit_heads(&mut self, cx: &Context) -> Option<Command> {
         if cx.now < self.audit_at {
             return None;
@@ -309,6 +320,7 @@ impl Leader {
         self.audit_at = cx.now + AUDIT_EVERY;
         let heads: Vec<_> = (cx.census.seated.values())
             .filter_map(|it| Some((it.slot.node, it.live_report(cx.now)?.audit?)))
+            .chain(std::mem::take(&mut self.parting_heads))
             .filter(|(node, head)| cx.state().is_new_audit_head(*node, head))
             .collect();
         (!heads.is_empty()).then_some(Command::AuditHeads(heads))

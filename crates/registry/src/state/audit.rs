@@ -1,6 +1,6 @@
 //! How far each key node's audit chains reach, so that a host can't cut a tail unseen.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_core::{
     audit::AuditHead,
@@ -24,6 +24,30 @@ impl State {
         (self.view.format >= kedge_core::format::Format::V5).then_some(last.1)
     }
 
+    /// A time by which a node that has no slot had made its last record. Known from format 6.
+    pub fn trail_ended_ms(&self, node: &NodeId) -> Option<u64> {
+        let ended = self.trails_ended_ms.get(node).copied();
+        ended.filter(|_| self.view.seat_of_node(node).is_none())
+    }
+
+    pub(super) fn end_trail(&mut self, node: NodeId) {
+        if self.view.format >= kedge_core::format::Format::V6
+            && self.last_audit_head(node).is_some()
+        {
+            let ended = self.trails_ended_ms.entry(node).or_default();
+            *ended = self.time_ms.max(*ended);
+        }
+    }
+
+    /// At a raise, for the nodes that left before it.
+    pub(super) fn end_undated_trails(&mut self) {
+        for node in BTreeSet::from_iter(self.audit_heads.iter().map(|it| it.0)) {
+            if self.trail_ended_ms(&node).is_none() && self.view.seat_of_node(&node).is_none() {
+                self.end_trail(node);
+            }
+        }
+    }
+
     pub(super) fn anchor_audit_heads(&mut self, heads: Vec<(NodeId, AuditHead)>) {
         for (node, head) in heads {
             match self
@@ -33,6 +57,9 @@ impl State {
                 Some(known) if known.batches < head.batches => *known = head,
                 Some(_) => {}
                 None => self.audit_heads.push_back((node, head)),
+            }
+            if self.view.seat_of_node(&node).is_none() {
+                self.end_trail(node);
             }
         }
         while self.audit_heads.len() > MAX_CHAINS {
@@ -53,6 +80,7 @@ impl State {
         let Some((node, head)) = oldest.and_then(|it| heads.remove(it)) else {
             let has_left = |it: &&(NodeId, _)| self.view.seat_of_node(&it.0).is_none();
             let node = heads.iter().find(has_left).unwrap_or(&heads[0]).0;
+            self.trails_ended_ms.remove(&node);
             return heads.retain(|it| it.0 != node);
         };
         let mut sum = AuditHead {

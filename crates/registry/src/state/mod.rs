@@ -29,7 +29,7 @@ mod words;
 
 use std::{
     cell::RefCell,
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -118,6 +118,9 @@ pub(crate) struct State {
     /// That of the last anchor's block, if it has no effects.
     #[serde(with = "kedge_core::format::since_6")]
     idle: Option<Box<Header>>,
+    /// When each node that has audit heads last lost its slot, or a later time.
+    #[serde(with = "kedge_core::format::since_6")]
+    trails_ended_ms: BTreeMap<NodeId, u64>,
     #[serde(skip)]
     record_index: RecordIndex,
     #[serde(skip)]
@@ -230,6 +233,7 @@ impl State {
             descent: descent::Descent::default(),
             leavers: BTreeSet::new(),
             dropped: VecDeque::new(),
+            trails_ended_ms: BTreeMap::new(),
             record_index: RecordIndex::new(),
             history: History::default(),
             rehearsal: RefCell::default(),

@@ -286,6 +286,9 @@ impl State {
         if let Some(why) = why {
             self.dismiss(seat, why);
         }
+        if let Some(node) = self.view.slots.get(&seat).map(|it| it.node) {
+            self.end_trail(node);
+        }
         self.change(Change::Vacate(seat));
     }
 

@@ -167,10 +167,9 @@ fn audit_heads_only_grow_and_outlive_their_node() {
     assert_eq!(trails, [(node, &[head(1, 5), head(2, 1)][..], 1)]);
 }
 
-/// The leader takes heads four times a second, and only from slots. Each leave comes at another moment of that beat.
+/// The leader takes heads four times a second. Each leave comes at another moment of that beat.
 #[test]
-#[should_panic(expected = "the leaver's last head is not kept")]
-fn known_issue_a_leavers_slot_goes_before_its_last_audit_head_is_kept() {
+fn a_leavers_last_audit_head_outlasts_its_slot() {
     for moment in (0..250).step_by(25) {
         let mut world = World::serving(4);
         let last = AuditHead {
@@ -192,6 +191,11 @@ fn known_issue_a_leavers_slot_goes_before_its_last_audit_head_is_kept() {
         assert!(
             trails[0].heads == [last],
             "the leaver's last head is not kept"
+        );
+        assert!(
+            trails[0]
+                .ended_ms
+                .is_some_and(|it| it <= world.stamp().time_ms)
         );
     }
 }

@@ -41,6 +41,17 @@ impl Client {
         call: Call,
         ticket: Option<&Ticket>,
     ) -> Result<Answer, Error> {
+        let is_recorded = matches!(
+            request,
+            Request::Get { .. }
+                | Request::List { .. }
+                | Request::Query(_)
+                | Request::UnreadUses { .. }
+                | Request::Watch { .. }
+        );
+        if is_recorded && self.lane.audit.is_overdue() {
+            Box::pin(self.lane.audit.await_seal(call.deadline())).await?;
+        }
         Ok(match request {
             Request::Ping => self.ping().map(|()| Answer::Pong)?,
             Request::Status => Answer::Status(self.status()?),

@@ -82,8 +82,16 @@ struct Place {
     #[serde(flatten)]
     seen: Seen,
     /// Whether its node gave no trail at the last run.
-    #[serde(default)]
+    #[serde(default = "may_have_been_silent")]
     was_silent: bool,
+    /// The chains that have been read, but not to their close.
+    #[serde(default)]
+    open: BTreeSet<Nonce>,
+}
+
+/// A run of an earlier release forgets that.
+fn may_have_been_silent() -> bool {
+    true
 }
 
 struct Run {
@@ -124,6 +132,9 @@ impl Export {
         let written_by = Instant::now() + DISK_PATIENCE;
         for trail in trails {
             let member = members.nodes.iter().find(|it| it.node == trail.node);
+            if trail.ended_ms.is_some_and(|it| it < run.since_ms) {
+                (run.cursor.cut).extend(trail.heads.iter().map(|it| (it.chain, it.records)));
+            }
             let absence = run.absence(&trail, &members);
             loop {
                 let may_wait = member.is_some() && Instant::now() < written_by;
@@ -152,6 +163,9 @@ impl Export {
                 files.since_ms = since_ms;
                 if run.trail(&trail, &files, may_wait)? {
                     run.note_silence(trail.node, None, &members)?;
+                    if member.is_none() {
+                        run.note_departure(&trail, &members)?;
+                    }
                     break;
                 }
                 thread::sleep(DISK_PAUSE);
@@ -292,6 +306,29 @@ impl Run {
         self.line(&json!({"time": timestamp(members.time_ms), "event": event, "node": node, "detail": why}))
     }
 
+    /// The registry's head is one batch ahead, with no record more, if the node closed that chain.
+    fn note_departure(&mut self, trail: &Trail, members: &Members) -> Result<()> {
+        let place = self.cursor.trails.entry(trail.node).or_default();
+        let mut open = std::mem::take(&mut place.open);
+        for head in &trail.heads {
+            let read = place.seen.chains.get(&head.chain);
+            if read.is_some_and(|it| it.records == head.records && it.batches < head.batches) {
+                open.remove(&head.chain);
+            }
+        }
+        let time_ms = trail.ended_ms.unwrap_or(members.time_ms);
+        (open.into_iter()).try_for_each(|chain| self.unclosed(trail.node, chain, time_ms))
+    }
+
+    /// † A boot that was over by then may have answered reads that it never sealed.
+    fn unclosed(&mut self, node: NodeId, chain: Nonce, time_ms: u64) -> Result<()> {
+        if time_ms < self.since_ms {
+            return Ok(());
+        }
+        let why = "it was killed or cut off before this time, so its last reads may have no record";
+        self.line(&json!({"time": timestamp(time_ms), "event": "unclosed", "node": node, "chain": chain, "detail": why}))
+    }
+
     fn actions(&mut self, registry: &Registry) -> Result<()> {
         let last = self.cursor.actions;
         let mut records = admins::actions_from(registry, last)?;
@@ -324,7 +361,9 @@ impl Run {
     /// False if it `may_wait` for a chain's end, which the node's disk does not have yet.
     fn trail(
         &mut self,
-        Trail { node, keys, heads }: &Trail,
+        Trail {
+            node, keys, heads, ..
+        }: &Trail,
         files: &Folder,
         may_wait: bool,
     ) -> Result<bool> {
@@ -351,13 +390,23 @@ impl Run {
             problems,
             unfinished,
             passed_version,
+            closed,
+            followed_ms,
             ..
         } in chains
         {
             self.cursor.unrecorded = passed_version.max(self.cursor.unrecorded);
-            let seen = &mut self.cursor.trails.entry(*node).or_default().seen;
-            seen.chains.insert(chain, end);
+            let Place { seen, open, .. } = self.cursor.trails.entry(*node).or_default();
+            let has_grown = seen.chains.insert(chain, end) != Some(end) && end.records > 0;
             seen.kept.retain(|it| !unfinished.contains(it));
+            if closed {
+                open.remove(&chain);
+            } else if has_grown {
+                open.insert(chain);
+            }
+            if let Some(time_ms) = followed_ms.filter(|_| open.remove(&chain)) {
+                self.unclosed(*node, chain, time_ms)?;
+            }
             let torn = self.cursor.torn.get(&chain).copied();
             for problem in problems {
                 // It may yet be found, so the chain's place stays before it.

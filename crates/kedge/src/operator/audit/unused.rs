@@ -70,6 +70,7 @@ struct Latest {
     record: Option<String>,
     silent: Option<String>,
     caught_up: Option<String>,
+    unclosed: Option<String>,
 }
 
 impl Latest {
@@ -138,11 +139,23 @@ impl Unused {
                 one_line(node)
             );
         }
-        let is_whole = *first <= since && !is_stale && uses.gaps == 0 && unheard.is_empty();
+        let killed = (uses.nodes.iter()).filter(|(_, last)| last.unclosed.as_ref() >= Some(&since));
+        let killed = Vec::from_iter(killed.map(|(node, _)| node));
+        for node in &killed {
+            text += &format!(
+                "Node {} was killed in that time, so the reads of its last seconds may be missing.\n",
+                one_line(node)
+            );
+        }
+        let is_whole = *first <= since
+            && !is_stale
+            && uses.gaps == 0
+            && unheard.is_empty()
+            && killed.is_empty();
         let describe = |&name: &&String| json!({"name": name, "last_read": uses.read.get(name), "last_written": uses.written.get(name)});
         let json = json!({
             "unused": Value::from_iter(unused.iter().map(describe)), "secrets": names.len(), "newer": newer,
-            "from": first, "to": last, "gaps": uses.gaps, "silent": unheard, "whole": is_whole,
+            "from": first, "to": last, "gaps": uses.gaps, "silent": unheard, "killed": killed, "whole": is_whole,
         });
         Ok(Report {
             text,
@@ -203,6 +216,7 @@ impl Uses {
             let last = match &line.event[..] {
                 "silent" => &mut latest.silent,
                 "caught_up" => &mut latest.caught_up,
+                "unclosed" => &mut latest.unclosed,
                 _ => &mut latest.record,
             };
             *last = last.take().max(Some(time.clone()));

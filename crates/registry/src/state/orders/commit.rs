@@ -76,7 +76,10 @@ impl State {
             Step::SetAll(changes, view) => (self.batch, self.view) = (changes, view.into()),
             Step::Say(change) => self.say(change),
             Step::RotateKeys => self.change(Change::RotateKeys),
-            Step::Raise(format) => self.change(Change::Format(format)),
+            Step::Raise(format) => {
+                self.change(Change::Format(format));
+                self.end_undated_trails();
+            }
             Step::GuardDisks => self.guard_disks(),
             Step::EvictRevoked => self.evict_revoked(),
             Step::RetireBanned => self.retire_banned(),
