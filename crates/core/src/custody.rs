@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
-    sync::LazyLock,
+    sync::{Arc, LazyLock},
 };
 
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ use crate::{
     crypto::Statement,
     guard::Guard,
     ids::{AppName, Hash, Nonce, PublicKey},
-    policy::{ClientId, Policy},
+    policy::{ClientId, Policy, Standing, UriScheme},
     roots::{RootChange, Roots},
     trust::{Endorsed, NotEndorsed, TrustRoot},
 };
@@ -45,9 +45,12 @@ pub struct Custody {
     /// It was restored as a rehearsal, beside the cluster that its backup is of.
     #[serde(with = "crate::format::since_5")]
     pub is_drill: bool,
-    /// Renewed certificates count only with this. It is new each time that renewals are turned on.
+    /// Renewed certificates count only with this. It is new each time that renewals are turned on or off.
     #[serde(with = "crate::format::since_6")]
     pub renewal_mark: Option<ClientId>,
+    /// The last word on renewals since the raise to format 6. It is `revoked` if they are off.
+    #[serde(with = "crate::format::since_6")]
+    pub renewals: Option<Standing>,
 }
 
 /// How long a certificate can outlast its certifier: the default lifetime, so that the usual ones run their course.
@@ -57,7 +60,7 @@ pub const GRACE_MS: u64 = 90 * 24 * 3_600_000;
 pub const RENEWABLE: &str = "renewable";
 
 /// The end of a disowned key's certificates, whatever the clocks say.
-const ENDED: u64 = 0;
+pub const ENDED: u64 = 0;
 
 /// Any `threshold` of the holders can open a backup together.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,7 +112,7 @@ pub enum CustodyChange {
     /// The registry's own, for [`Custody::graces`].
     Grace(PublicKey, Option<AppName>, u64),
     /// The registry's own, for [`Custody::renewal_mark`].
-    MarkRenewals(ClientId),
+    MarkRenewals(ClientId, Standing),
     /// As `Dismiss`, and what the key has certified ends at once.
     Disown(PublicKey),
 }
@@ -154,7 +157,7 @@ impl Custody {
         self.upheld.clone_from(&old.upheld);
         self.upheld_admins.clone_from(&old.upheld_admins);
         self.graces.clone_from(&old.graces);
-        self.renewal_mark = old.renewal_mark;
+        (self.renewal_mark, self.renewals) = (old.renewal_mark, old.renewals);
         for (key, duties) in &old.delegates {
             self.upheld
                 .extend(duties.iter().filter_map(|duty| match duty {
@@ -168,6 +171,21 @@ impl Custody {
     pub fn uphold_admins(&mut self, old: &[PublicKey], new: &[PublicKey]) {
         self.upheld_admins.extend(old);
         self.upheld_admins.retain(|it| !new.contains(it));
+    }
+
+    /// The apps that it is a certifier of, or was before a restore.
+    pub fn certified_by(&self, key: &PublicKey) -> impl Iterator<Item = &AppName> {
+        let duties = self.delegates.get(key).into_iter().flatten();
+        let certified = duties.filter_map(|duty| match duty {
+            Duty::Certify(app) => Some(app),
+            _ => None,
+        });
+        certified.chain(
+            self.upheld
+                .iter()
+                .filter(move |it| it.0 == *key)
+                .map(|it| &it.1),
+        )
     }
 
     /// Whether there is anything of this key's to end.
@@ -193,7 +211,10 @@ impl Custody {
                 self.apply(CustodyChange::Dismiss(key));
                 self.graces.insert(key, [(None, ENDED)].into());
             }
-            CustodyChange::MarkRenewals(mark) => self.renewal_mark = Some(mark),
+            CustodyChange::MarkRenewals(mark, mut word) => {
+                word.at = self.renewals.map_or(word.at, |last| word.at.after(last.at));
+                (self.renewal_mark, self.renewals) = (Some(mark), Some(word));
+            }
             CustodyChange::BackedUp(note) => self.last_backup = Some(note),
             CustodyChange::Roots(change) => self.roots.apply(change),
             CustodyChange::Guard(guard) => self.guards.push(guard),
@@ -205,6 +226,43 @@ impl Custody {
 }
 
 impl Policy {
+    /// Whether renewals are on. Revoking the CAs that renew does not turn them off.
+    pub fn renews(&self) -> bool {
+        self.custody.renewals.map_or_else(
+            || {
+                let has_own = self
+                    .client_cas
+                    .values()
+                    .any(|it| it.uris == UriScheme::Native);
+                let revoked = self.revoked_cas.values().filter(|_| !has_own);
+                self.client_cas
+                    .values()
+                    .chain(revoked)
+                    .any(|it| it.renews())
+            },
+            |word| !word.revoked,
+        )
+    }
+
+    /// Ends the certificates that `other` has ended by an order that this policy has not seen.
+    pub(crate) fn keep_endings(&mut self, other: &Custody) {
+        let is_disowned = |custody: &Custody, key| {
+            custody.graces.get(key).and_then(|it| it.get(&None)) == Some(&ENDED)
+        };
+        for key in other.graces.keys().filter(|it| is_disowned(other, *it)) {
+            if !is_disowned(&self.custody, key) && !self.admins.keys.contains(key) {
+                self.custody.edit().apply(CustodyChange::Disown(*key));
+            }
+        }
+        if other.renewals.is_some_and(|it| it.revoked) && other.renewals > self.custody.renewals {
+            let own = self.custody.edit();
+            (own.renewal_mark, own.renewals) = (other.renewal_mark, other.renewals);
+            for ca in self.client_cas.values_mut().filter(|it| it.renews()) {
+                Arc::make_mut(ca).renewers.clear();
+            }
+        }
+    }
+
     /// The hash of the CA under which the registry certifies clients for `app issue`.
     pub fn own_ca(&self, trust: &TrustRoot) -> Hash {
         let newest = self.custody.roots.later.last();
@@ -271,7 +329,7 @@ impl fmt::Display for CustodyChange {
             Self::Escrow(escrow) => escrow.statement.fmt(f),
             Self::Roots(change) => change.fmt(f),
             Self::Guard(_) => f.write_str("do what only the registry may do with the disks' keys"),
-            Self::Grace(..) | Self::MarkRenewals(_) => {
+            Self::Grace(..) | Self::MarkRenewals(..) => {
                 f.write_str("do what only the registry may do with certificates' ends")
             }
             Self::Grant(key, duties) => {

@@ -305,7 +305,7 @@ impl Action {
             Self::ExcuseAbsent(_) => Format::V6,
             Self::Custody(
                 CustodyChange::Disown(_)
-                | CustodyChange::MarkRenewals(_)
+                | CustodyChange::MarkRenewals(..)
                 | CustodyChange::Roots(RootChange::GaveCa(_)),
             ) => Format::V6,
             Self::SetRole(.., Some(role)) if role.needs_format_5() => Format::V5,

@@ -141,6 +141,14 @@ impl RevokedClients {
         self.entries().map(|it| it.id)
     }
 
+    /// Those that `other` does not bar for as long.
+    pub(super) fn outlasting(&self, other: Option<&Self>) -> Vec<ClientId> {
+        let entries = self
+            .entries()
+            .filter(|own| other.is_none_or(|it| !it.bars_until(own.id, own.expiry)));
+        entries.map(|it| it.id).collect()
+    }
+
     pub fn is_outline(&self) -> bool {
         self.leaves.is_empty() && self.count > 0
     }

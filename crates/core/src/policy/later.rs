@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use super::{ClientCa, Expiry, Moment, Policy, PolicyChange, Scope, Standing, Subject};
+use super::{ClientCa, Expiry, Fate, Moment, Policy, PolicyChange, Scope, Standing, Subject};
 use crate::custody::CustodyChange;
 
 impl Policy {
@@ -36,12 +36,7 @@ impl Policy {
             ));
         }
         for (&scope, theirs) in &later.revoked_clients {
-            let own = self.revoked_clients.get(&scope);
-            let ids = Vec::from_iter(
-                theirs
-                    .ids()
-                    .filter(|&id| own.is_none_or(|it| !it.contains(id))),
-            );
+            let ids = theirs.outlasting(self.revoked_clients.get(&scope));
             if !ids.is_empty() {
                 taken.push(format!("{} of {}", ids.len(), later.clients_in(scope)));
                 self.apply(PolicyChange::Clients(
@@ -53,6 +48,24 @@ impl Policy {
                 ));
             }
         }
+        // Or `ca restore` would bring back the keys that were withdrawn.
+        for (hash, own) in &mut self.revoked_cas {
+            let theirs = later.client_cas.get(hash).or(later.revoked_cas.get(hash));
+            if let Some(theirs) = theirs.filter(|it| it.named.is_some()) {
+                Arc::make_mut(own).named.clone_from(&theirs.named);
+            }
+        }
+        let roots = &mut self.custody.edit().roots;
+        if later
+            .custody
+            .roots
+            .later
+            .iter()
+            .zip(&roots.later)
+            .all(|(a, b)| a.node_ca == b.node_ca)
+        {
+            roots.retired_below = roots.retired_below.max(later.custody.roots.retired_below);
+        }
         taken.extend(self.dismiss_as(later));
         taken
     }
@@ -62,7 +75,18 @@ impl Policy {
         let own = self.outline().revoked_clients;
         let differing = (outline.revoked_clients.iter())
             .filter(|(scope, theirs)| theirs.is_outline() && own.get(scope) != Some(theirs));
-        differing.map(|it| outline.clients_in(*it.0)).collect()
+        // A destruction drops its app's entries.
+        let destroyed = outline.apps.iter().filter(|(name, app)| {
+            app.fate == Fate::Destroyed
+                && self
+                    .apps
+                    .get(*name)
+                    .is_some_and(|it| it.fate != Fate::Destroyed)
+        });
+        let scopes = differing
+            .map(|it| *it.0)
+            .chain(destroyed.map(|it| Scope::App(it.1.id)));
+        scopes.map(|it| outline.clients_in(it)).collect()
     }
 
     fn clients_in(&self, scope: Scope) -> String {
@@ -96,7 +120,13 @@ impl Policy {
     fn narrow_cas_as(&mut self, later: &Self) -> Vec<String> {
         let mut taken = Vec::new();
         let is_marked_anew = self.custody.renewal_mark != later.custody.renewal_mark;
-        self.custody.edit().renewal_mark = later.custody.renewal_mark;
+        let custody = self.custody.edit();
+        custody.renewal_mark = later.custody.renewal_mark;
+        custody.renewals = later
+            .custody
+            .renewals
+            .filter(|it| it.revoked)
+            .or(custody.renewals);
         for (hash, own) in &mut self.client_cas {
             let Some(theirs) = later.client_cas.get(hash) else {
                 continue;
@@ -107,6 +137,7 @@ impl Policy {
                 own.renewers.retain(|_| theirs.renews());
             }
             if let Some((own, theirs)) = own.named.as_mut().zip(theirs.named.as_ref()) {
+                own.as_of_ms = own.as_of_ms.max(theirs.as_of_ms);
                 let mut kept = own.anchors.clone();
                 kept.retain(|id, _| theirs.anchors.contains_key(id));
                 if (1..own.anchors.len()).contains(&kept.len()) {
@@ -137,7 +168,7 @@ impl Policy {
 
 #[test]
 fn it_takes_newer_revoked_cas_and_ended_certificates_but_no_destruction() {
-    use super::{ClientId, Fate, UriScheme};
+    use super::{ClientId, UriScheme};
     use crate::{
         format::Format,
         ids::{AppName, Hash, PublicKey},
@@ -157,11 +188,20 @@ fn it_takes_newer_revoked_cas_and_ended_certificates_but_no_destruction() {
         PolicyChange::AddClientCa(ClientCa::new(b"planted".into(), UriScheme::Native)),
         PolicyChange::Standing(Subject::ClientCa(stolen), Standing { at, revoked: true }),
         PolicyChange::Custody(CustodyChange::Disown(key)),
-        PolicyChange::Custody(CustodyChange::MarkRenewals(ClientId([2; 8]))),
+        PolicyChange::Custody(CustodyChange::MarkRenewals(
+            ClientId([2; 8]),
+            Standing { at, revoked: true },
+        )),
         PolicyChange::Fate(pay.clone(), Fate::Destroyed),
     ] {
         later.apply(change);
     }
+    let mut recovered = own.clone();
+    recovered.keep_revocations(&later);
+    assert!(recovered.custody.has_ended(&key, &pay, 0));
+    assert_eq!(recovered.custody.renewal_mark, later.custody.renewal_mark);
+
+    assert_eq!(own.clients_in_doubt(&later), ["the clients of app pay"]);
     own.cut_off_as(&later, at);
     assert!(own.revoked_cas.contains_key(&stolen) && own.client_cas.len() == 1);
     assert!(own.custody.has_ended(&key, &pay, 0));

@@ -12,7 +12,7 @@ impl Moment {
         Self((time_ms / 1000).min(u64::from(u32::MAX - (1 << 28))) as u32)
     }
 
-    pub(super) fn after(self, earlier: Self) -> Self {
+    pub(crate) fn after(self, earlier: Self) -> Self {
         self.max(Self(earlier.0.saturating_add(1)))
     }
 }

@@ -85,6 +85,7 @@ impl Policy {
             self.custody.edit().roots.keep(&other.custody.roots);
         }
         self.keep_guards(other);
+        self.keep_endings(&other.custody);
         for (subject, &standing) in other.standings.iter() {
             // † The later word wins, so a recovery undoes neither a revocation nor a restoration.
             if self.standings.get(subject) < Some(&standing) {

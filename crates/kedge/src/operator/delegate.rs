@@ -130,15 +130,26 @@ fn remove(operator: &mut Operator, key: PublicKey, keep_clients: bool) -> Result
     let status = Registry::connect(operator)?.status(operator)?;
     operator.check_genesis(&status.view)?;
     let custody = &status.view.policy.custody;
-    let certifies = match custody.delegates.get(&key) {
-        Some(duties) => duties.iter().any(|it| matches!(it, Duty::Certify(_))),
-        None => custody.can_dismiss(&key),
+    let (admins, certifies) = (
+        &status.view.policy.admins,
+        custody.certified_by(&key).next().is_some(),
+    );
+    let has_clients = match admins.keys.contains(&key) {
+        // With a threshold of one, an admin needs no duty to certify.
+        true => {
+            admins.threshold > 1
+                && (certifies || custody.graces.get(&key).is_some_and(|it| it.len() > 1))
+        }
+        false => {
+            certifies || custody.upheld_admins.contains(&key) || custody.dismissed.contains(&key)
+        }
     };
-    let cuts_clients = !keep_clients && (certifies || custody.dismissed.contains(&key));
+    let cuts_clients = has_clients && !keep_clients;
     if !cuts_clients || status.view.format < Format::V6 {
         let dismissal = Action::Custody(CustodyChange::Dismiss(key));
         let mut report = proposal::order_at(operator, dismissal, &status)?;
         if cuts_clients {
+            report.json["clients_stay"] = true.into();
             report.text += "\nIts certificates last for up to 90 days. To end them, revoke them, or run this again after `kedge format raise`.";
         }
         return Ok(report);

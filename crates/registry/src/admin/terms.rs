@@ -169,7 +169,7 @@ fn of_custody(change: &CustodyChange) -> Terms {
         CustodyChange::Grant(..)
         | CustodyChange::Guard(_)
         | CustodyChange::Grace(..)
-        | CustodyChange::MarkRenewals(_)
+        | CustodyChange::MarkRenewals(..)
         | CustodyChange::Roots(
             RootChange::Order | RootChange::Add(_) | RootChange::Copy(..) | RootChange::Depart(_),
         ) => USUAL,

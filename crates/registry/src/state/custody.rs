@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kedge_core::{
-    custody::{CustodyChange, Duty, GRACE_MS},
+    custody::{CustodyChange, GRACE_MS},
     ids::PublicKey,
     log::Header,
     policy::PolicyChange,
@@ -63,17 +63,7 @@ impl State {
     /// The ends for what this key has certified, to be set before it loses its duties.
     pub(super) fn graces_for(&self, key: PublicKey) -> Vec<PolicyChange> {
         let custody = &self.view.policy.custody;
-        let duties = custody.delegates.get(&key).into_iter().flatten();
-        let certified = duties.filter_map(|duty| match duty {
-            Duty::Certify(app) => Some(app),
-            _ => None,
-        });
-        let upheld = custody
-            .upheld
-            .iter()
-            .filter(|it| it.0 == key)
-            .map(|it| &it.1);
-        let mut apps = Vec::from_iter(certified.chain(upheld).cloned().map(Some));
+        let mut apps = Vec::from_iter(custody.certified_by(&key).cloned().map(Some));
         // A second dismissal must not bring back what the first has ended.
         apps.extend((!custody.graces.contains_key(&key)).then_some(None));
         let end_ms = self.time_ms.saturating_add(GRACE_MS);

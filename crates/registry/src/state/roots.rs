@@ -2,6 +2,7 @@
 
 use kedge_core::{
     custody::CustodyChange,
+    format::Format,
     ids::Hash,
     policy::{ClientCa, PolicyChange, UriScheme},
     roots::{Root, RootChange},
@@ -39,9 +40,11 @@ impl State {
             let listed = self.view.policy.client_cas.values();
             let mut renewing =
                 Vec::from_iter(listed.filter(|it| it.renews()).map(|it| (**it).clone()));
+            let are_on = !renewing.is_empty()
+                || (self.view.format >= Format::V6 && self.view.policy.renews());
             let own = ClientCa::new(root.client_ca.clone(), UriScheme::Native);
             self.set(PolicyChange::AddClientCa(own.clone()));
-            renewing.extend((!renewing.is_empty()).then_some(own));
+            renewing.extend(are_on.then_some(own));
             for mut ca in renewing {
                 ca.renewers.push(root.node_ca.clone());
                 self.set(PolicyChange::AddClientCa(ca));

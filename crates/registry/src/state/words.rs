@@ -40,6 +40,10 @@ pub(crate) fn keep_foreign_revocations(view: &mut View, other: &View) {
     let has_admin = (theirs.admins.keys.iter()).any(|key| own.admins.keys.contains(key));
     (theirs.standings.edit()).retain(|_, it| it.revoked && has_admin);
     theirs.revoked_clients.retain(|_, _| has_admin);
+    if !has_admin {
+        let custody = theirs.custody.edit();
+        (custody.graces, custody.renewals) = Default::default();
+    }
     theirs.apps = own.apps.clone();
     theirs.custody.edit().roots.clone_from(&own.custody.roots);
     view.keep_revocations(&other);

@@ -296,3 +296,51 @@ fn a_proposed_bundle_expires_only_with_a_listing_that_has_one_of_its_roots() {
     assert_eq!(refusal(&mut world, &stale).unwrap(), CHANGED_SINCE);
     assert_eq!(refusal(&mut world, &other), None);
 }
+
+#[test]
+fn a_leftover_grant_brings_back_no_clients_that_were_cut_off_since() {
+    let (mut world, key) = (with_app(), crate::papers::CERTIFIER);
+    let grant = || Action::Custody(CustodyChange::Grant(key, [Duty::Certify(pay())].into()));
+    world.must(grant());
+    world.must(Action::Custody(CustodyChange::Dismiss(key)));
+    let stale = propose(&mut world, grant());
+    world.must(Action::Custody(CustodyChange::Disown(key)));
+    assert_eq!(refusal(&mut world, &stale).unwrap(), CHANGED_SINCE);
+}
+
+#[test]
+fn an_admin_in_office_loses_only_the_clients_of_her_duty() {
+    let mut world = with_app();
+    let key = world.keys.admins[2].public();
+    world.must(Action::Custody(CustodyChange::Grant(
+        key,
+        [Duty::Certify(pay())].into(),
+    )));
+    world.must(Action::Custody(CustodyChange::Disown(key)));
+    let has_ended = |app: &str| {
+        world
+            .view()
+            .policy
+            .custody
+            .has_ended(&key, &app.parse().unwrap(), 1)
+    };
+    assert_eq!(["pay", "ops"].map(has_ended), [true, false]);
+}
+
+#[test]
+fn one_admins_revocation_of_the_own_ca_ends_no_renewals() {
+    let mut world = with_app();
+    let (hash, own) = world.view().policy.client_cas.clone().pop_first().unwrap();
+    let mut own = ClientCa::clone(&own);
+    own.renewers = vec![world.keys.trust.ca_for_clients().into()];
+    world.must(Action::AddClientCa(own));
+    let mark = world.view().policy.custody.renewal_mark;
+    world.must(Action::Revoke(Revocation::ClientCa(hash)));
+    world.must(Action::AddClientCa(ClientCa::new(
+        b"next".into(),
+        kedge_core::policy::UriScheme::Native,
+    )));
+    world.must(Action::Restore(Revocation::ClientCa(hash)));
+    let policy = &world.view().policy;
+    assert!(policy.client_cas[&hash].renews() && policy.custody.renewal_mark == mark);
+}

@@ -4,7 +4,9 @@ use kedge_core::{
     custody::{CustodyChange, Duty},
     format::Format,
     ids::Hash,
-    policy::{ClientCa, ClientId, Named, PolicyChange, Subject, UriMapping, UriScheme},
+    policy::{
+        ClientCa, ClientId, Moment, Named, PolicyChange, Standing, Subject, UriMapping, UriScheme,
+    },
 };
 
 use super::{
@@ -41,8 +43,13 @@ impl Planner<'_> {
         let has_marks = self.view.format >= Format::V6;
         // Also those that `ca add` has given mappings.
         let ends_all = has_marks && !new.renews() && now.is_some_and(|it| it.renews());
-        if has_marks && new.renews() && !policy.client_cas.values().any(|it| it.renews()) {
-            let mark = CustodyChange::MarkRenewals(ClientId(self.signed.order.hash().truncated()));
+        if ends_all || (has_marks && new.renews() && !policy.renews()) {
+            let word = Standing {
+                at: Moment::of(self.state.time_ms),
+                revoked: ends_all,
+            };
+            let mark =
+                CustodyChange::MarkRenewals(ClientId(self.signed.order.hash().truncated()), word);
             steps.push(Step::Set(PolicyChange::Custody(mark)));
         }
         for ca in policy.client_cas.values() {
@@ -63,18 +70,28 @@ impl Planner<'_> {
             Hash::of_bytes(&new.der),
             self.plan.outlook.changes,
         );
+        let is_listed = policy.listings().any(|it| it.0 == hash);
         let is_kin = |id: &Hash, other: &Named| {
             (new.named.as_ref()).is_some_and(|own| {
                 let shares_a_key = own.anchors.keys().any(|it| other.anchors.contains_key(it));
-                own.name == other.name || shares_a_key || own.twins.contains(id)
+                own.name == other.name
+                    || shares_a_key
+                    || own.twins.contains(id)
+                    || own.presumed_twins.contains(id)
+                    || other.presumed_twins.contains(&hash)
+                    || (!is_listed && own.has_iss_of(other))
             })
         };
         let kin = policy
             .listings()
             .filter(|it| it.0 != hash && is_kin(&it.0, it.1));
-        let kin = Vec::from_iter(
-            kin.map(|(id, it)| (&it.anchors, policy.standings.get(&Subject::ClientCa(id)))),
-        );
+        let kin = Vec::from_iter(kin.map(|(id, it)| {
+            (
+                &it.anchors,
+                it.as_of_ms,
+                policy.standings.get(&Subject::ClientCa(id)),
+            )
+        }));
         if self.view.format >= Format::V6 && !kin.is_empty() {
             self.rests_on((self.plan.outlook.basis, kin), changes);
         }

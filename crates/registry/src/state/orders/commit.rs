@@ -1,6 +1,9 @@
 //! Carrying out a plan, and recording it in the admin log.
 
-use kedge_core::{ids::Hash, view::Change};
+use kedge_core::{
+    custody::CustodyChange, format::Format, ids::Hash, policy::PolicyChange, roots::RootChange,
+    view::Change,
+};
 
 use super::{
     plan::{Plan, Refusal, Step},
@@ -79,6 +82,13 @@ impl State {
             Step::Raise(format) => {
                 self.change(Change::Format(format));
                 self.end_undated_trails();
+                // Until now that number stood for plain HTTP clients too.
+                let roots = &self.view.policy.custody.roots;
+                if format >= Format::V6 && roots.ca_given == 0 && roots.moved > 0 {
+                    self.set(PolicyChange::Custody(CustodyChange::Roots(
+                        RootChange::GaveCa(roots.moved),
+                    )));
+                }
             }
             Step::GuardDisks => self.guard_disks(),
             Step::EvictRevoked => self.evict_revoked(),

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use kedge_core::{
-    custody::{CustodyChange, Duty, Escrow},
+    custody::{CustodyChange, Duty, ENDED, Escrow},
+    format::Format,
     ids::PublicKey,
     policy::{PolicyChange, Subject},
     roots::RootChange,
@@ -22,6 +23,9 @@ impl Planner<'_> {
     pub(super) fn change_custody(&mut self, change: &CustodyChange) -> Planned {
         let (mut change, mut steps) = (change.clone(), Vec::new());
         match &mut change {
+            CustodyChange::Disown(key) if self.policy.admins.keys.contains(key) => {
+                return self.disown_admin(*key);
+            }
             CustodyChange::Escrow(escrow) => self.take_escrow(escrow)?,
             CustodyChange::Grant(key, duties) => self.check_grant(key, duties)?,
             CustodyChange::Disown(key)
@@ -33,7 +37,7 @@ impl Planner<'_> {
             CustodyChange::Roots(change) => steps = self.before_root_change(change)?,
             // Or one wrong note would silence the warning for years.
             CustodyChange::BackedUp(note) => note.time_ms = note.time_ms.min(self.state.time_ms),
-            CustodyChange::Grace(..) | CustodyChange::MarkRenewals(_) => {
+            CustodyChange::Grace(..) | CustodyChange::MarkRenewals(..) => {
                 return Err("only the registry sets those ends".into());
             }
             CustodyChange::Guard(_) => return Err("only the registry makes its guards".into()),
@@ -70,6 +74,12 @@ impl Planner<'_> {
         let now = delegates.get(key);
         self.about(format!("delegate {key}"));
         self.rests_on(now, now.is_none_or(|it| !it.is_superset(duties)));
+        // It would bring back the clients that have been cut off since.
+        if let Some(ends) = self.policy.custody.graces.get(key)
+            && self.view.format >= Format::V6
+        {
+            self.rests_on((now, ends), self.plan.outlook.changes);
+        }
         for duty in duties {
             if let Duty::Certify(app) = duty {
                 self.app(app)?;
@@ -80,6 +90,24 @@ impl Planner<'_> {
             !duties.is_empty() && given + duties.len() <= MAX_DUTIES,
             "delegates have 1 to 100,000 duties in all",
         )
+    }
+
+    /// One who stays in office loses only what they certified as a delegate.
+    fn disown_admin(&self, key: PublicKey) -> Planned {
+        let custody = &self.policy.custody;
+        let ends = custody.graces.get(&key).into_iter().flatten();
+        let mut apps = Vec::from_iter(ends.filter_map(|it| it.0.clone()));
+        let mut steps = match custody.can_dismiss(&key) || apps.is_empty() {
+            true => self.before_dismissal(key)?,
+            false => Vec::new(),
+        };
+        apps.extend(custody.certified_by(&key).cloned());
+        let ends = apps
+            .into_iter()
+            .map(|app| CustodyChange::Grace(key, Some(app), ENDED));
+        let changes = ends.chain([CustodyChange::Dismiss(key)]);
+        steps.extend(changes.map(|it| Step::Set(PolicyChange::Custody(it))));
+        Ok(steps)
     }
 
     fn before_dismissal(&self, key: PublicKey) -> Planned {

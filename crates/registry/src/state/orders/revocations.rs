@@ -141,7 +141,10 @@ impl Planner<'_> {
         };
         self.state.check_named(ca)?;
         let is_own = |ca: &&Arc<ClientCa>| ca.uris == UriScheme::Native;
-        let are_off = (self.policy.client_cas.values().find(is_own)).is_some_and(|it| !it.renews());
+        let are_off = match self.view.format >= Format::V6 {
+            true => !self.policy.renews(),
+            false => (self.policy.client_cas.values().find(is_own)).is_some_and(|it| !it.renews()),
+        };
         Ok((is_own(&ca) && ca.renews() && are_off).then(|| {
             let mut ca = ClientCa::clone(ca);
             ca.renewers.clear();
