@@ -14,7 +14,7 @@ A cursor that 0.5.0 has rewritten now counts every node as having been silent, s
 **Failing `export` and `verify` too.** Every crash would then look like tampering, to `verify` for good.
 
 ## Cost and what stays
-`unused` exits with 1 for any span with a crash in it. At format 4 there are no links. A later boot that serves and dies before the registry hears of its link still leaves no trace.
+`unused` exits with 1 for any span with a crash in it. At format 4 there are no links. A boot that dies before the registry hears of its chain still leaves no trace.
 
 ## Test
 `unused::a_killed_nodes_last_reads_raise_a_doubt`.

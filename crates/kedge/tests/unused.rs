@@ -84,6 +84,10 @@ fn a_killed_nodes_last_reads_raise_a_doubt() {
         Some(cluster.admin(&["audit", "export"]).ok())
             .filter(|it| it.contains(r#""name":"missing""#))
     });
+    wait_for("the registry to have its head", || {
+        let verified = cluster.admin(&["audit", "verify", ".", "--node", &node.id]);
+        verified.text().contains("cut off").then_some(())
+    });
     cluster.kill(&node);
     cluster.restart(&node);
     cluster.await_safe();
