@@ -2,6 +2,7 @@
 
 mod apps;
 mod clients;
+mod endings;
 mod identity;
 mod later;
 mod moment;
