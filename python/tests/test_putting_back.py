@@ -198,3 +198,16 @@ def test_a_repeat_knows_the_kind_of_a_version_that_the_rollback_pushed_out(
         manager.put_secret_value(SecretId=folder, SecretString="bad")
     assert "Restored: 1" in run(*undo)
     assert "To restore: 0" in run(*undo)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_a_rollback_leaves_an_undeleted_old_version_open(
+    manager, agent, direct, cluster, folder
+):
+    manager.create_secret(Name=folder, SecretString="old")
+    manager.put_secret_value(SecretId=folder, SecretString="new")
+    manager.delete_secret(SecretId=folder)
+    undo = rollback_to_now(cluster, folder)
+    agent.secrets.kv.v2.undelete_secret_versions(folder, [1])
+    run(*undo)
+    assert {it.state for it in direct.history(folder)} == {"deleted"}

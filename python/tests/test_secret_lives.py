@@ -35,8 +35,10 @@ def test_drawn_sequences_fit_the_model(own_cluster):
     assert [it for it in finds if it] == []
 
 
-def fits(cluster, sequence):
-    assert not run(cluster, sequence)
+def fits(cluster, sequence, but_for=None):
+    if find := run(cluster, sequence):
+        assert find.kind == but_for, find
+        raise Differs(find)
 
 
 @pytest.mark.parametrize(
@@ -134,9 +136,36 @@ def test_an_import_leaves_a_destroyed_secret_of_the_same_second(own_cluster):
 @known_issue
 def test_known_issue_a_rollback_reopens_a_version_that_was_undeleted_since(own_cluster):
     sequence = "keep; put a; put a; kv_delete a 1; mark 1; kv_undelete a 1; delete a"
-    if find := run(own_cluster, f"{sequence}; rollback"):
-        assert find.kind == "rollback, previous", find
-        raise Differs(find)
+    fits(own_cluster, f"{sequence}; rollback", but_for="rollback, previous")
+
+
+@known_issue
+def test_known_issue_vaults_delete_bars_a_restored_lifetime(own_cluster):
+    sequence = "put a 9000; backup; put a; aws_put a blue; kv_delete a 0; restore"
+    fits(own_cluster, sequence, but_for="restore, history")
+
+
+@known_issue
+def test_known_issue_a_staged_version_gets_a_put_refused(own_cluster):
+    with new_app(own_cluster, Settings()) as app:
+        for _ in range(6):
+            app.plain.ask("PUT", "/v1/secrets/b", "b")
+        app.plain.ask("PUT", "/v1/secrets/a", "a")
+        stages = ["AWSCURRENT", "blue"]
+        app.plain.aws(
+            "PutSecretValue", SecretId="a", SecretString="a" * 300, VersionStages=stages
+        )
+        own_cluster.order("app", "quota", app.name, "--max-bytes=1500")
+        wait_until(lambda: refuses_a_new_secret(app))
+        assert app.plain.ask("PUT", "/v1/secrets/a", "a" * 300).status == 200
+        if (answer := app.plain.ask("PUT", "/v1/secrets/a", "a" * 300)).status == 429:
+            raise Differs(answer.text)
+
+
+def refuses_a_new_secret(app):
+    status = app.plain.ask("PUT", "/v1/secrets/new", "a" * 2000).status
+    app.plain.ask("DELETE", "/v1/secrets/new")
+    return status == 429
 
 
 @known_issue
