@@ -29,6 +29,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Dropping silent members](dropping-silent-members.md)
 - [Starved servers](starved-servers.md)
 - [Two roll calls after a cold start, and why neither was merged](two-roll-calls.md)
+- [An oracle with one excuse](an-oracle-with-one-excuse.md)
 
 ## Writes
 - [The relay tree](relay-tree.md)

@@ -19,13 +19,14 @@ fn no_rounds_of_rollbacks_break_a_promise() {
             *counts.entry(name.clone()).or_default() += count;
         }
     }
-    // Each comes ten times or more in twenty seeds. Rarer events have scripts.
+    // Rarer events have scripts.
     for kind in [
         "partings",
         "recoveries, plain",
         "recoveries with a shown loss",
         "admins replaced",
         "nodes added",
+        "silent members dropped",
         "views saved after a cold start",
         "named keys' versions",
     ] {

@@ -3,6 +3,7 @@
 //!
 //! Such a fact may be missing only where no design could know better, or the admins gave it up.
 
+mod excuses;
 mod facts;
 mod foundings;
 mod lines;
@@ -64,6 +65,7 @@ pub(crate) struct Forks {
     named_under: HashMap<Hash, u64>,
     /// What each recovery must not have brought back, by the first epoch after it.
     banished: HashMap<u64, BTreeSet<Fact>>,
+    excuses: excuses::Excuses,
     look: Option<foundings::Look>,
     /// Found while a machine was stopped, and reported at the next look.
     broken: Option<crate::Violation>,
@@ -82,7 +84,8 @@ pub(crate) struct Forks {
 }
 
 impl Forks {
-    pub(super) fn note_view(&mut self, view: &View) {
+    pub(super) fn note_view(&mut self, view: &View, now: Duration) {
+        self.excuses.note_view(view);
         (self.registered).extend(view.incarnations().map(|it| it.2.id));
         for slot in view.slots.values() {
             self.seated.insert(slot.node);
@@ -91,7 +94,7 @@ impl Forks {
             }
         }
         self.key_generation = self.key_generation.max(view.key_generation);
-        self.see_foundings(view);
+        self.see_foundings(view, now);
         self.took_office.insert(Line::in_office(view));
         let guards = &view.policy.custody.guards;
         if !self.guards.contains(guards) {

@@ -129,7 +129,7 @@ impl World {
             "a second secret is anchored"
         );
         if let Some(forks) = &mut self.oracle.forks {
-            forks.note_view(view);
+            forks.note_view(view, self.now);
             forks.generations_have_one_meaning(view, self.now)?;
             self.oracle.secret = self.oracle.secret.or(anchored);
             return self.watch_the_recovery();

@@ -99,6 +99,8 @@ impl Stage {
             return Ok(false);
         };
         tracing::info!("admins {team} order: {action}");
+        let now = self.world.now;
+        self.world.forks().order_is_signed(&action, now);
         let line = self.office.teams[team].line();
         // It may be carried out although no answer says so.
         let newly_restored = match action {

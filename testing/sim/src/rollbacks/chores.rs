@@ -53,6 +53,8 @@ impl Stage {
 
     /// The standing excuse, under which second histories grow unasked. No disk goes back to before it.
     pub fn excuse_the_absent(&mut self) -> Checked {
+        let now = self.world.now;
+        (self.world.forks()).order_is_signed(&Action::ExcuseAbsent(true), now);
         self.world.excuse_the_absent()?;
         self.snapshots.clear();
         self.take_snapshot();

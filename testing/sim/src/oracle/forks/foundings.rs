@@ -1,6 +1,6 @@
 //! What each `--accept-loss`, a *founding*, really gave up. A node that it did without is a *stranger*.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kedge_core::{
     ids::NodeId,
@@ -17,6 +17,7 @@ use crate::{
 /// A node that started or stopped during the recovery is in neither set.
 #[derive(Default)]
 pub(super) struct Founding {
+    pub ended_at: Duration,
     pub heard: BTreeSet<MachineId>,
     pub absent: BTreeSet<MachineId>,
     /// What it had the right to give up, and has not been seen to keep.
@@ -66,7 +67,7 @@ impl Forks {
     }
 
     /// A founding may be stored just as a disaster takes its leader, and show only afterwards.
-    pub(super) fn see_foundings(&mut self, view: &View) {
+    pub(super) fn see_foundings(&mut self, view: &View, now: Duration) {
         for weighed in view.branches.foundings().map(|it| &it.weighed) {
             let is_lost = |(fact, it): &(&Fact, &super::facts::Standing)| match fact {
                 Fact::Write(_) => it.version > weighed.sure_version,
@@ -78,6 +79,7 @@ impl Forks {
             self.foundings
                 .entry(weighed.founding)
                 .or_insert_with(|| Founding {
+                    ended_at: now,
                     gave_up: (self.facts.iter().filter(is_lost))
                         .map(|it| it.0.clone())
                         .collect(),
@@ -88,15 +90,25 @@ impl Forks {
 
     /// Limit B: the admins may have done without this node, so what it remembers need stop nothing.
     pub(super) fn may_be_stranger(&self, machine: MachineId, view: &View) -> bool {
+        self.was_signed_away(machine, view, Duration::ZERO)
+    }
+
+    /// Whether a founding may have done without this node after `done_at`. None covers what came later.
+    pub(super) fn was_signed_away(
+        &self,
+        machine: MachineId,
+        view: &View,
+        done_at: Duration,
+    ) -> bool {
         let Memory { saved, newest, .. } = &self.nodes[&machine];
         let own = saved.as_ref().map_or(0, |it| it.founding());
         let has_other_admins =
             |it: &Arc<View>| !Line::in_office(view).includes(&Line::in_office(it));
         foundings_of(view).filter(|it| own < *it).any(|number| {
-            self.foundings
-                .get(&number)
-                .is_none_or(|it| !it.heard.contains(&machine))
-                || newest.iter().any(has_other_admins)
+            self.foundings.get(&number).is_none_or(|it| {
+                done_at <= it.ended_at
+                    && (!it.heard.contains(&machine) || newest.iter().any(has_other_admins))
+            })
         })
     }
 
@@ -135,13 +147,22 @@ impl Forks {
         };
         for slot in old.slots.values().filter(|it| stays(it)) {
             let now = new.seat_of_node(&slot.node).map(|it| &new.slots[&it]);
-            // No view need show a drop's mark. Without an order meanwhile, nothing else takes a member that stays.
-            if now.map_or(!was_ordered, |it| it.is_silent) {
+            // No view need show a drop's mark. Nothing else takes a member that stays, but an order that names it.
+            let is_named = self.excuses.removals.contains(&slot.node) || new.is_banned(slot);
+            if now.map_or(!(was_ordered && is_named), |it| it.is_silent) {
                 require!(
                     Progress,
                     new.drop_floor().is_some() && self.is_silent(now.unwrap_or(slot)),
                     "a member is dropped without ground: node {}",
                     slot.node
+                );
+                let is_left = |it: &&Arc<Slot>| it.state == SlotState::Member && !it.leaving;
+                let left = new.slots.values().filter(is_left).count();
+                let is_only_marked = now.is_some_and(|it| !it.leaving);
+                require!(
+                    Progress,
+                    was_ordered || is_only_marked || Some(left) >= new.drop_floor(),
+                    "a drop leaves {left} members, which is below the floor"
                 );
                 self.may_return.insert((slot.node, new.epoch));
                 self.count("silent members dropped");
@@ -171,7 +192,7 @@ impl World {
             return Ok(());
         };
         let (view, status) = (registry.view().clone(), registry.status());
-        self.forks().note_view(&view);
+        self.forks().note_view(&view, now);
         (self
             .forks()
             .branches_seen

@@ -185,8 +185,13 @@ impl World {
             return Ok(());
         };
         // It has not ended, but vanished: a slot that was answered for has returned with a log that ranks higher.
-        let dead = recoveries.orders[&fence.attempt].terms.dead.first();
-        if let Some(&slot) = dead.filter(|_| seen_at < Some(fence.since)) {
+        let dead = recoveries.orders[&fence.attempt].terms.dead.clone();
+        if let Some(&slot) = dead.first().filter(|_| seen_at < Some(fence.since)) {
+            require!(
+                NothingLost,
+                (dead.iter()).any(|it| self.replica_at((*it).into(), 0).is_some()),
+                "the registry forgets a recovery, and none of the slots {dead:?} has returned"
+            );
             self.replica_is_harmed(slot.into(), true);
             return Ok(());
         }

@@ -3,21 +3,17 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use kedge_core::{
-    status::Refusal,
     view::{SlotState, View},
     write::Outcome,
 };
 
-use super::{Effect, Fact, Line, facts::Standing, tree::write_of};
+use super::{Effect, Fact, facts::Standing, tree::write_of};
 use crate::{
     clients::{Kind, Served},
     oracle::require,
     violation::Checked,
     world::{MachineId, World},
 };
-
-/// A node that has run beside the registry for this long has been heard.
-const HEARD_AFTER: Duration = Duration::from_secs(4);
 
 const ORDERS_ARRIVE_WITHIN: Duration = Duration::from_secs(1);
 
@@ -74,6 +70,7 @@ impl World {
         self.no_former_admins_order_counts(&view)?;
 
         let forks = self.forks();
+        forks.excuses.note_view(&view);
         let loan = forks
             .loan_of(pid, &shown.versions, began)
             .filter(|_| !is_write);
@@ -156,61 +153,6 @@ impl World {
             }
         }
         Ok(())
-    }
-
-    /// Why the cluster should have stopped, rather than serve without the fact.
-    fn who_could_tell(&self, fact: &Fact, view: &View, began: Duration) -> Option<String> {
-        let forks = self.oracle.forks.as_ref()?;
-        // A request that was under way may have had its confirm before the replicas got these disks.
-        if forks.facts[fact].is_in_registry && forks.registry.setbacks.last() < Some(&began) {
-            return Some("the registry has not lost it".to_owned());
-        }
-        let knowing = forks.nodes.iter().filter(|(machine, memory)| {
-            memory.has(fact)
-                && self.has_a_say(**machine, view)
-                && !forks.may_be_stranger(**machine, view)
-                && {
-                    let effect = match fact {
-                        // A client's retry may have made a lost write again while this request waited.
-                        Fact::Write(it) => return !forks.is_given_since(memory.writes[it], began),
-                        Fact::Order(effect) => effect,
-                    };
-                    // It may have been ordered again just now, or by admins who have been replaced since.
-                    let seen = &memory.orders[effect];
-                    seen.at < began
-                        && (!effect.is_revocation() || seen.admins.includes(&Line::in_office(view)))
-                }
-        });
-        // A process that was told of its revocation stays out until its restart.
-        let is_over = |machine: MachineId| {
-            let mut pids = self.machines[machine].running.iter();
-            pids.any(|it| self.processes[*it].refusal() == Some(Refusal::Revoked))
-        };
-        let mut admitted = knowing
-            .clone()
-            .filter(|it| !self.is_turned_away(*it.0, view) && !is_over(*it.0));
-        let heard = admitted.find(|(_, memory)| {
-            let since = memory
-                .running_since
-                .map(|it| it.max(forks.registry.restarted_at));
-            since.is_some_and(|since| since + HEARD_AFTER <= began)
-        });
-        if let Some((machine, _)) = heard {
-            return Some(format!("machine {machine} runs, and remembers it"));
-        }
-        let members = self.members_of(view);
-        // A branch asks a majority for its first block. What a disk brings later counts only once it is heard.
-        let branch = (view.branches.last()).and_then(|it| forks.tree.branch_of(it.term));
-        let is_late = |since: &usize| branch.is_some_and(|it| it < *since);
-        let knowing = knowing.filter(|it| !it.1.swapped_in.get(fact).is_some_and(is_late));
-        let knowing = Vec::from_iter(knowing.map(|it| it.0).filter(|it| members.contains(it)));
-        (2 * knowing.len() >= members.len())
-            .then(|| format!("every majority has one of {knowing:?}, which remember it"))
-    }
-
-    pub(super) fn has_a_say(&self, machine: MachineId, view: &View) -> bool {
-        let is_outcast = (self.oracle.forks.iter()).any(|it| it.outcasts.contains(&machine));
-        !is_outcast && !Effect::RevokedNode(self.machines[machine].node).is_in(view)
     }
 
     pub(crate) fn members_of(&self, view: &View) -> Vec<MachineId> {

@@ -49,7 +49,7 @@ impl World {
         let heard = witnesses
             .filter(|it| self.can_show_its_state(*it))
             .collect();
-        let forks = self.forks();
+        let (ended_at, forks) = (self.now, self.forks());
         // A majority that lacks a write shows that it was never acknowledged. A blank disk shows nothing.
         let can_vouch = |it: &&MachineId| {
             hearing.ran.contains(it)
@@ -76,6 +76,7 @@ impl World {
             tracing::info!("it may have given up {} facts", gave_up.len());
             let absent = nodes.filter(|it| !hearing.ran.contains(it)).collect();
             let founding = Founding {
+                ended_at,
                 unseen: forks.unseen_only_at(&absent),
                 absent,
                 heard,

@@ -1,0 +1,130 @@
+//! The one excuse for an older answer: each server that could have told went back, or the admins signed it away.
+//!
+//! It goes by what the hosts did and the admins signed. Whether the cluster admits a node, or awaits it, is no ground.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    time::Duration,
+};
+
+use kedge_core::{
+    ids::NodeId,
+    view::{SlotState, View},
+};
+use kedge_registry::admin::Action;
+
+use super::{Effect, Fact, Forks, Line, memory::Memory};
+use crate::world::{MachineId, World};
+
+/// A node that has run beside the registry for less than this counts as off.
+const HEARD_AFTER: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub(super) struct Excuses {
+    /// The admins have signed that no minority which is off is awaited.
+    is_standing: bool,
+    /// When they last signed that what only this node has may be lost.
+    losses: BTreeMap<NodeId, Duration>,
+    /// Each node whose removal they have signed.
+    pub removals: BTreeSet<NodeId>,
+    /// The members with which each branch began, by its first epoch. Old disks can't name a later one.
+    rolls: HashMap<u64, BTreeSet<NodeId>>,
+}
+
+impl Excuses {
+    pub fn note_view(&mut self, view: &View) {
+        let members = (view.slots.values()).filter(|it| it.state == SlotState::Member);
+        (self.rolls.entry(view.branches.since_epoch()))
+            .or_insert_with(|| members.map(|it| it.node).collect());
+    }
+}
+
+impl Forks {
+    pub fn order_is_signed(&mut self, action: &Action, now: Duration) {
+        let excuses = &mut self.excuses;
+        match action {
+            Action::ExcuseAbsent(true) => excuses.is_standing = true,
+            Action::RemoveWithLoss(nodes) => {
+                excuses.losses.extend(nodes.iter().map(|it| (*it, now)));
+                excuses.removals.extend(nodes);
+            }
+            Action::Remove(nodes) => excuses.removals.extend(nodes),
+            _ => {}
+        }
+    }
+
+    /// Whether the node had the fact when the request began.
+    fn knew(&self, memory: &Memory, fact: &Fact, view: &View, began: Duration) -> bool {
+        match fact {
+            // A client's retry may have made a lost write again while this request waited.
+            Fact::Write(write) => {
+                (memory.writes.get(write)).is_some_and(|it| !self.is_given_since(*it, began))
+            }
+            // It may have been ordered again just now, or by admins who have been replaced since.
+            Fact::Order(effect) => memory.orders.get(effect).is_some_and(|seen| {
+                seen.at < began
+                    && (!effect.is_revocation() || seen.admins.includes(&Line::in_office(view)))
+            }),
+        }
+    }
+}
+
+impl World {
+    /// Why the cluster should have stopped, rather than serve without the fact.
+    pub(super) fn who_could_tell(
+        &self,
+        fact: &Fact,
+        view: &View,
+        began: Duration,
+    ) -> Option<String> {
+        let forks = self.known_forks();
+        let (standing, excuses) = (&forks.facts[fact], &forks.excuses);
+        // A request that was under way may have had its confirm before the replicas got these disks.
+        if standing.is_in_registry && forks.registry.setbacks.last() < Some(&began) {
+            return Some("the registry has not lost it".to_owned());
+        }
+        let knowing = forks.nodes.iter().filter(|(machine, memory)| {
+            forks.knew(memory, fact, view, began)
+                && self.has_a_say(**machine, view)
+                && !forks.was_signed_away(**machine, view, standing.done_at)
+        });
+        let running = knowing.clone().find(|(_, memory)| {
+            let since = memory.running_since;
+            since.is_some_and(|it| it.max(forks.registry.restarted_at) + HEARD_AFTER <= began)
+        });
+        if let Some((machine, _)) = running {
+            return Some(format!("machine {machine} runs, and remembers it"));
+        }
+
+        let branch = view.branches.since_epoch();
+        let node = |machine: &MachineId| &self.machines[*machine].node;
+        // It has run on this branch with an older disk, and was given this one afterwards.
+        let went_back = |machine: &MachineId, memory: &Memory| {
+            let first_block = (view.branches.last()).and_then(|it| forks.tree.branch_of(it.term));
+            let has_run = forks.stopped_at.get(machine) >= forks.branches_seen.get(&branch);
+            (memory.swapped_in.get(fact))
+                .is_some_and(|since| has_run || first_block.is_some_and(|it| it < *since))
+        };
+        let off = knowing.filter(|(machine, memory)| {
+            !went_back(machine, memory)
+                && excuses.losses.get(node(machine)) < Some(&standing.done_at)
+        });
+        let mut off = Vec::from_iter(off.map(|it| *it.0));
+        let is_on_the_roll = |it: &&MachineId| excuses.rolls[&branch].contains(node(it));
+        if let Some(machine) = (off.iter().find(is_on_the_roll)).filter(|_| !excuses.is_standing) {
+            return Some(format!(
+                "machine {machine} remembers it, and is off with no excuse"
+            ));
+        }
+        let members = self.members_of(view);
+        off.retain(|it| members.contains(it));
+        (2 * off.len() >= members.len())
+            .then(|| format!("every majority has one of {off:?}, which remember it"))
+    }
+
+    /// The admins have not revoked it.
+    pub(super) fn has_a_say(&self, machine: MachineId, view: &View) -> bool {
+        let is_outcast = (self.oracle.forks.iter()).any(|it| it.outcasts.contains(&machine));
+        !is_outcast && !Effect::RevokedNode(self.machines[machine].node).is_in(view)
+    }
+}
