@@ -19,7 +19,7 @@ Models that tested 0.5.0 left leads on membership, disks and hangs. "By reading"
 
 **A copy that new blocks have filled.** [Two earlier fixes lost values](bugs/paused-node-fills-its-own-disk.md). On paper, a node could refuse blocks only until a peer first answers. But it must then fetch those blocks, which takes the same room.
 
-**Scattered deletes on a disk that something else has filled** use up the ballast and free nothing, since no segment becomes three quarters garbage. A tester saw it twice, with 18,000 of 100,000 secrets.
+**Scattered deletes on a disk that something else has filled** use up the ballast and free nothing, since no segment becomes three quarters garbage. A tester saw it twice, with 18,000 of 100,000 secrets. `known_issue_scattered_deletes_use_up_a_filled_disks_ballast` shows it on the store.
 
 **Untraced.** One hang in a run of batches, one `recover` that gave no answer, a pause of 55 s, and replicas out of reach in two runs. None was seen again, and none was looked for here.
 

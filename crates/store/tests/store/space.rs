@@ -154,6 +154,27 @@ fn a_disk_that_something_else_has_filled_takes_deletes_and_offers_no_room() {
     assert_eq!(node.disk.ballast(), ballast);
 }
 
+/// A known issue: see docs/known-issues.md. No segment gets empty enough for the ballast's loan.
+#[test]
+#[should_panic(expected = "the ballast is used up")]
+fn known_issue_scattered_deletes_use_up_a_filled_disks_ballast() {
+    let mut truth = Truth::default();
+    let writes = Vec::from_iter((0..3000).map(|n| Write::Put(n, 1000)));
+    writes.chunks(8).for_each(|it| drop(truth.block(it)));
+    let mut node = Node::with(1, &truth);
+    node.disk.set_size(1 << 30);
+    node.settle();
+    node.disk.fill();
+    for n in (0..3000).step_by(5) {
+        truth.block(&[Write::Delete(n)]);
+        node.follow(&truth);
+        let is_stored = node.sync();
+        assert!(is_stored || n > 0, "it had no ballast");
+        assert!(is_stored, "the ballast is used up");
+        node.tick();
+    }
+}
+
 #[test]
 fn no_checkpoint_is_drafted_until_the_index_fits() {
     let mut truth = history(2000, 1);
