@@ -19,6 +19,7 @@ from .model import Settings
 from .wire import PATIENCE, Answer, Caller, InDoubt, UnixConnection, Watch
 
 Word = str | Path
+QUIET = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
 
 
 @contextmanager
@@ -87,31 +88,48 @@ class Cluster:
 
 
 @contextmanager
-def started(kedge: Word) -> Iterator[Cluster]:
-    with ExitStack() as stack:
-        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        # While this is bound, only a listener that asks for its number gets the port.
-        holder = stack.enter_context(socket.socket())
+def vault_running() -> Iterator[int]:
+    """Gives its port."""
+    # While this is bound, only a listener that asks for its number gets the port.
+    with socket.socket() as holder:
         holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         holder.bind(("127.0.0.1", 0))
         port = holder.getsockname()[1]
-        vault = [
-            "vault",
-            "server",
-            "-dev",
-            "-dev-root-token-id=root",
-            "-dev-no-store-token",
-        ]
-        vault.append(f"-dev-listen-address=127.0.0.1:{port}")
-        quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-        stack.enter_context(running(*vault, **quiet))
-        stack.enter_context(
-            running(kedge, "dev", "--nodes=3", "--dir", folder, **quiet)
-        )
-        wait_until((folder / "cluster.json").exists)
-        cluster = Cluster(os.path.abspath(kedge), folder, port)
+        options = ["-dev", "-dev-root-token-id=root", "-dev-no-store-token"]
+        options.append(f"-dev-listen-address=127.0.0.1:{port}")
+        with running("vault", "server", *options, **QUIET):
+            yield port
+
+
+@contextmanager
+def cluster_in(folder: Path, kedge: Word, vault_port: int) -> Iterator[Cluster]:
+    (manifest := folder / "cluster.json").unlink(missing_ok=True)
+    with running(kedge, "dev", "--nodes=3", "--dir", folder, **QUIET):
+        wait_until(manifest.exists)
+        cluster = Cluster(os.path.abspath(kedge), folder, vault_port)
         wait_until(cluster.vault_serves)
         yield cluster
+
+
+@contextmanager
+def started(kedge: Word) -> Iterator[Cluster]:
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        vault_running() as port,
+        cluster_in(Path(folder), kedge, port) as cluster,
+    ):
+        yield cluster
+
+
+@contextmanager
+def agent_running(cluster: Cluster, profile: Word, *options: Word) -> Iterator[None]:
+    words = [cluster.kedge, "--profile", profile, "--json", "agent", *options]
+    with running(*words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as agent:
+        try:
+            assert agent.stdout and agent.stdout.readline()
+            yield
+        finally:
+            agent.kill()
 
 
 @dataclass
@@ -139,18 +157,8 @@ def new_app(cluster: Cluster, settings: Settings) -> Iterator[App]:
         cluster.order("app", "quota", name, keep, f"--versions={settings.versions}")
         cluster.order("app", "issue", name, "--write", "--out", profile)
         for path, options in [("plain", []), ("caching", ["--cache-secrets=9000"])]:
-            words = ["--json", "agent", f"--socket={folder / path}", *options]
-            agent = running(
-                cluster.kedge,
-                "--profile",
-                profile,
-                *words,
-                stdout=subprocess.PIPE,
-                stderr=subprocess.DEVNULL,
-            )
-            process = stack.enter_context(agent)
-            stack.callback(process.kill)
-            assert process.stdout and process.stdout.readline()
+            options.append(f"--socket={folder / path}")
+            stack.enter_context(agent_running(cluster, profile, *options))
         plain, caching, watching = (
             stack.enter_context(closing(UnixConnection(folder / it)))
             for it in ("plain", "caching", "plain")
