@@ -1,5 +1,6 @@
 """An attempt whose caller has given up does nothing that the caller's later calls can't see."""
 
+import json
 import os
 import signal
 import socket
@@ -11,6 +12,7 @@ import pytest
 import test_whole_calls as calls
 from conftest import KEDGE, reserved_port, running, wait_until
 
+pytest_plugins = ["keys"]
 mover = calls.mover
 
 
@@ -31,13 +33,16 @@ def paused(*pids):
             os.kill(pid, signal.SIGCONT)
 
 
-@pytest.mark.parametrize("path", ["secret/data", "transit/keys"])
+@pytest.mark.parametrize("path", ["secret/data", "transit/keys", "transit/restore"])
 def test_a_caller_that_has_hung_up_starts_no_write(
-    cluster, direct, token_file, folder, path
+    cluster, direct, token_file, folder, there, path
 ):
     port, profile = reserved_port(), cluster["apps"]["demo"]["profile"]
     options = [f"--listen=127.0.0.1:{port}", "--token-file", token_file]
     body = '{"data": {}}' if path.startswith("secret") else "{}"
+    if path.endswith("restore"):
+        there.create()
+        body = json.dumps({"backup": there.backup()})
     with running(
         KEDGE, "--profile", profile, "--json", "agent", *options, stdout=subprocess.PIPE
     ) as agent:

@@ -160,8 +160,14 @@ impl Backend {
             .await
     }
 
-    fn is_awaited(&self) -> bool {
-        self.caller.as_ref().is_none_or(Stream::is_open)
+    fn is_awaited(&self) -> impl Fn() -> bool + use<> {
+        let caller = self.caller.clone();
+        move || caller.as_ref().is_none_or(Stream::is_open)
+    }
+
+    /// It begins no write once the caller has hung up.
+    pub fn writer(&self) -> Client {
+        self.client.awaited_while(self.is_awaited())
     }
 
     pub async fn derive(&self, request: &DeriveRequest<'_>) -> Result<Key, Error> {
@@ -262,19 +268,13 @@ impl Backend {
         let names = kedge_core::audit::Verb::each(&write).map(|(_, name)| name.to_owned());
         let cached = caches.map(|caches| (caches, Vec::from_iter(names)));
         let alias = matches!(write.action, Action::LabelKey { .. }).then(|| write.name.clone());
-        let caller = self.caller.clone();
-        let is_awaited = move || caller.as_ref().is_none_or(Stream::is_open);
-        let send = |write: Write, nonce| async move {
-            // Its caller may have repeated it, and gone on, while this attempt was reading or waiting.
-            if write.idempotency_key.is_none() && !self.is_awaited() {
-                let why = "the caller has closed its connection, so the write was not sent; keep it open until the answer";
-                return Err(Error::new(Code::Unavailable, why));
-            }
-            self.client.write_under(write, Some(nonce)).await
-        };
+        let client = self.writer();
+        let send = |write, nonce| client.write_under(write, Some(nonce));
         self.call
             .inspect(|it| self.repeats.begin_write(*it, &self.client));
-        let written = self.doubts.write(&self.client, write, send, is_awaited);
+        let written = self
+            .doubts
+            .write(&self.client, write, send, self.is_awaited());
         let written = match written.await {
             Err(error)
                 if error.code == Code::Unavailable && age_s >= IDEMPOTENCY_WINDOW.as_secs() =>
@@ -286,7 +286,7 @@ impl Backend {
             written => written,
         };
         let may_yet_apply = (written.as_ref()).is_err_and(|it| it.code == Code::OutcomeUnknown);
-        if let Some(call) = self.call.filter(|_| !may_yet_apply && self.is_awaited()) {
+        if let Some(call) = self.call.filter(|_| !may_yet_apply && self.is_awaited()()) {
             self.repeats.end_write(call);
         }
         if let Some(alias) = alias {

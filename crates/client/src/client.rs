@@ -173,6 +173,14 @@ impl Client {
         clone
     }
 
+    /// A clone that begins no write once another program, whose requests it makes, has stopped waiting.
+    #[doc(hidden)]
+    pub fn awaited_while(&self, waits: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        let mut clone = self.clone();
+        clone.asker.is_awaited = Some(Arc::new(waits));
+        clone
+    }
+
     /// A clone whose requests have this id in the audit trail. Derives carry none.
     pub fn with_request_id(&self, id: RequestId) -> Self {
         let mut clone = self.clone();

@@ -3,7 +3,10 @@
 #[allow(dead_code, reason = "each test program uses a part")]
 mod fake;
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use fake::{Cluster, Mood, Script, Step, until};
 use kedge_client::{Client, Code, Config, Reason};
@@ -108,4 +111,15 @@ async fn a_raise_is_known_at_once_even_with_an_older_lease_on_its_way() {
     until("a renewal", async || node.seen.lock().leases > leases).await;
     cluster.state.lock().format = Format::V5;
     assert!(client.has_format_5().await.unwrap());
+}
+
+#[tokio::test]
+async fn a_write_whose_author_goes_while_it_awaits_a_lease_is_never_sent() {
+    let cluster = Cluster::start(&["a"]).await;
+    let (client, waits) = (cluster.client(), AtomicBool::new(true));
+    let brief = client.awaited_while(move || waits.swap(false, Relaxed));
+    let refusal = brief.put("name", "value").await.unwrap_err();
+    assert_eq!(refusal.code, Code::Unavailable);
+    client.ready().await.unwrap();
+    assert!(cluster.state.lock().writers.is_empty());
 }

@@ -142,6 +142,32 @@ fn a_write_that_is_overtaken_is_sent_anew_only_while_its_caller_waits() {
 }
 
 #[test]
+#[should_panic(expected = "it undid a later call")]
+fn known_issue_a_late_kms_change_undoes_what_followed_its_repeat_under_another_id() {
+    let (cluster, key) = (Cluster::start(), Action::Key);
+    let disable = |id: &str| Write {
+        idempotency_key: Some(format!("aws-{id}")),
+        ..always("key", key(KeyChange::Disable))
+    };
+    let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::from_profile(&profile).unwrap();
+        for write in [
+            always("key", key(KeyChange::Create(Default::default()))),
+            disable("repeat"),
+            always("key", key(KeyChange::Enable)),
+        ] {
+            client
+                .write_under(write, Some(Default::default()))
+                .await
+                .unwrap();
+        }
+        let late = client.write_under(disable("first"), Some(Default::default()));
+        assert!(late.await.is_err(), "it undid a later call");
+    });
+}
+
+#[test]
 fn a_forced_delete_needs_no_spare_idempotency_key() {
     let cluster = Cluster::start();
     (cluster.admin(&["app", "quota", "demo", "--max-secrets", "10"])).ok();

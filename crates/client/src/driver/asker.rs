@@ -9,6 +9,8 @@ pub(crate) struct Asker {
     /// The Unix time that its author told, if that was another program.
     pub date_ms: Option<u64>,
     pub request_id: Option<RequestId>,
+    /// Whether its author still waits, if that is another program.
+    pub is_awaited: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
     /// For requests that must all be one app's. The first answer sets it.
     pub app: Option<Arc<OnceLock<Arc<str>>>>,
 }

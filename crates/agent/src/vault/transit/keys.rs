@@ -106,7 +106,7 @@ pub(super) async fn restore(keys: Keys<'_>, name: &str, mut fields: Fields) -> A
             "this key already exists; `force` adds the versions that it lacks",
         ));
     }
-    (keys.client.import_whole_key(name, &import).await).map_err(refused)?;
+    (keys.backend.writer().import_whole_key(name, &import).await).map_err(refused)?;
     Ok(answer::done())
 }
 
