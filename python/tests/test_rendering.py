@@ -2,7 +2,9 @@
 
 import fcntl
 import os
+import signal
 import subprocess
+import time
 from contextlib import contextmanager, suppress
 from http.client import HTTPConnection
 
@@ -221,3 +223,29 @@ def test_a_secret_that_came_and_went_while_its_agent_was_paused_is_told(
             wait_until(lambda: not (tmp_path / "db/brief").exists())
             (tmp_path / "told").unlink()
         wait_until((tmp_path / "told").exists)
+
+
+@pytest.mark.parametrize("starts_first", [True, False])
+def test_a_service_that_names_its_process_late_is_signalled_if_it_ran_at_the_change(
+    cluster, direct, folder, tmp_path, starts_first
+):
+    def change():
+        before = {*tmp_path.glob("db/..told-*")}
+        direct.put(f"{folder}/password", "new")
+        wait_until(lambda: {*tmp_path.glob("db/..told-*")} - before)
+
+    options = ["--render", f"{folder}/=db", "--pid-file=pid", "--signal=HUP"]
+    with agent_in(tmp_path, cluster, *options):
+        wait_until(lambda: any(tmp_path.glob("db/..told-*")))
+        if not starts_first:
+            change()
+            time.sleep(0.05)
+        with running("env", "--default-signal=HUP", "sleep", "infinity") as service:
+            if starts_first:
+                change()
+            (tmp_path / "pid").write_text(str(service.pid))
+            if starts_first:
+                assert service.wait(PATIENCE) == -signal.SIGHUP
+            else:
+                time.sleep(2)
+                assert service.poll() is None

@@ -208,6 +208,18 @@ def test_a_refused_certificate_does_not_replace_one_that_works(
         changes.close()
 
 
+def test_nor_does_one_that_came_while_no_node_could_judge_it(cluster, folder, tmp_path):
+    admin(cluster, f"app issue demo --instance {folder} --out {tmp_path}/bad.toml")
+    admin(cluster, f"app revoke demo --instance {folder}")
+    pem = shutil.copy(cluster["apps"]["demo"]["pem"], tmp_path / "own.pem")
+    with direct_with(cluster, pem) as client:
+        client.put(folder, "value")
+        os.replace(tmp_path / "bad.pem", pem)
+        time.sleep(1.1)
+        client._transport._files.look(lambda _: None)
+        assert client.get(folder).text == "value"
+
+
 def test_every_page_of_a_read_has_its_request_id(direct, folder, monkeypatch):
     for number in range(40):
         direct.put(f"{folder}/{number}", bytes(60_000))

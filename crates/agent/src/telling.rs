@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use kedge_client::files;
+use kedge_client::{files, surroundings::uptime};
 use kedge_core::ids::Hash;
 use rustix::{
     io::Errno,
@@ -76,6 +76,8 @@ impl Service {
     ) {
         let (mut untold, mut pause, name) = (BTreeMap::new(), FIRST_PAUSE, self.name());
         let (mut owes_signal, mut owes_command, mut owes_change) = (false, false, false);
+        // The uptime of the last change whose signal found no process.
+        let mut unheard_at = None;
         let has_failed = |result: Result<()>| {
             let warn = |error| {
                 failed();
@@ -103,8 +105,21 @@ impl Service {
                 () = sleep(pause), if owes_signal || owes_command => {
                     pause = (2 * pause).min(LONGEST_PAUSE);
                 }
+                // A service may read its files before it writes its process id.
+                () = sleep(FIRST_PAUSE), if unheard_at.is_some() && !owes_signal && !owes_command => {
+                    if let Some(start) = self.start() {
+                        owes_signal = unheard_at.take() >= Some(start);
+                        owes_change = owes_signal;
+                    }
+                }
             }
-            owes_signal = owes_signal && has_failed(self.send_signal());
+            if owes_signal {
+                let sent = self.send_signal();
+                if let (Ok(is_heard), true) = (&sent, owes_change) {
+                    unheard_at = (!is_heard).then(uptime);
+                }
+                owes_signal = has_failed(sent.map(drop));
+            }
             if let Some(line) = self.command.as_ref().filter(|_| owes_command) {
                 owes_command = has_failed(run(line, COMMAND_LIMIT).await);
             } else {
@@ -136,21 +151,36 @@ impl Service {
         }
     }
 
-    /// A service that is not running will find the new files when it starts.
-    fn send_signal(&self) -> Result<()> {
+    /// Returns false if the service is not running. It will find the new files when it starts.
+    fn send_signal(&self) -> Result<bool> {
         let Some((signal, file)) = &self.signal else {
-            return Ok(());
+            return Ok(true);
         };
         if !file.try_exists()? {
-            return Ok(());
+            return Ok(false);
         }
         match kill_process(process_in(file)?, *signal) {
             Err(Errno::SRCH) => {
                 tracing::warn!("the process in {file:?} is gone, so it gets no signal");
-                Ok(())
+                Ok(false)
             }
-            sent => sent.context("its process is another user's"),
+            sent => sent.map(|()| true).context("its process is another user's"),
         }
+    }
+
+    /// The uptime at which its process began: field 22 of proc_pid_stat(5), in hundredths of a second.
+    fn start(&self) -> Option<Duration> {
+        let pid = process_in(&self.signal.as_ref()?.1).ok()?.as_raw_pid();
+        let stat = std::fs::read(format!("/proc/{pid}/stat")).ok()?;
+        let stat = String::from_utf8_lossy(&stat);
+        let ticks: u64 = stat
+            .rsplit_once(')')?
+            .1
+            .split_whitespace()
+            .nth(19)?
+            .parse()
+            .ok()?;
+        Some(Duration::from_millis(10 * ticks))
     }
 }
 

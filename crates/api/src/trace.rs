@@ -20,6 +20,19 @@ pub fn id_of(headers: &HeaderMap) -> Option<RequestId> {
     id_by(|name| Some(headers.get(name)?.as_bytes()))
 }
 
+/// For a request that is answered unread. `None` until its head has ended.
+pub fn id_in(head: &[u8]) -> Option<Option<RequestId>> {
+    let mut headers = [httparse::EMPTY_HEADER; 100];
+    let mut request = httparse::Request::new(&mut headers);
+    let is_partial = request.parse(head).is_ok_and(|it| it.is_partial());
+    (!is_partial).then(|| id_among(request.headers))
+}
+
+pub fn echo(headers: &mut HeaderMap, id: Option<RequestId>) {
+    let value = id.and_then(|it| HeaderValue::from_str(it.as_str()).ok());
+    headers.extend(value.map(|it| (REQUEST_ID.clone(), it)));
+}
+
 pub(crate) fn id_among(headers: &[httparse::Header<'_>]) -> Option<RequestId> {
     id_by(|name| Some(headers.iter().find(|it| name == it.name)?.value))
 }

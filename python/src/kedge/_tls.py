@@ -67,6 +67,11 @@ class Files:
     def current(self) -> ssl.SSLContext:
         return self._tls
 
+    def doubt(self) -> None:
+        """After a refusal, a certificate that no node could judge is tried at the next look."""
+        if self._tls is not self._accepted:
+            self._looked = time.monotonic() - LOOK
+
     def look(self, works: Callable[[ssl.SSLContext], bool | None]) -> None:
         """Other threads wait for the outcome, since the old certificate may have ended."""
         with self._looking.get():

@@ -268,6 +268,7 @@ class Transport:
             is_retry = len(tried) > 1 or pause > _PAUSE
             if server and (not is_retry or budget.spend()):
                 tried.append(server)
+                tls = self._files.current() if self._files else None
                 try:
                     limit = self._limit(patience, deadline)
                     if self._directory:
@@ -280,7 +281,7 @@ class Transport:
                     if too_old >= min(len(self._servers.all()), _MOST_TOO_OLD):
                         raise
                 except KedgeError as error:
-                    if not may_pass(error):
+                    if not (may_pass(error) or self._has_left(tls, error, deadline)):
                         raise _last_word(error, in_doubt) from None
                     in_doubt |= kind == "write" and isinstance(error, OutcomeUnknown)
                     trouble = error
@@ -298,6 +299,16 @@ class Transport:
                 raise trouble if type(trouble) is failure else failure(str(trouble))
             time.sleep(asked + pause * random.uniform(0.5, 1.0))
             pause = min(2 * pause, _LONGEST_PAUSE)
+
+    def _has_left(
+        self, tls: ssl.SSLContext | None, error: KedgeError, deadline: float
+    ) -> bool:
+        """Whether that was the refusal of a certificate which it no longer uses."""
+        if not (self._files and isinstance(error, Forbidden)) or error.reason:
+            return False
+        self._files.doubt()
+        self._begin(deadline)
+        return self._files.current() is not tls
 
     def _limit(self, patience: float, deadline: float = math.inf) -> Limit:
         """Patience counts only if there is another server. A time-out of 0 allows one whole attempt."""

@@ -243,6 +243,8 @@ impl Publish {
                 // One that is the same at two looks is not being written.
                 if std::mem::replace(&mut seen, text) == seen && seen != published {
                     let text = seen.as_deref().map_or("", String::as_str);
+                    // One that fails may have applied.
+                    published = None;
                     let report = self.once(profile, notary, text).await?;
                     published.clone_from(&seen);
                     report.print(json)?;

@@ -262,3 +262,19 @@ fn an_overlap_shows_whatever_its_signatures_hash() {
     }
     admin(&cluster, "ca revoke root").fails(1, "is an intermediate under it");
 }
+
+#[test]
+fn a_keeper_publishes_its_last_file_again_after_another_has_failed() {
+    let (cluster, _) = with_issuer(&format!("{MAP} {KEEPER}"));
+    let (mut command, file) = (cluster.kedge("demo"), cluster.path("keys.json"));
+    command.args(["publish", "ci", "--follow"]).arg(&file);
+    let (log, keys) = (cluster.path("keeper.log"), fs::read(&file).unwrap());
+    let _keeper = Running::start(&mut command, &log);
+    let count = |words| fs::read_to_string(&log).unwrap().matches(words).count();
+    wait_until("the first", || count("Nothing changed") == 1);
+    let failures = count("trying again");
+    fs::write(&file, "another").unwrap();
+    wait_until("the failure", || count("trying again") > failures);
+    fs::write(&file, keys).unwrap();
+    wait_until("the second", || count("Nothing changed") == 2);
+}

@@ -1,0 +1,44 @@
+# The leads on clients, caches, watches and folders
+
+Model testers left these as suspicions. A model then took each in turn. "Read" means that the verdict rests on the code or the manual, with no run.
+
+## Shown, and fixed
+| Lead | |
+|---|---|
+| A service that writes its pid file late misses a change | [Its file](bugs/a-starting-service-missed-its-signal.md) |
+| An agent that restarts while its notice fails is ready | [Its file](bugs/a-restart-made-an-agent-ready.md) |
+| Cached answers ignore `Kedge-App` | [Its file](bugs/a-cached-answer-ignored-its-app.md) |
+| An alias call's retry reports a failure | [Its file](bugs/an-alias-retry-reported-a-failure.md) |
+| `publish --follow` after an unknown outcome | [Its file](bugs/a-keeper-left-a-failed-file-in-force.md) |
+| A 503 without its request's id | [Its file](bugs/an-unjudged-request-lost-its-id.md) |
+
+## Ruled out
+| Lead | Why |
+|---|---|
+| A rendered file outlasts its lifetime, with a ready agent, while only writes stop | Run: with two of three key nodes paused, the agent was not ready within 2 s, and before the lifetime's end. A node serves no read or heartbeat once no blocks are stored. Only expiries that wait for their turn are late, as time.md says |
+| The same while cluster time lags | The watch is vetoed: `an_agent_is_not_ready_while_its_clock_alone_has_ended_a_files_lifetime` |
+| `a` and `a/b` freeze a folder | Fixed before: `test_a_name_that_cannot_be_a_file_holds_back_nothing_and_is_reported` |
+| One write that spans two folders can run `--on-change` with one of them old | Read: true, and the second folder runs it again. Two renames can't be one, and the manual promises a snapshot for each folder |
+| A render removes files that `--on-change` put in a subfolder | Read: that subfolder is inside a version, which any change replaces |
+| An agent is ready during the 60 s of a hanging `--on-change` | Read: true, and it is not ready after them. Counting a slow command as a failed one would take a whole fleet out at each rotation |
+| A read's last step audits a failed get for each deleted name | Read: its answer does tell the client that those are gone |
+| `exec --prefix ''` also takes a shared secret that `--secret` names | Read: it is one more variable for a secret that the command line gave that process |
+
+## True by reading, and left
+| Lead | Why it stays |
+|---|---|
+| Clients of 0.4.0 show a part of a write | They don't send a read's last step, and no page tells a node which read it belongs to |
+| A plain watch reports expiries late if its node's timer is slowed | Such a stream has no way to tell its time again. It is in time.md's limits |
+| A request that waits for a login can take twice its time-out | It costs time, and no wrong answer. One time-out for both would fail requests that now succeed |
+| A dead first name server times out a client's first requests | The system's resolver takes those 5 s. clients.md has the remedy |
+| A client can lack a spare for 48 s, or return 30 s late | Each is the price of a fix for crowds: [spares](bugs/spares-kept-new-clients-out.md), [soundings](sounding-the-network.md) |
+| Python's threads wait a second or two while a new certificate is tried at a silent node | The old one may have ended, so they have nothing else to use |
+
+## Not settled
+No run was made for these.
+- One hang in a run of batches, and twelve wrong `Server-Timing` headers. Neither left its figures.
+- Python may give TCP and TLS the remaining time-out each, and a slow beacon may leave it only its profile's seeds.
+- A renewal can overwrite a credential that is installed between its last look and its rename.
+- The library does not reload a `[login]` profile, and `Client.login` does not try a certificate before it takes it.
+- Python's watch may end with `Forbidden` if its certificate ends during a stalled handshake.
+- An SDK's retry of `CancelKeyDeletion`, or of a stage's removal, may report a failure after it applied.
