@@ -24,10 +24,21 @@ It differs from [the two prototypes](../two-roll-calls.md) in these ways:
 - **A node without its view needs no clause.** That clause made most of the prototypes' stalls. The node's [mark](a-node-without-keys-could-not-tell.md) now objects for it.
 - **A paused process has not run on.** The narrower prototype lost writes to a paused majority that was dropped or removed. Its mend covered only drops, and stopped a cluster whose replicas restarted beside two dead members of five. Now a node says that it stood still for 1.5 s. That needs format 6.
 
+A model, as a tester, then found these in the fix, on real processes:
+
+| Found | Mend |
+|---|---|
+| A recovery took a member's view for its answer, although its log was unread, and lost a write | It must show its disk |
+| I had kept the prototype's demand for a majority of those who stay. With a removal pending, that stopped a quorum which had run on | Dropped. What it guarded is within the limit below |
+| A member whose release was revoked ran, and was waited for | It is waited for only while it is off, since most such members come back upgraded |
+| A half-signed `node remove --accept-loss` passed at a later power cut, and did not say what it risks | It lapses at a cold start, from format 6, and signers are told |
+| The advised `recover --accept-loss` lacked the `--dead` that it needs | It has it |
+
 **What no rule reaches.** A majority that is cut off and runs on, under replicas that go back to the seconds between that cut and its removal, sees just what it sees when replicas restart beside dead members. That restart must need no admin.
 Nor can an old view name a node that joined later.
 
 **What stays.** A plain `recover` also believes a majority that has run on, so it can go on from nodes that were cut off and removed, if no signer knows of that.
+The tester also showed that a member which stored the last write, and never heard that it was anchored, answers without objecting. Every power cut can leave such a block, so the fix would be for a cold start to go on from the longest log, as a recovery does. That was not tried.
 
 **Cost.**
 - A power cut after which one member stays off is an outage, of derives too, until it returns or the admins sign. Among 60 nodes that may be most power cuts.

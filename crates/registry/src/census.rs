@@ -119,7 +119,13 @@ impl Census {
 
     /// The members without whose word a registry that has started cold lets nothing be served.
     pub fn awaited(&self, state: &State) -> Vec<NodeId> {
-        (self.roll).awaited(state, |it| self.strangers.contains_key(it))
+        self.roll.awaited(state, |node, proven| {
+            // One that is off may have come back with another release, in a history that the disks have lost.
+            let is_still_revoked = (self.outsiders.get(node))
+                .is_some_and(|(it, _)| it.refusal == Refusal::Revoked)
+                && (proven.seat_of_node(node)).is_some_and(|it| proven.incarnation(it).is_none());
+            is_still_revoked || self.strangers.contains_key(node)
+        })
     }
 
     pub fn record_anchor(&mut self, storers: &Storers, now: Duration) {

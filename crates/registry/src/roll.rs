@@ -45,13 +45,17 @@ impl Roll {
     }
 
     /// After a cold start. A sequencer shows that some leader has heard enough.
-    pub fn awaited(&self, state: &State, is_stranger: impl Fn(&NodeId) -> bool) -> Vec<NodeId> {
+    pub fn awaited(
+        &self,
+        state: &State,
+        has_no_say: impl Fn(&NodeId, &View) -> bool,
+    ) -> Vec<NodeId> {
         let is_due = state.is_open() && state.sequencer.is_none();
         let Some(proven) = state.proven_view().filter(|_| is_due) else {
             return Vec::new();
         };
         awaited(proven, &state.view, |node| {
-            (self.answers.get(node).copied()).or(is_stranger(node).then(Answer::default))
+            (self.answers.get(node).copied()).or(has_no_say(node, proven).then(Answer::default))
         })
     }
 }
@@ -68,12 +72,8 @@ pub(crate) fn awaited(
         let process = answer(&slot.node).and_then(|it| it.unbroken);
         process.is_some() && process == slot.incarnation.as_ref().map(|it| it.id)
     };
-    let have_most_run_on = |counts: fn(&Slot) -> bool| {
-        let counted = || members().filter(|(_, it)| counts(it));
-        2 * counted().filter(|(_, it)| has_run_on(it)).count() > counted().count()
-    };
-    // The anchor that ends a removal needs only a majority of those that stay.
-    let meets_every_quorum = have_most_run_on(|_| true) && have_most_run_on(|it| !it.leaving);
+    let meets_every_quorum =
+        2 * members().filter(|(_, it)| has_run_on(it)).count() > members().count();
     if meets_every_quorum || view.policy.excuses_absent || view.format < Format::V5 {
         return Vec::new();
     }

@@ -596,3 +596,22 @@ fn nor_does_it_if_the_node_is_turned_away() {
         assert_eq!(stops_the_cluster(&script), time_ms > 2000);
     }
 }
+
+/// See docs/known-issues.md. Any power cut in the middle of a write leaves such a block, so it can be no objection.
+#[test]
+#[should_panic(expected = "the last block is dropped")]
+fn known_issue_a_block_whose_anchor_a_node_never_heard_of_is_dropped_by_a_cold_start() {
+    let mut script = Script::serving();
+    let last = child_of(&script.header);
+    script.spread(&last);
+    script.pass(SECOND);
+    assert!(script.has_acked(&last));
+    script.start_cold(LEAP);
+    script.reboot();
+    script.confirm();
+    script.confirm();
+    script.commit_in_term();
+    script.confirm();
+    let is_heard = has_objected(&script) || script.has_applied(&last) || script.refusal().is_some();
+    assert!(is_heard, "the last block is dropped");
+}

@@ -392,11 +392,18 @@ impl Review<'_> {
         }
     }
 
-    /// Without its `--keep`, a repeat would keep another history.
+    /// Without its `--keep`, a repeat would keep another history, and without its `--dead` it would form no group.
     fn losing_command(&self) -> String {
         let keep = self.terms().and_then(|it| it.keep);
         let keep = String::from_iter(keep.map(|node| format!(" --keep {node}")));
-        format!("kedge recover --accept-loss{keep}")
+        let dead = self.terms().into_iter().flat_map(|it| &it.dead);
+        let runs =
+            |slot| self.cx.me.slot == slot || self.cx.fellows.iter().any(|it| it.1.slot == slot);
+        let dead = String::from_iter(
+            dead.filter(|it| !runs(**it))
+                .map(|it| format!(" --dead {it}")),
+        );
+        format!("kedge recover --accept-loss{keep}{dead}")
     }
 
     fn terms(&self) -> Option<&Recover> {

@@ -680,7 +680,7 @@ fn no_fast_clock_keeps_an_accepted_loss_against_a_plain_recovery() {
     assert!(!matches!(answer, Answer::Refused(_)), "{answer:?}");
     let note = world.status().recovery.unwrap();
     assert!(
-        note.contains("or run `kedge recover --accept-loss`"),
+        note.contains("or run `kedge recover --accept-loss --dead 4`"),
         "{note}"
     );
 }

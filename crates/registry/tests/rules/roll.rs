@@ -135,3 +135,75 @@ fn a_plain_recovery_waits_for_the_same_members() {
         world.await_anchors(5000);
     }
 }
+
+#[test]
+fn a_pending_removal_does_not_stop_a_majority_that_runs_on() {
+    let mut world = World::serving(3);
+    world.stop_nodes([2]);
+    world.must(Action::Remove(vec![world.nodes[0].id()]));
+    restart_replicas(&mut world);
+    world.await_anchors(3000);
+}
+
+#[test]
+fn a_member_with_a_revoked_release_is_waited_for_only_while_it_is_off() {
+    let (mut world, release) = (World::serving(3), kedge_core::ids::Hash([9; 32]));
+    world.nodes[2].release = world.keys.release(release);
+    world.reboot(2);
+    world.run(3000);
+    world.must(Action::Revoke(Revocation::Release(release)));
+    world.run(3000);
+    power_cut(&mut world, 2);
+    waits_for(&mut world, 2);
+    world.reboot(2);
+    world.await_anchors(3000);
+}
+
+#[test]
+fn a_proposal_to_give_a_member_up_lapses_at_the_next_cold_start() {
+    let mut world = World::serving(3);
+    power_cut(&mut world, 2);
+    let order = world.draft(Action::RemoveWithLoss(vec![world.nodes[2].id()]));
+    world.reboot(2);
+    world.await_anchors(3000);
+    power_cut(&mut world, 2);
+    let answer = world.submit(&world.keys.endorse(order), 5);
+    assert!(matches!(answer, Answer::Refused(_)), "{answer:?}");
+}
+
+#[test]
+fn a_member_that_shows_a_recovery_only_its_view_has_not_answered() {
+    let mut world = World::serving(3);
+    power_cut(&mut world, 0);
+    world.kill_replica(0);
+    let (order, node) = (world.recovery(|it| it.dead = vec![0]), world.nodes[2].id());
+    world.submit(&order, 10);
+    world.script([2], |it| it.opens = false);
+    (0..3).for_each(|node| drop(world.reboot(node)));
+    stays_pending(&mut world, &order, &format!("start {node:.8}"));
+    stays_pending(&mut world, &order, "`kedge recover --accept-loss --dead 0`");
+}
+
+/// See docs/known-issues.md. The slot does not say when its loss was accepted.
+#[test]
+#[should_panic(expected = "it goes on without")]
+fn known_issue_old_disks_bring_back_a_cancelled_removal_with_its_excuse() {
+    let mut world = World::serving(3);
+    world.script(0..3, |it| it.anchors = false);
+    world.must(Action::RemoveWithLoss(vec![world.nodes[2].id()]));
+    let old = disks(&world);
+    world.must(Action::CancelRemoval);
+    world.script(0..3, |it| it.anchors = true);
+    world.await_anchors(5000);
+    world.stop_nodes(0..3);
+    restart_from(&mut world, old);
+    for node in 0..2 {
+        world.nodes[node].view = None;
+        world.reboot(node);
+    }
+    world.run(5000);
+    assert!(
+        !world.ask_status().awaited().is_empty(),
+        "it goes on without"
+    );
+}

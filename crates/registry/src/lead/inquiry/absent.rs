@@ -21,7 +21,7 @@ impl Review<'_> {
         (!awaited.is_empty()).then(|| {
             format!(
                 "most key nodes have restarted, and members that have not answered may remember later writes: \
-                 start {}{more}, and undo any revocation of those",
+                 start {}{more}, and mend or undo whatever keeps those from reading their disks",
                 named.join(", ")
             )
         })
@@ -32,12 +32,11 @@ impl Review<'_> {
             let is_stranger = self.panel.strangers.iter().any(|it| it.0.node == *node);
             return is_stranger.then(Answer::default);
         };
-        // One that shows nothing at all may have a disk that it can't read yet.
-        let has_looked = it.disk.is_some() || it.stamp.is_some() || it.view.is_some();
         // A registry that was in dispute already seats new boots without any probation.
         let own = it.view.and_then(|hash| self.panel.view(&hash));
         let has_served = own.is_some_and(|view| view.seat_of(&it.id).is_some());
-        has_looked.then(|| Answer {
+        // † A view says nothing of the writes in its log.
+        (has_served || it.disk.is_some()).then(|| Answer {
             unbroken: (has_served && !it.was_paused).then_some(it.id),
         })
     }

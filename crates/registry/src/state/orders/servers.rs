@@ -113,11 +113,15 @@ impl Planner<'_> {
             }
         };
         self.about("removal");
-        self.rests_on(
-            (),
-            nodes
-                .iter()
-                .any(|&it| slot_of(it).is_none_or(|it| !is_done(it))),
+        let changes = (nodes.iter()).any(|&it| slot_of(it).is_none_or(|it| !is_done(it)));
+        // † A leftover proposal must not excuse them at a later restart, after they have come back and stored more.
+        match accepts_loss && view.format >= Format::V6 {
+            true => self.rests_on(view.branches.since_epoch(), changes),
+            false => self.rests_on((), changes),
+        }
+        self.takes_away(
+            accepts_loss
+                .then(|| "any writes and revocations that only these nodes remember".into()),
         );
         let is_unknown =
             |it: &&NodeId| slot_of(**it).is_none() && self.state.find_dropped(it).is_none();
