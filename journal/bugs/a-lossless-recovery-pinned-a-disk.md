@@ -12,4 +12,6 @@
 
 **Cost.** Such a node no longer keeps blocks that it stored and that were never anchored. A recovery lists only eight terms, so a node that was off for longer still keeps its folder until an admin removes it.
 
+**Still open.** Another model, as a tester, showed the same after a power cut, where the recovery goes on from the node's very last block: `known_issue_a_node_that_copies_keeps_the_very_state_that_a_recovery_went_on_from`. Letting `was_passed` accept an equal head should end it. That changes what every node does in every recovery, and there was no time left to simulate it.
+
 **Test.** `a_node_that_was_off_keeps_only_a_state_that_a_recovery_may_have_lost` in `crates/node/tests/rules/aside.rs`.

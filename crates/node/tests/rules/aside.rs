@@ -85,6 +85,31 @@ fn a_node_that_was_off_keeps_only_a_state_that_a_recovery_may_have_lost() {
     assert!(keeps(&[1]) && keeps(&[100, 1]) && keeps(&[1, 100]));
 }
 
+/// A known issue: see docs/known-issues.md. It counts on passing through that block's state again.
+#[test]
+#[should_panic(expected = "its old state stays")]
+fn known_issue_a_node_that_copies_keeps_the_very_state_that_a_recovery_went_on_from() {
+    let mut script = Script::serving();
+    let last = with_writes(&script);
+    script.spread(&last);
+    script.anchor(&last);
+    list_recovery(&mut script, last.head().height);
+    script.replace(OTHER);
+    script.anchor(&block(Header {
+        height: 100,
+        digest: Digest::default(),
+        ..script.header.clone()
+    }));
+    script.confirm();
+    let (peer, id, _) = script.await_question();
+    let answer = Answer::CopyFrom(script.header.clone());
+    script.hear(peer, Message::Answer { id, answer });
+    script.commit_in_term();
+    script.pass(SECOND);
+    assert!(script.has_acked(&block(script.header.clone())));
+    assert!(labels(&script).is_empty(), "its old state stays");
+}
+
 #[test]
 fn a_state_stays_set_aside_until_the_copy_over_it_is_whole() {
     for is_complete in [false, true] {

@@ -268,6 +268,21 @@ fn expiries_slow_down_as_the_disks_fill_but_never_stop() {
 }
 
 #[test]
+fn full_disks_hold_up_no_revival() {
+    let mut scene = Scene::new();
+    scene.forward((0..1000).map(|n| put(&n.to_string(), Some(3600))));
+    scene.run();
+    scene.set_time(START + DAY);
+    assert_eq!(changes(&scene.run()).len(), 1000);
+    for seat in [OTHER, SEQUENCER] {
+        (scene.script).hear(scene.script.process(seat), Message::Room(0));
+    }
+    scene.script.pass(11 * MOMENT);
+    scene.set_time(START + 10_000);
+    assert_eq!(changes(&scene.run()).len(), 1000);
+}
+
+#[test]
 fn time_that_is_pushed_ahead_erases_nothing() {
     for clock_ms in [Some(START), None] {
         let mut scene = Scene::new();

@@ -327,8 +327,11 @@ impl Draft {
             let next = &mut self.lifetimes.next_app[turn];
             let apps;
             (apps, *next) = facts.store.apps_due(queue, facts.time_ms, *next, SWEEP);
-            // An expiry takes room, and frees none yet. Reads hide what has ended meanwhile.
-            let mut left = (facts.disk_room / ROOM_AN_EXPIRY).clamp(1, SWEEP as u64) as usize;
+            let mut left = match queue {
+                // An expiry takes room, and frees none yet. Reads hide what has ended meanwhile, but revive nothing.
+                Queue::Live => (facts.disk_room / ROOM_AN_EXPIRY).clamp(1, SWEEP as u64) as usize,
+                _ => SWEEP,
+            };
             for (done, &app) in apps.iter().enumerate() {
                 if left == 0 {
                     self.lifetimes.next_app[turn] = app;
