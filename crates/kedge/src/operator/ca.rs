@@ -125,9 +125,12 @@ impl Command {
                 let mut ca = ClientCa::clone(own.context("the cluster's own CA is revoked")?);
                 if are_allowed && !ca.renews() && status.view.format < Format::V6 {
                     let log = admins::actions_from(&Registry::connect(operator)?, 1)?;
+                    // A restored cluster has inherited its renewals, so its log has only the `off`.
+                    let off = UriScheme::Native.to_string();
                     let mut passed = log.iter().filter(|it| it.refusal.is_none());
                     ensure!(
-                        !passed.any(|it| it.description.ends_with(", with renewals")),
+                        !passed.any(|it| it.description.ends_with(", with renewals")
+                            || it.description.ends_with(&off)),
                         "this would bring back the certificates that `ca renewals off` has ended; run `kedge format raise` first"
                     );
                 }
