@@ -12,7 +12,7 @@ No date counts. A revoked CA comes back with an overlap only if all its keys hav
 From format 6, the roots that a revoked bundle comes back without stay revoked, each as a CA of its own.
 
 ## Cost and what stays
-A revoked successor that has other roots too takes two orders: first the shared roots, then all. Before format 6, an intermediate can be dropped only while no other CA could be its root.
+Of two revoked bundles that share only some roots, neither comes back whole: the order for the shared roots leaves the others revoked, and each needs its own `ca restore`. That is open. Before format 6, an intermediate can be dropped only while no other CA could be its root.
 
 ## Test
 `login::revivals::no_bundle_gains_a_revoked_ca_or_one_under_it` and `a_retired_cas_successor_goes_on_rotating`.
