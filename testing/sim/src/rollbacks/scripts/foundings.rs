@@ -207,7 +207,7 @@ fn a_loss_does_not_cover_what_its_silent_nodes_write_later_elsewhere() -> Checke
 
 /// By those clocks, what the two bring back looks as if they had written it before the founding.
 #[test]
-#[should_panic(expected = "the last write is gone")]
+#[should_panic(expected = "runs, and remembers it")]
 fn known_issue_what_strangers_write_later_under_slow_clocks_is_not_served() {
     let play = || {
         let mut stage = cluster(3, 0)?;
