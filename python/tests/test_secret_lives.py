@@ -140,6 +140,12 @@ def test_known_issue_a_rollback_reopens_a_version_that_was_undeleted_since(own_c
 
 
 @known_issue
+def test_known_issue_previous_misses_an_undelete_after_a_pending_put(own_cluster):
+    sequence = "put a; kv_delete a 0; put a; aws_put a AWSPENDING; kv_undelete a 4"
+    fits(own_cluster, sequence, but_for="kv_undelete, previous")
+
+
+@known_issue
 def test_known_issue_vaults_delete_bars_a_restored_lifetime(own_cluster):
     sequence = "put a 9000; backup; put a; aws_put a blue; kv_delete a 0; restore"
     fits(own_cluster, sequence, but_for="restore, history")

@@ -13,7 +13,7 @@ use kedge_backup::Saved;
 use kedge_core::{
     attest::{Role, sealing_key},
     log::{ERA_SHIFT, Header},
-    policy::{Moment, Policy, PolicyChange, Standing, Subject, UriScheme},
+    policy::{Moment, Policy, PolicyChange, Standing, Subject},
     view::{SecretState, SignedView, Slot, SlotState, View},
 };
 use kedge_registry::Beginning;
@@ -223,7 +223,7 @@ fn inherit(view: &mut View, old: &Policy, registry_ca: &[u8], time_ms: u64) {
         renewers.push(registry_ca.into());
     }
     // Renewals are on or off for all of a cluster's own CAs together.
-    let renews = (old.client_cas.values()).any(|it| it.uris == UriScheme::Native && it.renews());
+    let renews = old.renews();
     for (hash, mut own) in new.client_cas {
         (Arc::make_mut(&mut own).renewers).extend(renews.then(|| registry_ca.into()));
         policy.client_cas.insert(hash, own);
@@ -282,7 +282,7 @@ mod tests {
         custody::{CustodyChange, Duty},
         format::Format,
         ids::{AppName, Hash, PublicKey},
-        policy::ClientCa,
+        policy::{ClientCa, UriScheme},
         roots::{Root, RootChange},
         trust::TrustRoot,
         wire,

@@ -300,7 +300,8 @@ impl Asker<'_> {
     fn can_restore(&self, history: &History, number: u64, lifetime: Lifetime) -> bool {
         // † To undelete a value and then write it takes two, and the command may stop between them.
         self.format >= Format::V6
-            || numbered(history, number).is_some_and(|it| it.deleted_s.is_none())
+            || (numbered(history, number).is_some_and(|it| it.deleted_s.is_none())
+                && takes_a_put(history, lifetime))
             || (is_hidden_on_top(history, number) && !matches!(lifetime, Lifetime::Becomes(_)))
     }
 
@@ -463,6 +464,13 @@ fn numbered(history: &History, number: u64) -> Option<&Kept> {
     history.revisions.iter().find(|it| it.number == number)
 }
 
+/// One that AWS's interface may have deleted takes none with a lifetime. The history has the end that it is to get.
+fn takes_a_put(history: &History, lifetime: Lifetime) -> bool {
+    let note = Note::of(&history.labels).unwrap_or_default();
+    let is_restorable = |it| note.is_restorable(it, !matches!(lifetime, Lifetime::Becomes(_)));
+    history.expires_ms.is_none() || !history.revisions.last().is_some_and(is_restorable)
+}
+
 /// It then only has to be undeleted.
 fn is_hidden_on_top(history: &History, number: u64) -> bool {
     number == newest(history) && current(history).is_none()
@@ -525,4 +533,25 @@ fn a_time_is_never_guessed_at() {
     ] {
         assert!(parse_time(unclear).is_err(), "{unclear}");
     }
+}
+
+#[test]
+fn a_hidden_secret_that_aws_made_takes_no_put_with_a_lifetime() {
+    let takes = |expires_ms| {
+        let note = Note {
+            creation: Some("token".into()),
+            ..Note::default()
+        };
+        let history = History {
+            revisions: vec![Kept {
+                deleted_s: Some(5),
+                ..Kept::default()
+            }],
+            labels: note.within(&[]).unwrap(),
+            expires_ms,
+            ..History::default()
+        };
+        takes_a_put(&history, Lifetime::Becomes(expires_ms))
+    };
+    assert_eq!([None, Some(9000)].map(takes), [true, false]);
 }

@@ -336,7 +336,7 @@ impl Loss {
             Self::Ended => "the lifetime that it had then is over",
             Self::Damaged => "no disk has that version's value any more",
             Self::NeedsFormat6 => {
-                "that version is deleted; undelete it, or ask an admin to run `kedge format raise`, and run this again"
+                "the secret or that version is deleted; undelete it, or ask an admin to run `kedge format raise`, and run this again"
             }
             Self::PerhapsErased => "a delete has erased it since, if it existed then",
             Self::PerhapsHidden => "nothing tells whether it was hidden then",
