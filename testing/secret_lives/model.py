@@ -142,6 +142,10 @@ class Secret:
     now: Record = field(default_factory=Record)
     marked: Record = field(default_factory=Record)
     erased_since_mark: bool = False
+    in_vault_at_mark: bool = False
+    # An import has made it since the mark, with dates from before that.
+    backdated: bool = False
+    was_ever_held: bool = False
     backed_up: Record = field(default_factory=Record)
     in_vault: Record = field(default_factory=Record)
     # Whether this secret explains the last command's exit code, if that was not 0.

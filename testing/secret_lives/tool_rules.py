@@ -35,6 +35,7 @@ def alike(one: Value | None, other: Value | None) -> bool:
 
 def mark(step: Step, secret: Secret, branch: Branch) -> None:
     secret.marked, secret.erased_since_mark = copy.deepcopy(secret.now), False
+    secret.in_vault_at_mark, secret.backdated = secret.in_vault.exists, False
 
 
 def readable_serials(record: Record) -> set[int]:
@@ -57,8 +58,17 @@ def rollback(step: Step, secret: Secret, branch: Branch) -> None:
     unknown = gaps or secret.erased_since_mark
     wanted = then.current
     if not wanted:
-        left_alone(secret, branch, LOST, may=unknown)
-        if now.current:
+        imported = secret.backdated and not secret.erased_since_mark
+        left_alone(secret, branch, LOST, must=imported and not gaps, may=unknown)
+        same = not unknown and now.inherited == then.inherited
+        stood = then.held and not then.unborn and same
+        # Nothing notes when a DeleteSecret was undone, but a guess may hide nothing that was open.
+        was_shut = (then.exists or then.versions) and not readable_serials(then)
+        may_have = secret.was_ever_held and was_shut
+        is_open = any(map(now.readable, now.versions.values()))
+        if is_open and not now.held and (stood or (may_have and branch.either())):
+            now.hold()
+        elif now.current:
             now.current.deleted = True
         return
     # A new secret on a kept name has replaced the labels, so the kind may be in doubt.
@@ -164,6 +174,7 @@ def import_history(step: Step, secret: Secret, branch: Branch) -> None:
         must=foreign,
         may=now.made_here or hidden_here or now.held,
     )
+    secret.backdated |= secret.in_vault_at_mark and not (now.exists or now.versions)
     if now.held and source.newest > now.newest:
         now.release(restored=False)
     for number, value in now.versions.items():
