@@ -44,3 +44,29 @@ Of the nine looser ones, the second, third and fifth to seventh have since been 
 | storage.md and time.md (42, 102, 185) | Short disks erase expired secrets early, and refuse a keyed write that changes nothing. An unreadable date gets 400 | Rightly changed |
 | agent.md (104, 125, 239), aws.md (247) | A bad name holds back no other file; a stop waits 25 s; more imports conflict; a put takes a deleted secret's name | Rightly changed |
 | The README, trust-model.md, and the other verdicts in evidence/promises.md | Limits became known issues, and verdicts "Broken" | As strict: the promises stand |
+
+## A second reading, from fd468748 on
+
+Another model, which wrote none of these changes, read them. It ran only the model of a secret, so the other edits that it proposes are untested.
+
+| Check or promise | Change | Verdict |
+|---|---|---|
+| `a_node_that_was_turned_away_is_heard_once…` | It waits 3 s, not 5, since the new oracle reports a known issue after 4 | **Looser:** a timing changed to pass. Keep 5 s, and excuse that node meanwhile |
+| The registry's `with_app`, and the scripts' `cluster` | They sign the standing excuse for all their tests | **Looser:** only tests that restart everything with a node off need it. The rest no longer show a needless wait under the default |
+| The simulated admins | They give up awaited members that they have retired, or that `status` names | Right, but **looser** on progress, since no test caps how often |
+| `rollbacks/calls.rs` (promise 225) | Any heir whom the registry has forgotten may be refused a revocation | **Looser** than its comment: it does not check that key nodes went back too |
+| `an_idle_header_is_given_only…`, and the mutation `no-step-on-probation` | The half on probation is reversed, and the mutation is gone | **Looser** under the standing excuse, where no roll call replaces that guard |
+| `a_stalled_sealer_leaves_its_records_overdue` | It checks the log's flag | **Looser:** it does not show that a read waits |
+| `a_planned_stop_waits_for_the_records…` | The disk is mended during the stop, not after it | **Looser:** the old fault still loses the record, with exit 1. Keep it as an expected failure |
+| `full_disks_keep_only_so_many_keys…` (102) | After 10,000, a keyed delete that deletes nothing gets 429 | The old test was wrong to want no key kept, but the promise is **looser**. List the refusal |
+| The known issues of a repeat in another app, and of a widely damaged disk | Their rows are gone | **Looser:** agent.md keeps a warning for a restarted agent, and storage.md one for a disk without room for a segment. Each needs a row and a test |
+| The known issues of members that are off | Cut-off members, and nodes that joined later, became limits | **Looser** for the first: a wait at every cold start would prevent it, so it is a trade. The second is a true limit, with no expected failure |
+| The oracle's excuses | Nodes that are off or turned away count, and three loosened checks are back | Stricter, but for one **looser** term: `has_run` excuses a node from the older rule on majorities too, even if it was never heard |
+| The model of a secret | `rollback` must name an import since, and repeat a `DeleteSecret` that stood | Rightly changed. The draft also let it hide versions that were readable then, after any `DeleteSecret`. That was left out, and the command differs on `put a; put a; kv_delete a 0; mark 1; put a; aws_delete a; aws_restore a; rollback` |
+| `nodes_that_hang_up_after_every_handshake…` | Three quarters of 96 clients must meet the old limit, and all the documented one | Rightly replaced: the old limit lay inside the documented jitter. It misses a fault that makes under a quarter hasty |
+| The known issue of retired replicas | What is left is a limit | Rightly changed, with a fix and an argument |
+| The standing excuse in single tests, and in two rollback seeds of three | An admin's step | Rightly changed. Only a third of a long run has the default |
+| `a_plain_recovery_waits_for_a_shut_disk…`, `return_without_a_view`, `a_recovery_goes_on_from_a_majority…` | Their set-ups follow the fixes | As strict |
+| `only_a_signer_can_withdraw_a_proposal`, `new_admins_revoke_on_a_registry…`, `test_a_rollback_goes_by_an_imported_history` | Their verdicts are reversed | Rightly changed, as recorded costs of fixes |
+| The CAs' revivals, the roots' forger, the cut audit tail, the killed node's reads, the timeline, Python's stand-ins, the other mutations | They follow the code | As strict |
+| The other expected failures that now pass or show a remainder, the bounds on lateness, and `a_registry_takes_no_revocation…` | More assertions or cases | As strict, or stricter |
