@@ -34,6 +34,14 @@ Model testers left these as suspicions. A model then took each in turn. "Read" m
 | A client can lack a spare for 48 s, or return 30 s late | Each is the price of a fix for crowds: [spares](bugs/spares-kept-new-clients-out.md), [soundings](sounding-the-network.md) |
 | Python's threads wait a second or two while a new certificate is tried at a silent node | The old one may have ended, so they have nothing else to use |
 
+## Clients that stay out although they lost nothing
+This is still a known issue. A recovery vouches for a client by [its branch](bugs/a-client-went-on-behind-itself.md), and here nobody remembers that one.
+
+A part of a fix was built. Versions leap, so one number names one write on any branch, and `vouches_for` could let on a client whose version equals any in `kept`. That covers one that has watched or listed since the last write.
+The known issue's script then passed, and so did all the others in `scripts/clients.rs`. It was left out, since it loosens a rule of safety, and there was no time for the disasters' seeds or a second reader.
+
+It would not cover a lower version, which could be a kept write, or one of a lost branch that a kept branch has leapt over. The view holds the same in both cases. Telling them apart takes a list of all leaps in the data.
+
 ## Not settled
 No run was made for these.
 - One hang in a run of batches, and twelve wrong `Server-Timing` headers. Neither left its figures.
