@@ -69,8 +69,7 @@ fn a_node_that_has_left_fails_no_export_of_a_later_span() {
 }
 
 /// A file in the folder's place stands for a full disk, on which the ballast lets only the store go on.
-#[test]
-fn a_planned_stop_waits_for_the_records_that_wait_for_room() {
+fn stop_without_room(is_mended_in_time: bool) {
     let mut cluster = Cluster::start();
     let node = |cluster: &Cluster| cluster.manifest.nodes[0].clone();
     let [trail, away] = ["audit", "../away"].map(|it| node(&cluster).data.join(it));
@@ -89,14 +88,35 @@ fn a_planned_stop_waits_for_the_records_that_wait_for_room() {
                     .unwrap()
                     .contains("waiting for the disk")
             });
-            fs::remove_file(&trail).unwrap();
+            if is_mended_in_time {
+                fs::remove_file(&trail).unwrap();
+            }
         });
         cluster.stop(&node(&cluster), Signal::TERM);
     });
+    if !is_mended_in_time {
+        assert!(
+            fs::read_to_string(&log)
+                .unwrap()
+                .contains("so the trail has a gap")
+        );
+        fs::remove_file(&trail).unwrap();
+    }
     cluster.restart(&node(&cluster));
     let export = read_and_export(&cluster, 0, "with-room");
     assert!(
         export.contains("without-room"),
         "an answered read has no record"
     );
+}
+
+#[test]
+fn a_planned_stop_waits_for_the_records_that_wait_for_room() {
+    stop_without_room(true);
+}
+
+#[test]
+#[should_panic(expected = "an answered read has no record")]
+fn known_issue_a_planned_stop_drops_the_records_that_no_disk_takes() {
+    stop_without_room(false);
 }
