@@ -8,6 +8,7 @@
 
 **Fix.** Each boot needs an authority, and that was the one server which remembered nothing. Replicas now tell their authorities what their folders remember. An authority keeps it in the same file as the others do, and attests no replica that has lost its slot.
 It believes a teller on the terms on which a node would, and only one that has its admins or their heirs. Otherwise a retired replica could keep the present ones from booting.
+At first one teller was enough. A model, as a tester, altered three bytes of one replica's file, and the authority then refused the other two for good. Now most slots must agree.
 
 | Other option | Why not |
 |---|---|

@@ -25,7 +25,7 @@ use crate::{
     genesis::Memory,
     metrics,
     process::{self, StopSignals},
-    retirements::{Tidings, refuse_the_retired},
+    retirements::{Tidings, Told, refuse_the_retired},
 };
 
 /// The reply to [`Evidence`]. An error says why it was refused.
@@ -60,6 +60,7 @@ async fn serve(config: AuthorityConfig) -> Result<()> {
         config.key.display()
     );
     let mut memory = Memory::of(folder_of(&config.trust_root), &root)?.saving_aside()?;
+    let mut told = Told::new();
     let listener = process::listen("listen", config.listen).await?;
     tracing::info!("the authority listens on {}", listener.local_addr()?);
     let endpoint = Endpoint::new(
@@ -94,7 +95,7 @@ async fn serve(config: AuthorityConfig) -> Result<()> {
         let evidence = match request {
             Request::Attest(evidence) => evidence,
             Request::Hear(tidings) => {
-                let is_believed = tidings.take(&from.id, &root, &mut memory);
+                let is_believed = tidings.take(&from.id, &root, &mut memory, &mut told);
                 network.reply(from.id, wire::encode(&is_believed).into());
                 continue;
             }

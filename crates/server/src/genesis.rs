@@ -58,6 +58,24 @@ impl RegistryMemo {
         self.replicas != root.replicas || !self.successions.is_empty()
     }
 
+    /// If so many of `all` have its replicas and its admins: no more than each of those says.
+    pub(crate) fn as_agreed_by<'a>(
+        &self,
+        all: impl Iterator<Item = &'a Arc<Self>>,
+        quorum: usize,
+    ) -> Option<Self> {
+        let alike =
+            all.filter(|it| (&it.replicas, &it.successions) == (&self.replicas, &self.successions));
+        let (mut agreed, mut count) = (self.clone(), 0);
+        for other in alike {
+            count += 1;
+            agreed.epoch = agreed.epoch.min(other.epoch);
+            agreed.founding = agreed.founding.min(other.founding);
+            (agreed.roots.former_replicas).retain(|it| other.roots.former_replicas.contains(it));
+        }
+        (count >= quorum).then_some(agreed)
+    }
+
     /// Or their heirs, or a later founding has given them up.
     pub(crate) fn has_admins_of(&self, other: &Self) -> bool {
         extends(&self.successions, &other.successions) || self.founding > other.founding

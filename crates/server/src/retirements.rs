@@ -3,7 +3,7 @@
 //! Every server refuses those by its own [`Memory`]. Old copies of the folders undo that, but each boot also needs an
 //! authority, whose folder may not have gone back.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kedge_core::{
     attest::{Evidence, Role},
@@ -54,13 +54,17 @@ pub(crate) async fn keep_telling(
     }
 }
 
+/// The last word of each registry slot.
+pub(crate) type Told = BTreeMap<u8, Arc<RegistryMemo>>;
+
 impl Tidings {
-    /// Returns whether they were believed.
+    /// Returns whether they count as their slot's word.
     pub(crate) fn take(
         mut self,
         from: &IncarnationId,
         root: &TrustRoot,
         memory: &mut Memory,
+        told: &mut Told,
     ) -> bool {
         let role @ Role::Replica { slot } = self.evidence.certificate.unverified().role else {
             return false;
@@ -76,7 +80,12 @@ impl Tidings {
             judge_by(known, slot, &papers).is_ok() && self.memo.has_admins_of(known)
         });
         if is_believed {
-            memory.note_memo(&self.memo);
+            told.insert(slot, self.memo.clone());
+            // † One replica's host can alter its file, and must not retire the others.
+            let quorum = root.replicas.len() / 2 + 1;
+            if let Some(agreed) = self.memo.as_agreed_by(told.values(), quorum) {
+                memory.note_memo(&agreed);
+            }
         }
         is_believed
     }
@@ -139,15 +148,21 @@ mod tests {
         let recall = || Memory::of(folder.path(), &keys.trust).unwrap();
         let [retired, second, successor] = [(0, 0), (1, 1), (7, 0)]
             .map(|(number, slot)| evidence(&keys, number, Role::Replica { slot }));
-        let tell = |teller, slot, link| {
-            tidings(&keys, teller, slot).take(&link, &keys.trust, &mut recall())
+        let mut told = Told::new();
+        let mut tell = |teller: &Evidence, (holder, slot), link| {
+            let tidings = Tidings {
+                evidence: teller.clone(),
+                ..tidings(&keys, holder, slot)
+            };
+            tidings.take(&link, &keys.trust, &mut recall(), &mut told)
         };
-        let node = evidence(&keys, 8, Role::Node);
-        assert!(!tell(&node, 0, LINK) && !tell(&successor, 0, IncarnationId([2; 32])));
+        let (node, truth) = (evidence(&keys, 8, Role::Node), (&successor, 0));
+        assert!(!tell(&node, truth, LINK) && !tell(&second, truth, IncarnationId([2; 32])));
+        assert!(tell(&successor, truth, LINK));
         assert!(refuse_the_retired(&retired, &recall()).is_ok());
 
-        assert!(tell(&successor, 0, LINK));
-        assert!(!tell(&retired, 1, LINK));
+        assert!(tell(&second, truth, LINK));
+        assert!(!tell(&retired, (&retired, 1), LINK));
         let is_attested = |it| refuse_the_retired(it, &recall()).is_ok();
         assert_eq!(
             [&retired, &second, &successor].map(is_attested),
