@@ -71,6 +71,7 @@ pub fn go_back(world: &mut World, to: &Snapshot, nodes: std::ops::Range<usize>) 
 /// From version 10, node 2 has seen the log go to `first`. The rest went back, and then to `second`.
 pub fn forked(first: u64, second: u64) -> (World, [Header; 2]) {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     write_up_to(&mut world, first);
@@ -254,6 +255,7 @@ fn a_former_admins_orders_do_not_outlast_a_recovery() {
 fn new_admins_revoke_on_a_registry_that_has_forgotten_them() {
     for nodes_go_back in [0, 3] {
         let mut world = with_app(3);
+        world.excuse_the_absent();
         write_up_to(&mut world, 10);
         let old = snapshot(&world);
         replace_admins(&mut world);
@@ -344,6 +346,7 @@ fn a_revocation_counts_although_the_registry_has_an_earlier_one_of_that_probatio
 /// Node 2 has seen `order`, and no write. The rest went back to before it, and then wrote up to `version`.
 pub fn parted_by(order: impl FnOnce(&mut World), version: u64) -> World {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     order(&mut world);
@@ -370,6 +373,7 @@ fn a_history_that_shows_only_after_the_adoption_is_not_dropped_unasked() {
 
 fn shows_after_the_adoption(change: fn(&mut World)) {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     change(&mut world);
@@ -408,6 +412,7 @@ fn a_plain_recovery_lets_no_other_historys_admins_rule_while_it_waits() {
 #[test]
 fn a_higher_era_of_another_history_does_not_win_unasked() {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     let order = world.recovery(|_| {});
@@ -437,6 +442,7 @@ fn an_objection_counts_although_its_node_can_no_longer_show_that_block() {
 #[test]
 fn a_later_view_is_adopted_although_its_node_has_yet_to_get_the_keys_in_it() {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 0);
     let old = snapshot(&world);
     // More keys than a recovery tries for a node without a view.
@@ -501,6 +507,7 @@ fn a_longer_chain_that_was_given_up_does_not_take_the_place_of_one_that_lacks_th
 #[test]
 fn a_dropped_historys_revoked_client_stays_out_though_another_was_restored_later() {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     world.must(Action::Revoke(instance("thief")));
@@ -590,6 +597,7 @@ fn a_node_of_rival_admins_holds_a_recovery_up_until_it_is_stopped() {
 /// Node 2 has written under one `admin set`, and the others have since made so many that never heard of it.
 fn rival_admins(sets: usize) -> World {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let (old, first) = (snapshot(&world), world.keys.admins.clone());
     replace_admins(&mut world);
@@ -913,6 +921,7 @@ fn an_admin_who_is_being_left_out_cannot_prolong_a_probation() {
 #[test]
 fn a_recovery_keeps_its_admins_when_the_one_node_that_showed_them_is_revoked() {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     replace_admins(&mut world);
@@ -936,6 +945,7 @@ fn a_recovery_keeps_its_admins_when_the_one_node_that_showed_them_is_revoked() {
 /// Node 2 alone has seen a cold start with writes, before or after the others accept a loss without it.
 fn meets_a_loss(is_later: bool, clocks_ms: i64) -> World {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let (old, mut recovered) = (snapshot(&world), None);
     for accepts_loss in [is_later, !is_later] {
@@ -971,6 +981,7 @@ fn a_silent_nodes_unknown_branch_stops_nothing_and_stays_on_its_disk_whatever_th
 #[test]
 fn a_node_of_an_earlier_founding_that_was_never_heard_of_stops_nothing() {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     accept_loss(&mut world);
@@ -1047,6 +1058,7 @@ fn a_recovery_under_slow_clocks_outranks_one_that_only_the_admins_know_of() {
 #[test]
 fn an_admin_set_that_was_given_up_does_not_come_back_by_a_note() {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let (old, first) = (snapshot(&world), world.keys.admins.clone());
     replace_admins(&mut world);
@@ -1083,6 +1095,7 @@ fn a_recovery_that_old_disks_bring_back_repeats_no_versions() {
 #[test]
 fn most_nodes_do_not_outvote_the_loss_that_gave_them_up() {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     restart_from(&mut world, old.registry.clone());

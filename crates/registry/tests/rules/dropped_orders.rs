@@ -35,6 +35,7 @@ fn revoke_both(world: &mut World) {
 #[test]
 fn a_rival_historys_rotation_is_listed_and_its_revocations_stay() {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     world.script(0..3, |it| {
@@ -54,6 +55,7 @@ fn a_rival_historys_rotation_is_listed_and_its_revocations_stay() {
 #[test]
 fn a_strangers_revocations_are_listed_once_it_answers() {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     restart_from(&mut world, old.registry.clone());

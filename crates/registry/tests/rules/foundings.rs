@@ -73,6 +73,7 @@ fn only_nodes_with_a_whole_state_are_offered() {
 #[test]
 fn a_node_from_before_the_parting_can_be_kept_if_no_other_is_whole() {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let (old, node) = (snapshot(&world), &world.nodes[0]);
     let disk = (node.view.clone(), node.tip.clone(), node.applied);
@@ -98,6 +99,7 @@ fn a_node_from_before_the_parting_can_be_kept_if_no_other_is_whole() {
 fn a_stranger_is_not_offered_if_its_own_history_has_revoked_it() {
     for revoked in [1, 2] {
         let mut world = with_app(3);
+        world.excuse_the_absent();
         write_up_to(&mut world, 10);
         let old = snapshot(&world);
         go_back(&mut world, &old, 0..3);
@@ -122,6 +124,7 @@ fn a_stranger_is_not_offered_if_its_own_history_has_revoked_it() {
 fn so_too_of_the_nodes_with_a_history_that_was_given_up() {
     for damaged in [1, 2] {
         let mut world = with_app(3);
+        world.excuse_the_absent();
         write_up_to(&mut world, 10);
         let old = snapshot(&world);
         write_up_to(&mut world, 20);
@@ -197,6 +200,7 @@ fn a_recovery_waits_for_the_node_that_it_is_to_keep() {
 #[test]
 fn writes_that_a_founding_gave_up_come_back_only_by_name() {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     write_up_to(&mut world, 20);
@@ -214,6 +218,7 @@ fn writes_that_a_founding_gave_up_come_back_only_by_name() {
 #[test]
 fn the_adopted_view_stays_while_the_kept_node_reads_its_disk_again() {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     write_up_to(&mut world, 20);
@@ -265,6 +270,7 @@ fn writes_that_a_founding_kept_under_another_historys_view_are_not_given_up() {
 /// Nodes 1 and 2 accept a loss. Nodes 0 and 1 then do so from the same copies, by a clock that is an hour slow.
 fn founds_again(is_noted: bool) -> World {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     go_back(&mut world, &old, 1..3);
@@ -314,6 +320,7 @@ fn a_founding_outranks_one_that_only_an_objection_has_told_of() {
 #[test]
 fn a_node_that_a_founding_heard_still_stops_it_with_what_it_wrote_on_older_disks() {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     accept_loss(&mut world);
@@ -348,6 +355,7 @@ fn the_admins_can_go_back_to_a_strangers_history() {
 #[test]
 fn a_former_admins_founding_on_old_copies_does_not_take_the_true_registry() {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let (old, former) = (snapshot(&world), world.keys.admins.clone());
     replace_admins(&mut world);
@@ -490,6 +498,7 @@ fn a_plain_recovery_does_not_lower_the_founding_that_admin_sets_name() {
 #[test]
 fn an_heirs_revocation_outlasts_her_predecessors_recovery() {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let (old, former) = (snapshot(&world), world.keys.admins.clone());
     replace_admins(&mut world);
@@ -508,6 +517,7 @@ fn an_heirs_revocation_outlasts_her_predecessors_recovery() {
 #[test]
 fn an_empty_block_of_another_historys_later_era_does_not_outrank_writes() {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let (old, shared) = (snapshot(&world), highest_tip(&world));
     world.must(create(&["later"]));
@@ -569,6 +579,7 @@ fn an_objection_that_holds_is_weighed_although_its_node_looks_like_a_stranger() 
 #[test]
 fn of_disks_from_before_a_founding_the_one_with_more_of_its_writes_is_kept() {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let (old, shared) = (snapshot(&world), highest_tip(&world));
     write_up_to(&mut world, 20);
@@ -661,6 +672,7 @@ fn a_founding_at_format_4_stores_nothing_that_the_last_release_cannot_read() {
 /// Former admins revoke this on old disks, and their heirs keep the other history.
 fn drops_a_history_with(revocation: fn(&World) -> Revocation) -> World {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let (old, former) = (snapshot(&world), world.keys.admins.clone());
     replace_admins(&mut world);

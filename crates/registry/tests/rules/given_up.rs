@@ -29,6 +29,7 @@ fn with_given_up_admins() -> (World, Line) {
 /// The third node is off, and has their view. The loss has heard of its branch unless the registry `restarts`.
 fn given_up_on_a_branch(restarts: bool) -> (World, Line) {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let (old, first) = (snapshot(&world), world.keys.admins.clone());
     if restarts {
@@ -131,6 +132,7 @@ fn it_neither_revokes_nor_restores_on_a_registry_that_has_restarted() {
 #[test]
 fn forgotten_admins_restore_nothing_before_their_recovery() {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     world.must(Action::Revoke(instance("thief")));
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
@@ -157,6 +159,7 @@ fn an_admin_set_that_was_given_up_certifies_no_node() {
 #[should_panic(expected = "a former admin's order counts")]
 fn known_issue_former_admins_orders_stay_if_only_a_note_is_left_of_their_heirs() {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let (old, first) = (snapshot(&world), world.keys.admins.clone());
     replace_admins(&mut world);

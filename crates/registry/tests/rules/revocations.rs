@@ -18,7 +18,6 @@ pub fn pay() -> AppName {
 
 pub fn with_app(nodes: usize) -> World {
     let mut world = World::serving(nodes);
-    world.excuse_the_absent();
     world.must(create(&["pay"]));
     world
 }
