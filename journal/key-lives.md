@@ -20,3 +20,9 @@ All three are fixed. The agent still takes `padding_scheme` for a cipher and a h
 - "Refused by name" needed a few synonyms: the agent says "digest" for `prehashed`.
 
 An agent may lag behind another client's change for 10 s. Waiting that out would take most of the time, so each step ends with a change by the agent itself.
+
+## Fresh lives
+After those fixes, 600 ran: seeds 200 to 399, and 100 each from 1000, 1200, 1400 and 1600. A thousand were planned, but the machine's load average was near 180. For that reason 15 ended early, at a write in doubt.
+
+Seeds 1269 and 1684 differed. A key had been restored `--as` another name, and KMS refused the copy's blob under the original's `KeyId`, with `IncorrectKeyException`.
+The manual promises only the reverse, and the blob opens under its own key's id. So the check now allows that one refusal. Those two seeds were not run again.
