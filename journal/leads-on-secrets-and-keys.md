@@ -23,3 +23,9 @@ Models that tested or fixed 0.5.0 had suspected these. Unless a test is named, t
 | A restore into a key in use is interrupted, and its repeat applies the backup's settings | Likely, and not tried. It takes over seven new versions |
 
 `the_cluster_of_0_5_0_opens_whole` and `the_backups_of_0_5_0_restore` already read that release's stages, and its keys' ciphertexts, signatures and HMACs.
+
+## The model's long run
+
+[The model](secret-lives.md) ran 3,250 fresh sequences, from seed 500000, on 29a119d5. The aim was 5,000, but the machine was shared and time ran out. It was the model from before `rollback` named imports and deleted whole secrets, and 26 differed.
+Those were run again on the next fixes, with a copy of the model that allows both. Four still differed, and are known issues: a rollback that reopens an undeleted version, a staged version that gets a put refused, a restored lifetime after Vault's delete, and `previous` after a pending put.
+Two had shown a repeated `rollback` exiting with 3, which is fixed. That copy was later found too lenient about when a whole secret may be deleted.

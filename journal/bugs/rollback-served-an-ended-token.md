@@ -6,7 +6,7 @@
 
 **Cause.** For an end that had passed, the plan gave the secret as long again as it had had left.
 
-**Fix.** The secret is `lost`, and stays as it is.
+**Fix.** The secret is `lost`, and stays as it is. The first fix missed a replacement with a longer lifetime, under which the token was still served; another tester found that.
 
 **Cost.** None.
 

@@ -145,6 +145,21 @@ def test_known_issue_previous_misses_an_undelete_after_a_pending_put(own_cluster
     fits(own_cluster, sequence, but_for="kv_undelete, previous")
 
 
+RESTORED_THEN_HIDDEN = (
+    "put a; put a; aws_delete a; aws_restore a; kv_delete a 0; mark 1"
+)
+
+
+def test_a_rollback_tells_vaults_delete_from_an_undone_delete_secret(own_cluster):
+    fits(own_cluster, f"{RESTORED_THEN_HIDDEN}; put a; rollback")
+
+
+@known_issue
+def test_known_issue_a_rollback_hides_too_much_after_an_undelete(own_cluster):
+    sequence = f"{RESTORED_THEN_HIDDEN}; kv_undelete a 0; rollback"
+    fits(own_cluster, sequence, but_for="rollback, version")
+
+
 @known_issue
 def test_known_issue_vaults_delete_bars_a_restored_lifetime(own_cluster):
     sequence = "put a 9000; backup; put a; aws_put a blue; kv_delete a 0; restore"

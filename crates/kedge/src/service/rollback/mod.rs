@@ -168,6 +168,11 @@ impl Asker<'_> {
                     history.expires_ms = end_ms;
                     kept.map(Step::Restore)
                 }
+                // The same value may have been put again, with a later end.
+                Lifetime::Ended if history.expires_ms.is_some() => {
+                    (self.unless_done(&name, &history, step).await?)
+                        .map(|_| Step::Lost(Loss::Ended))
+                }
                 Lifetime::Ended => Some(Step::Lost(Loss::Ended)),
                 _ => self.unless_done(&name, &history, step).await?,
             };

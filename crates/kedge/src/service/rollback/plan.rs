@@ -191,11 +191,11 @@ impl Judge {
             (End::Never, Some(_)) => Lifetime::Becomes(None),
             (End::Unknown, Some(_)) => Lifetime::Unknown,
             (End::At(end_s), present_ms) => match 1000 * u64::from(end_s) {
+                end_ms if end_ms <= now_ms => Lifetime::Ended,
                 end_ms if present_ms.is_some_and(|it| it + SAME_END_MS >= end_ms) => {
                     Lifetime::Stays
                 }
-                end_ms if end_ms > now_ms => Lifetime::Becomes(Some(end_ms)),
-                _ => Lifetime::Ended,
+                end_ms => Lifetime::Becomes(Some(end_ms)),
             },
         }
     }
@@ -280,8 +280,13 @@ impl Judge {
                 |it: &Kept| deletion.time_s < it.created_s && it.created_s <= self.time_s;
             history.created_s <= self.time_s && !all.iter().any(took_name)
         });
+        // If that delete had hidden the version of that time, the older ones would still be hidden with it.
+        let mut then = all.iter().filter(|it| it.created_s <= self.time_s);
+        let is_still_hidden =
+            |it: &Kept| !it.is_destroyed && it.deleted_s.is_some_and(|at| at <= self.time_s);
+        let went_alone = then.next_back().is_some_and(is_still_hidden) && then.any(is_live);
         let stands = note.deletion_at(all.last()?.version).is_some();
-        match may_have_stood && !stands && all.iter().any(is_live) {
+        match may_have_stood && !went_alone && !stands && all.iter().any(is_live) {
             true => Some(Step::Delete),
             false => hide(history),
         }

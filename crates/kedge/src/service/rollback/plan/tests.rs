@@ -200,4 +200,12 @@ fn a_lifetime_that_is_over_does_not_begin_again() {
         [65_000, 75_000].map(at),
         [Lifetime::Becomes(Some(70_000)), Lifetime::Ended]
     );
+    let longer = History {
+        expires_ms: Some(900_000),
+        ..history
+    };
+    assert_eq!(
+        JUDGE.lifetime(&longer, since.as_ref(), 75_000),
+        Lifetime::Ended
+    );
 }
