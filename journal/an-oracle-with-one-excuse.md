@@ -16,7 +16,7 @@ Two grounds need no signature. Old disks can't name a node that joined later. An
 ## What it showed
 - On 15fab2f7, seed 37 of the first 40 fails, and so does 237: a member that is off remembers a write. With that rule switched off, 400 seeds show no older answer there. So random seeds seldom reach the other two rules.
 - Scripts do. It now reports two known issues by itself, which only the scripts' own assertions had shown: a node of former admins that is turned away, and strangers' later writes under slow clocks.
-- One passing script spent 5 s in the first of those states, and now spends 3.
+- One passing script spends 5 s in the first of those states, and excuses that one node meanwhile. It was first shortened to 3 s, which a reviewing model rightly refused. That review also found a new excuse that had leaked into the rule on majorities.
 
 ## Other loosened checks
 | Check | Now |

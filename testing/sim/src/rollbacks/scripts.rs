@@ -441,9 +441,11 @@ fn known_issue_a_node_that_is_turned_away_for_its_admins_is_not_heard() {
 fn a_node_that_was_turned_away_is_heard_once_the_present_admins_certify_it() -> Checked {
     ends_in(SHOWN, 1, 3, |stage| {
         let write = turn_a_witness_away(stage)?;
-        // Any longer, and the oracle reports the known issue above.
-        stage.pass(3 * SECOND)?;
         let machine = stage.world.nodes().end - 1;
+        // Meanwhile the oracle would report the known issue above.
+        stage.world.forks().outcasts.insert(machine);
+        stage.pass(5 * SECOND)?;
+        stage.world.forks().outcasts.remove(&machine);
         stage.stop(machine);
         assert!(stage.world.forks().has_applied(machine, write));
         stage.world.reissue(machine);

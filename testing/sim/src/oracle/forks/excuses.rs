@@ -98,20 +98,21 @@ impl World {
 
         let branch = view.branches.since_epoch();
         let node = |machine: &MachineId| &self.machines[*machine].node;
-        // It has run on this branch with an older disk, and was given this one afterwards.
-        let went_back = |machine: &MachineId, memory: &Memory| {
-            let first_block = (view.branches.last()).and_then(|it| forks.tree.branch_of(it.term));
-            let has_run = forks.stopped_at.get(machine) >= forks.branches_seen.get(&branch);
-            (memory.swapped_in.get(fact))
-                .is_some_and(|since| has_run || first_block.is_some_and(|it| it < *since))
-        };
+        // What a disk brings after the branch's first block counts only once it is heard.
+        let first_block = (view.branches.last()).and_then(|it| forks.tree.branch_of(it.term));
+        let is_late = |since: &usize| first_block.is_some_and(|it| it < *since);
         let off = knowing.filter(|(machine, memory)| {
-            !went_back(machine, memory)
+            !memory.swapped_in.get(fact).is_some_and(is_late)
                 && excuses.losses.get(node(machine)) < Some(&standing.done_at)
         });
         let mut off = Vec::from_iter(off.map(|it| *it.0));
-        let is_on_the_roll = |it: &&MachineId| excuses.rolls[&branch].contains(node(it));
-        if let Some(machine) = (off.iter().find(is_on_the_roll)).filter(|_| !excuses.is_standing) {
+        let must_be_heard = |machine: &&MachineId| {
+            let times = (forks.stopped_at.get(machine)).zip(forks.branches_seen.get(&branch));
+            let has_run_with_an_older_disk = forks.nodes[machine].swapped_in.contains_key(fact)
+                && times.is_some_and(|(stopped, began)| began <= stopped);
+            excuses.rolls[&branch].contains(node(machine)) && !has_run_with_an_older_disk
+        };
+        if let Some(machine) = (off.iter().find(must_be_heard)).filter(|_| !excuses.is_standing) {
             return Some(format!(
                 "machine {machine} remembers it, and is off with no excuse"
             ));
