@@ -137,8 +137,20 @@ impl Stage {
                 Some(Answer::Refused(why)) => {
                     // If the key nodes went back too, heirs look like admins who never took office.
                     let key = self.office.teams[team].admins.keys[0].public();
-                    let is_forgotten =
-                        why == NOT_IN_OFFICE && !status.view.policy.admins.keys.contains(&key);
+                    let is_in_doubt = |it: &Status| {
+                        it.recovery.is_some()
+                            || !it.objectors.is_empty()
+                            || it.view.branches.on_probation(it.stamp.stored).is_some()
+                    };
+                    let replica = self
+                        .world
+                        .replica_at(slot, 0)
+                        .and_then(|pid| self.world.processes[pid].registry());
+                    let stays_in_doubt =
+                        is_in_doubt(&status) && replica.is_some_and(|it| is_in_doubt(&it.status()));
+                    let is_forgotten = !stays_in_doubt
+                        && why == NOT_IN_OFFICE
+                        && !status.view.policy.admins.keys.contains(&key);
                     require!(
                         P3Sealed,
                         is_forgotten || !(must_pass && self.must_obey(slot, team)),
