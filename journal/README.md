@@ -204,6 +204,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A cached answer ignored `Kedge-App`](bugs/a-cached-answer-ignored-its-app.md)
 - [A certificate from before the genesis could get keys of two secrets](bugs/a-certificate-from-before-the-genesis.md)
 - [A change of keys stopped nodes whose disks were full](bugs/a-change-of-keys-stopped-full-disks.md)
+- [A checkpoint that could not fit was drafted every second](bugs/a-checkpoint-that-could-not-fit.md)
 - [A node with only a claim held up a recovery for ever](bugs/a-claim-held-up-a-recovery.md)
 - [A client stayed with nodes that had been revoked or removed](bugs/a-client-stayed-with-revoked-nodes.md)
 - [A client went back to its former app](bugs/a-client-went-back-to-its-former-app.md)
@@ -239,6 +240,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A joiner that was cut from its region failed every read](bugs/a-joiner-asked-only-silent-lenders.md)
 - [A joiner with one unreadable file never asked again](bugs/a-joiner-with-a-bad-file-stays-out.md)
 - [A plain recovery dropped writes that only a joiner had](bugs/a-joiners-writes-were-dropped.md)
+- [A keeper could leave a withdrawn file in force](bugs/a-keeper-left-a-failed-file-in-force.md)
 - [A key's use of a context followed its last import](bugs/a-keys-context-followed-its-last-import.md)
 - [A node that missed a recovery gave up its writes unasked](bugs/a-late-node-gave-up-unasked.md)
 - [A recovery dropped a revocation that a node showed](bugs/a-later-revocation-of-a-probation.md)
@@ -267,6 +269,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A late write undid what had followed its repeat at another agent](bugs/a-late-write-undid-what-followed-its-repeat.md)
 - [A later backup of a key retired nothing](bugs/a-later-backup-retired-nothing.md)
 - [A later backup put its retired versions in use](bugs/a-later-backup-revived-retired-versions.md)
+- [A leaver's last reads vanished, or its old ones failed every export](bugs/a-leavers-last-reads-vanished.md)
 - [A leftover proposal undid a destruction, or its calling off](bugs/a-leftover-proposal-undid-a-destruction.md)
 - [A long read tore among many deletes, or never ended](bugs/a-long-read-tore-or-never-ended.md)
 - [A recovery asked leave to drop writes that were never anchored](bugs/a-loss-was-asked-for-unanchored-writes.md)
@@ -282,6 +285,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A node said that it served while its certificate had expired](bugs/a-node-served-with-an-expired-certificate.md)
 - [A node without news refused good certificates](bugs/a-node-without-news-refused-certificates.md)
 - [A paused agent stopped the other renderers of its folder](bugs/a-paused-agent-stopped-other-renderers.md)
+- [A planned stop on a full disk dropped audit records](bugs/a-planned-stop-dropped-audit-records.md)
 - [A pong ended a client's back-off](bugs/a-pong-ended-the-back-off.md)
 - [A promise that was called off barred a replica's restart for good](bugs/a-promise-that-was-called-off.md)
 - [A recovery went on from a majority that never heard of its removal](bugs/a-recovery-from-a-majority-that-was-removed.md)
@@ -295,6 +299,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Another history's drop let a node in](bugs/another-historys-drop-let-a-node-in.md)
 - [A restarted node did not save an order](bugs/a-restarted-node-did-not-save-an-order.md)
 - [Without hard links, a returning node filled its own disk](bugs/a-returning-node-could-not-set-aside.md)
+- [A revoked client still derives at a frozen node](bugs/a-revoked-client-at-a-frozen-node.md)
 - [`status` said to move the last disk away](bugs/status-said-to-move-the-last-disk-away.md)
 - [`--keep` was offered only a node that settled nothing](bugs/keep-offered-only-a-node-that-settled-nothing.md)
 - [An idle joiner kept the last disk waiting](bugs/an-idle-joiner-kept-the-last-disk-waiting.md)
@@ -349,6 +354,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A stale file of keys passed while its issuer was revoked](bugs/a-stale-file-revived-a-withdrawn-key.md)
 - [A profile with an abandoned line of admins is refused by an older registry](bugs/a-stale-line-shuts-an-admin-out.md)
 - [A stalled reader of the log froze a server](bugs/a-stalled-log-reader-froze-a-server.md)
+- [A host that stalled the sealer could hide any length of reads](bugs/a-stalled-sealer-hid-reads.md)
+- [A starting service missed its signal](bugs/a-starting-service-missed-its-signal.md)
 - [A planned stop took the quorum if another replica's disk had just hung](bugs/a-stop-just-after-a-disk-hung.md)
 - [A stopped objector made the shown loss total](bugs/a-stopped-objector-made-the-loss-total.md)
 - [A stopping agent left patches unanswered](bugs/a-stopping-agent-dropped-requests.md)
@@ -398,6 +405,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A proposal without a basis undid a later order](bugs/an-order-without-a-basis.md)
 - [An outage gave a rendered folder to another prefix](bugs/an-outage-gave-a-folder-away.md)
 - [Nothing showed that a key had stopped rotating](bugs/an-overdue-key-went-unseen.md)
+- [A node that could not check certificates answered without the request's id](bugs/an-unjudged-request-lost-its-id.md)
 - [A rollback that nobody notices gives a generation a second seed](bugs/an-unnoticed-rollback-repeats-seeds.md)
 - [A date that could not be read lost its veto](bugs/an-unreadable-date-lost-its-veto.md)
 - [0.5.0 could not read 0.4.0's audit cursor](bugs/an-upgrade-broke-the-audit-cursor.md)
@@ -438,6 +446,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Empty replicas knew only the first machines and the first admins](bugs/empty-replicas-ignored-their-folders.md)
 - [A named key's version was used before a majority had its seed](bugs/encrypted-under-an-unsaved-seed.md)
 - [`admin set` did not end earlier issuers](bugs/ended-issuer-revived.md)
+- [The new ways to end a credential did not hold everywhere](bugs/endings-that-did-not-hold.md)
 - [With two agents on a folder, equal files restarted the service](bugs/equal-files-restarted-a-service.md)
 - [Two recoveries gave out one era](bugs/era-given-out-twice.md)
 - [Messages that named no cause, or a safeguard that was not there](bugs/errors-that-named-no-cause.md)
@@ -577,6 +586,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Python gave up a good certificate for a refused one](bugs/python-dropped-a-good-certificate.md)
 - [After a fork, Python's `get` gave another secret's value](bugs/python-fork.md)
 - [Python kept a certificate that ended during an outage](bugs/python-kept-an-ended-certificate.md)
+- [Python failed a request with a certificate that no node had judged](bugs/python-kept-an-unjudged-certificate.md)
 - [Python's direct client kept its first certificate, and hid a refusal](bugs/python-kept-its-first-certificate.md)
 - [Python's `Client.login` let its certificate and its nodes run out](bugs/python-login-upkeep.md)
 - [One rate's 429 stopped all of Python's requests](bugs/python-one-rate.md)
@@ -640,6 +650,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Replicas could not roll off a release that was revoked first](bugs/revoked-release-blocks-the-roll.md)
 - [Two histories with an `admin set` each leave no way on](bugs/rival-admins-left-no-way-on.md)
 - [`rollback` trusted dates that `time set` had made wrong](bugs/rollback-across-a-correction.md)
+- [`rollback` blamed a change for a refused lifetime](bugs/rollback-blamed-a-change-for-a-refused-lifetime.md)
 - [`rollback` called a staged version lost](bugs/rollback-called-a-staged-version-lost.md)
 - [`rollback` kept a bad deploy's lifetime](bugs/rollback-kept-a-bad-lifetime.md)
 - [`rollback` left the versions of a deleted secret open](bugs/rollback-left-a-deleted-secrets-versions-open.md)
@@ -714,6 +725,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Two secrets of one read came from two moments](bugs/two-secrets-of-two-moments.md)
 - [Two services shared a note of what they were told](bugs/two-services-shared-a-note.md)
 - [Files that a node could not read came back with their key](bugs/unread-files-came-back.md)
+- [`audit unused` called a trail whole although a node was killed](bugs/unused-overlooked-a-killed-node.md)
 - [A used proposal for a rotation said "Done" again](bugs/used-rotation-says-done.md)
 - [Patches crowded each other out, and a refused encryption made a key](bugs/vault-small-faults.md)
 - [A token that was asked for with limits had every right, for ever](bugs/vault-token-limits.md)
