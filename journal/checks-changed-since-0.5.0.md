@@ -70,3 +70,8 @@ Another model, which wrote none of these changes, read them. It ran only the mod
 | `only_a_signer_can_withdraw_a_proposal`, `new_admins_revoke_on_a_registry…`, `test_a_rollback_goes_by_an_imported_history` | Their verdicts are reversed | Rightly changed, as recorded costs of fixes |
 | The CAs' revivals, the roots' forger, the cut audit tail, the killed node's reads, the timeline, Python's stand-ins, the other mutations | They follow the code | As strict |
 | The other expected failures that now pass or show a remainder, the bounds on lateness, and `a_registry_takes_no_revocation…` | More assertions or cases | As strict, or stricter |
+| The model of a key | KMS may refuse a restored copy's blob at the original key | Looser, but right: the manual promises only the reverse. It is a cost of refusing altered names |
+| `what_strangers_write_later…`, `no_fast_clock_keeps_an_accepted_loss…` | They expect the oracle's report, and longer advice | As strict |
+
+Since mended, and read again: the script's 5 s, `has_run`, the heirs' excuse and `with_app`. The planned stop, the restarted agent, the cut-off members and the rest of the rollback's guess are known issues with tests.
+Still looser: the scripts' `cluster`, the admins' uncapped excuses, the step on probation, the stalled sealer's test, and the missing rows for promises 102 and 225 and for the damaged disk.
