@@ -13,7 +13,7 @@ def page_after(name, size):
     rest = [it for it in NAMES if it > name]
     following = rest[size - 1] if len(rest) > size else None
     secrets = [{"name": it} for it in rest[:size]]
-    return {"secrets": secrets, "missing": [], "next": following}
+    return {"secrets": secrets, "missing": [], "next": following, "version": 1}
 
 
 def names_in(pages):
