@@ -171,6 +171,10 @@ One file for each design decision: the problem, the options with their numbers, 
 - [An oracle for foundings](an-oracle-for-foundings.md)
 - [Record what a release stores and sends](record-what-a-release-stores.md)
 - [A model of a secret, and what it found](secret-lives.md)
+- [Keys' lives, and transit beside Vault](key-lives.md)
+- [The leads on clients, caches, watches and folders](leads-on-clients.md)
+- [Leads on outages: what became of each](leads-on-outages.md)
+- [Leads on secrets, keys and backups](leads-on-secrets-and-keys.md)
 - [Checks and promises that changed since 0.5.0](checks-changed-since-0.5.0.md)
 - [Mending 0.5.0: what the fixes broke, what they cost, and what is open](mending-0.5.0.md)
 
