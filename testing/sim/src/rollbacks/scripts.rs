@@ -31,10 +31,16 @@ const LARGE: usize = 5000;
 /// One more change of the disks' keys than a recovery tries.
 const PAST_THE_TRIED_KEYS: usize = 9;
 
-/// With the standing excuse, since most scripts go on while a member is off.
-fn cluster(nodes: usize, seed: u64) -> Checked<Stage> {
+/// For scripts that restart everything, and go on while a member is off.
+fn excused(nodes: usize, seed: u64) -> Checked<Stage> {
     let mut stage = founded(nodes, seed)?;
     stage.excuse_the_absent()?;
+    stage.pass(2 * SECOND)?;
+    Ok(stage)
+}
+
+fn cluster(nodes: usize, seed: u64) -> Checked<Stage> {
+    let mut stage = founded(nodes, seed)?;
     stage.pass(2 * SECOND)?;
     Ok(stage)
 }
@@ -53,8 +59,18 @@ fn founded(nodes: usize, seed: u64) -> Checked<Stage> {
 
 /// Plays the script with a few seeds, starts every machine, and counts the recoveries of one kind.
 fn ends_in(kind: &str, count: u64, nodes: usize, script: fn(&mut Stage) -> Checked) -> Checked {
+    ends_on(cluster, kind, count, nodes, script)
+}
+
+fn ends_on(
+    set_up: fn(usize, u64) -> Checked<Stage>,
+    kind: &str,
+    count: u64,
+    nodes: usize,
+    script: fn(&mut Stage) -> Checked,
+) -> Checked {
     for seed in 0..3 {
-        let mut stage = cluster(nodes, seed)?;
+        let mut stage = set_up(nodes, seed)?;
         script(&mut stage)?;
         stage.demand_recovery()?;
         stage.world.no_term_has_two_chains()?;
@@ -140,7 +156,7 @@ fn the_registry_goes_back_and_one_node_remembers() -> Checked {
 
 #[test]
 fn two_histories_have_writes_and_the_loss_is_shown() -> Checked {
-    ends_in(SHOWN, 1, 3, |stage| {
+    ends_on(excused, SHOWN, 1, 3, |stage| {
         stage.strike_as(0, "bbb bbo");
         stage.goes_on()
     })
@@ -209,7 +225,7 @@ fn former_admins_orders_do_not_outlast_the_recovery() -> Checked {
 
 #[test]
 fn a_node_from_a_later_era_takes_no_writes_away_unasked() -> Checked {
-    ends_in(SHOWN, 1, 3, |stage| {
+    ends_on(excused, SHOWN, 1, 3, |stage| {
         stage.strike_as(0, "bbb ...");
         stage.demand_recovery()?;
         stage.strike_as(0, "bbb bbo");
@@ -330,12 +346,12 @@ fn recover_without_the_only_witness(stage: &mut Stage) -> Checked {
 
 #[test]
 fn a_node_that_missed_a_plain_recovery_has_its_writes_kept() -> Checked {
-    ends_in(SHOWN, 0, 3, recover_without_the_only_witness)
+    ends_on(excused, SHOWN, 0, 3, recover_without_the_only_witness)
 }
 
 #[test]
 fn a_node_that_missed_a_plain_recovery_and_later_writes_has_the_loss_shown() -> Checked {
-    ends_in(SHOWN, 1, 3, |stage| {
+    ends_on(excused, SHOWN, 1, 3, |stage| {
         recover_without_the_only_witness(stage)?;
         stage.are_writing = true;
         stage.pass(3 * SECOND)
@@ -344,7 +360,7 @@ fn a_node_that_missed_a_plain_recovery_and_later_writes_has_the_loss_shown() -> 
 
 #[test]
 fn a_node_that_only_lags_follows_a_recovery_that_it_missed() -> Checked {
-    ends_in(ANY, 1, 3, |stage| {
+    ends_on(excused, ANY, 1, 3, |stage| {
         stage.strike_as(0, "... ..o");
         stage.pass(2 * SECOND)?;
         stage.strike_as(0, "eee rro");
@@ -354,7 +370,7 @@ fn a_node_that_only_lags_follows_a_recovery_that_it_missed() -> Checked {
 
 #[test]
 fn a_loss_accepted_long_ago_does_not_cover_a_history_that_began_since() -> Checked {
-    ends_in(SHOWN, 2, 3, |stage| {
+    ends_on(excused, SHOWN, 2, 3, |stage| {
         stage.strike_as(0, "bbb bbo");
         stage.goes_on()?;
         stage.demand_recovery()?;

@@ -5,7 +5,7 @@ use kedge_registry::admin::{Action, Recover};
 use kedge_server::overview::Overview;
 use kedge_store::{Disk, is_store_file};
 
-use super::{ANY, PLAIN, SHOWN, cluster, ends_in, founded};
+use super::{ANY, PLAIN, SHOWN, cluster, ends_in, ends_on, excused, founded};
 use crate::{
     clients::PROBE_CLIENT,
     progress::PATIENCE,
@@ -76,7 +76,7 @@ fn a_node_of_an_earlier_try_stops_nothing_even_if_the_admins_clock_went_back() -
 
 #[test]
 fn a_majority_that_was_given_up_does_not_win_the_next_recovery() -> Checked {
-    ends_in("histories named", 0, 3, |stage| {
+    ends_on(excused, "histories named", 0, 3, |stage| {
         stage.strike_as(0, "rrr orr");
         stage.goes_on()?;
         stage.found_as(0, "eee roo")?;
@@ -90,7 +90,7 @@ fn a_majority_that_was_given_up_does_not_win_the_next_recovery() -> Checked {
 
 #[test]
 fn the_admins_must_name_one_of_two_histories() -> Checked {
-    ends_in("histories named", 1, 3, |stage| {
+    ends_on(excused, "histories named", 1, 3, |stage| {
         stage.strike_as(0, "bbb bbo");
         stage.goes_on()
     })
@@ -195,7 +195,7 @@ fn write_after_being_given_up(stage: &mut Stage, skew_ms: i64) -> Checked<usize>
 
 #[test]
 fn a_loss_does_not_cover_what_its_silent_nodes_write_later_elsewhere() -> Checked {
-    ends_in("histories named", 1, 3, |stage| {
+    ends_on(excused, "histories named", 1, 3, |stage| {
         write_after_being_given_up(stage, 0)?;
         assert!(!stage.status(0)?.unwrap().objectors.is_empty());
         let shown = stage.count(SHOWN);
@@ -210,7 +210,7 @@ fn a_loss_does_not_cover_what_its_silent_nodes_write_later_elsewhere() -> Checke
 #[should_panic(expected = "runs, and remembers it")]
 fn known_issue_what_strangers_write_later_under_slow_clocks_is_not_served() {
     let play = || {
-        let mut stage = cluster(3, 0)?;
+        let mut stage = excused(3, 0)?;
         let write = write_after_being_given_up(&mut stage, -3_600_000)?;
         assert_eq!(stage.status(0)?.unwrap().objectors, []);
         assert_eq!(stage.refusal_of(1), Some(Refusal::Stranger));

@@ -4,7 +4,7 @@ use kedge_core::ids::Hash;
 use kedge_registry::admin::{Action, Recover, Revocation};
 use kedge_store::Disk;
 
-use super::{ANY, PAST_THE_TRIED_KEYS, SHOWN, cluster, write_under_new_keys};
+use super::{ANY, PAST_THE_TRIED_KEYS, SHOWN, cluster, excused, write_under_new_keys};
 use crate::{
     rollbacks::stage::{SECOND, Stage},
     violation::Checked,
@@ -35,7 +35,7 @@ fn a_plain_recovery_waits(stage: &mut Stage, because: &str) -> Checked {
 /// Its view is in the history that is served, so only its log shows the loss.
 #[test]
 fn a_node_that_is_turned_away_tells_how_far_its_log_went() -> Checked {
-    let mut stage = cluster(4, 0)?;
+    let mut stage = excused(4, 0)?;
     let (old, machine) = (stage.mark(), stage.world.nodes().end - 1);
     stage.write()?;
     stage.pass(2 * SECOND)?;

@@ -4,7 +4,7 @@ use kedge_registry::admin::{Action, Recover, Revocation};
 use kedge_server::overview::Overview;
 use kedge_store::Disk;
 
-use super::{ANY, PAST_THE_TRIED_KEYS, SHOWN, cluster, ends_in};
+use super::{ANY, PAST_THE_TRIED_KEYS, SHOWN, cluster, ends_in, ends_on, excused};
 use crate::{
     rollbacks::stage::{SECOND, Stage},
     violation::Checked,
@@ -57,7 +57,7 @@ fn an_empty_registry_does_not_say_that_the_master_secret_is_yet_to_be_made() -> 
 /// The third node comes only after the registry has adopted the first one's admins, and has the later founding.
 #[test]
 fn a_recovery_does_not_ask_for_admins_whom_the_registry_would_refuse() -> Checked {
-    let mut stage = cluster(3, 0)?;
+    let mut stage = excused(3, 0)?;
     stage.replace_admins()?;
     stage.pass(2 * SECOND)?;
     stage.found_as(0, "rrr oor")?;
@@ -167,7 +167,7 @@ fn a_recovery_hears_a_node_that_old_disks_have_called_revoked() -> Checked {
 
 #[test]
 fn rival_admins_are_parted_although_every_disk_is_damaged() -> Checked {
-    ends_in("rivalries settled", 1, 3, |stage| {
+    ends_on(excused, "rivalries settled", 1, 3, |stage| {
         stage.replace_admins()?;
         stage.pass(2 * SECOND)?;
         stage.strike_as(0, "bbb bbo");
