@@ -138,7 +138,7 @@ fn queries() -> Vec<Query> {
         Query::Secrets(Selection::prefix(NAME)),
         Query::Secrets(Selection::default()),
         Query::Batched(Selection::prefix(NAME), 0),
-        Query::Changed(Selection::prefix(NAME), (0, 1)),
+        Query::Changed(Selection::prefix(NAME), (0, 0)),
         Query::Key(name()),
         Query::Keys {
             prefix: name(),
