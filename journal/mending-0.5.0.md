@@ -37,34 +37,175 @@ Most of these finds are mended. No tester has seen that last mending, for any gr
 
 Only reads and writes fall outside 0.5.0's range. Which fix costs that was not traced. Secrets with labels, and logged-in clients, were not timed.
 
+## The second batch of fixes
+CI refused the first batch for [one test](bugs/a-pong-ended-the-back-off.md) that failed half of the time. The second added the roll call, retirements, the [new oracle](an-oracle-with-one-excuse.md) and the checks of keys.
+
+| Tester of | Finds |
+|---|---:|
+| The core, after the first batch: 577,000 requests, none wrong | 5 |
+| Clients, likewise | 5 |
+| The operator's tools, likewise | 13 |
+| The roll call | 11 |
+| Revocations | 14 |
+| Late writes, long reads and `rollback` | 6 |
+| Retirements, accepted losses and short disks | 8 |
+| Keys and the audit trail | KEYS_FINDS |
+
+Most are mended, and the rest are known issues. Again no tester has seen the last mending of any group.
+The machine was the limit: at a load average near 180 a build took nine minutes, and a whole run of the tests could not finish beside the work.
+
+### The roll call and the cases
+Nine cases restart everything with a member off, and expect service. Eight now stop in their set-up, and `admin-in-office-locked-out` fails at its last plain `recover`.
+- `silent-loss-before-a-node-objects` can't pass as written under any design. Its two restarts look the same to the servers, and it wants the first to serve and the second not to.
+  It passes here, and fails on 0.5.0, if the absent node joins the first restart, stops before the write, and gets its earlier disk back.
+- These pass with the standing excuse signed at boot, and nothing else changed: `node-without-view-and-keys-is-not-heard`, `recover-picks-a-fork-unasked`, `silent-loss-after-registry-rollback`, `era-given-out-twice`, `two-futures`, `given-up-nodes-win`, `given-up-admin-rules` and `admin-in-office-locked-out`.
+
 ## What to take first
-1. `rollback` after `import --history` exits with 0 wrongly, in plain use. It is 13 of the 16 differences that [the model](secret-lives.md) still finds.
-2. Members that are off are not waited for, and retired replicas can serve: see [the two roll calls](two-roll-calls.md). The oracle still repeats the product's rules.
-3. New testers for the last mending of every group.
-4. The independent checks for keys, reads, progress and rights, which nobody has written yet.
+1. Lost writes: a running node that hears of its removal or replacement never objects, and a node drops a block whose anchor it never heard of. Then the other rows.
+2. The known issues without a test. Each needs a fix or an expected failure.
+3. Under the standing excuse, old disks that differ only by empty blocks now serve. The guard against that was removed for the roll call.
+4. New testers for the last mending of every group.
+5. The independent checks for reads, progress and rights, which nobody has written yet.
+6. One lost record still stops every app. The frozen node, the first root and the certificate that ends in use are open.
 
 ## Not traced
 - At a load average near 190, `a_frozen_node_behind_a_frozen_relay_is_revoked` and `a_frozen_node_beside_a_frozen_sequencer_is_revoked` each reported data sent to the revoked node 20 s after its revocation.
-  In both, the frozen relay was the sequencer. It may have released older writes at its thaw, which P3 allows, but that is a guess, and [a like report](a-write-sent-again.md) was once a real fault.
+  In both, the frozen relay was the sequencer. It may have released older writes at its thaw, which P3 allows, but that is a guess, and [a like report](a-write-sent-again.md) was once a real fault. Making the sequencer the relay on purpose would settle it.
 - `a_region_reads_about_a_second_after_a_cut…` failed whenever a change dealt its messages anew. [The fix](bugs/a-cut-made-a-node-too-patient.md) was the one of three that passed, by 40 ms.
+- At a like load, the witness's short run was not safe 90 s after its crowd grew to 24. Its logs are lost.
+- In disaster seed 101074 of a build since changed, a recovery never ended: the leader proposed without end after a second adoption. `has_new_revocations` may never settle.
 
-## Open, with no test
-Shown, or admitted by a fix's author:
-- `RestoreSecret` through an agent of 0.5.0 can race a forced delete. A first lifetime is refused after Vault's delete of a secret that AWS made.
-- If a new secret on a kept name expires, its old versions' copies and kinds are forgotten.
-- `recover --accept-loss` printed `"dropped": []` although only the lost nodes had a generation. One run.
-- A fast clock in a history that was given up can stop the cluster needlessly.
-- Vault's ciphertexts of over 1,000,000 bytes don't open. RSA with `associated_data` gives ones that Vault can't open.
-
-From reading only:
-- Any one removal lets nodes step over empty blocks on probation. A step ends live watches. `unread-…` folders pile up.
+## Leads
+- A fast clock in a history that was given up can stop the cluster needlessly. A step over empty blocks ends live watches. `unread-…` folders pile up.
 - While a dead dropped node is silent, `audit export` does not look for unrecorded writes. One whose issuer is revoked stays silent.
-- Only the submitting command, and for a keeper one replica, checks that a CA gains no revoked key. Revoked keys are remembered by listing, and not by key.
-- KMS's `Verify` calls a retired version's signature invalid. One lost value fails a whole `BatchGetSecretValue`.
-- An SDK's retry of an alias call can report a failure after it applied.
-- A rollback to a time when `DeleteSecret` stood hides only the newest version.
-- A rendered file may outlast its lifetime while only writes stop. An agent that restarts while its notice fails is ready. Cached answers ignore `Kedge-App`.
-- `backup` tries only five nodes, so a crowd of joiners may fail it.
+- Only the submitting command, and for a keeper one replica, checks that a CA gains no revoked key.
+- The manual puts each authority on a registry machine, so a retired machine has one that may never have heard of its retirement.
+- A backlog of expiries drains a full disk's ballast by 4 KiB a second, so reads may stop after about 26 minutes. Secrets that `time set` brings back are not paced at all.
+- An interrupted `restore --key` that adds over seven versions to a key in use may apply the backup's disabling and period when it is repeated.
+- A node that is dropped just before most members die returns only as a joiner.
+- `Query::Changed` checks its span and the format before the caller's right, so such a refusal leaves no audit record.
+- Nothing tests that reads wait for a stalled sealer. Nothing caps how often the simulated admins give up awaited members. The lab's model of when a majority must serve does not know the roll call, and no soak has run since.
+
+## A fix that was left out
+This lets some clients that lost nothing go on after a plain recovery. It passed its scripts, but had no seeds and no review.
+
+```diff
+From e0d9196c07a3fb8ae6b32f9be12331c4e18b70e8 Mon Sep 17 00:00:00 2001
+From: anchored-enclave-key-cluster maintainers
+ <maintainers@users.noreply.anchored-enclave-key-cluster.example>
+Date: Sat, 9 Jan 2027 12:43:02 +0000
+Subject: [PATCH] Let on a client that has seen just the last kept write
+
+Versions leap, so that number names one write even if no server remembers
+the client's branch.
+---
+ crates/core/src/branches.rs                    |  6 +++++-
+ docs/histories.md                              |  2 +-
+ .../a-client-that-lost-nothing-stayed-out.md   | 14 ++++++++++++++
+ testing/sim/src/rollbacks/scripts/clients.rs   | 18 +++++++++++++++---
+ 4 files changed, 35 insertions(+), 5 deletions(-)
+ create mode 100644 journal/bugs/a-client-that-lost-nothing-stayed-out.md
+
+diff --git a/crates/core/src/branches.rs b/crates/core/src/branches.rs
+index d27907dc..585becff 100644
+--- a/crates/core/src/branches.rs
++++ b/crates/core/src/branches.rs
+@@ -231,7 +231,11 @@ impl Branch {
+         let kept = &self.weighed.kept;
+         // † A recovery's own version says nothing: its chain may have leapt there on a branch that no view lists.
+         if !kept.is_empty() {
+-            return (kept.iter()).any(|it| are_near(it.epoch, epoch) && version <= it.version);
++            // Versions leap, so one names the same write on any branch, even on one that nobody remembers.
++            let has = |it: &Kept| {
++                version == it.version || are_near(it.epoch, epoch) && version < it.version
++            };
++            return kept.iter().any(has);
+         }
+         // † Format 4 has no room for that list. There only a recovery leaps, which shows by its era.
+         let known = (version >> ERA_SHIFT).max(self.after.era.into());
+diff --git a/docs/histories.md b/docs/histories.md
+index 4a92865a..9dfd59a0 100644
+--- a/docs/histories.md
++++ b/docs/histories.md
+@@ -85,7 +85,7 @@ A library client's answers belong to its lease's branch. Before it takes a lease
+ | A plain recovery | It kept the writes of the client's own branch up to that version. The view notes this for the last branch before it, and for each that it left out |
+ | A founding | It knew of the client's branch, from the registry or from a node. Any other branch may have begun after it, so those clients must restart |
+ 
+-A recovery knows how far its chain has a branch's writes from the registry's head, the nodes' newest blocks and their views. If all that told of a branch's end have gone back, its clients must restart, even if they lost nothing.
++A recovery knows how far its chain has a branch's writes from the registry's head, the nodes' newest blocks and their views. If all that told of a branch's end have gone back, a client of it goes on only if the highest version that it has seen is just where the kept writes end. The others must restart, even if they lost nothing. Their errors say so, and an agent is not ready.
+ 
+ ## Foundings
+ A founding lists the nodes that showed it a view, and every branch that they or the registry knew of.
+diff --git a/journal/bugs/a-client-that-lost-nothing-stayed-out.md b/journal/bugs/a-client-that-lost-nothing-stayed-out.md
+new file mode 100644
+index 00000000..39ddc866
+--- /dev/null
++++ b/journal/bugs/a-client-that-lost-nothing-stayed-out.md
+@@ -0,0 +1,14 @@
++# A client that had lost nothing stayed out
++
++**Found by** a model that read the manual for promises that had been loosened.
++
++**How it showed.** Every server went back to before the last cold start, and a plain recovery kept every write. Running library clients were refused until they restarted.
++
++**Cause.** A recovery vouches for a client by [its branch](a-client-went-on-behind-itself.md), and nobody remembered that one.
++
++**Fix.** Versions leap, so one number names one write on any branch. A client whose highest version is just where a recovery's kept writes end has lost nothing. That covers one that has watched, listed or read many since the last write, and rests on the odds in numbers.md.
++
++**What stays.** A lower version could be a kept write, or one of a lost branch that a kept branch has leapt over. The view holds the same in both cases, so no rule on it can tell them apart.
++That takes a list of all leaps in the data, which changes blocks, digests and backups. Letting in a version that is merely near would multiply the odds of a wrong answer.
++
++**Test.** `a_client_that_has_seen_the_last_kept_write_goes_on_although_no_server_remembers_its_branch`, which was the known issue's. That now has a write before the recovery.
+diff --git a/testing/sim/src/rollbacks/scripts/clients.rs b/testing/sim/src/rollbacks/scripts/clients.rs
+index e1ebb906..9f18ad71 100644
+--- a/testing/sim/src/rollbacks/scripts/clients.rs
++++ b/testing/sim/src/rollbacks/scripts/clients.rs
+@@ -144,7 +144,7 @@ fn a_client_goes_on_once_the_admins_have_accepted_the_loss_of_its_write() -> Che
+ }
+ 
+ /// The client takes a lease after a cold start, and nobody writes. Then disks go back to just before that start.
+-fn recover_with_every_write(letters: &str) -> Checked {
++fn recover_with_every_write(letters: &str, writes_first: bool) -> Checked {
+     let mut stage = cluster(3, 0)?;
+     if !stage.world.is_real(LIBRARY_CLIENT) {
+         stage.world.start_library();
+@@ -160,6 +160,12 @@ fn recover_with_every_write(letters: &str) -> Checked {
+     let since = &stage.world.clients.operations[last + 1..];
+     assert!(!since.iter().any(|it| matches!(it.kind, Kind::Write(_))));
+     stage.strike_as(whole, letters);
++    if writes_first {
++        stage.goes_on()?;
++        stage.write()?;
++        stage.pass(SECOND)?;
++        stage.strike_as(0, "eee rrr");
++    }
+     stage.demand_recovery()?;
+     assert!(stage.count(PLAIN) > 0 && stage.count(PLAIN) == stage.count(ANY));
+     stage.reads_back(last)?;
+@@ -169,11 +175,17 @@ fn recover_with_every_write(letters: &str) -> Checked {
+ 
+ #[test]
+ fn a_client_that_lost_nothing_goes_on_if_one_node_remembers_its_branch() -> Checked {
+-    recover_with_every_write("eee rrr")
++    recover_with_every_write("eee rrr", false)
++}
++
++#[test]
++fn a_client_that_has_seen_the_last_kept_write_goes_on_although_no_server_remembers_its_branch()
++-> Checked {
++    recover_with_every_write("eee bbb", false)
+ }
+ 
+ #[test]
+ #[should_panic(expected = "the client must restart")]
+ fn known_issue_a_client_that_lost_nothing_stays_out_if_no_server_remembers_its_branch() {
+-    recover_with_every_write("eee bbb").unwrap();
++    recover_with_every_write("bbb bbb", true).unwrap();
+ }
+-- 
+2.47.3
+
+```
 
 ## Two adapted cases
 Both still fail on 0.5.0, and a model that wrote neither found them as strict.
