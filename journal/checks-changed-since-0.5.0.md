@@ -75,3 +75,5 @@ Another model, which wrote none of these changes, read them. It ran only the mod
 
 Since mended, and read again: the script's 5 s, `has_run`, the heirs' excuse and `with_app`. The planned stop, the restarted agent, the cut-off members and the rest of the rollback's guess are known issues with tests.
 Still looser: the scripts' `cluster`, the admins' uncapped excuses, the step on probation, the stalled sealer's test, and the missing rows for promises 102 and 225 and for the damaged disk.
+
+After that review, the missing rows were added, and only the 13 scripts that fail without the excuse sign it. Nobody else has read that change.

@@ -37,6 +37,16 @@ Most of these finds are mended. No tester has seen that last mending, for any gr
 
 Only reads and writes fall outside 0.5.0's range. Which fix costs that was not traced. Secrets with labels, and logged-in clients, were not timed.
 
+The same for 48319856, after the second batch. Every median is within 0.5.0's range, which is wide:
+
+| Row | 0.5.0 | Mended | Medians |
+|---|---|---|---|
+| `kedge3.http1` | 186, 178, 157 | 169, 172, 176 | −4% |
+| `kedge3.derive` | 4,464, 3,577, 4,771 | 4,695, 4,359, 4,621 | +4% |
+| `kedge5.get` | 622, 524, 639 | 592, 567, 618 | −5% |
+| `kedge5.put` | 39.8, 38.7, 44.7 | 41.4, 39.2, 41.5 | +4% |
+| `kedge5.put_one` | 0.400, 0.360, 0.404 | 0.404, 0.356, 0.410 | +1% |
+
 ## The second batch of fixes
 CI refused the first batch for [one test](bugs/a-pong-ended-the-back-off.md) that failed half of the time. The second added the roll call, retirements, the [new oracle](an-oracle-with-one-excuse.md) and the checks of keys.
 
@@ -49,9 +59,9 @@ CI refused the first batch for [one test](bugs/a-pong-ended-the-back-off.md) tha
 | Revocations | 14 |
 | Late writes, long reads and `rollback` | 6 |
 | Retirements, accepted losses and short disks | 8 |
-| Keys and the audit trail | KEYS_FINDS |
+| Keys and the audit trail | 8 |
 
-Most are mended, and the rest are known issues. Again no tester has seen the last mending of any group.
+Those of the last row came too late to mend. Of the others most are mended, and the rest are known issues. Again no tester has seen the last mending of any group.
 The machine was the limit: at a load average near 180 a build took nine minutes, and a whole run of the tests could not finish beside the work.
 
 ### The roll call and the cases
