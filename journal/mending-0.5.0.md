@@ -2,7 +2,7 @@
 
 Models that tested 0.5.0 left 103 cases. Each bug that has been fixed has its file in `bugs/`, and each open one is a [known issue](../docs/known-issues.md). This page has what belongs to no one bug.
 
-At 75d48b4f, on a development build, 94 of the cases pass and 7 fail. The fixes stop the set-up of two, which pass [as adapted](#two-adapted-cases).
+At 248eb345, on a development build, 97 of the cases pass. `revoked-client-at-frozen-node` and `used-certificate-ends` fail. The fixes stop the set-up of four, which pass as adapted: [two for the roll call](#the-roll-call-and-the-cases), and [two others](#two-adapted-cases).
 `half-imported-key-is-used` passes without reaching its trigger, so `a_half_imported_key_neither_signs_nor_calls_a_signature_false` stands for it.
 
 ## Fixes made bugs
@@ -64,6 +64,15 @@ CI refused the first batch for [one test](bugs/a-pong-ended-the-back-off.md) tha
 Those of the last row came too late to mend. Of the others most are mended, and the rest are known issues. Again no tester has seen the last mending of any group.
 The machine was the limit: at a load average near 180 a build took nine minutes, and a whole run of the tests could not finish beside the work.
 
+### Long runs
+| Run | Result |
+|---|---|
+| Disaster seeds 200,000 to 203,999 at 48319856, under the new oracle | No older answer. Two fail, and are [not traced](#not-traced) |
+| Ordinary seeds 3,000,000 to 3,004,999, likewise | Clean |
+| [Secrets' lives](leads-on-secrets-and-keys.md), 3,250 | 26 differed. Four of those still do, all known issues |
+| [Keys' lives](key-lives.md), 600 | 583 clean, 15 ended at a write in doubt, and 2 led to a looser check |
+| The clients' tests and the new ones outside the simulator, 231 Rust tests five times | Clean |
+
 ### The roll call and the cases
 Nine cases restart everything with a member off, and expect service. Eight now stop in their set-up, and `admin-in-office-locked-out` fails at its last plain `recover`.
 - `silent-loss-before-a-node-objects` can't pass as written under any design. Its two restarts look the same to the servers, and it wants the first to serve and the second not to.
@@ -84,6 +93,8 @@ Nine cases restart everything with a member off, and expect service. Eight now s
 - `a_region_reads_about_a_second_after_a_cut…` failed whenever a change dealt its messages anew. [The fix](bugs/a-cut-made-a-node-too-patient.md) was the one of three that passed, by 40 ms.
 - At a like load, the witness's short run was not safe 90 s after its crowd grew to 24. Its logs are lost.
 - In disaster seed 101074 of a build since changed, a recovery never ended: the leader proposed without end after a second adoption. `has_new_revocations` may never settle.
+- Disaster seed 201677: a recovery on empty replicas never ends. Two nodes run, and `status` calls them silent. Perhaps they refuse a registry that has adopted the third node's former admins.
+- Disaster seed 200168: "follows no block", after a recovery went on from a damaged block. The oracle may never have seen that block whole.
 
 ## Leads
 - A fast clock in a history that was given up can stop the cluster needlessly. A step over empty blocks ends live watches. `unread-…` folders pile up.
