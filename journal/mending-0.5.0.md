@@ -2,7 +2,7 @@
 
 Models that tested 0.5.0 left 103 cases. Each bug that has been fixed has its file in `bugs/`, and each open one is a [known issue](../docs/known-issues.md). This page has what belongs to no one bug.
 
-At 248eb345, on a development build, 97 of the cases pass. `revoked-client-at-frozen-node` and `used-certificate-ends` fail. The fixes stop the set-up of four, which pass as adapted: [two for the roll call](#the-roll-call-and-the-cases), and [two others](#two-adapted-cases).
+At 248eb345, on a development build, 97 of the cases pass. `revoked-client-at-frozen-node` and `used-certificate-ends` fail. The fix for `migration-shuts-out-a-replica` was undone afterwards, which leaves 96. The fixes stop the set-up of four, which pass as adapted: [two for the roll call](#the-roll-call-and-the-cases), and [two others](#two-adapted-cases).
 `half-imported-key-is-used` passes without reaching its trigger, so `a_half_imported_key_neither_signs_nor_calls_a_signature_false` stands for it.
 
 ## Fixes made bugs

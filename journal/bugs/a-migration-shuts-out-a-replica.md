@@ -15,3 +15,6 @@
 **Cost.** None.
 
 **Test.** `a_migrated_replica_pins_a_replacement_only_if_it_was_committed_and_notes_nothing` in `crates/legacy/src/tests.rs`.
+
+**Undone, so this bug is open again.** With the fix, `a_replica_that_was_replaced_before_the_migration_is_no_replica_after_it` failed in one of four whole runs: the rightful successor was refused for good, as "pinned to another platform".
+The likely cause: a follower that stops just after a replacement has it in its log, but does not know it to be committed. Its disk then looks like that of a replacement that never passed. A fix must admit both platforms until the cold start has chosen a log.

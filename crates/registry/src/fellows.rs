@@ -115,15 +115,7 @@ impl Fellows {
     /// An empty or old log pins platforms that have been replaced. This lets their successors form a group.
     pub fn remember(&mut self, platforms: Vec<NodeId>, former: BTreeSet<NodeId>, view: &View) {
         self.remembered = (platforms, former);
-        self.check_remembered(view);
-    }
-
-    fn check_remembered(&mut self, view: &View) {
-        // † The folder is the host's, so it brings back no platform that the log knows to have left.
-        let former = &view.policy.custody.roots.former_replicas;
-        if self.remembered.0.iter().any(|it| former.contains(it)) {
-            self.remembered = Default::default();
-        }
+        self.follow(view);
     }
 
     /// The platform of each slot.
@@ -199,7 +191,11 @@ impl Fellows {
 
     pub fn follow(&mut self, view: &View) {
         self.require(view.format);
-        self.check_remembered(view);
+        // † The folder is the host's, so it brings back no platform that the log knows to have left.
+        let former = &view.policy.custody.roots.former_replicas;
+        if self.remembered.0.iter().any(|it| former.contains(it)) {
+            self.remembered = Default::default();
+        }
         if view.epoch > self.hello.pins.epoch {
             self.hello.pins = Pins::of(view);
         }
