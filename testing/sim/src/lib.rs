@@ -2,8 +2,8 @@
 //!
 //! A `world` is machines, a network and a queue of events. `clients` and `admin` use it, `faults`
 //! and `mistakes` attack it, and the `oracle` checks each [`Promise`] as it goes. `scenario` makes one run of a
-//! seed from those, [`rollbacks`] one with rounds of disasters, and [`scale`] measures large clusters.
-//! See `docs/evidence/simulator.md`.
+//! seed from those, [`rollbacks`] one with rounds of disasters, and [`lasting`] one whose faults stay.
+//! [`scale`] measures large clusters. See `docs/evidence/simulator.md`.
 
 #[cfg(test)]
 mod absent;
@@ -19,6 +19,7 @@ mod dropping;
 mod faults;
 #[cfg(test)]
 mod fleet;
+pub mod lasting;
 #[cfg(test)]
 mod leased_decrypts;
 mod mistakes;

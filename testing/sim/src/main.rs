@@ -9,7 +9,7 @@ use std::{
 };
 
 use clap::{Parser, Subcommand};
-use kedge_sim::{Report, Violation, rollbacks, run, run_many, scale, with_trace};
+use kedge_sim::{Report, Violation, lasting, rollbacks, run, run_many, scale, with_trace};
 use tracing::Level;
 
 #[global_allocator]
@@ -29,6 +29,9 @@ struct Arguments {
     /// For `seeds` and `replay`: rounds in which any disks go back, in place of a storm of faults
     #[arg(long, global = true)]
     rollbacks: bool,
+    /// For `seeds` and `replay`: faults that are never undone, and rolling replacements
+    #[arg(long, global = true, conflicts_with = "rollbacks")]
+    lasting: bool,
 }
 
 #[derive(Subcommand)]
@@ -74,8 +77,13 @@ fn main() -> ExitCode {
         command,
         trace,
         rollbacks,
+        lasting,
     } = Arguments::parse();
-    let run = if rollbacks { rollbacks::run } else { run };
+    let run = match (rollbacks, lasting) {
+        (true, _) => rollbacks::run,
+        (_, true) => lasting::run,
+        _ => run,
+    };
     let usual = match command {
         Command::Replay { .. } => Level::INFO,
         _ => Level::ERROR,

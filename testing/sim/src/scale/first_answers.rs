@@ -119,11 +119,6 @@ impl World {
         );
         self.run_for(SECOND)
     }
-
-    fn is_ready(&mut self, pid: Pid) -> bool {
-        let service = &self.processes[pid].port().serving.service;
-        service.unreadiness().is_none()
-    }
 }
 
 /// With more blocks than a new node would replay.
@@ -213,7 +208,7 @@ fn a_roll_that_stops_a_member_for_each_ready_joiner_keeps_the_majority() -> Chec
         loop {
             let joiner = world.start_slow_joiner();
             world.run_for(8 * SECOND)?;
-            if !world.is_ready(joiner) {
+            if !world.processes[joiner].is_ready() {
                 break;
             }
             world.end(members.pop().expect("one is left"), Ending::Kill);
@@ -237,7 +232,7 @@ fn a_member_that_has_lost_its_disk_answers_but_is_not_ready() -> Checked {
     let pid = world.machines[machine].running[0];
     world.run_for(4 * SECOND)?;
     world.first_answers(&[DERIVE, GET, PUT].map(|it| (pid, it)))?;
-    assert!(!world.is_ready(pid));
+    assert!(!world.processes[pid].is_ready());
     Ok(())
 }
 

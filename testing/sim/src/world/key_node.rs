@@ -51,6 +51,11 @@ impl Process {
         &mut self.node().port
     }
 
+    /// What a running key node says at `/readyz`.
+    pub fn is_ready(&mut self) -> bool {
+        self.port().serving.service.unreadiness().is_none()
+    }
+
     fn node(&mut self) -> &mut KeyNode {
         match &mut self.program {
             Program::Node(node) => node,

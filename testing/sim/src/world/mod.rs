@@ -151,7 +151,11 @@ impl World {
 
     /// The regions take turns.
     pub fn add_node(&mut self) -> MachineId {
-        self.add_machine(self.nodes().len(), Role::Node)
+        self.add_node_in(self.nodes().len() % self.layout.regions)
+    }
+
+    pub fn add_node_in(&mut self, region: usize) -> MachineId {
+        self.add_machine(region, Role::Node)
     }
 
     /// The present admins certify a key node's platform anew.
