@@ -457,6 +457,10 @@ impl Registry {
                         Err(why) => Answer::Refused(why),
                     })
                 }
+                // No wait would end, since only the order under way can accept a loss.
+                None if state.has_replaced(&order.signed.order) => {
+                    Some(Answer::Refused(OVERTAKEN.into()))
+                }
                 None if is_recovery => state.is_open().then_some(Answer::Done {
                     epoch: state.view.epoch,
                 }),

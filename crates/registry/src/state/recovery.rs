@@ -166,6 +166,12 @@ impl State {
         terms.accept_loss && (has_one_ended || self.recovery.as_ref().is_some_and(is_unseen))
     }
 
+    /// Whether this recorded order accepts a loss, and another recovery is under way in its place.
+    pub fn has_replaced(&self, order: &Order) -> bool {
+        matches!(&order.action, Action::Recover(it) if it.accept_loss)
+            && self.attempt().is_some_and(|it| it != order.nonce)
+    }
+
     /// Whether the log refuses a recovery. At format 4 only the leader and the desk go by [`Self::has_later_recovery`].
     pub(super) fn is_overtaken(&self, order: &Order) -> bool {
         match self.view.format >= Format::V5 {

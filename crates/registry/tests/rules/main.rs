@@ -24,6 +24,7 @@ mod reboots;
 mod recovery;
 mod registration;
 mod rehearsals;
+mod replaced_orders;
 mod revocations;
 mod roll;
 mod terms;
