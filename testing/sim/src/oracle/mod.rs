@@ -177,10 +177,6 @@ impl World {
     }
 
     pub(crate) fn see_letter(&mut self, from: Pid, to: Pid, envelope: &Envelope) {
-        if let (Some(forks), Message::Spread(spread)) = (&mut self.oracle.forks, &envelope.message)
-        {
-            spread.block.iter().for_each(|it| forks.note_block(it));
-        }
         if let Message::Spread(spread) = &envelope.message
             && (spread.block.iter().flat_map(Block::effects))
                 .any(|it| it.key().app == kedge_core::generations::OWNER)

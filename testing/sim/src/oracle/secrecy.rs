@@ -89,6 +89,10 @@ impl World {
 
     /// Peers send only to processes that were registered, and answer no revoked one's question.
     pub(crate) fn see_sending(&mut self, from: Pid, to: Pid, envelope: &Envelope) -> Checked {
+        if let (Some(forks), Message::Spread(spread)) = (&mut self.oracle.forks, &envelope.message)
+        {
+            spread.block.iter().for_each(|it| forks.note_block(it));
+        }
         if let Message::Loan { loan, .. } = &envelope.message {
             self.see_loan(from, to, loan);
         }
