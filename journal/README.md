@@ -157,6 +157,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Request ids, slow requests and usage](request-ids-and-slow-requests.md)
 
 ## Testing
+- [Progress while faults last](progress-while-faults-last.md)
 - [Hostile hosts around an unmodified binary](hostile-hosts.md)
 - [Fault tests on real processes](fault-tests-on-real-processes.md)
 - [What the simulator found](what-the-simulator-found.md)
@@ -641,6 +642,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Old disks silenced a restored node for good](bugs/old-disks-silenced-a-restored-node.md)
 - [A recovery left a disk shut that it could have opened](bugs/a-recovery-left-a-disk-shut.md)
 - [A borrowed read was answered after a long pause](bugs/a-loan-outlasted-a-pause.md)
+- [A recovery that had been replaced waited for ever](bugs/a-replaced-recovery-waited-for-ever.md)
 - [`node restore` did not bring a node back after `admin set`](bugs/restored-node-stays-out.md)
 - [`restore --app` added its waits to lifetimes](bugs/restored-tokens-outlived-their-ends.md)
 - [Sixteen restores took versions past 2^53](bugs/restores-used-up-the-versions.md)

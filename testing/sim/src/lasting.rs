@@ -63,8 +63,13 @@ pub fn run(seed: u64) -> Report {
 }
 
 fn play(world: &mut World, harms: &mut Harms) -> Checked {
-    for _ in 0..world.rng.random_range(3..=7) {
-        add_node_anywhere(world);
+    let (is_lopsided, regions) = (world.one_in(3), world.layout.regions);
+    let large = world.rng.random_range(0..regions);
+    for turn in 0..world.rng.random_range(3..=7) {
+        match is_lopsided {
+            true => world.add_node_in(if turn < regions { turn } else { large }),
+            false => add_node_anywhere(world),
+        };
     }
     harms.first_joiner = world.machines.len();
     world.start(0);

@@ -1,10 +1,10 @@
-//! Every unharmed node must write, read and derive, as long as the unharmed members are enough.
+//! Unharmed nodes must write, read and derive, as long as the unharmed members are enough.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use kedge_core::{view::SlotState, write::Outcome};
 
-use super::harm::{Harms, STEP};
+use super::harm::{Harm, Harms, STEP};
 use crate::{
     clients::{Kind, PROBE_CLIENT, Served},
     oracle::require,
@@ -32,7 +32,7 @@ pub(super) fn service(
     let (mut deadline, mut since) = (world.now + limit, world.now);
     loop {
         while let Some(machine) = needed(world, harms) {
-            harms.count("joiners that became members, and were needed".to_owned());
+            harms.count("mended since the members had changed".to_owned());
             harms.mend(world, machine);
             (deadline, since) = (world.now + limit, world.now);
         }
@@ -71,20 +71,34 @@ fn unharmed(world: &World, harms: &Harms) -> Vec<MachineId> {
     world.nodes().filter(is_sound).collect()
 }
 
-/// A harmed joiner may have become a member all the same. The unharmed ones can then be too few.
+/// The unharmed members can be too few if a harmed joiner has become one, or a mended one was dropped while it was silent.
 fn needed(world: &World, harms: &Harms) -> Option<MachineId> {
     let (all, mut sound) = (members(world), unharmed(world, harms));
     sound.retain(|it| all.contains(it));
     let are_enough =
         2 * sound.len() > harms.floor.unwrap_or(all.len()) && spans_enough(world, &sound, &all);
+    let was_one_dropped = harms.were_silent.iter().any(|it| !all.contains(it));
     let mut harmed = all.into_iter().filter(|it| harms.struck.contains_key(it));
-    harmed.rfind(|it| !are_enough && *it >= harms.first_joiner)
+    harmed.rfind(|it| !are_enough && (was_one_dropped || *it >= harms.first_joiner))
 }
 
-/// One request of each kind at each unharmed node. Returns the first that fails there.
+/// The unharmed members. Other unharmed nodes too, unless copies crawl, or harmed ones may fill the join window.
+fn due_to_serve(world: &World, harms: &Harms) -> Vec<MachineId> {
+    let (members, mut due) = (members(world), unharmed(world, harms));
+    let competes = |it: MachineId| {
+        let harm = harms.struck.get(&it);
+        !members.contains(&it) && harm.is_some_and(|it| !Harm::SILENT.contains(it))
+    };
+    if harms.do_copies_crawl || world.nodes().any(competes) {
+        due.retain(|it| members.contains(it));
+    }
+    due
+}
+
+/// One request of each kind at each of those. Returns the first that fails there.
 fn round(world: &mut World, harms: &Harms) -> Checked<Option<String>> {
     let (start, mut asked) = (world.now, Vec::new());
-    for machine in unharmed(world, harms) {
+    for machine in due_to_serve(world, harms) {
         let pid = world.machines[machine].running[0];
         let put = Kind::Write(world.put("probe".to_owned(), 0));
         let (get, derive) = (Kind::Get("probe".into()), Kind::Derive("probe".into()));

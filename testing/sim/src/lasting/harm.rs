@@ -73,6 +73,9 @@ pub(super) struct Harms {
     pub floor: Option<usize>,
     /// Machines are numbered in the order in which they came.
     pub first_joiner: MachineId,
+    /// And have been mended.
+    pub were_silent: Vec<MachineId>,
+    pub do_copies_crawl: bool,
     pub counts: BTreeMap<String, u64>,
     cuts: Vec<(MachineId, Cut)>,
 }
@@ -122,6 +125,9 @@ impl Harms {
             return;
         };
         tracing::info!("machine {machine} is mended");
+        if Harm::SILENT.contains(&harm) {
+            self.were_silent.push(machine);
+        }
         self.cuts.retain(|(it, _)| *it != machine);
         self.apply_cuts(world);
         let host = &mut world.machines[machine];
