@@ -4,7 +4,7 @@ Every other run of the simulator undoes its faults before it asks for progress, 
 A model that wrote none of the fixes for outages wrote it from the manual. It had read their reports.
 
 ## On 0.5.0
-Eighteen of seeds 0 to 599 fail at 15fab2f7, and 19 and 93 are among CI's hundred. In sixteen, [a joiner that stores nothing stops the drop](bugs/an-idle-joiner-stopped-the-drop.md). In 105 and 156 a replacement that obeys `/readyz` stops all writes.
+Seventeen of seeds 0 to 599 fail at 15fab2f7, and 19 and 93 are among CI's hundred. In sixteen, [a joiner that stores nothing stops the drop](bugs/an-idle-joiner-stopped-the-drop.md). In 156 a replacement that obeys `/readyz` stops all writes.
 With regions drawn evenly, no replacement failed there. So one cluster in three now has lone members in all regions but one.
 
 ## What the first version asked too much of
