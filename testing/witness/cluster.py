@@ -34,6 +34,11 @@ class Stuck(Exception):
 
 
 class Cluster:
+    replica_regions: tuple[int, ...] = REPLICA_REGIONS
+    node_regions: tuple[int, ...] = NODE_REGIONS
+    # Whether the libraries' way to a node leads through network.py.
+    relays_clients = True
+
     def __init__(
         self, kedge: Path, folder: Path, record: Record, one_region: bool
     ) -> None:
@@ -50,7 +55,7 @@ class Cluster:
         self.authority = self._host("authority", 0, 1, 0)
         self.replicas = [
             self._host("registry", slot, 2 + slot, region)
-            for slot, region in enumerate(REPLICA_REGIONS)
+            for slot, region in enumerate(self.replica_regions)
         ]
         self.nodes: list[Host] = []
         self.revoked: list[Host] = []
@@ -73,7 +78,7 @@ class Cluster:
                 "--registry",
                 f"{self.regions[replica.region]}={replica.ip}:{PORT}",
             ]
-        for number in range(len(NODE_REGIONS)):
+        for number in range(len(self.node_regions)):
             init += ["--seed", f"{self.subnet}.{FIRST_NODE_IP + number}:{PORT}"]
         await self.init(init)
         await self._start_proxies()
@@ -81,7 +86,7 @@ class Cluster:
             host.install(self.kedge, self.shim, self.record)
             host.start()
         # All at once, so that they race for the genesis.
-        for node in [await self.add_node(region) for region in NODE_REGIONS]:
+        for node in [await self.add_node(region) for region in self.node_regions]:
             node.start()
         await self.wait_safe()
         self.format = (await self.status())["format"]
@@ -265,7 +270,9 @@ class Cluster:
             )
             own = [ip for ip in regions if regions[ip] == region]
             routes = [(ip, ports[ip], HIDDEN_PORT, False) for ip in own]
-            routes += [(ip, PORT, DIRECT_PORT, True) for ip in own if ports[ip] != PORT]
+            if self.relays_clients:
+                nodes = [ip for ip in own if ports[ip] != PORT]
+                routes += [(ip, PORT, DIRECT_PORT, True) for ip in nodes]
             setups.append(
                 {"routes": routes, "regions": {} if self.one_region else regions}
             )

@@ -51,7 +51,8 @@ OF_TIME = {"P6 pace", "damage", "fail-over", "goes on", "timely"}
 
 
 class Verdict:
-    def __init__(self) -> None:
+    def __init__(self, promises: dict[str, str] = PROMISES) -> None:
+        self.promises = promises
         self.checked: Counter[str] = Counter()
         self.broken: defaultdict[str, list[str]] = defaultdict(list)
         self.notes: list[str] = []
@@ -70,7 +71,7 @@ class Verdict:
 
     def __str__(self) -> str:
         lines = []
-        for promise, meaning in PROMISES.items():
+        for promise, meaning in self.promises.items():
             against = self.broken.get(promise, [])
             word = "kept" if self.checked[promise] else "untested"
             word = f"BROKEN {len(against)}x" if against else word
