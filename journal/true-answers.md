@@ -4,7 +4,7 @@ A model that wrote none of the clients' fixes wrote [the check](../docs/evidence
 All runs used debug builds on a shared machine of 32 cores, whose load was between 15 and 120.
 
 ## On 0.5.0
-Seed 1 ran 0.5.0's servers, command, agent, library and Python package through a raise from 0.4.0, `steady`, `cuts` and `slow`. It exited with 1.
+Seed 1 ran 0.5.0's servers, command, agent, library and Python package through a raise from 0.4.0, `steady`, `cuts` and `slow`, with 16 writers. It exited with 1.
 
 | Check | Broken | What happened |
 |---|---|---|
@@ -13,8 +13,25 @@ Seed 1 ran 0.5.0's servers, command, agent, library and Python package through a
 | `errors` | 112 of 4,516 | At other bytes of that answer it raised `AttributeError` or `ValueError` |
 | `together` | 205 of 6,994 | Just after the raise, a read had a write's key without its certificate |
 
-In a short run with `narrow`, each of the four clients failed three reads, as many as it has tries there. The check did not count that, since plain HTTP missed its own limit too.
+Sixteen writers stopped no read, so there are now 40. With those, seed 2 ran `steady` and `narrow`:
+
+| Check | Broken | What happened |
+|---|---|---|
+| `together` | 23 of 5,475 | A read showed a deleted secret beside later writes |
+| `goes on` | 7 in `steady` | Reads of three pages failed, with no fault |
+| `goes on` | 3 in `narrow` | A client failed all three tries at a page that plain HTTP had read |
 
 ## On the code after the fixes
-Seed 1 ran commit f6ce2d56 through a raise from 0.5.0 and every scene, with 11,458 writes, 1,683 reads and 108,168 watched changes. Every check held.
-On the narrow link the library's read still timed out in about a quarter of its tries, and a later try passed.
+Every check held on commit f6ce2d56.
+
+| Seed | Scenes | Writes | Reads | Watched changes |
+|---|---|---|---|---|
+| 1 | A raise from 0.5.0, and all six, with 16 writers | 11,458 | 1,683 | 108,168 |
+| 2 | All but `cuts`, with `--seconds 50` | 30,814 | 1,226 | 340,164 |
+
+On the narrow link the library's read of one page still timed out now and then, and a later try passed.
+
+The short run passed six of six times with three copies at once on two cores, while the machine's load was about 100.
+
+## A mistake in the check
+At first its plain read was malformed. It took that refusal for a link too narrow to judge, and so `narrow` passed on 0.5.0. Now the plain read comes first, and must succeed.

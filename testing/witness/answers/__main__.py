@@ -34,7 +34,7 @@ def parse(words: list[str]) -> argparse.Namespace:
     add("--seed", type=int, default=random.randrange(10**6))
     add("--scenes", nargs="*", choices=SCENES, default=list(SCENES))
     add("--seconds", type=float, default=30, help="for a scene")
-    add("--writers", type=int, default=16, help="who write all the time")
+    add("--writers", type=int, default=40, help="who write all the time")
     add("--cuts", type=int, default=12, help="for each client and kind of call")
     add("--small-secrets", type=int, default=1100, help="beside the 36 large ones")
     add("--one-region", action="store_true", help="no delay between servers")

@@ -99,7 +99,8 @@ class Plain(Client):
         self.route = route
 
     async def ask(self, verb: str, subject: Any) -> Answer:
-        return await self.request("POST", f"/v1/{verb}", json.dumps(subject))
+        body = {"prefixes": [subject]} if verb == "read" else subject
+        return await self.request("POST", f"/v1/{verb}", json.dumps(body))
 
     async def request(
         self, method: str, target: str, body: str = "", **headers: str

@@ -85,14 +85,15 @@ class Scenes:
 
     async def narrow(self) -> None:
         """What plain HTTP can read over the link, each client must, in one of three tries."""
-        for link in self.stage.links:
-            link.rate = NARROW_RATE if link is self.stage.to_nodes else None
+        self.stage.to_nodes.rate = NARROW_RATE
+        plain = await self.stage.plain("plain", 0, PORT).read(ONE_PAGE)
+        is_possible = plain.outcome == OK and plain.ended - plain.sent < PLAIN_IN_TIME_S
+        self._need(f"the link carries a page in time: {plain}", is_possible)
         for program in self.stage.programs:
             for _ in range(3):
                 if (read := await program.read(ONE_PAGE)).outcome == OK:
                     break
-            if read.outcome == OK or await self._plain_reads_in_time():
-                self._need(str(read), read.outcome == OK)
+            self._need(str(read), read.outcome == OK)
 
     async def slow(self) -> None:
         """Readers of two apps tie up a node's memory for answers, while long answers to writes need it too."""
@@ -143,14 +144,6 @@ class Scenes:
         for link.cut in cuts:
             await call()
         link.cut = None
-
-    async def _plain_reads_in_time(self) -> bool:
-        """Abandoned answers may fill the link for a while."""
-        for _ in range(5):
-            read = await self.stage.plain("plain", 0, PORT).read(ONE_PAGE)
-            if read.outcome == OK and read.ended - read.sent < PLAIN_IN_TIME_S:
-                return True
-        return False
 
     async def _dawdle(self, route: Route) -> None:
         with suppress(*BROKEN), closing(await route.connect()) as connection:
