@@ -1,0 +1,81 @@
+"""Sequences of orders, with every credential tried after each, as testing/rights_lives judges them."""
+
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import pytest
+from conftest import KEDGE
+
+from testing.rights_lives.draw import draw
+from testing.rights_lives.judge import SHADOWED
+from testing.rights_lives.life import live
+from testing.rights_lives.orders import AddCa, App, Ca, Clients, PolicyFile, Renewals
+from testing.rights_lives.steps import Propose, Publish, Renew, Sign
+
+KEEPER = "kedge://demo/keeper/read"
+READERS, WRITERS = "spiffe://x/*/web,app=demo", "spiffe://x/{app}/*,write"
+
+
+def issuer(name, key, **options):
+    return AddCa(name, (key,), (f"oidc://{name}/*,app=demo",), KEEPER, **options)
+
+
+# Each of these differs on 0.5.0.
+STORIES = [
+    [
+        AddCa("mid1", ("mid1",), (READERS,)),
+        AddCa("spire", ("root2",), (READERS,), KEEPER),
+        Ca("revoke", "mid1"),
+        Publish("keeper", "spire", ("root2", "mid1")),
+    ],
+    [
+        issuer("ci", "key1"),
+        Clients("revoke", "instance", ("ci-key1-web",)),
+        issuer("renamed", "key1"),
+    ],
+    [
+        issuer("ci", "key1"),
+        Publish("keeper", "ci", ("key2",)),
+        Ca("revoke", "ci"),
+        issuer("ci", "key1", has_old_file=True),
+    ],
+    [
+        AddCa("root1", ("root1",), (WRITERS,)),
+        PolicyFile({}, {"root1": (READERS, WRITERS)}),
+    ],
+    [Renewals(True), Renew("renewed", "keeper"), Renewals(False), Renewals(True)],
+    [
+        App("revoke", "other"),
+        Propose("left", App("restore", "other")),
+        App("announce", "other"),
+        Sign("left"),
+    ],
+]
+
+
+def counts_of(sequences):
+    with ThreadPoolExecutor(3) as pool:
+        outcomes = [*pool.map(partial(live, KEDGE), sequences)]
+    if differing := ["\n".join(it.story) for it in outcomes if it.kind]:
+        pytest.fail("\n\n".join(differing))
+    return sum((it.counts for it in outcomes), Counter())
+
+
+def test_no_ordinary_step_undoes_a_revocation_or_hides_a_loss():
+    assert counts_of(STORIES)["tries of revoked credentials"]
+
+
+def test_every_credential_has_just_the_rights_that_the_plans_gave_it():
+    counts = counts_of(map(draw, range(6)))
+    assert counts["tries of revoked credentials"] and counts["rights gained by a plan"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_known_issue_a_plan_hides_what_another_cas_mapping_takes():
+    steps = [
+        AddCa("root1", ("root1",), (WRITERS,)),
+        AddCa("mid1", ("mid1",), (READERS,)),
+    ]
+    counts = counts_of([steps])
+    assert counts["rights lost by a plan"] and not counts[SHADOWED]

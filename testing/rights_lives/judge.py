@@ -1,0 +1,120 @@
+"""After each step, compares what every credential can do with the model, and each change with the plan."""
+
+import re
+import time
+from collections import Counter
+from dataclasses import dataclass, replace
+
+from .model import Credential, Model, Token
+from .rights import LOG_IN, Verdict, verdicts
+from .trying import Trier
+
+# The manual's time for a change of rights to take effect.
+GRACE = 10
+# A busy node may turn a good client away for longer than that.
+LEAST_TRIES = 20
+SHADOWED = "rights lost unplanned to another CA's mapping, a known issue"
+
+
+class Differs(Exception):
+    """From what the manual says. Its arguments are the kind, and the details."""
+
+
+@dataclass
+class Plan:
+    effects: list[str]
+    takes_away: list[str]
+
+
+def bars_of_any(fitting: list[Verdict]) -> list[str]:
+    """Where it is not known which of several revocations keeps a client out, a plan may name any."""
+    bars = [bar for it in fitting for bar in it.bars]
+    return ["|".join(bars)] if bars and len(fitting) > 1 else bars
+
+
+class Judge:
+    def __init__(self, model: Model, trier: Trier, counts: Counter[str]) -> None:
+        self.model, self.trier, self.world, self.counts = (
+            model,
+            trier,
+            trier.world,
+            counts,
+        )
+        self.seen: dict[Credential, Verdict] = {}
+
+    def try_all(self, plans: list[Plan]) -> None:
+        for name, who in [*self.model.credentials.items()]:
+            before, now = self.seen.get(who), self.settled(who)
+            self.seen[who] = now
+            self.counts[
+                "tries of revoked credentials" if now.bars else "other tries"
+            ] += 1
+            for plan in plans if before else []:
+                self.check_plan(plan, who, before or now, now)
+            if isinstance(who, Token) and LOG_IN in now.rights:
+                made = replace(who, root=self.model.newest_root)
+                if made not in self.world.files:
+                    self.model.credentials[f"{name}-{made.root}"] = made
+                    self.world.keep(made, self.world.copy.read_text())
+                    self.seen[made] = self.settled(made)
+
+    def settled(self, who: Credential) -> Verdict:
+        allowed = verdicts(self.model, who)
+        for _ in range(LEAST_TRIES + 1):
+            kept, rights = self.trier.on_open_connection(who), self.trier.anew(who)
+            fitting = [it for it in allowed if it.rights.keys() == rights]
+            if fitting and any(kept <= it.rights.keys() for it in allowed):
+                grounds = {
+                    right: [ground for it in fitting for ground in it.rights[right]]
+                    for right in rights
+                }
+                listings = frozenset().union(*(it.listings for it in allowed))
+                return Verdict(grounds, bars_of_any(fitting), listings=listings)
+            time.sleep(GRACE / LEAST_TRIES)
+        rights, where = (kept, "an open") if fitting else (rights, "a new")
+        if all(it.bars for it in allowed):
+            raise Differs(
+                "revoked",
+                f"{who} can {sorted(rights)} on {where} connection, in spite of {allowed[0].bars}",
+            )
+        raise Differs(
+            "rights",
+            f"{who} can {sorted(rights)} on {where} connection, not {[sorted(it.rights) for it in allowed]}",
+        )
+
+    def check_plan(
+        self, plan: Plan, who: Credential, before: Verdict, now: Verdict
+    ) -> None:
+        for right in before.rights.keys() - now.rights.keys():
+            self.counts["rights lost by a plan"] += 1
+            # An order whose whole point is a loss says so in its effect.
+            lines = plan.takes_away + [
+                it for it in plan.effects if it.startswith("retire")
+            ]
+            if self.names(lines, before.rights[right]):
+                continue
+            if now.listings - before.listings:
+                self.counts[SHADOWED] += 1
+            else:
+                raise Differs(
+                    "unplanned loss", f"{who} can no longer {right}, after {plan}"
+                )
+        lines = plan.effects + plan.takes_away
+        # A restoration by time names its clients by that alone.
+        unnamed = [
+            it
+            for it in before.bars
+            if not self.names(lines, [*it.split("|"), "Unix time"])
+        ]
+        for right in now.rights.keys() - before.rights.keys():
+            self.counts["rights gained by a plan"] += 1
+            if unnamed or not (before.bars or self.names(lines, now.rights[right])):
+                raise Differs(
+                    "unplanned gain",
+                    f"{who} can now {right}, after {before.bars} and {plan}",
+                )
+
+    def names(self, lines: list[str], grounds: list[str]) -> bool:
+        # No mapping passes for a longer one.
+        patterns = [re.escape(self.world.spell(it)) + r"(?!,\S)" for it in grounds]
+        return any(re.search(it, line) for it in patterns for line in lines)

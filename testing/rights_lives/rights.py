@@ -1,0 +1,219 @@
+"""What the manual lets a credential do, and why."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field, replace
+
+from .model import (
+    APPS,
+    ISSUERS,
+    SECRETS,
+    Client,
+    Credential,
+    Foreign,
+    Issued,
+    Model,
+    Token,
+    chain,
+    own_ca,
+)
+
+LOG_IN = "log in"
+ROOTS = "the registry's roots"
+REQUESTS = [
+    *(("read", it) for it in SECRETS),
+    *(("read", f"@{it}/{SECRETS[0]}") for it in APPS[:2]),
+    ("list", "a/"),
+    ("derive", SECRETS[0]),
+    ("write", SECRETS[0]),
+]
+
+
+@dataclass
+class Verdict:
+    """Its grounds and bars are in the words by which a plan names them. `<NAME>` stands for an id."""
+
+    # Each with all that it rests on.
+    rights: dict[str, list[str]] = field(default_factory=dict)
+    # The revocations that keep it out.
+    bars: list[str] = field(default_factory=list)
+    # A client whose role grants nothing can still renew, or be a keeper.
+    is_let_in: bool = False
+    # The CAs whose mappings may have decided.
+    listings: frozenset[str] = frozenset()
+
+
+def verdicts(model: Model, who: Credential) -> list[Verdict]:
+    """There are several where the manual leaves the choice open."""
+    match who:
+        case Issued():
+            return [*of_issued(model, who)]
+        case Foreign():
+            return [*of_foreign(model, who)]
+        case Token():
+            return [*of_token(model, who)]
+
+
+def is_let_in(model: Model, who: Credential) -> bool:
+    return any(it.is_let_in for it in verdicts(model, who))
+
+
+def client_of(who: Credential) -> Client:
+    return (who.app, who.instance) if isinstance(who, Issued) else (None, who.uri)
+
+
+def serial_of(who: Issued | Foreign) -> Client:
+    return None, f"<serial {who.serial}>"
+
+
+def bars_of(model: Model, *names: Client) -> list[str]:
+    return [it[1] for it in names if it in model.revoked]
+
+
+def of_issued(model: Model, who: Issued) -> Iterator[Verdict]:
+    bars = bars_of(model, client_of(who), serial_of(who))
+    grounds = [ROOTS]
+    if model.listings[own_ca(who.root)].is_revoked:
+        bars.append(f"<{own_ca(who.root)}>")
+    if (who.certifier, who.app) in model.dismissed:
+        bars.append(f"<{who.certifier}>")
+    if who.renewed:
+        root, ends = who.renewed
+        grounds.append("every renewed certificate")
+        if ends < model.ends_of_renewals:
+            bars.append("the end of renewals")
+        if root < model.oldest_root:
+            bars.append("its root's retirement")
+        elif who.root < model.oldest_root:
+            # The manual does not say which root renews.
+            yield Verdict()
+    yield within(model, who.app, who.access, grounds, bars)
+
+
+def of_foreign(model: Model, who: Foreign) -> Iterator[Verdict]:
+    bars = bars_of(model, client_of(who), serial_of(who))
+    for key in chain(who.key):
+        trusted = model.holders(key, revoked=False)
+        mapped = (by_mapping(model, it, key, who.uri, bars) for it in trusted)
+        if deciding := [it for it in mapped if it]:
+            yield from deciding
+            return
+        if revoked := model.holders(key, revoked=True):
+            if not trusted:
+                names = "|".join([f"<key {key}>", *(f"<{it}>" for it in revoked)])
+                yield Verdict(bars=[*bars, names])
+                return
+            yield Verdict(bars=bars)
+    yield Verdict(bars=bars)
+
+
+def of_token(model: Model, who: Token) -> Iterator[Verdict]:
+    own, bars = model.listings[who.issuer], bars_of(model, client_of(who))
+    for name, claims in ISSUERS.items():
+        other = model.listings.get(name)
+        if (
+            not other
+            or other is own
+            or not (shared := bars_of(model, (None, who.uri_at(name))))
+        ):
+            continue
+        if who.root is not None and not {*claims} <= {*ISSUERS[who.issuer]}:
+            continue
+        if (own.is_separate or other.is_separate) and not (
+            other.is_revoked or own.has_had & other.has_had
+        ):
+            # The manual does not say from which names, or for how many more orders, `--separate` sets one apart.
+            yield Verdict(bars=shared)
+        else:
+            bars += shared
+    if own.is_revoked:
+        bars.append(f"<{who.issuer}>")
+    if who.root is not None and who.root < model.oldest_root:
+        bars.append("its root's retirement")
+    verdict = by_mapping(
+        model, who.issuer, who.key, who.uri, bars, logs_in=who.root is None
+    )
+    for grounds in verdict.rights.values() if verdict and who.root is not None else []:
+        grounds.append(ROOTS)
+    yield verdict if verdict and who.key in own.keys else Verdict(bars=bars)
+
+
+def segments(pattern: str, uri: str) -> dict[str, str] | None:
+    """Those of the URI by those of the pattern, if it matches."""
+    wanted, given = pattern.split("/"), uri.split("/")
+    fits = all(it in ("*", "{app}", part) for it, part in zip(wanted, given))
+    return dict(zip(wanted, given)) if fits and len(wanted) == len(given) else None
+
+
+def by_mapping(
+    model: Model,
+    listing: str,
+    key: str,
+    uri: str,
+    bars: list[str],
+    logs_in: bool = False,
+) -> Verdict | None:
+    for mapping in model.listings[listing].mappings:
+        pattern, *terms = mapping.split(",")
+        if parts := segments(pattern, uri):
+            app = parts.get("{app}") or terms.pop(0).removeprefix("app=")
+            access = LOG_IN if logs_in else terms[0] if terms else "read"
+            verdict = within(model, app, access, [mapping, f"<key {key}>"], bars)
+            return replace(verdict, listings=frozenset([listing]))
+    return None
+
+
+def within(
+    model: Model, app: str, access: str, grounds: list[str], bars: list[str]
+) -> Verdict:
+    if model.apps.get(app, "live") != "live":
+        bars = [*bars, f"app {app}"]
+    if bars or app not in model.apps:
+        return Verdict(bars=bars)
+    grounds = [*grounds, f"create app {app}", f"create apps {app}"]
+    if access == LOG_IN:
+        return Verdict({LOG_IN: grounds})
+    verdict = Verdict(is_let_in=True)
+    for verb, name in REQUESTS:
+        owner, more = app, by_access(model, app, access, verb, name)
+        if more is None or (verb == "derive" and app in model.retired):
+            continue
+        if verb == "derive":
+            more.append("generation 0")
+        if name.startswith("@"):
+            owner, name = name[1:].split("/", 1)
+            if model.apps[owner] != "live" or not name.startswith(
+                model.shares.get((owner, app), ())
+            ):
+                continue
+            more += [
+                f"app {app}'s right to read",
+                f"let app {app} read",
+                f"restore app {owner}",
+            ]
+        verdict.rights[right(verb, name, owner)] = grounds + more
+    return verdict
+
+
+def by_access(
+    model: Model, app: str, access: str, verb: str, name: str
+) -> list[str] | None:
+    """The grounds that its role adds, or None if it may not."""
+    if not access.startswith("role="):
+        return [] if verb != "write" or access == "write" else None
+    role = access.removeprefix("role=")
+    enough = ("read", "write", "list", "watch") if verb == "read" else (verb,)
+    grants = [
+        f'role {role}\'s right to {granted} "{prefix}"'
+        for granted, prefix in model.roles.get((app, role), ())
+        if granted in enough and name.startswith(prefix)
+    ]
+    return [*grants, f"let role {role} of app {app}"] if grants else None
+
+
+def right(verb: str, name: str, owner: str) -> str:
+    """Only a read shows which app a client is."""
+    return (
+        f"read {owner}'s {name.removeprefix(f'@{owner}/')}"
+        if verb == "read"
+        else f"{verb} {name}"
+    )
