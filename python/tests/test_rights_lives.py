@@ -47,8 +47,9 @@ STORIES = [
     [Renewals(True), Renew("renewed", "keeper"), Renewals(False), Renewals(True)],
     [
         App("revoke", "other"),
-        Propose("left", App("restore", "other")),
+        Propose("left", App("announce", "other")),
         App("announce", "other"),
+        App("cancel", "other"),
         Sign("left"),
     ],
 ]

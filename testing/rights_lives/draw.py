@@ -23,7 +23,6 @@ from .orders import Order
 from .rights import client_of, is_let_in
 from .steps import (
     Issue,
-    NextSecond,
     Propose,
     Publish,
     Renew,
@@ -31,6 +30,7 @@ from .steps import (
     Sign,
     Step,
     Usurp,
+    Wait,
     Withdraw,
 )
 
@@ -199,7 +199,7 @@ class Drawer:
                 client_of(made[names[0]])[0] or self.app(),
                 self.chance(0.2),
             )
-            yield from [NextSecond()] * self.chance(0.1)
+            yield from [Wait(1)] * self.chance(0.1)
             yield order
 
     def apps(self) -> Steps:
@@ -216,9 +216,14 @@ class Drawer:
             "cancel",
             "confirm",
         ]
-        yield self.pick(
-            (orders.App(it, app) for it in verbs), lambda it: it.outcome(self.model)
+        order = self.pick(
+            (orders.App(it, app) for it in verbs),
+            lambda it: it.outcome(self.model) not in (None, self.model.apps.get(app)),
         )
+        yield from [Wait(6)] * (
+            order.verb == "confirm" and bool(order.outcome(self.model))
+        )
+        yield order
 
     def policy(self) -> Steps:
         app = self.app()

@@ -101,14 +101,16 @@ class Judge:
                 )
         lines = plan.effects + plan.takes_away
         # A restoration by time names its clients by that alone.
+        named = [
+            it for it in before.bars if self.names(lines, [*it.split("|"), "Unix time"])
+        ]
+        # A mapping may move a client out of an app that stays revoked.
         unnamed = [
-            it
-            for it in before.bars
-            if not self.names(lines, [*it.split("|"), "Unix time"])
+            it for it in before.bars if it not in named and not it.startswith("app ")
         ]
         for right in now.rights.keys() - before.rights.keys():
             self.counts["rights gained by a plan"] += 1
-            if unnamed or not (before.bars or self.names(lines, now.rights[right])):
+            if unnamed or not (named or self.names(lines, now.rights[right])):
                 raise Differs(
                     "unplanned gain",
                     f"{who} can now {right}, after {before.bars} and {plan}",

@@ -25,7 +25,6 @@ from .orders import (
 from .rights import is_let_in, segments
 from .steps import (
     Issue,
-    NextSecond,
     Propose,
     Publish,
     Renew,
@@ -33,6 +32,7 @@ from .steps import (
     Sign,
     Step,
     Usurp,
+    Wait,
     Withdraw,
 )
 from .trying import Trier
@@ -104,8 +104,8 @@ class Life:
             case Restart() if ADMINS[0] in self.model.admins:
                 self.trier.close()
                 self.world.start()
-            case NextSecond():
-                time.sleep(1)
+            case Wait(seconds):
+                time.sleep(seconds)
         self.judge.try_all(self.plans)
 
     def admin(self, but: str = "") -> str:
@@ -190,7 +190,7 @@ class Life:
                     "carried out", f"{order} was carried out, although {objection}"
                 )
             self.changes += order.topics(self.model)
-            self.outcome.counts["orders carried out"] += 1
+            self.outcome.counts[f"orders carried out: {order.kind}"] += 1
         if isinstance(order, Clients):
             log = self.world.must(self.admin(), "admin", "log").json["actions"]
             self.model.second = log[-1]["time_ms"] // 1000

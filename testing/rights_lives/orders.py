@@ -29,6 +29,10 @@ Topics = Sequence[Hashable]
 
 
 class Order:
+    @property
+    def kind(self) -> str:
+        return f"{type(self).__name__} {vars(self).get('verb', '')}".strip()
+
     def words(self, model: Model, world: World) -> Words:
         raise NotImplementedError
 
@@ -75,7 +79,7 @@ class App(Order):
 
     def words(self, model: Model, world: World) -> Words:
         option = {
-            "announce": "--wait=0s",
+            "announce": "--wait=5s",
             "cancel": "--cancel",
             "confirm": "--confirm",
         }.get(self.verb)

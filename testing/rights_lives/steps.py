@@ -63,19 +63,10 @@ class Restart:
 
 
 @dataclass
-class NextSecond:
-    pass
+class Wait:
+    seconds: int
 
 
 Step = (
-    Order
-    | Propose
-    | Sign
-    | Withdraw
-    | Usurp
-    | Issue
-    | Renew
-    | Publish
-    | Restart
-    | NextSecond
+    Order | Propose | Sign | Withdraw | Usurp | Issue | Renew | Publish | Restart | Wait
 )
