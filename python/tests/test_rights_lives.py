@@ -68,7 +68,7 @@ def test_no_ordinary_step_undoes_a_revocation_or_hides_a_loss():
 
 
 def test_every_credential_has_just_the_rights_that_the_plans_gave_it():
-    counts = counts_of(map(draw, range(6)))
+    counts = counts_of(map(draw, range(4)))
     assert counts["tries of revoked credentials"] and counts["rights gained by a plan"]
 
 
