@@ -157,7 +157,8 @@ def by_mapping(
         if parts := segments(pattern, uri):
             app = parts.get("{app}") or terms.pop(0).removeprefix("app=")
             access = LOG_IN if logs_in else terms[0] if terms else "read"
-            verdict = within(model, app, access, [mapping, f"<key {key}>"], bars)
+            grounds = [mapping, f"<key {key}>", f"restore client CA <{listing}>"]
+            verdict = within(model, app, access, grounds, bars)
             return replace(verdict, listings=frozenset([listing]))
     return None
 
