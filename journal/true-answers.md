@@ -24,10 +24,11 @@ Sixteen writers stopped no read, so there are now 40. With those, seed 2 ran `st
 ## On the code after the fixes
 Every check held on commit f6ce2d56.
 
-| Seed | Scenes | Writes | Reads | Watched changes |
+| Seed | Scenes | Writes sent | Reads | Watched changes |
 |---|---|---|---|---|
 | 1 | A raise from 0.5.0, and all six, with 16 writers | 11,458 | 1,683 | 108,168 |
 | 2 | All but `cuts`, with `--seconds 50` | 30,814 | 1,226 | 340,164 |
+| 3 | A raise from 0.5.0, and `faults`, with `--seconds 240` | 48,470 | 1,996 | 294,312 |
 
 On the narrow link the library's read of one page still timed out now and then, and a later try passed.
 
