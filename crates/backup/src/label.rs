@@ -40,6 +40,9 @@ pub struct Label {
     /// Of its [outline](crate::mean_stretch), which is its last body. 0 if it has none.
     #[serde(with = "since_5")]
     pub mean_stretch: u64,
+    /// The app of which its node had lost records. It has none of that app's, and its policy has the app revoked.
+    #[serde(with = "kedge_core::format::since_6")]
+    pub lost_app: Option<kedge_core::ids::AppName>,
 }
 
 /// What a key node must know of a backup, to make the increment that follows it.

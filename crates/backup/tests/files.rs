@@ -27,6 +27,7 @@ fn label(id: u8, base: Option<u8>, threshold: u8) -> Label {
     Label {
         mark: None,
         lost_values: 0,
+        lost_app: None,
         mean_stretch: 0,
         id: Nonce([id; 16]),
         cluster: Default::default(),

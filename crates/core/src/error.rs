@@ -53,6 +53,10 @@ pub enum Code {
 }
 
 impl Error {
+    pub fn lost_record() -> Self {
+        Self::new(Code::Unavailable, LOST_RECORD).because(Reason::LostValue)
+    }
+
     pub fn new(code: Code, message: impl Into<String>) -> Self {
         Self {
             code,
@@ -72,7 +76,9 @@ impl Error {
         self.reason = match self.code {
             _ if message == LEASE_IS_STALE => Some(Reason::StaleLease),
             Code::Forbidden if message.contains("; connect again") => Some(Reason::Reconnect),
-            Code::Unavailable if message.contains(LOST_VALUE) => Some(Reason::LostValue),
+            Code::Unavailable if message.contains(LOST_VALUE) || message == LOST_RECORD => {
+                Some(Reason::LostValue)
+            }
             Code::Overloaded => (message.rsplit_once(TRY_IN))
                 .and_then(|(_, wait)| wait.strip_suffix(" s")?.parse().ok())
                 .map(Reason::past_rate),
@@ -120,6 +126,7 @@ impl Reason {
 // Clients of release 0.4.0 look for these words, so they must stay as they are.
 pub const LEASE_IS_STALE: &str = "the registry has restarted since this client's lease; renew it";
 pub const LOST_VALUE: &str = "no node that is running has the stored value";
+pub const LOST_RECORD: &str = "no node that is running has all of this app's records, so none of them can be trusted; ask an admin to run `kedge status`";
 const TRY_IN: &str = ", or try again in ";
 
 impl Code {

@@ -156,6 +156,15 @@ impl std::ops::BitXorAssign for Digest {
     }
 }
 
+impl std::ops::BitXor for Digest {
+    type Output = Self;
+
+    fn bitxor(mut self, other: Self) -> Self {
+        self ^= other;
+        self
+    }
+}
+
 /// Derived from the master secret, so it is the same on every node.
 #[derive(Debug, Clone)]
 pub struct DigestKey {

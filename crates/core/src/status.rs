@@ -233,6 +233,9 @@ pub struct Lost {
     pub values: u64,
     /// A few of them, each by its app and the version that wrote it. Names stay on the nodes.
     pub first: Vec<(crate::ids::AppId, u64)>,
+    /// The app that it does not serve, since they lack some of its records.
+    #[serde(with = "crate::format::since_6")]
+    pub app: Option<crate::ids::AppId>,
 }
 
 /// The named keys whose destruction is announced.

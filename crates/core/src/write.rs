@@ -318,6 +318,8 @@ pub enum Outcome {
     Restorable,
     /// Format 6's. The same write has been decided since this one's birth, and another has followed that.
     Overtaken,
+    /// Format 6's, and an error to clients.
+    LostRecord,
 }
 
 impl Outcome {
@@ -378,6 +380,7 @@ impl Outcome {
                 Code::Overloaded,
                 "the same write and another have overtaken this one, so it was not applied; try again",
             ),
+            Self::LostRecord => return Err(Error::lost_record()),
             Self::NotFound => (Code::NotFound, "no secret has this name"),
             Self::QuotaExceeded => (
                 Code::QuotaExceeded,

@@ -5,7 +5,7 @@
 //! | `recovery-ERA-HEIGHT-HASH` | On hearing of a recovery, unless that went on from further along this node's chain | Once the recovered chain has passed through the same state. Otherwise only by hand |
 //! | `recovery-ERA-unread` | In place of that, if the recovery has given up some of the disk's keys | Only by hand |
 //! | `unread-ERA-HEIGHT` | For files that the node had no key for or could not open, once it has caught up without them | Only by hand |
-//! | `copy-ERA-HEIGHT` | Before a copy over a usable state, whose source may die half way | Once a later state of that era is whole and on disk, or the disk can't hold both |
+//! | `copy-ERA-HEIGHT` | Before a copy over a usable state, whose source may die half way, or when a damaged store goes on without an app | Once a later state of that era is whole and on disk, or the disk can't hold both |
 //!
 //! A folder's label [can end](set_aside) in `+2` and so on. It goes with the first.
 
@@ -134,9 +134,14 @@ impl Asides {
     pub fn before_copy(&mut self, store: &mut Store) {
         let height = store.applied().height;
         if height > 0 && store.has_all_records() && self.in_doubt.is_none() {
-            store.set_aside(format!("{}{height}", copy_prefix(self.era)), OTHER_FILES);
-            self.may_have_copies = true;
+            self.keep_until_whole(store);
         }
+    }
+
+    pub fn keep_until_whole(&mut self, store: &mut Store) {
+        let height = store.applied().height;
+        store.set_aside(format!("{}{height}", copy_prefix(self.era)), OTHER_FILES);
+        self.may_have_copies = true;
     }
 
     /// `header` is anchored in the present era.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kedge_core::{
-    format::{since_2, since_3},
+    format::{since_2, since_3, since_6},
     log::{Block, Entry, Header, Key, Record, ValueRef},
     wire,
     write::Receipt,
@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 
 use crate::{
     chain::History,
+    gap::Clues,
     index::{Index, PackedKey, Place, Placed, SavedLeaf},
 };
 
@@ -31,7 +32,7 @@ pub enum Frame {
         formers: Vec<kedge_core::revise::Former>,
     },
     /// The state moves to this anchored header, through whichever of its ancestors are stored.
-    Applied(Header),
+    Applied(Header, #[serde(with = "since_6")] Clues),
     /// From a peer's state.
     Merged(Vec<Change>),
     /// Followed by these values, which came from a peer or from a segment that is being emptied.

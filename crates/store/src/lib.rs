@@ -20,6 +20,7 @@ mod copy;
 mod disk;
 mod file;
 mod frame;
+mod gap;
 mod glance;
 mod index;
 mod load;
@@ -73,6 +74,8 @@ pub enum ReadError {
     Damaged,
     #[error("{}", kedge_core::error::LOST_VALUE)]
     Lost,
+    #[error("{}", kedge_core::error::LOST_RECORD)]
+    LostRecord,
     #[error("the state is still being copied")]
     Incomplete,
     #[error("the value is not in memory")]

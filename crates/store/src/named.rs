@@ -41,7 +41,7 @@ impl Store {
 impl Reader {
     /// The height and the version that have been applied.
     pub fn applied(&self) -> Result<(u64, u64), ReadError> {
-        let state = self.verified()?;
+        let state = self.verified([])?;
         Ok((state.applied.height, state.applied.version))
     }
 
@@ -51,7 +51,7 @@ impl Reader {
         key: &Key,
         wants: impl Fn(&Revision, bool) -> bool,
     ) -> Result<Option<KeyRecord>, ReadError> {
-        let (key, state) = (pack_inline(key.parts()), self.verified()?);
+        let (key, state) = (pack_inline(key.parts()), self.verified([key.app])?);
         let Some(mut entry) = state.index.get(&key) else {
             return Ok(None);
         };
@@ -95,7 +95,7 @@ impl Reader {
         is_listed: impl Fn(&Record<()>) -> bool,
     ) -> Result<Page, ReadError> {
         let above = after.map(|name| [pack(&Key::named(prefix.app, name)), vec![0]].concat());
-        let (prefix, state) = (pack(prefix), self.verified()?);
+        let (prefix, state) = (pack(prefix), self.verified([prefix.app])?);
         let mut page = Page {
             secrets: Vec::new(),
             next: None,

@@ -36,6 +36,10 @@ pub struct Wanted<'a> {
     pub prefixes: Vec<&'a str>,
 }
 
+fn apps(wanted: &[Wanted<'_>]) -> impl Iterator<Item = AppId> {
+    wanted.iter().map(|it| it.sight.app)
+}
+
 /// A secret whose value is yet to be read.
 struct Picked {
     name: String,
@@ -83,7 +87,7 @@ impl Reader {
     }
 
     pub fn settings(&self, app: AppId) -> Result<Settings, ReadError> {
-        let entry = self.verified()?.index.get(&pack(&Key::settings(app)));
+        let entry = self.verified([app])?.index.get(&pack(&Key::settings(app)));
         let details = entry.and_then(|entry| entry.held.details);
         Ok(details.map(|it| it.settings).unwrap_or_default())
     }
@@ -114,7 +118,7 @@ impl Reader {
         if asked.sum::<usize>() > most {
             return Err(ReadError::NotCached);
         }
-        let mut picks = self.pick_all(&*self.verified()?, wanted, after, most);
+        let mut picks = self.pick_all(&*self.verified(apps(wanted))?, wanted, after, most);
         if self.2 == Source::Disk && picks.stop.as_ref().is_some_and(|it| it.has_room) {
             picks = self.pick_past_hidden(wanted, after)?;
         }
@@ -164,7 +168,7 @@ impl Reader {
 
     /// The name with which that page begins, if it is near.
     pub fn first_name(&self, wanted: &[Wanted<'_>], after: Option<&str>) -> Option<String> {
-        let picks = self.pick_all(&*self.verified().ok()?, wanted, after, 1);
+        let picks = self.pick_all(&*self.verified(apps(wanted)).ok()?, wanted, after, 1);
         picks.picked.into_iter().map(|it| it.name).min()
     }
 
@@ -197,7 +201,7 @@ impl Reader {
         let (mut found, mut stop) = (Vec::new(), None::<Stop>);
         for _ in 0..MAX_STRETCHES {
             let from = stop.as_ref().map(|it| it.last.as_str()).or(after);
-            let picks = self.pick_all(&*self.verified()?, wanted, from, most);
+            let picks = self.pick_all(&*self.verified(apps(wanted))?, wanted, from, most);
             stop = picks.stop;
             let is_passed = |it: &Picked| stop.as_ref().is_none_or(|stop| it.name <= stop.last);
             found.extend(picks.picked.into_iter().filter(is_passed).map(|it| it.key));
@@ -205,7 +209,7 @@ impl Reader {
                 break;
             }
         }
-        let state = self.verified()?;
+        let state = self.verified(apps(wanted))?;
         let changed = changed.lock();
         let keys = || found.iter().chain(changed.earlier.keys());
         let by_name = Vec::from_iter(wanted.iter().map(|wanted| {
@@ -284,7 +288,7 @@ impl Reader {
 
     /// For the sequencer: one of the record's values, if it still has that, even if no client may read it.
     pub fn stored(&self, key: &Key, value: ValueRef) -> Result<Option<Bytes>, ReadError> {
-        let (key, state) = (pack(key), self.verified()?);
+        let (key, state) = (pack(key), self.verified([key.app])?);
         let placed = state.index.get(&key).and_then(|it| it.placed(value));
         let located = placed.map(|it| state.locate(it));
         drop(state);
@@ -292,7 +296,7 @@ impl Reader {
     }
 
     pub fn history(&self, key: &Key, values: Values) -> Result<Option<History>, ReadError> {
-        let (key, state) = (pack(key), self.verified()?);
+        let (key, state) = (pack(key), self.verified([key.app])?);
         let entry = state.index.get(&key).map(|entry| self.as_seen(entry));
         let remains = entry.as_ref().and_then(|it| it.held.remains());
         let is_shown = |entry: &Entry| match values {

@@ -91,7 +91,7 @@ impl Reader {
         queue: Queue,
         time_ms: u64,
     ) -> Result<(), ReadError> {
-        let index = &self.verified()?.index;
+        let index = &self.verified([sight.app])?.index;
         let found = index.find_due((queue, sight.app), time_ms, |key| {
             let name = &key[NAME_START..];
             owner(key).1 == Space::Secret
@@ -149,8 +149,7 @@ impl Reader {
 
     /// Returns the version and the value.
     pub fn get(&self, key: &Key, which: Which) -> Result<Option<(u64, Bytes)>, ReadError> {
-        let key = pack_inline(key.parts());
-        let state = self.verified()?;
+        let (key, state) = (pack_inline(key.parts()), self.verified([key.app])?);
         let found = state.index.get(&key).and_then(|entry| {
             let entry = self.as_seen(entry);
             let revision = match which {
@@ -198,7 +197,7 @@ impl Reader {
         limit: usize,
         version: impl Fn(&Record<()>) -> Option<u64>,
     ) -> Result<Page, ReadError> {
-        let state = self.verified()?;
+        let state = self.verified([sight.app])?;
         let mut page = Page {
             secrets: Vec::new(),
             next: None,
@@ -258,14 +257,30 @@ impl Reader {
     }
 
     pub fn usage(&self, app: AppId) -> Result<Usage, ReadError> {
-        let usage = self.verified()?.index.totals().by_app.get(&app).copied();
+        let usage = self
+            .verified([app])?
+            .index
+            .totals()
+            .by_app
+            .get(&app)
+            .copied();
         Ok(usage.unwrap_or_default())
     }
 
-    pub(crate) fn verified(&self) -> Result<RwLockReadGuard<'_, State>, ReadError> {
-        Some(self.0.state.read())
-            .filter(|state| state.is_verified())
-            .ok_or(ReadError::Incomplete)
+    /// The state, if it has the right records of these apps.
+    pub(crate) fn verified(
+        &self,
+        apps: impl IntoIterator<Item = AppId>,
+    ) -> Result<RwLockReadGuard<'_, State>, ReadError> {
+        let state = self.0.state.read();
+        if !state.is_exact() {
+            let gap = state.gap().ok_or(ReadError::Incomplete)?;
+            // † Any of that app's keys may be the one whose record is old or gone.
+            if apps.into_iter().any(|it| it == gap.app) {
+                return Err(ReadError::LostRecord);
+            }
+        }
+        Ok(state)
     }
 }
 

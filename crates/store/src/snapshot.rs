@@ -6,7 +6,10 @@
 use std::{collections::BTreeMap, sync::Arc, thread};
 
 use bytes::Bytes;
-use kedge_core::log::{Digest, DigestKey, Header, Record};
+use kedge_core::{
+    ids::AppId,
+    log::{Digest, DigestKey, Header, Record},
+};
 use parking_lot::Mutex;
 
 use crate::{
@@ -27,6 +30,8 @@ const DISK_READERS: usize = 16;
 pub struct Snapshot {
     pub header: Header,
     pub records: u64,
+    /// Its records are written off, so none of them is read.
+    pub lost_app: Option<AppId>,
     shared: Arc<Shared>,
     unread: Arc<Mutex<Unread>>,
     digest_key: DigestKey,
@@ -47,11 +52,12 @@ impl Reader {
 
     pub fn snapshot(&self, digest_key: DigestKey) -> Result<Snapshot, ReadError> {
         let mut snapshots = self.0.snapshots.lock();
-        let (header, lost, records) = self.verified().map(|it| {
+        let (header, lost, records, lack) = self.verified([]).map(|it| {
             (
                 it.applied.clone(),
                 it.lost_values(),
                 it.index.totals().records,
+                it.lack(),
             )
         })?;
         let unread = Arc::default();
@@ -59,10 +65,11 @@ impl Reader {
         Ok(Snapshot {
             header,
             records,
+            lost_app: lack.map(|it| it.app),
             shared: self.0.clone(),
             unread,
             digest_key,
-            digest: Digest::default(),
+            digest: lack.map(|it| it.digest).unwrap_or_default(),
             excused: 0,
             lost,
         })
@@ -150,7 +157,8 @@ impl Snapshot {
         let later = unread.earlier.split_off(&end);
         page.extend(std::mem::replace(&mut unread.earlier, later));
         unread.from = end;
-        Some(page.into_values().flatten().collect())
+        let is_trusted = |it: &Held| Some(it.record.key.app) != self.lost_app;
+        Some(page.into_values().flatten().filter(is_trusted).collect())
     }
 
     fn read(&self, page: &[Held]) -> Result<Vec<Bytes>, ReadError> {

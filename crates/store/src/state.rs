@@ -9,13 +9,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use kedge_core::log::{Block, Head, Header, Record};
+use kedge_core::log::{Block, Digest, Head, Header, Record};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
     Disk, ReadError, Tuning,
     ballast::Ballast,
     file::{DataFile, Source},
+    gap::{Clues, Gap, Lack},
     index::{Entry, Index, PackedKey, Place, Placed, pack},
     seeds::Seeds,
 };
@@ -41,6 +42,7 @@ pub struct State {
     pub index: Index,
     pub applied: Header,
     pub head: Head,
+    pub clues: Clues,
     pub segments: BTreeMap<u32, Arc<DataFile>>,
     /// Counts the times at which values went missing.
     pub losses: u64,
@@ -92,8 +94,29 @@ impl Shared {
 
 impl State {
     /// Whether the index holds exactly the records of the applied block's state.
-    pub fn is_verified(&self) -> bool {
+    pub fn is_exact(&self) -> bool {
         self.index.totals().digest == self.applied.digest
+    }
+
+    /// The same, but for an app whose records are written off.
+    pub fn is_verified(&self) -> bool {
+        self.is_exact() || self.gap().is_some()
+    }
+
+    /// What the index's digest is off by.
+    pub fn residue(&self) -> Digest {
+        self.index.totals().digest ^ self.applied.digest
+    }
+
+    pub fn gap(&self) -> Option<Gap> {
+        // † With any other residue, another app's records may be wrong too.
+        self.clues.gap.filter(|it| it.residue == self.residue())
+    }
+
+    pub fn lack(&self) -> Option<Lack> {
+        let Gap { app, residue } = self.gap()?;
+        let digest = self.index.digest_of(app) ^ residue;
+        Some(Lack { app, digest })
     }
 
     /// How many values are missing, if all of those are written off.

@@ -35,6 +35,7 @@ pub fn backup(input: &[u8]) {
 pub fn backup_seeds() -> Vec<Vec<u8>> {
     let secret = MasterSecret::mint(&mut rng());
     let label = Label {
+        lost_app: None,
         mark: None,
         lost_values: 0,
         mean_stretch: 1,

@@ -1,5 +1,6 @@
 //! Faults that strike every key node's disk at once.
 
+mod lost_apps;
 mod storms;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -12,7 +13,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    clients::{Kind, PROBE_CLIENT, Served, app},
+    clients::{Kind, PROBE_CLIENT, Served},
     disasters::{copy_disks, restart_from},
     progress::PATIENCE,
     regressions::cluster,
@@ -206,14 +207,24 @@ fn takes_write(world: &mut World, write: Write) -> bool {
 /// Stores the secret `junk`, and then damages the same frames on every disk: those that `is_hit` picks, by
 /// their file's name, their number in it and the size of their values.
 fn lose_frames(settles: Duration, is_hit: impl Fn(&str, usize, usize) -> bool) -> Checked<World> {
-    let mut world = cluster(3, 0)?;
+    let mut world = with_junk(0, settles)?;
+    hit_frames(&mut world, is_hit);
+    Ok(world)
+}
+
+fn with_junk(seed: u64, settles: Duration) -> Checked<World> {
+    let mut world = cluster(3, seed)?;
     world.set_load(None);
     world.run_for(2 * SECOND)?;
     let write = world.put("junk".into(), LARGE);
     world.begin(PROBE_CLIENT, Kind::Write(write), None);
     world.run_for(settles)?;
+    Ok(world)
+}
+
+fn hit_frames(world: &mut World, is_hit: impl Fn(&str, usize, usize) -> bool) {
     let mut hits = 0;
-    for (machine, disk) in copy_disks(&world, world.nodes()) {
+    for (machine, disk) in copy_disks(world, world.nodes()) {
         for (name, bytes) in disk.contents() {
             let field = |at: usize| u32::from_le_bytes(bytes[at..][..4].try_into().unwrap());
             let (mut at, mut number) = (0, 0);
@@ -229,10 +240,9 @@ fn lose_frames(settles: Duration, is_hit: impl Fn(&str, usize, usize) -> bool) -
                 (at, number) = (at + 16 + frame + values, number + 1);
             }
         }
-        restart_from(&mut world, machine, &disk);
+        restart_from(world, machine, &disk);
     }
     assert!(hits >= 3);
-    Ok(world)
 }
 
 #[test]
@@ -252,26 +262,6 @@ fn known_issue_damage_to_every_copy_of_a_record_on_every_disk_stops_all_writes()
     world.run_for(20 * SECOND).unwrap();
     let write = world.put("other".into(), 10);
     assert!(takes_write(&mut world, write), "no write is taken");
-}
-
-/// A known issue: see docs/known-issues.md. One digest covers all apps' records.
-#[test]
-#[should_panic(expected = "the other app is stopped too")]
-fn known_issue_one_apps_lost_record_stops_the_other_apps() {
-    let serves_the_other_app = |settles| {
-        let mut world = lose_frames(settles, |_, _, values| values >= LARGE).unwrap();
-        world.run_for(20 * SECOND).unwrap();
-        let of_other_app = (world.clients.all.iter()).position(|it| it.caller.app == app(1));
-        let read = world.begin(of_other_app.unwrap(), Kind::List(""), None);
-        world.run_for(20 * SECOND).unwrap();
-        world.clients.operations[read].answer.is_some()
-    };
-    // After a second, each disk has the record twice.
-    assert!(serves_the_other_app(SECOND));
-    assert!(
-        serves_the_other_app(SECOND / 4),
-        "the other app is stopped too"
-    );
 }
 
 #[test]

@@ -1,8 +1,9 @@
-//! Finding out that values are lost, so that the node goes on without them.
+//! Finding out that values or one app's records are lost, so that the node goes on without them.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{
+    format::Format,
     ids::IncarnationId,
     log::{ERA_LEAP, ERA_SHIFT},
     view::{Slot, SlotState, View},
@@ -38,14 +39,17 @@ impl Losses {
     pub fn advance(
         &mut self,
         ledger: &mut Ledger,
-        spent: u64,
+        (spent, has_pooled): (u64, bool),
         peers: &mut Peers,
         cx: &mut Context,
     ) {
         let store = &ledger.store;
-        let lacks_values =
-            store.missing_values() > 0 && store.has_all_records() && !store.has_lost_values();
-        let Some(height) = ledger.height().filter(|_| lacks_values) else {
+        let has_records = store.has_all_records();
+        let is_lacking = match has_records {
+            true => store.missing_values() > 0 && !store.has_lost_values(),
+            false => cx.view.format >= Format::V6,
+        };
+        let Some(height) = ledger.height().filter(|_| is_lacking) else {
             return self.attempt = None;
         };
         self.attempt.take_if(|it| it.inquest.is_outdated(store));
@@ -58,12 +62,16 @@ impl Losses {
         if is_alone {
             peers.on_alone(cx.now);
         }
+        let have_peers_failed = peers.failures >= AFTER_FAILURES && (has_records || has_pooled);
         if self.attempt.is_none()
             && asked.is_empty()
-            && (peers.failures >= AFTER_FAILURES || is_alone)
+            && (have_peers_failed || is_alone)
             && cx.every(&mut self.retry_at, PAUSE)
+            && let Some(inquest) = match has_records {
+                true => Some(store.inquest()),
+                false => store.inquest_into_records(cx.view.policy.apps.iter().map(|it| it.1.id)),
+            }
         {
-            let inquest = store.inquest();
             let others = members.iter().filter(|it| **it != cx.me);
             self.attempt = Some(Attempt {
                 open: others.map(|it| (*it, inquest.clone())).collect(),
@@ -100,7 +108,8 @@ impl Losses {
         if !is_carried && (attempt.open.is_empty() || cx.due(since + PAUSE)) {
             tracing::error!(
                 values = store.missing_values(),
-                "most members lack values that this node lacks too, so it goes on without them: see `kedge status`"
+                has_records,
+                "most members lack data that this node lacks too, so it goes on without them: see `kedge status`"
             );
             ledger.store.write_off(&attempt.inquest);
             self.attempt = None;

@@ -7,7 +7,7 @@
 //! | Many blocks that peers still have | Runs of heights, from many peers at once | `replay` |
 //! | More than that, or all, or damaged values | Pieces of the state, which the store chooses | `pieces` |
 //! | Records, and so does every peer | How theirs differ | `pooling` |
-//! | Values, and so does every peer | Each member's word that it lacks them | `losses` |
+//! | Values, or one app's records even then, and so does every peer | Each member's word that it lacks them | `losses` |
 //!
 //! `peers` picks whom to ask, and holds the one budget of bytes. `source` and `blocks` answer.
 //! Whatever reads the disk, or goes through a large answer, is a [`Task`] for another thread.
@@ -264,7 +264,9 @@ impl CatchUp {
             true => self.refilled.end - 1,
             false => stamp.stored,
         };
-        self.losses.advance(ledger, spent, &mut self.peers, cx);
+        let has_pooled = self.pooling.has_failed();
+        self.losses
+            .advance(ledger, (spent, has_pooled), &mut self.peers, cx);
         self.pieces.advance(ledger, &mut self.peers, cx);
         if !ledger.lacks_anchored() && ledger.store.is_whole() {
             self.peers.on_sated(ledger.has_gap());

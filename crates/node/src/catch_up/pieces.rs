@@ -72,7 +72,7 @@ impl Pieces {
             cx.start(Work::CatchUp(Task::Unpack(job)));
             self.unpacking += 1;
         }
-        while (!store.is_whole() || store.has_lost_values())
+        while (!store.is_whole() || store.has_losses())
             && peers.has_room((self.early.len() + self.unpacking) * PIECE_BYTES)
             && cx.due(self.resume_at)
             && let Some(request) = self.unsent.take().or_else(|| store.next_copy_request())

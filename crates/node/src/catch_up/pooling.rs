@@ -85,6 +85,10 @@ impl Pooling {
         }
     }
 
+    pub fn has_failed(&self) -> bool {
+        !self.pause.is_zero()
+    }
+
     fn rest(&mut self, now: Duration) {
         self.pause = (2 * self.pause).clamp(MAX_PAUSE, 16 * MAX_PAUSE);
         self.retry_at = now + self.pause;

@@ -1,7 +1,13 @@
 //! A backup of this node's state, which leaves the process only sealed to the escrow holders.
 
 use kedge_backup::{Base, Label, Writer};
-use kedge_core::{branches::Mark, format::Format, ids::Nonce, trust::TrustRoot};
+use kedge_core::{
+    branches::Mark,
+    format::Format,
+    ids::Nonce,
+    policy::{PolicyChange, Standing, Subject},
+    trust::TrustRoot,
+};
 use kedge_store::Snapshot;
 use rand::CryptoRng;
 
@@ -51,7 +57,18 @@ impl Gate {
         // † After a rollback of every machine, the base's versions have been given to other writes.
         let is_ancestor = |it: &Base| it.mark.is_some_and(|it| view.descends_from(&it));
         let base = base.filter(is_ancestor);
+        let mut apps = view.policy.apps.iter();
+        let lost_app = apps.find(|(_, it)| Some(it.id) == snapshot.lost_app);
+        let lost_app = lost_app.map(|(name, _)| name.clone());
+        let mut policy = view.policy.clone();
+        // † A restored cluster would say that this app has no secrets.
+        if let Some(app) = lost_app.clone() {
+            let (at, revoked) = (Default::default(), true);
+            let revocation = PolicyChange::Standing(Subject::App(app), Standing { at, revoked });
+            std::sync::Arc::make_mut(&mut policy).apply(revocation);
+        }
         let label = Label {
+            lost_app,
             mark: Some(Mark::of_block(&header)),
             id: Nonce::random(rng),
             cluster: trust.cluster(),
@@ -68,7 +85,7 @@ impl Gate {
             escrow,
             lost_values: snapshot.leave_out_lost(),
         };
-        let writer = Writer::new(&label, base.as_ref(), secret, view.policy.clone(), rng);
+        let writer = Writer::new(&label, base.as_ref(), secret, policy, rng);
         Ok(Some(Backup {
             writer: Some(writer.map_err(|_| "one of the escrow's keys is not valid")?),
             since: base.map_or(0, |it| it.version),

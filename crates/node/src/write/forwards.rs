@@ -231,6 +231,7 @@ impl Forwards {
                 refused @ (Outcome::DisksFull
                 | Outcome::OutOfVersions
                 | Outcome::Restorable
+                | Outcome::LostRecord
                 | Outcome::KeyRefused(
                     KeyRefusal::OutOfNumbers | KeyRefusal::WaitTooShort(_),
                 )) => refused.into_result().map(|_| refused),

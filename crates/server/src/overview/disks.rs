@@ -13,9 +13,14 @@ use super::{
 };
 
 pub fn findings(status: &Status) -> Vec<Finding> {
-    let notes = [lost_values(status), asides(status), without_note(status)]
-        .into_iter()
-        .flatten();
+    let notes = [
+        lost_app(status),
+        lost_values(status),
+        asides(status),
+        without_note(status),
+    ]
+    .into_iter()
+    .flatten();
     notes.chain(room(status)).collect()
 }
 
@@ -52,9 +57,26 @@ fn asides(status: &Status) -> Option<Finding> {
     })
 }
 
+fn lost_app(status: &Status) -> Option<Finding> {
+    let lacking = status.nodes.iter().filter(|node| node.live);
+    let lacking = lacking.filter_map(|it| Some((it.node, it.report.as_ref()?.lost.as_ref()?.app?)));
+    let (nodes, lost): (Vec<_>, Vec<_>) = lacking.unzip();
+    let lost = lost.first()?;
+    let (name, _) = (status.view.policy.apps.iter()).find(|(_, it)| it.id == *lost)?;
+    Some(finding(
+        Health::Degraded,
+        format!(
+            "{}: it lacks records of app {name}, and so do most members; that app's reads and writes fail, and backups leave it out",
+            some_of(&nodes)
+        ),
+        "bring back a node whose disk has them. If none has, restore a new backup as a new cluster, and there that app from an earlier one: see docs/storage.md#lost-records",
+    ))
+}
+
 fn lost_values(status: &Status) -> Option<Finding> {
     let lacking = status.nodes.iter().filter(|node| has_lost_values(node));
     let reports = lacking.filter_map(|node| Some((node.node, node.report.as_ref()?)));
+    let reports = reports.filter(|(_, it)| it.lost.as_ref().is_none_or(|it| it.values > 0));
     let (nodes, reports): (Vec<_>, Vec<_>) = reports.unzip();
     let name = |(app, version): &(_, u64)| {
         let mut apps = status.view.policy.apps.iter();
@@ -64,7 +86,7 @@ fn lost_values(status: &Status) -> Option<Finding> {
         }
     };
     let what = match reports.first()?.lost.as_deref() {
-        Some(Lost { values, first }) => format!(
+        Some(Lost { values, first, .. }) => format!(
             "{} ({}{})",
             count(*values as usize, "stored value"),
             Vec::from_iter(first.iter().map(name)).join(", "),

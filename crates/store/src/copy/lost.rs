@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use kedge_core::{
+    ids::AppId,
     log::{Key, Record, ValueRef},
     status::Lost,
 };
@@ -15,6 +16,7 @@ use super::{
 };
 use crate::{
     Store,
+    gap::Lack,
     index::{PackedKey, owner, pack},
 };
 
@@ -26,6 +28,8 @@ pub struct Inquest {
     values: Arc<[(PackedKey, ValueRef)]>,
     losses: u64,
     lacked: usize,
+    /// In place of values: the app whose records are wrong, until the peer has said that it lacks records too.
+    lack: Option<Lack>,
 }
 
 impl Inquest {
@@ -35,9 +39,14 @@ impl Inquest {
         let rest = self.values[self.lacked..].iter();
         let fitting = rest.take_while(|(key, value)| room.take(1, key.len() + value.len as usize));
         let wanted = Vec::from_iter(fitting.cloned());
-        (!wanted.is_empty()).then(|| CopyRequest {
+        let wanted = match self.lack {
+            Some(_) => Wanted::HasEveryRecord,
+            None if wanted.is_empty() => return None,
+            None => Wanted::Values(wanted),
+        };
+        Some(CopyRequest {
             is_inquest: true,
-            ..CopyRequest::new(0, Wanted::Values(wanted))
+            ..CopyRequest::new(0, wanted)
         })
     }
 
@@ -46,12 +55,14 @@ impl Inquest {
         if let Given::Values(values) = &reply.given {
             self.lacked = self.values.len().min(self.lacked + values.len());
         }
+        self.lack.take_if(|_| reply.is_empty());
         reply.is_empty()
     }
 
     /// Whether more has gone missing since.
     pub fn is_outdated(&self, store: &Store) -> bool {
-        self.losses != store.shared.state.read().losses || !store.has_all_records()
+        self.losses != store.shared.state.read().losses
+            || store.has_all_records() == self.lack.is_some()
     }
 }
 
@@ -62,11 +73,26 @@ impl Store {
             values: state.index.missing().into(),
             losses: state.losses,
             lacked: 0,
+            lack: None,
         }
+    }
+
+    /// `None` unless the records of just one of `apps` are wrong. It walks the index's leaves.
+    pub fn inquest_into_records(&self, apps: impl Iterator<Item = AppId>) -> Option<Inquest> {
+        let lack = Some(self.locate(apps)?);
+        Some(Inquest {
+            values: [].into(),
+            losses: self.shared.state.read().losses,
+            lacked: 0,
+            lack,
+        })
     }
 
     /// The store counts as whole without these values, once its disk has them as missing, and until another goes missing.
     pub fn write_off(&mut self, inquest: &Inquest) {
+        if let Some(lack) = inquest.lack {
+            return self.do_without(lack);
+        }
         self.shared.state.write().written_off = Some(inquest.losses);
         self.save_losses();
     }
@@ -76,10 +102,12 @@ impl Store {
         self.shared.state.read().lost_values() > 0
     }
 
-    /// The same at two stores only if they have written off the same values.
+    /// The same at two stores only if they have written off the same.
     pub fn lost_digest(&self) -> Option<u64> {
         let state = self.shared.state.read();
-        (state.lost_values() > 0).then_some(state.index.totals().missing_digest)
+        let values = (state.lost_values() > 0).then_some(state.index.totals().missing_digest);
+        let records = (state.gap()).map(|it| u128::from_le_bytes(it.residue.0) as u64);
+        values.into_iter().chain(records).reduce(u64::wrapping_add)
     }
 
     /// Whether the key's newest value is written off.
@@ -98,6 +126,7 @@ impl Store {
                 records.extend((next.is_none() && entry.missing() > 0).then(|| entry.record(key)));
                 next.is_none()
             });
+            records.retain(|it| state.gap().is_none_or(|gap| gap.app != it.key.app));
             *start = next.or(unseen).unwrap_or_default();
         }
         records
@@ -105,13 +134,14 @@ impl Store {
 
     pub fn lost(&self) -> Option<Lost> {
         let (state, mut first) = (self.shared.state.read(), Vec::new());
-        let values = Some(state.lost_values()).filter(|it| *it > 0)?;
+        let app = state.gap().map(|it| it.app);
+        let values = Some(state.lost_values()).filter(|it| *it > 0 || app.is_some())?;
         state.index.scan_missing(&[], usize::MAX, |key, entry| {
             let missing = entry.placed_values().filter(|it| it.is_missing());
             first.extend(missing.map(|it| (owner(key).0, it.value.version)));
             first.len() < NAMED
         });
         first.truncate(NAMED);
-        Some(Lost { values, first })
+        Some(Lost { values, first, app })
     }
 }

@@ -13,7 +13,8 @@ use crate::{
     Store,
     file::{DataFile, FlushError, Kind},
     frame::{self, Change, Frame},
-    index::{END, PackedKey, Placed, Summary, pack},
+    gap::Lack,
+    index::{END, Entry, PackedKey, Placed, Summary, pack},
     state::Shared,
 };
 
@@ -43,6 +44,7 @@ impl Store {
         let Unpacked {
             request,
             height,
+            lack,
             segment,
             content,
         } = unpacked;
@@ -60,8 +62,8 @@ impl Store {
         match (request.wanted, content) {
             (Wanted::Ranges(questions), Content::Ranges(parts)) if is_in_time => {
                 self.copy.outstanding.remove(&id);
-                self.copy.is_fed = true;
-                self.merge_ranges(questions, parts);
+                self.copy.is_fed |= !self.has_all_records();
+                self.merge_ranges(questions, parts, lack);
             }
             (Wanted::Values(_), Content::Values(values)) => {
                 self.copy.outstanding.remove(&id);
@@ -104,7 +106,9 @@ impl Store {
         }
     }
 
-    fn merge_ranges(&mut self, questions: Vec<Question>, parts: Vec<Part>) {
+    /// `lack` is the peer's.
+    fn merge_ranges(&mut self, questions: Vec<Question>, parts: Vec<Part>, lack: Option<Lack>) {
+        let own_lack = self.shared.state.read().lack();
         let (mut parts, mut changes, mut values) = (parts.into_iter(), Vec::new(), Vec::new());
         for question in questions {
             let left = match parts.next() {
@@ -124,13 +128,22 @@ impl Store {
                     values.extend(more);
                     Some(question.rest(end, 0))
                 }
-                Some(Part::Leaves(leaves)) => Some(self.splice(&question, leaves)),
+                Some(Part::Leaves(leaves)) => Some(self.splice(&question, leaves, lack)),
                 None => None,
             };
             self.ask_again(left.unwrap_or_else(|| vec![question]));
         }
+        if let Some(lack) = lack {
+            self.spare_own_records(lack, &mut changes);
+        }
         self.merge_changes(changes);
         self.merge_values(values);
+        // Only at the end of a pass does this store have what is left of that app.
+        let has_passed = self.copy.outstanding.is_empty()
+            && (self.copy.comparison.as_ref()).is_some_and(|it| it.open.is_empty());
+        if let Some(lack) = own_lack.or(lack.filter(|_| has_passed)) {
+            self.do_without(lack);
+        }
         self.check_digest();
     }
 
@@ -143,7 +156,7 @@ impl Store {
     }
 
     /// Returns what is left of the range.
-    fn splice(&mut self, question: &Question, new: Leaves) -> Vec<Question> {
+    fn splice(&mut self, question: &Question, new: Leaves, lack: Option<Lack>) -> Vec<Question> {
         let (start, end) = (question.start.clone(), new.end);
         let mut state = self.shared.state.write();
         let mut ours = state.index.splice((&start, &end), new.built);
@@ -158,8 +171,12 @@ impl Store {
             let lacked = Vec::from_iter(entry.placed_values().filter(is_lacked));
             state.index.place(key, &lacked);
         }
+        let is_lost_there = |key: &[u8], ours: &Entry| {
+            lack.is_some_and(|it| key.starts_with(&it.app.0))
+                && (state.index.get(key)).is_none_or(|it| it.held.version < ours.held.version)
+        };
         // † What blocks have written or deleted since the copy began is newer than the peer's record.
-        ours.retain(|(key, _)| self.copy.is_recent(key));
+        ours.retain(|(key, entry)| self.copy.is_recent(key) || is_lost_there(key, entry));
         let recent = self.copy.comparison.as_ref().map(|it| &it.recent);
         let is_deleted = |(key, fingerprint): &&(PackedKey, [u8; 16])| {
             recent.is_some_and(|it| it.has(fingerprint))

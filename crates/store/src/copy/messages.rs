@@ -4,13 +4,16 @@ use std::fmt;
 
 use bytes::Bytes;
 use kedge_core::{
-    format::{since_2, since_3},
+    format::{since_2, since_3, since_6},
     log::{Head, Record, ValueRef},
     wire,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::index::{Entry, PackedKey, Summary};
+use crate::{
+    gap::Lack,
+    index::{Entry, PackedKey, Summary},
+};
 
 /// A record's bytes on the wire for each two revisions, roughly, but for its key.
 pub(super) const RECORD_BYTES: usize = 80;
@@ -63,6 +66,8 @@ impl CopyRequest {
 pub(super) enum Wanted {
     Ranges(Vec<Question>),
     Values(Vec<(PackedKey, ValueRef)>),
+    /// Format 6's.
+    HasEveryRecord,
 }
 
 /// About the keys from `start` up to but not including `end`.
@@ -85,6 +90,9 @@ pub struct CopyReply {
     pub(super) head: Head,
     pub(super) floor: u64,
     pub(super) given: Given,
+    /// The app whose records the source has written off.
+    #[serde(with = "since_6")]
+    pub(super) lack: Option<Box<Lack>>,
 }
 
 /// In the request's order. It stops early when the reply is full.
@@ -92,6 +100,7 @@ pub struct CopyReply {
 pub(super) enum Given {
     Ranges(Vec<Answer>),
     Values(Vec<Option<Bytes>>),
+    HasEveryRecord(bool),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -126,9 +135,13 @@ impl CopyReply {
         self.head
     }
 
-    /// Whether the source had none of the values that were asked for.
+    /// Whether the source had none of what was asked for.
     pub fn is_empty(&self) -> bool {
-        matches!(&self.given, Given::Values(values) if values.iter().all(Option::is_none))
+        match &self.given {
+            Given::Ranges(_) => false,
+            Given::Values(values) => values.iter().all(Option::is_none),
+            Given::HasEveryRecord(has) => !has,
+        }
     }
 
     /// The longest run of bytes in it, which a sender need not copy.
@@ -153,6 +166,7 @@ impl CopyReply {
         match &self.given {
             Given::Ranges(answers) => answers.iter().map(of_answer).sum(),
             Given::Values(values) => values.iter().flatten().map(|it| it.len() + 8).sum(),
+            Given::HasEveryRecord(_) => 1,
         }
     }
 
@@ -167,6 +181,7 @@ impl fmt::Debug for CopyRequest {
         match &self.wanted {
             Wanted::Ranges(ranges) => write!(f, "CopyRequest({} ranges)", ranges.len()),
             Wanted::Values(values) => write!(f, "CopyRequest({} values)", values.len()),
+            Wanted::HasEveryRecord => write!(f, "CopyRequest(has every record)"),
         }
     }
 }
@@ -180,6 +195,7 @@ impl fmt::Debug for CopyReply {
             Given::Values(values) => {
                 write!(f, "CopyReply({} values at {:?})", values.len(), self.head)
             }
+            Given::HasEveryRecord(has) => write!(f, "CopyReply({has} at {:?})", self.head),
         }
     }
 }

@@ -6,6 +6,7 @@
 //! Large differences come as spans, with their values. Any value that is still missing comes last.
 
 mod lost;
+mod lost_app;
 mod merge;
 mod messages;
 mod pool;
@@ -32,6 +33,7 @@ pub use unpack::{UnpackJob, Unpacked};
 use crate::{
     Store,
     file::DataFile,
+    gap::Gap,
     index::{PackedKey, Placed, pack},
 };
 
@@ -40,6 +42,8 @@ const FAN_OUT: usize = 16;
 /// Comparing the parts of one range takes as long as taking in this many records.
 const SPLIT_COST: usize = 128;
 const FEW_VALUES: u64 = 64;
+/// Between comparisons, while an app is written off. Each walks the index's leaves.
+const GAP_REST_TICKS: u8 = 20;
 /// The comparison's share of the progress, in thousandths. Its spans bring nearly all values too.
 const RECORDS_SHARE: u64 = 990;
 
@@ -48,7 +52,7 @@ pub(crate) struct Copy {
     next_id: u64,
     /// With how many records each asks about.
     outstanding: BTreeMap<u64, u64>,
-    /// `Some` exactly while the index is not verified.
+    /// `Some` exactly while the index is not exact.
     comparison: Option<Comparison>,
     /// Where the pass over the missing values goes on.
     next_value: Option<PackedKey>,
@@ -60,6 +64,7 @@ pub(crate) struct Copy {
     /// what no peer has does not spin.
     is_resting: bool,
     most_missing: u64,
+    has_damage_to_keep: bool,
     /// Whether a peer has given some of what is now lacking.
     pub is_fed: bool,
     pub copied_bytes: u64,
@@ -79,6 +84,9 @@ struct Comparison {
     /// The first pass asks only for what is newer than this version. That leaves deletes for the second.
     above: Option<u64>,
     has_begun: bool,
+    /// What was written off at the last look, and the ticks until the next pass then.
+    gap: Option<Gap>,
+    rest: u8,
     /// The ranges that spans have brought, as start and end. No two touch.
     copied: BTreeMap<PackedKey, PackedKey>,
 }
@@ -104,6 +112,9 @@ impl Copy {
 
     pub fn tick(&mut self) {
         self.is_resting = false;
+        if let Some(comparison) = &mut self.comparison {
+            comparison.rest = comparison.rest.saturating_sub(1);
+        }
     }
 
     /// Forgets all requests, so that their replies are ignored.
@@ -138,10 +149,10 @@ impl Store {
         if self.is_disk_behind() || self.may_overflow() {
             return None;
         }
-        let (wanted, count) = match self.copy.comparison {
-            Some(_) => self.next_ranges()?,
-            None if self.awaits_room() => return None,
-            None => (self.copy.retries.pop().or_else(|| self.next_values())?, 0),
+        let (wanted, count) = match self.is_comparison_due() {
+            true => self.next_ranges()?,
+            false if self.awaits_room() => return None,
+            false => (self.copy.retries.pop().or_else(|| self.next_values())?, 0),
         };
         let id = self.copy.next_id;
         self.copy.next_id = id.wrapping_add(1);
@@ -149,10 +160,19 @@ impl Store {
         Some(CopyRequest::new(id, wanted))
     }
 
+    /// While an app is written off, the other apps' values come first.
+    fn is_comparison_due(&self) -> bool {
+        self.copy.comparison.as_ref().is_some_and(|it| {
+            let is_repairing = || self.missing_values() > 0 && !self.has_lost_values();
+            it.gap.is_none() || ((it.rest == 0 || !it.open.is_empty()) && !is_repairing())
+        })
+    }
+
     /// Whether it can answer a peer. Call it just before [`Reader::serve_copy`](crate::Reader::serve_copy).
     pub fn can_serve(&self, request: &mut CopyRequest) -> bool {
+        let takes_any = request.is_pooling || self.has_all_records();
         let (Some(comparison), Wanted::Ranges(questions), false) =
-            (&self.copy.comparison, &request.wanted, request.is_pooling)
+            (&self.copy.comparison, &request.wanted, takes_any)
         else {
             return true;
         };
@@ -196,24 +216,35 @@ impl Store {
 
     /// Starts or ends the comparison of records, as the digests demand.
     pub(crate) fn check_digest(&mut self) {
-        let is_verified = self.shared.state.read().is_verified();
-        if is_verified {
+        let state = self.shared.state.read();
+        let (is_exact, gap, noted) = (state.is_exact(), state.gap(), state.clues.gap);
+        drop(state);
+        if is_exact || gap.is_some() {
             self.copy.verified_version = self.applied.version;
         }
-        if is_verified == self.copy.comparison.is_some() {
+        if is_exact && noted.is_some() {
+            self.shared.state.write().clues.gap = None;
+        }
+        if is_exact == self.copy.comparison.is_some() {
             self.reset_copy();
             self.doubt_all_segments();
             let since = self.copy.verified_version;
             // A few changes are cheaper to find by their digests than by a walk through every key.
             let is_far = self.applied.version >= since + self.shared.tuning.batch_items as u64;
-            self.copy.comparison = (!is_verified).then(|| Comparison {
+            self.copy.comparison = (!is_exact).then(|| Comparison {
                 recent: RecentKeys::new(self.applied.height, self.shared.tuning.recent_keys),
                 open: Vec::new(),
                 total: 0,
                 above: (since > 0 && is_far).then_some(since),
                 has_begun: false,
+                gap,
+                rest: 0,
                 copied: BTreeMap::new(),
             });
+        } else if let Some(comparison) = &mut self.copy.comparison
+            && std::mem::replace(&mut comparison.gap, gap) != gap
+        {
+            self.doubt_all_segments();
         }
     }
 
@@ -302,6 +333,7 @@ impl Store {
     fn next_ranges(&mut self) -> Option<(Wanted, u64)> {
         if self.copy.comparison.as_ref()?.open.is_empty() && self.copy.may_start_pass() {
             let comparison = self.copy.comparison.as_mut()?;
+            comparison.rest = GAP_REST_TICKS;
             if std::mem::replace(&mut comparison.has_begun, true) {
                 comparison.above = None;
             }

@@ -13,6 +13,7 @@ use super::{
 };
 use crate::{
     ReadError,
+    gap::Lack,
     index::{PackedKey, Summary},
     state::{Shared, State},
     tuning::Room,
@@ -23,14 +24,17 @@ type Readable<'a, 's> = &'a dyn Fn() -> Option<RwLockReadGuard<'s, State>>;
 
 pub fn serve(shared: &Shared, request: &CopyRequest) -> Result<CopyReply, ReadError> {
     let mut room = shared.tuning.batch();
-    let reply = |state: &State, given| CopyReply {
+    let reply = |state: &State, given, lack: Option<Lack>| CopyReply {
         id: request.id,
         head: state.head,
         floor: state.applied.floor,
         given,
+        lack: lack.map(Box::new),
     };
     match &request.wanted {
         Wanted::Ranges(questions) => {
+            // It may be mended before the last answer.
+            let lack = shared.state.read().lack();
             let takes_any = request.is_covered || request.is_pooling;
             let readable = || Some(shared.state.read()).filter(|it| takes_any || it.is_verified());
             let answer = |question: &Question| match question.above {
@@ -41,7 +45,11 @@ pub fn serve(shared: &Shared, request: &CopyRequest) -> Result<CopyReply, ReadEr
             let answers = questions.iter().map_while(answer).collect();
             // Blocks may have come in between. The asker will have applied them, and skips their keys.
             let state = readable().ok_or(ReadError::Incomplete)?;
-            Ok(reply(&state, Given::Ranges(answers)))
+            Ok(reply(
+                &state,
+                Given::Ranges(answers),
+                lack.or_else(|| state.lack()),
+            ))
         }
         Wanted::Values(wanted) => {
             let read = |(key, value): &(PackedKey, ValueRef)| {
@@ -49,7 +57,11 @@ pub fn serve(shared: &Shared, request: &CopyRequest) -> Result<CopyReply, ReadEr
             };
             let values = wanted.iter().map_while(read).collect();
             // Taken last, so that the floor covers every value.
-            Ok(reply(&shared.state.read(), Given::Values(values)))
+            Ok(reply(&shared.state.read(), Given::Values(values), None))
+        }
+        Wanted::HasEveryRecord => {
+            let state = shared.state.read();
+            Ok(reply(&state, Given::HasEveryRecord(state.is_exact()), None))
         }
     }
 }

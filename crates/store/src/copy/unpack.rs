@@ -16,6 +16,7 @@ use super::{
 use crate::{
     file::{DataFile, FlushError},
     frame::Frame,
+    gap::Lack,
     index::{Built, Entry, PackedKey, Place, pack},
     state::Shared,
 };
@@ -34,6 +35,7 @@ pub struct Unpacked {
     pub(super) request: CopyRequest,
     /// Of the source's state.
     pub(super) height: u64,
+    pub(super) lack: Option<Lack>,
     pub(super) segment: Option<Arc<DataFile>>,
     pub(super) content: Content,
 }
@@ -83,6 +85,7 @@ impl UnpackJob {
         Unpacked {
             content: self.content(),
             height: self.reply.head.height,
+            lack: self.reply.lack.map(|it| *it),
             request: self.request,
             segment: self.segment,
         }

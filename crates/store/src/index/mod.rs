@@ -23,7 +23,10 @@ pub use entry::{
     END, Entry, NAME_START, PackedKey, Place, Placed, owner, pack, pack_bytes, pack_inline,
     pack_parts, unpack,
 };
-use kedge_core::log::{Digest, DigestKey, Key, Record, ValueRef};
+use kedge_core::{
+    ids::AppId,
+    log::{Digest, DigestKey, Key, Record, ValueRef},
+};
 use leaf::Leaf;
 pub use leaf::SavedLeaf;
 pub use parts::Parts;
@@ -188,6 +191,11 @@ impl Index {
             });
         }
         summary
+    }
+
+    pub fn digest_of(&self, app: AppId) -> Digest {
+        let end = [&app.0[..], &[u8::MAX]].concat();
+        self.summarize(&app.0, &end).digest
     }
 
     /// The bounds of the first leaves that begin in this range and whose records don't have their digests.

@@ -146,7 +146,8 @@ impl Store {
         let order = self.log.roll();
         // A replay ends at the last such frame.
         if !self.may_hide_later_state() {
-            (self.log).append(Frame::Applied(self.applied.clone()).alone());
+            let clues = self.shared.state.read().clues;
+            (self.log).append(Frame::Applied(self.applied.clone(), clues).alone());
         }
         // † The checkpoint does not cover the blocks that are not applied, so they are written again.
         for block in self

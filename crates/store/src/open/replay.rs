@@ -15,6 +15,7 @@ use crate::{
     chain::{Chain, Extent},
     file::{DataFile, Found, Stretch, TAG_BYTES},
     frame::{self, Change, Frame},
+    gap::Clues,
     index::{Index, PackedKey, Parts, Place, Placed, pack},
     log::Replay,
     parity,
@@ -60,6 +61,7 @@ struct Recovery<'a> {
     steps: Vec<Step>,
     applied: Header,
     head: Head,
+    clues: Clues,
     chain: Chain,
     replay: Replay,
     is_clean: bool,
@@ -88,6 +90,7 @@ pub(super) fn recover(
         steps: Vec::new(),
         applied: Header::genesis(),
         head: Header::genesis().head(),
+        clues: Clues::default(),
         chain: Chain::default(),
         replay: Replay::default(),
         is_clean: true,
@@ -112,6 +115,7 @@ pub(super) fn recover(
             index: recovery.parts.into_whole(),
             applied: recovery.applied,
             head: recovery.head,
+            clues: recovery.clues,
             losses: 0,
             written_off: None,
             saved: None,
@@ -216,7 +220,8 @@ impl Recovery<'_> {
                     self.chain.add(found.frame, extent, places);
                 }
             }
-            Frame::Applied(header) => {
+            Frame::Applied(header, clues) => {
+                self.clues = clues;
                 let (to, values) = (header.head(), self.parts.value_bytes());
                 let path = self.chain.take_path(self.head, to, values, self.tuning);
                 (self.steps).extend(

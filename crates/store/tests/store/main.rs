@@ -5,6 +5,7 @@ mod blocks;
 mod copies;
 mod damage;
 mod histories;
+mod lost_apps;
 mod mounts;
 mod outages;
 mod random;

@@ -211,8 +211,13 @@ pub fn describe(label: &Label) -> (String, Value) {
             label.lost_values
         );
     }
+    if let Some(app) = &label.lost_app {
+        text += &format!(
+            " It is incomplete: the cluster had lost records of app {app}, so it holds that app as revoked, and none of its secrets or named keys. Keep the backups from before it."
+        );
+    }
     let json = json!({
-        "lost_values": label.lost_values,
+        "lost_values": label.lost_values, "lost_app": label.lost_app,
         "id": id, "after": base, "cluster": cluster, "secret_hash": secret, "time": time,
         "height": height, "version": version, "threshold": escrow.threshold, "holders": escrow.holders,
     });

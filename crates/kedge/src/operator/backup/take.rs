@@ -50,7 +50,9 @@ pub fn take(operator: &Operator, out: &Path, after: Option<&Path>) -> Result<Rep
             .with_context(|| format!("no backup was written to {}", out.display()))
     };
     // A lost value may have come back, and an increment would go on without it.
-    let lacks_values = base.as_ref().is_some_and(|it| it.lost_values > 0);
+    let lacks_values = base
+        .as_ref()
+        .is_some_and(|it| it.lost_values > 0 || it.lost_app.is_some());
     let flaw = lacks_values.then_some("the earlier one lacks values");
     let mut draft = fetch(for_node.filter(|_| flaw.is_none()))?;
     let mut why_full =

@@ -102,6 +102,10 @@ impl Restore {
                     || opened.contents.label.cluster == profile.trust_root.cluster(),
                 "the backup is of a drill, whose writes are thrown away; nothing was changed. Use one of the real cluster"
             );
+            ensure!(
+                opened.contents.label.lost_app.as_ref() != Some(app),
+                "the backup leaves out app {app}, of which the cluster had lost records; nothing was changed. Use an earlier one"
+            );
             return match &self.one_key.named_key {
                 Some(name) => {
                     (self.one_key).restore((app, name), opened, profile, self.selection.dry_run)

@@ -343,6 +343,7 @@ impl From<Failure> for Error {
                     "{error}; ask an admin to bring back a disk that has it, or write the secret again, or delete it"
                 ),
             ).because(Reason::LostValue),
+            Failure::Store(ReadError::LostRecord) => Self::lost_record(),
             Failure::Store(error) => Self::new(
                 Code::Unavailable,
                 format!("this node is repairing its data ({error}); try another node"),

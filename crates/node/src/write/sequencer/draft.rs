@@ -95,8 +95,8 @@ pub(super) struct Draft {
     purged_through: Option<AppName>,
     /// Where the walk over the records with lost values goes on.
     next_lost: Vec<u8>,
-    /// The apps whose shares all have their records.
-    mounted: Option<Apps>,
+    /// The apps whose shares all have their records, and the one that had to be left out.
+    mounted: Option<(Apps, Option<AppId>)>,
     decided: Decided,
     repeats: Repeats,
     idle_deletes: idle_answers::IdleDeletes,
@@ -264,6 +264,10 @@ impl Draft {
         let Some(app) = authorized else {
             return Some(Outcome::Forbidden);
         };
+        // † Its condition, its number and its shift could each rest on a record that is old or gone.
+        if facts.store.lost_app() == Some(app.id) {
+            return Some(Outcome::LostRecord);
+        }
         // † A higher version would pass for the next era's.
         if self.header.version >= last_client_version(self.leap.start) && facts.format >= Format::V5
         {

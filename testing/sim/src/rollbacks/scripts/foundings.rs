@@ -421,6 +421,12 @@ fn a_node_that_has_lost_its_view_objects_no_more_after_one_recovery() -> Checked
 fn status_says_that_no_state_is_whole_once_the_nodes_have_failed_to_pool_theirs() -> Checked {
     for letters in ["rrr", "rre", "rro"] {
         let mut stage = cluster(3, 0)?;
+        // The nodes would go on without a single app.
+        let world = &mut stage.world;
+        let other =
+            (world.clients.all.iter()).position(|it| it.caller.app == crate::clients::app(1));
+        let write = crate::clients::Kind::Write(world.put("other".into(), 10));
+        world.begin(other.unwrap(), write, None);
         stage.pass(10 * SECOND)?;
         stage.strike_as(0, "... ooo");
         for machine in stage.world.nodes() {

@@ -14,13 +14,14 @@ const MAX_A_BLOCK: usize = 500;
 impl Draft {
     /// Call it before deciding writes.
     pub fn note_mounts(&mut self, facts: &Facts<'_>) {
-        let apps = &facts.policy.apps;
-        if self.mounted.replace(apps.clone()).as_ref() == Some(apps) {
+        let (apps, lost) = (&facts.policy.apps, facts.store.lost_app());
+        let earlier = self.mounted.replace((apps.clone(), lost));
+        if earlier == self.mounted {
             return;
         }
         let shares = apps.iter().flat_map(|(owner, app)| {
             let readers = app.shares.keys().filter_map(|name| apps.get(name));
-            let readers = readers.filter(|it| it.fate != Fate::Destroyed);
+            let readers = readers.filter(|it| it.fate != Fate::Destroyed && Some(it.id) != lost);
             readers.map(|reader| Key::mount(reader.id, owner.as_str()))
         });
         let mut room = MAX_A_BLOCK;

@@ -20,6 +20,7 @@ impl Draft {
         self.purged_through = apps().nth(MAX_APPS - 1).map(|(name, _)| name.clone());
         // † Only the threshold's confirmation erases: not a revocation, and not the end of the wait.
         let destroyed = (apps().take(MAX_APPS)).filter(|(_, app)| app.fate == Fate::Destroyed);
+        let destroyed = destroyed.filter(|(_, app)| Some(app.id) != facts.store.lost_app());
         let records = destroyed.flat_map(|(_, app)| facts.store.records_of(app.id, MAX_ERASED));
         for record in records.take(MAX_ERASED) {
             if self.overlay.get(record.key.parts()).is_none() {
