@@ -13,7 +13,7 @@ from .trying import Trier
 GRACE = 10
 # A busy node may turn a good client away for longer than that.
 LEAST_TRIES = 20
-SHADOWED = "rights lost unplanned to another CA's mapping, a known issue"
+SHADOWED = "unplanned changes by another CA's mapping, a known issue"
 
 
 class Differs(Exception):
@@ -49,7 +49,7 @@ class Judge:
             self.counts[
                 "tries of revoked credentials" if now.bars else "other tries"
             ] += 1
-            for plan in plans if before else []:
+            for plan in plans:
                 self.check_plan(plan, who, before or now, now)
             if isinstance(who, Token) and LOG_IN in now.rights:
                 made = replace(who, root=self.model.newest_root)
@@ -85,36 +85,43 @@ class Judge:
     def check_plan(
         self, plan: Plan, who: Credential, before: Verdict, now: Verdict
     ) -> None:
-        for right in before.rights.keys() - now.rights.keys():
-            self.counts["rights lost by a plan"] += 1
-            # An order whose whole point is a loss says so in its effect.
-            lines = plan.takes_away + [
-                it for it in plan.effects if it.startswith("retire")
-            ]
-            if self.names(lines, before.rights[right]):
-                continue
-            if now.listings - before.listings:
-                self.counts[SHADOWED] += 1
-            else:
-                raise Differs(
-                    "unplanned loss", f"{who} can no longer {right}, after {plan}"
-                )
-        lines = plan.effects + plan.takes_away
+        self.counts["rights lost by a plan"] += len(
+            before.rights.keys() - now.rights.keys()
+        )
+        self.counts["rights gained by a plan"] += len(
+            now.rights.keys() - before.rights.keys()
+        )
+        lost, gained = (
+            self.unplanned_losses(plan, before, now),
+            self.unplanned_gains(plan, before, now),
+        )
+        if (lost or gained) and before.listings and now.listings - before.listings:
+            self.counts[SHADOWED] += 1
+        elif lost or gained:
+            raise Differs(
+                "unplanned",
+                f"{who} has lost {lost} and gained {gained}, after {before.bars} and {plan}",
+            )
+
+    def unplanned_losses(self, plan: Plan, before: Verdict, now: Verdict) -> list[str]:
+        # An order whose whole point is a loss says so in its effect.
+        lines = plan.takes_away + [it for it in plan.effects if it.startswith("retire")]
+        lost = before.rights.keys() - now.rights.keys()
+        return [it for it in lost if not self.names(lines, before.rights[it])]
+
+    def unplanned_gains(self, plan: Plan, before: Verdict, now: Verdict) -> list[str]:
+        lines, gained = (
+            plan.effects + plan.takes_away,
+            now.rights.keys() - before.rights.keys(),
+        )
         # A restoration by time names its clients by that alone.
-        named = [
+        named = {
             it for it in before.bars if self.names(lines, [*it.split("|"), "Unix time"])
-        ]
+        }
         # A mapping may move a client out of an app that stays revoked.
-        unnamed = [
-            it for it in before.bars if it not in named and not it.startswith("app ")
-        ]
-        for right in now.rights.keys() - before.rights.keys():
-            self.counts["rights gained by a plan"] += 1
-            if unnamed or not (named or self.names(lines, now.rights[right])):
-                raise Differs(
-                    "unplanned gain",
-                    f"{who} can now {right}, after {before.bars} and {plan}",
-                )
+        if any(not it.startswith("app ") for it in {*before.bars} - named):
+            return [*gained]
+        return [it for it in gained if not (named or self.names(lines, now.rights[it]))]
 
     def names(self, lines: list[str], grounds: list[str]) -> bool:
         # No mapping passes for a longer one.
