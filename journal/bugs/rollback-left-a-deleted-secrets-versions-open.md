@@ -7,7 +7,7 @@
 **Cause.** The command had one way to hide, which was Vault's delete of the newest version.
 
 **Fix.** If the secret's note has a `DeleteSecret` that may have stood at the time, the command deletes the whole secret as that does. The note does not say when one was undone, so in doubt it hides more. `RestoreSecret` undoes it.
-A reviewing model showed that this took Vault's delete for one. A version that is still hidden above readable ones now rules that out. If it was undeleted since, it is a known issue.
+A reviewing model showed that this took Vault's delete for one. A version that is still hidden above readable ones now rules that out. If it was undeleted since, that guess failed too, so [blocks now record it](rollback-guessed-which-versions-were-deleted.md).
 
 **Cost.** A batch's part has a new kind in format 6. Below that it is a write of its own.
 

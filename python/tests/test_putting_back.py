@@ -137,7 +137,10 @@ def test_a_restored_lifetime_erases_no_deleted_secret(
     assert direct.get(folder).value == b"lasting"
 
 
-def roll_back_to_a_staged_version(manager, cluster, folder, is_deleted):
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_rollback_reaches_a_version_that_only_a_stage_has_kept(
+    manager, cluster, folder, is_deleted
+):
     good = manager.create_secret(Name=folder, SecretString="good")["VersionId"]
     manager.update_secret_version_stage(
         SecretId=folder, VersionStage="GOOD", MoveToVersionId=good
@@ -149,17 +152,6 @@ def roll_back_to_a_staged_version(manager, cluster, folder, is_deleted):
         manager.delete_secret(SecretId=folder)
     run(*undo)
     assert manager.get_secret_value(SecretId=folder)["SecretString"] == "good"
-
-
-def test_a_rollback_reaches_a_version_that_only_a_stage_has_kept(
-    manager, cluster, folder
-):
-    roll_back_to_a_staged_version(manager, cluster, folder, is_deleted=False)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_a_rollback_calls_a_staged_version_lost(manager, cluster, folder):
-    roll_back_to_a_staged_version(manager, cluster, folder, is_deleted=True)
 
 
 def test_a_deleted_binary_whose_name_has_expired_comes_back_as_one(
@@ -200,8 +192,7 @@ def test_a_repeat_knows_the_kind_of_a_version_that_the_rollback_pushed_out(
     assert "To restore: 0" in run(*undo)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_a_rollback_leaves_an_undeleted_old_version_open(
+def test_a_rollback_hides_an_old_version_that_was_undeleted_since(
     manager, agent, direct, cluster, folder
 ):
     manager.create_secret(Name=folder, SecretString="old")

@@ -28,11 +28,14 @@ def calm(sequence):
     return re.sub(r"race; | killed \d+", "", sequence).replace("mark", "mark 1")
 
 
-def test_drawn_sequences_fit_the_model(own_cluster):
-    sequences = [calm(draw(seed)) for seed in range(24)]
-    with ThreadPoolExecutor(24) as pool:
-        finds = pool.map(lambda it: run(own_cluster, it), sequences)
+def all_fit(cluster, sequences):
+    with ThreadPoolExecutor(len(sequences)) as pool:
+        finds = pool.map(lambda it: run(cluster, it), sequences)
     assert [it for it in finds if it] == []
+
+
+def test_drawn_sequences_fit_the_model(own_cluster):
+    all_fit(own_cluster, [calm(draw(seed)) for seed in range(24)])
 
 
 def fits(cluster, sequence, but_for=None):
@@ -133,10 +136,32 @@ def test_an_import_leaves_a_destroyed_secret_of_the_same_second(own_cluster):
         assert import_later_history(app, name) == 4
 
 
-@known_issue
-def test_known_issue_a_rollback_reopens_a_version_that_was_undeleted_since(own_cluster):
-    sequence = "keep; put a; put a; kv_delete a 1; mark 1; kv_undelete a 1; delete a"
-    fits(own_cluster, f"{sequence}; rollback", but_for="rollback, previous")
+def test_a_rollback_hides_just_the_versions_that_were_hidden(own_cluster):
+    hide, restored = "kv_delete a 0", "aws_delete a; aws_restore a"
+    before_and_since = [
+        ("kv_delete a 1", "kv_undelete a 1"),
+        ("kv_delete a 1", "kv_undelete a 1; put a"),
+        ("kv_delete a 1", "kv_undelete a 1; delete a"),
+        ("kv_delete a 1", "kv_undelete a 1; aws_delete a"),
+        ("kv_delete a 1", "kv_undelete a 1; aws_put a AWSPENDING; kv_delete a 2"),
+        ("kv_delete a 1; aws_delete a", "aws_restore a; kv_undelete a 1"),
+        ("aws_delete a", "kv_destroy a 0; aws_restore a"),
+        ("aws_delete a", f"aws_restore a; {restored}"),
+        ("aws_delete a", "delete a; kv_undelete a 0 1"),
+        ("aws_delete a; kv_undelete a 1", "aws_restore a"),
+        ("delete a", "kv_undelete a 0 1"),
+        (f"{restored}; {hide}", "kv_undelete a 0"),
+        (hide, f"kv_undelete a 0; {restored}"),
+    ]
+    sequence = (
+        "keep; put a; put a; put a; {}; mark 1; {}; rollback; rollback; aws_restore a"
+    )
+    all_fit(own_cluster, [sequence.format(*it) for it in before_and_since])
+
+
+def test_a_rollback_keeps_a_later_end_only_for_the_same_value(own_cluster):
+    sequence = "put a same 5000; mark 1; put a {} 9000; rollback; rollback"
+    all_fit(own_cluster, [sequence.format(it) for it in ("", "same")])
 
 
 @known_issue
@@ -152,12 +177,6 @@ RESTORED_THEN_HIDDEN = (
 
 def test_a_rollback_tells_vaults_delete_from_an_undone_delete_secret(own_cluster):
     fits(own_cluster, f"{RESTORED_THEN_HIDDEN}; put a; rollback")
-
-
-@known_issue
-def test_known_issue_a_rollback_hides_too_much_after_an_undelete(own_cluster):
-    sequence = f"{RESTORED_THEN_HIDDEN}; kv_undelete a 0; rollback"
-    fits(own_cluster, sequence, but_for="rollback, version")
 
 
 @known_issue

@@ -145,7 +145,8 @@ class Secret:
     in_vault_at_mark: bool = False
     # An import has made it since the mark, with dates from before that.
     backdated: bool = False
-    was_ever_held: bool = False
+    # The values that no read gave at the mark.
+    hidden_at_mark: set[int] = field(default_factory=set)
     backed_up: Record = field(default_factory=Record)
     in_vault: Record = field(default_factory=Record)
     # Whether this secret explains the last command's exit code, if that was not 0.
@@ -157,7 +158,7 @@ class Secret:
 
     def erase(self) -> None:
         self.erased_since_mark |= self.now != Record()
-        self.now = Record()
+        self.now, self.hidden_at_mark = Record(), set()
 
 
 @dataclass

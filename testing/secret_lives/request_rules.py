@@ -285,7 +285,6 @@ def aws_delete(step: Step, secret: Secret, branch: Branch) -> None:
     already = now.deleted_to_aws and not any(map(now.readable, now.versions.values()))
     if not (already and branch.either()):
         now.hold()
-    secret.was_ever_held = True
 
 
 def aws_restore(step: Step, secret: Secret, branch: Branch) -> None:

@@ -36,6 +36,8 @@ def alike(one: Value | None, other: Value | None) -> bool:
 def mark(step: Step, secret: Secret, branch: Branch) -> None:
     secret.marked, secret.erased_since_mark = copy.deepcopy(secret.now), False
     secret.in_vault_at_mark, secret.backdated = secret.in_vault.exists, False
+    serials = {it.serial for it in secret.now.versions.values()}
+    secret.hidden_at_mark = serials - readable_serials(secret.now)
 
 
 def readable_serials(record: Record) -> set[int]:
@@ -60,20 +62,12 @@ def rollback(step: Step, secret: Secret, branch: Branch) -> None:
     if not wanted:
         imported = secret.backdated and not secret.erased_since_mark
         left_alone(secret, branch, LOST, must=imported and not gaps, may=unknown)
-        same = not unknown and now.inherited == then.inherited
-        stood = then.held and not then.unborn and same
-        # Nothing notes when a DeleteSecret was undone, but a guess may hide nothing that was open.
-        was_shut = (then.exists or then.versions) and not readable_serials(then)
-        may_have = secret.was_ever_held and was_shut
-        is_open = any(map(now.readable, now.versions.values()))
-        if is_open and not now.held and (stood or (may_have and branch.either())):
-            now.hold()
-        elif now.current:
-            now.current.deleted = True
+        hide_again(secret, branch)
         return
     # A new secret on a kept name has replaced the labels, so the kind may be in doubt.
     secret.explains |= branch.result.code == LOST and now.inherited >= then.newest
-    end = max(then.end, now.end) if then.end and now.end else then.end
+    renewed = then.end and now.end and now.end > then.end and alike(now.current, wanted)
+    end = now.end if renewed else then.end
     right = alike(now.current, wanted) and now.end == end
     kept = any(alike(it, wanted) and not it.destroyed for it in now.versions.values())
     if (
@@ -86,6 +80,8 @@ def rollback(step: Step, secret: Secret, branch: Branch) -> None:
         )
     left_alone(secret, branch, LOST, must=not kept, may=unknown)
     if right and (now.newest == then.newest or not branch.either()):
+        if readable_serials(now) & secret.hidden_at_mark:
+            delete(now, secret.hidden_at_mark)
         return
     # A kept secret comes back with its labels, or as a new one.
     if now.top and alike(now.top, wanted) and not now.top.destroyed and branch.either():
@@ -94,7 +90,31 @@ def rollback(step: Step, secret: Secret, branch: Branch) -> None:
     else:
         now.exists = now.exists or branch.either()
         put_back(step, secret, branch, wanted, end)
+    delete(now, secret.hidden_at_mark)
     secret.may_open = readable_serials(then)
+
+
+def delete(now: Record, serials: set[int]) -> None:
+    for it in now.versions.values():
+        it.deleted |= it.serial in serials
+
+
+def hide_again(secret: Secret, branch: Branch) -> None:
+    """For a secret that no read gave at the mark."""
+    now, then, hidden = secret.now, secret.marked, secret.hidden_at_mark
+    shown, was_shown = readable_serials(now), readable_serials(then)
+    stood = then.held and not then.unborn
+    if stood and secret.erased_since_mark:
+        stood = any(it.serial in hidden for it in now.versions.values())
+    if stood and (shown & hidden or (shown - was_shown and not now.held)):
+        now.hold()
+        delete(now, {it.serial for it in then.versions.values() if it.deleted})
+        for it in now.versions.values():
+            it.held = it is now.top or it.serial not in shown & was_shown
+    elif now.current:
+        delete(now, hidden | {now.current.serial})
+    elif shown & hidden:
+        delete(now, hidden)
 
 
 def put_back(

@@ -8,7 +8,7 @@ pub use timeline::{CLOCK_SLACK_S, Change, End, Shown, Timeline, Turn};
 
 use crate::{
     error::{Code, Error},
-    format::{since_3, since_4},
+    format::{since_3, since_4, since_6},
     limits,
     log::Settings,
     named::{KeyInfo, KeyUses, Used},
@@ -76,6 +76,9 @@ pub struct Period {
     pub needs_all: bool,
     /// The client's own clock.
     pub clock_s: u32,
+    /// Asks for [`Timeline::pasts`].
+    #[serde(with = "since_6")]
+    pub with_pasts: bool,
 }
 
 /// The secrets with any of these names or prefixes, in name order from `after` on.
@@ -200,7 +203,12 @@ impl Found {
                 let weight = |it: &Named| 1024 + it.name.len() + it.value.len();
                 page.secrets.iter().map(weight).sum()
             }
-            Self::Timeline(page) => page.changes.iter().map(|it| 64 + it.0.name.len()).sum(),
+            Self::Timeline(page) => {
+                let changes = page.changes.iter().map(|it| 64 + it.0.name.len());
+                changes
+                    .chain(page.pasts.iter().map(|it| it.1.weight()))
+                    .sum()
+            }
             Self::Key(info) => 128 * info.versions.len(),
             Self::Used(all) => (all.iter())
                 .map(|it| 128 + it.as_ref().map_or(0, |it| it.data.len()))

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     error::{Code, Error},
     limits,
-    log::{Settings, ValueKind},
+    log::{Record, Settings, ValueKind},
 };
 
 /// How many revisions a secret keeps by default: one that was only ever put, and one that has been revised.
@@ -164,6 +164,48 @@ pub struct Former {
     pub version: u64,
     pub was_shown: bool,
     pub expires_ms: Option<u64>,
+}
+
+/// Which of a secret's versions could be read just before a change. No history tells when one was undeleted.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Past {
+    /// The newest revision's number, or 0.
+    pub newest: u64,
+    /// In order, the numbers of those that were deleted.
+    pub hidden: Vec<u64>,
+    /// If a [delete of the whole secret](Revise::whole) stood: those of `hidden` that only it had hidden.
+    pub deletion: Option<Vec<u64>>,
+}
+
+impl Past {
+    /// Only its labels tell of a deletion.
+    pub fn of(record: &Record) -> Self {
+        let kept = record.revisions.iter().filter(|it| it.value.is_some());
+        let hidden = kept.filter(|it| record.is_gone() || !it.is_live());
+        Self {
+            newest: record.revisions.last().map_or(0, |it| it.number),
+            hidden: hidden.map(|it| it.number).collect(),
+            deletion: None,
+        }
+    }
+
+    pub fn hides(&self, number: u64) -> bool {
+        self.hidden.binary_search(&number).is_ok()
+    }
+
+    pub fn shows(&self, number: u64) -> bool {
+        number <= self.newest && !self.hides(number)
+    }
+
+    /// How many numbers its longer list has.
+    pub fn count(&self) -> usize {
+        (self.deletion.as_ref().map_or(0, Vec::len)).max(self.hidden.len())
+    }
+
+    /// At least what its lists take, in memory or in a message.
+    pub fn weight(&self) -> usize {
+        2 * size_of::<u64>() * self.count()
+    }
 }
 
 /// What is `None` stays as it is.

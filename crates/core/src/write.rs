@@ -61,11 +61,11 @@ impl Part {
     pub fn alone(&self) -> Write {
         let ttl_seconds = self.ttl_seconds;
         let put = |value| Action::Put { value, ttl_seconds };
-        let action = match self.restore.as_ref().map(|it| (it.to, it.unchanged_since)) {
+        let action = match self.restore.as_ref().map(|it| (it.to, it)) {
             Some((To::Kept(number), _)) => Action::Revise(Revise::Undelete(vec![number])),
             Some((To::Hidden, _)) => Action::Revise(Revise::Delete(None)),
-            Some((To::Deleted, since)) => {
-                Action::Revise(Revise::Delete(Some(Revise::whole(0, since))))
+            Some((To::Deleted | To::Same, it)) => {
+                Action::Revise(Revise::Delete(Some(it.past.hidden.clone())))
             }
             Some((To::Given, _)) | None => self.value.clone().map_or(Action::Delete, put),
         };

@@ -102,6 +102,21 @@ fn below_format_6_what_would_take_two_writes_is_left_alone() {
 }
 
 #[test]
+fn below_format_6_an_older_version_that_may_have_been_undeleted_is_named() {
+    let cluster = keeping_deletes(Cluster::of_release(&Old::of_format(5).executable));
+    put(&cluster, "db/a", "former");
+    put(&cluster, "db/a", "newest");
+    let to_shown = rollback_to_now(&cluster);
+    demo(&cluster, "delete db/a").ok();
+    let to_deleted = rollback_to_now(&cluster);
+    demo(&cluster, &to_shown).ok();
+    let ran = demo(&cluster, &format!("{to_deleted} --json"));
+    assert_eq!(ran.code, Some(3));
+    assert_eq!(ran.json()["unsure_versions"][0], "db/a");
+    demo(&cluster, "get db/a").fails(3, "");
+}
+
+#[test]
 fn below_format_6_a_deleted_secret_comes_back_with_its_older_versions() {
     let mut cluster = keeping_deletes(Cluster::of_release(&Old::of_format(5).executable));
     old::hand_out(

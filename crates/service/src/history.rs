@@ -16,6 +16,7 @@ use kedge_core::{
     ids::{AppId, Hash},
     log::{Block, ERA_SHIFT, Entry, Header, Space},
     query::{CLOCK_SLACK_S, Period, Shown, Timeline, Turn},
+    revise::Past,
     status::Refusal,
 };
 use parking_lot::RwLock;
@@ -79,6 +80,15 @@ struct Noted {
     /// The others are only in timelines.
     is_watched: bool,
     turn: Turn,
+    past: Recalled,
+}
+
+/// An `Option<Past>` in little room.
+#[derive(Clone)]
+enum Recalled {
+    Unknown,
+    AllShown { newest: u64 },
+    Whole(Box<Past>),
 }
 
 pub struct Changes {
@@ -114,16 +124,19 @@ impl History {
         // Only an app's destruction deletes with no writer.
         let block_s = LazyCell::new(|| written_s.or_else(&now_s).unwrap_or(0));
         let mut writes = WriteRecord::all(block.audit()).peekable();
-        let mut date_of = |entry: &Entry<'_>| {
+        // The date of its write, and whether it is the last effect of that.
+        let mut write_of = |entry: &Entry<'_>| {
             // The usual put bears its own.
             let is_needed = matches!(entry, Entry::Whole(_));
             while (writes.next_if(|it| is_needed && it.version < entry.version())).is_some() {}
-            (writes.peek()).map_or_else(|| *block_s, |it| (it.time_ms / 1000) as u32)
+            let told =
+                |it: &WriteRecord<'_>| ((it.time_ms / 1000) as u32, it.version == entry.version());
+            writes.peek().map_or_else(|| (*block_s, false), told)
         };
         let batches = block.receipts().iter().filter_map(|it| it.outcome.parts());
         let mut batches =
             std::collections::BTreeMap::from_iter(batches.map(|it| (it.last(), it.all())));
-        let (mut first_version, mut lead) = (before + 1, None);
+        let (mut first_version, mut lead, mut past) = (before + 1, None, None);
         for entry in block.entries() {
             let (app, space, name) = entry.key();
             if let Some(batch) = batches.remove(&entry.version()) {
@@ -133,29 +146,42 @@ impl History {
                 let mounts = &mut recent.apps.entry(app).or_default().mounts;
                 mounts.insert(String::from_utf8_lossy(name).into(), entry.version());
             }
+            if space != Space::Secret {
+                continue;
+            }
+            let (version, (date_s, ends_write)) = (entry.version(), write_of(&entry));
+            past = block.past(version).or(past);
             if entry.leaves_secret().is_some() {
-                let version = entry.version();
-                let turn = Turn::of(
-                    &entry,
-                    block.former(version),
-                    (first_version, lead),
-                    date_of(&entry),
-                );
+                let past = Recalled::of(past.take(), &entry);
+                let turn = Turn::of(&entry, block.former(version), (first_version, lead), date_s);
                 // A rollback looks for a change at or before each version of a history.
                 if lead.is_some_and(|it| it.key.parts() == entry.key()) {
-                    recent.push(app, name, first_version, turn, false);
+                    recent.push((app, name), first_version, turn, past.clone(), false);
                 }
-                recent.push(app, name, version, turn, turn.is_news());
+                recent.push((app, name), version, turn, past, turn.is_news());
                 (first_version, lead) = (version + 1, None);
             } else if let Entry::Whole(effect) = entry {
                 let other = lead.filter(|it| it.key != *effect.key());
                 lead = effect.record().or(other);
-                if let Some(record) = effect.record().filter(|_| space == Space::Secret)
-                    && let Some(turn) = Turn::of_unseen(record, first_version, date_of(&entry))
-                {
-                    recent.push(app, name, first_version, turn, false);
-                    (first_version, lead) = (record.version + 1, None);
-                }
+                let Some(record) = effect.record() else {
+                    continue;
+                };
+                let may_undelete = record.brought().is_none() || record.current().is_none();
+                let (at, turn) = match Turn::of_unseen(record, first_version, date_s) {
+                    Some(turn) => (first_version, turn),
+                    None if ends_write && (past.is_some() || may_undelete) => {
+                        (version, Turn::of_other_versions(record, date_s))
+                    }
+                    None => continue,
+                };
+                recent.push(
+                    (app, name),
+                    at,
+                    turn,
+                    Recalled::of(past.take(), &entry),
+                    false,
+                );
+                (first_version, lead) = (version + 1, None);
             }
         }
         recent.trim();
@@ -248,7 +274,7 @@ impl History {
             (app.changes.range(start..)).take_while(|it| batch.contains(&it.version))
         });
         let found = (changes.by_ref().take(MAX_SCAN * REPLIES_A_PAGE))
-            .filter(|it| app.name(it).take(prefix.len()).eq(prefix.as_bytes()))
+            .filter(|it| it.is_watched && app.name(it).take(prefix.len()).eq(prefix.as_bytes()))
             .map(|it| app.change(it))
             .collect();
         (after >= recent.floor.max(app.floor) && changes.next().is_none()).then_some(found)
@@ -305,6 +331,8 @@ impl History {
             {
                 bytes += weight(change);
                 page.changes.push((app.change(change), change.turn));
+                let past = period.with_pasts.then(|| change.past.whole()).flatten();
+                page.pasts.extend(past.map(|it| (change.version, it)));
             }
             if scanned == REPLIES_A_PAGE * MAX_SCAN || bytes >= REPLIES_A_PAGE * MAX_REPLY_BYTES {
                 page.next = Some(change.version);
@@ -386,7 +414,14 @@ impl Recent {
         self.has_write |= written_s.is_some();
     }
 
-    fn push(&mut self, app: AppId, name: &[u8], version: u64, turn: Turn, is_watched: bool) {
+    fn push(
+        &mut self,
+        (app, name): (AppId, &[u8]),
+        version: u64,
+        turn: Turn,
+        past: Recalled,
+        is_watched: bool,
+    ) {
         let app = self.apps.entry(app).or_default();
         let change = Noted {
             version,
@@ -396,6 +431,7 @@ impl Recent {
             deleted: turn.after == Shown::Nothing,
             is_watched,
             turn,
+            past,
         };
         app.names.extend(name);
         self.bytes += weight(&change);
@@ -418,9 +454,39 @@ impl Recent {
     }
 }
 
+impl Recalled {
+    fn of(noted: Option<&Past>, entry: &Entry<'_>) -> Self {
+        match (noted, entry) {
+            (Some(past), _) if past.count() > 0 || past.deletion.is_some() => {
+                Self::Whole(past.clone().into())
+            }
+            (Some(&Past { newest, .. }), _) => Self::AllShown { newest },
+            (None, Entry::Puts(record)) => Self::AllShown {
+                newest: (record.puts.newest()).map_or(0, |it| it.number.saturating_sub(1)),
+            },
+            (None, Entry::Whole(_)) => Self::Unknown,
+        }
+    }
+
+    fn whole(&self) -> Option<Past> {
+        match *self {
+            Self::Unknown => None,
+            Self::AllShown { newest } => Some(Past {
+                newest,
+                ..Past::default()
+            }),
+            Self::Whole(ref past) => Some(Past::clone(past)),
+        }
+    }
+}
+
 /// What it takes in a reply.
 fn weight(change: &Noted) -> usize {
-    size_of::<Change>() + usize::from(change.name_len)
+    let past = match &change.past {
+        Recalled::Whole(past) => size_of::<Past>() + past.weight(),
+        _ => 0,
+    };
+    size_of::<Change>() + usize::from(change.name_len) + past
 }
 
 #[cfg(test)]
@@ -472,6 +538,7 @@ pub(crate) mod tests {
             after: None,
             needs_all: true,
             clock_s: 0,
+            with_pasts: true,
         };
         history.timeline(app, &period).is_ok()
     }
@@ -533,6 +600,7 @@ pub(crate) mod tests {
                 after: None,
                 needs_all: true,
                 clock_s,
+                with_pasts: true,
             };
             history.check_order(app, &period, 2).is_ok()
         };

@@ -30,6 +30,8 @@ pub enum Frame {
         shifts: Bytes,
         #[serde(with = "kedge_core::format::since_4")]
         formers: Vec<kedge_core::revise::Former>,
+        #[serde(with = "kedge_core::format::since_6")]
+        pasts: Vec<(u64, kedge_core::revise::Past)>,
     },
     /// The state moves to this anchored header, through whichever of its ancestors are stored.
     Applied(Header, #[serde(with = "since_6")] Clues),

@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Digest, Effect, Entries, Entry, Head, Header, ValueRef};
 use crate::{
-    format::{Format, since_2, since_3, since_4},
+    format::{Format, since_2, since_3, since_4, since_6},
     ids::Hash,
-    revise::Former,
+    revise::{Former, Past},
     wire::{self, DecodeError},
     write::Receipt,
 };
@@ -51,6 +51,9 @@ pub struct Notes {
     /// In the order of their versions.
     #[serde(with = "since_4")]
     pub formers: Vec<Former>,
+    /// See [`Block::past`]. In the order of their versions.
+    #[serde(with = "since_6")]
+    pub pasts: Vec<(u64, Past)>,
 }
 
 /// A block that is encoded and hashed, but does not know its parent yet. So several can be made at once.
@@ -238,6 +241,13 @@ impl Block {
         let formers = &self.0.body.notes.formers;
         let at = formers.binary_search_by_key(&version, |it| it.version);
         at.ok().map(|at| formers[at])
+    }
+
+    /// For the first effect of a change to a secret, unless that is a plain put.
+    pub fn past(&self, version: u64) -> Option<&Past> {
+        let pasts = &self.0.body.notes.pasts;
+        let at = pasts.binary_search_by_key(&version, |it| it.0);
+        at.ok().map(|at| &pasts[at].1)
     }
 
     /// Whether it only shows that a majority is there.

@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 use super::Period;
 use crate::{
     error::{Code, Error},
+    format::since_6,
     log::{Effect, Entry, Record, Revision, ValueRef},
-    revise::{Copied, Former},
+    revise::{Copied, Former, Past},
 };
 
 /// How far a client's clock may be from cluster time.
@@ -29,6 +30,9 @@ pub struct Timeline {
     pub changes: Vec<(Change, Turn)>,
     /// The next page's `after`.
     pub next: Option<u64>,
+    /// By the versions of those changes of which it is known. Before format 6 only a plain put tells it.
+    #[serde(with = "since_6")]
+    pub pasts: Vec<(u64, Past)>,
 }
 
 /// When a secret changed, and what a read gave on either side of that.
@@ -91,8 +95,6 @@ impl Turn {
         (first_version, lead): (u64, Option<&Record>),
         written_s: u32,
     ) -> Self {
-        let seconds = |time_ms: u64| u32::try_from(time_ms / 1000).unwrap_or(u32::MAX);
-        let known = |end_ms: Option<u64>| end_ms.map(seconds).map_or(End::Never, End::At);
         let hidden = former.filter(|it| !it.was_shown).map(|_| Shown::Nothing);
         let (newest, before, end) = match entry {
             Entry::Puts(record) => {
@@ -170,6 +172,18 @@ impl Turn {
             .then(|| turn.minding_old_dates(record, first_version, written_s))
     }
 
+    /// For a write that has left the newest revision as it was.
+    pub fn of_other_versions(record: &Record, written_s: u32) -> Self {
+        let shown = record.current().map_or(Shown::Nothing, Shown::of);
+        Self {
+            time_s: written_s,
+            before: Some(shown),
+            after: shown,
+            end: known(record.expires_ms),
+            erases: false,
+        }
+    }
+
     fn minding_old_dates(self, record: &Record, first_version: u64, written_s: u32) -> Self {
         let newest_first = record.revisions.iter().rev();
         let mut brought = newest_first.take_while(|it| it.version >= first_version);
@@ -213,6 +227,14 @@ impl Turn {
     }
 }
 
+fn seconds(time_ms: u64) -> u32 {
+    u32::try_from(time_ms / 1000).unwrap_or(u32::MAX)
+}
+
+fn known(end_ms: Option<u64>) -> End {
+    end_ms.map(seconds).map_or(End::Never, End::At)
+}
+
 /// The revision that was the newest until `new` came, if that is the one beside it.
 fn replaced<'a>(
     beside: Option<&'a Revision>,
@@ -251,6 +273,7 @@ fn dates_are_in_doubt_where_cluster_time_was_set_or_is_behind() {
             after: None,
             needs_all: true,
             clock_s: 1000,
+            with_pasts: false,
         };
         period.check_dates(corrections, now_s).is_ok()
     };

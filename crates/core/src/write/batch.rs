@@ -10,6 +10,7 @@ use crate::{
     error::{Code, Error},
     format::since_6,
     limits::{MAX_ANSWER_BYTES, MAX_PARTS, check_value_len},
+    revise::{MAX_KEPT, Past},
 };
 
 /// One of a [batch](Action::Batch).
@@ -30,10 +31,12 @@ pub struct Restore {
     pub to: To,
     /// The [`History::version`](crate::query::History::version) in a list of its writers, or 0 if it has none.
     pub unchanged_since: u64,
-    /// When its lifetime is to end. [`To::Hidden`] leaves that as it is.
+    /// When its lifetime is to end. One that [only hides](To::only_hides) leaves that as it is.
     pub expires_ms: Option<u64>,
     /// `None` keeps them.
     pub labels: Option<Bytes>,
+    /// The revisions that were hidden in this end hidden, with their copies.
+    pub past: Past,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,8 +48,16 @@ pub enum To {
     Given,
     /// Hides the current value, if there is one.
     Hidden,
-    /// Hides every version, as AWS's delete does. There must be one to hide.
+    /// Hides every version that the past does not show, as AWS's delete does. There must be one to hide.
     Deleted,
+    /// The current value stays.
+    Same,
+}
+
+impl To {
+    pub fn only_hides(self) -> bool {
+        matches!(self, Self::Hidden | Self::Deleted | Self::Same)
+    }
 }
 
 impl Part {
@@ -76,20 +87,18 @@ impl Part {
     }
 
     pub fn removes(&self) -> bool {
-        self.value.is_none()
-            && self
-                .restore
-                .as_ref()
-                .is_none_or(|it| matches!(it.to, To::Hidden | To::Deleted))
+        self.value.is_none() && self.restore.as_ref().is_none_or(|it| it.to.only_hides())
     }
 
     pub fn only_if(self, condition: Condition) -> Self {
         Self { condition, ..self }
     }
 
-    /// With its labels.
+    /// With its labels and its past.
     pub fn value_len(&self) -> usize {
-        self.value.iter().chain(self.labels()).map(Bytes::len).sum()
+        let lens = self.value.iter().chain(self.labels()).map(Bytes::len);
+        lens.chain(self.restore.iter().map(|it| it.past.weight()))
+            .sum()
     }
 
     fn labels(&self) -> Option<&Bytes> {
@@ -141,6 +150,8 @@ pub(super) fn check(
             part.ttl_seconds.is_some() || part.value.is_some() != (it.to == To::Given)
         }) {
             invalid("a restore takes no `ttl_seconds`, and a value just if it is to `To::Given`")
+        } else if (part.restore.as_ref()).is_some_and(|it| it.past.count() > MAX_KEPT as usize) {
+            invalid("a restore names at most 1,000 versions")
         } else {
             check_value_len(part.labels().map_or(0, Bytes::len)).and(check_one(part))
         };

@@ -164,6 +164,7 @@ fn queries() -> Vec<Query> {
             after_s: 0,
             after: None,
             needs_all: false,
+            with_pasts: false,
             clock_s: 0,
         }),
     ]

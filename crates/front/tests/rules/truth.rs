@@ -70,6 +70,7 @@ fn a_node_vouches_for_no_timeline_from_a_time_that_was_set_back_over() {
             after_s,
             after: None,
             needs_all: true,
+            with_pasts: false,
             clock_s: START_S + 130,
         };
         let request = frames::Request::Query(Query::Timeline(period));

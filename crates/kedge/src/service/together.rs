@@ -271,6 +271,7 @@ fn each_attempt_has_only_what_is_left_of_a_lifetime() {
         unchanged_since: 0,
         expires_ms: Some(50_000),
         labels: None,
+        past: Default::default(),
     };
     let parts = [
         Part::put("other", "x"),

@@ -79,7 +79,11 @@ impl Client {
             prefix: name.into(),
             ..period.clone()
         };
-        let Timeline { changes, next } = service.history.timeline(app, &stored)?;
+        let Timeline {
+            changes,
+            next,
+            mut pasts,
+        } = service.history.timeline(app, &stored)?;
         service.gate.marked().await?;
         let turns = HashMap::<_, _>::from_iter(changes.iter().map(|it| (it.0.version, it.1)));
         let mut shown = Vec::from_iter(changes.into_iter().map(|it| it.0));
@@ -100,8 +104,13 @@ impl Client {
             (turn, true) => (change, turn),
             (turn, false) => (change, turn.without_hashes()),
         };
+        pasts.retain(|(version, _)| shown.binary_search_by_key(version, |it| it.version).is_ok());
         let changes = shown.into_iter().map(dated).collect();
-        Ok(Timeline { changes, next })
+        Ok(Timeline {
+            changes,
+            next,
+            pasts,
+        })
     }
 }
 

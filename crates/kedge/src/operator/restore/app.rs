@@ -342,6 +342,7 @@ impl Selection {
             unchanged_since: all.version,
             expires_ms: wanted.expires_ms,
             labels: binary.or(labels),
+            past: Default::default(),
         }));
         Ok((as_text.unwrap_or(fate), Some(part)))
     }

@@ -22,13 +22,13 @@ use kedge_client::{
 use kedge_core::{
     format::Format,
     query::{CLOCK_SLACK_S, Found, Period, Query},
-    revise::COPIES_FOLDER,
+    revise::{COPIES_FOLDER, Past},
     stages::Note,
     write::{Restore, To},
 };
 
 use self::{
-    plan::{Judge, Lifetime, Loss, Since, Step, current},
+    plan::{Judge, Lifetime, Loss, Since, Step, current, shows_hidden},
     report::{Outcomes, Plan},
 };
 use super::{
@@ -160,14 +160,13 @@ impl Asker<'_> {
                 Some(_) => None,
                 None => current(&history).map(|it| it.number),
             };
-            let lifetime = kept.map_or(Lifetime::Stays, |_| {
+            let past = judge.past(&history, since);
+            let is_too_open = shows_hidden(&history, &past);
+            let mut lifetime = kept.map_or(Lifetime::Stays, |_| {
                 judge.lifetime(&history, since, now().as_millis() as u64)
             });
             let step = match lifetime {
-                Lifetime::Becomes(end_ms) => {
-                    history.expires_ms = end_ms;
-                    kept.map(Step::Restore)
-                }
+                Lifetime::Becomes(_) => kept.map(Step::Restore),
                 // The same value may have been put again, with a later end.
                 Lifetime::Ended if history.expires_ms.is_some() => {
                     (self.unless_done(&name, &history, step).await?)
@@ -176,6 +175,14 @@ impl Asker<'_> {
                 Lifetime::Ended => Some(Step::Lost(Loss::Ended)),
                 _ => self.unless_done(&name, &history, step).await?,
             };
+            // Or a token would be served for as long as the one that replaced it.
+            if let (Lifetime::WasShorter(end_ms), Some(Step::Restore(_))) = (lifetime, step) {
+                lifetime = Lifetime::Becomes(Some(end_ms));
+            }
+            if let Lifetime::Becomes(end_ms) = lifetime {
+                history.expires_ms = end_ms;
+            }
+            let step = step.or(is_too_open.then_some(Step::HideOlder));
             let step = step.map(|it| match it {
                 Step::Restore(number) if !self.can_restore(&history, number, lifetime) => {
                     Step::Lost(Loss::NeedsFormat6)
@@ -183,12 +190,15 @@ impl Asker<'_> {
                 step => step,
             });
             let kept = kept.filter(|_| !matches!(step, Some(Step::Lost(_))));
-            Ok::<_, Error>((name, step, history, kept.map(|it| (it, lifetime))))
+            Ok::<_, Error>((name, step, history, past, kept.map(|it| (it, lifetime))))
         };
         let mut judged = stream::iter(histories)
             .map(needed)
             .buffer_unordered(AT_ONCE);
-        while let Some((name, step, history, kept)) = judged.try_next().await? {
+        while let Some((name, step, history, past, kept)) = judged.try_next().await? {
+            if (changes.get(&name)).is_some_and(|it| judge.may_have_opened(&history, it, step)) {
+                plan.perhaps_opened.insert(name.clone());
+            }
             if let Some((number, lifetime)) = kept {
                 if lifetime != Lifetime::Stays {
                     plan.lifetimes.insert(name.clone(), lifetime);
@@ -196,10 +206,11 @@ impl Asker<'_> {
                 if !self.keeps_kind(&history, number, step.is_some()) {
                     plan.as_text.insert(name.clone());
                 }
-                if kinds::is_restaged_since(&history, time_s, step.is_none()) {
+                if kinds::is_restaged_since(&history, (time_s, &past), step.is_none()) {
                     plan.staged.insert(name.clone());
                 }
             }
+            plan.pasts.extend(step.map(|_| (name.clone(), past)));
             plan.entries.extend(step.map(|it| (name, (it, history))));
         }
         Ok(plan)
@@ -256,15 +267,21 @@ impl Asker<'_> {
             after: None,
             needs_all,
             clock_s: now_s(),
+            with_pasts: self.format >= Format::V6,
         };
         loop {
             let ask = || self.client.query(Query::Timeline(period.clone()));
             let Found::Timeline(page) = self.patience.persist(ask).await? else {
                 unreachable!("a query's answer is of its kind")
             };
+            let mut pasts = BTreeMap::from_iter(page.pasts);
             for (change, turn) in page.changes {
                 let earlier = changes.remove(&change.name);
-                let since = judge.since(earlier, (change.version, turn));
+                let since = judge.since(
+                    earlier,
+                    (change.version, turn),
+                    pasts.remove(&change.version),
+                );
                 changes.extend(since.map(|it| (change.name, it)));
             }
             period.after = page.next;
@@ -325,7 +342,8 @@ impl Asker<'_> {
         let writer = Writer::new(self.client, &self.patience, self.format).keyed();
         let prepare = async |(name, (step, history)): (&str, &(Step, History))| {
             let is_undelete = matches!(*step, Step::Restore(it) if is_hidden_on_top(history, it));
-            let prepared = match self.part(name, *step, history, time_s).await {
+            let past = plan.pasts.get(name).cloned().unwrap_or_default();
+            let prepared = match self.part(name, *step, history, (time_s, past)).await {
                 Ok(_) if is_undelete && self.format < Format::V6 => {
                     self.undelete(&writer, name, history).await.map(Break)
                 }
@@ -396,7 +414,7 @@ impl Asker<'_> {
         name: &str,
         step: Step,
         history: &History,
-        time_s: u32,
+        (time_s, past): (u32, Past),
     ) -> Result<Part, Error> {
         let has_format_6 = self.format >= Format::V6;
         // No condition of an earlier format tells one hidden version from another.
@@ -421,6 +439,7 @@ impl Asker<'_> {
                 (To::Given, Some(value), None)
             }
             Step::Delete => (To::Deleted, None, None),
+            Step::HideOlder => (To::Same, None, None),
             _ => (To::Hidden, None, None),
         };
         let restore = Restore {
@@ -428,6 +447,7 @@ impl Asker<'_> {
             unchanged_since: history.version,
             expires_ms: history.expires_ms,
             labels,
+            past,
         };
         let condition =
             current(history).map_or(Condition::Absent, |it| Condition::Version(it.version));

@@ -6,13 +6,11 @@
 use kedge_client::{History, Kept};
 use kedge_core::{
     query::{End, Shown, Turn},
+    revise::Past,
     stages::Note,
 };
 
 use crate::{report::timestamp, service::together::kinds};
-
-/// A lifetime that is put back ends a few seconds later than it did.
-const SAME_END_MS: u64 = 10_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Step {
@@ -22,6 +20,8 @@ pub enum Step {
     Hide,
     /// AWS's delete had hidden every version then.
     Delete,
+    /// Its value is right, but versions that were deleted then can be read.
+    HideOlder,
     Lost(Loss),
 }
 
@@ -48,6 +48,8 @@ pub enum Lifetime {
     Stays,
     /// It is to end then, in Unix time, or never.
     Becomes(Option<u64>),
+    /// It had this earlier end. The present one stays only if the value does, which has then been renewed.
+    WasShorter(u64),
     /// The one that it had is over.
     Ended,
     /// It has one, and nothing tells whether it had.
@@ -55,7 +57,6 @@ pub enum Lifetime {
 }
 
 /// One secret's changes after the time.
-#[derive(Clone, Copy)]
 pub struct Since {
     first: Turn,
     first_version: u64,
@@ -64,10 +65,12 @@ pub struct Since {
     was_erased: bool,
     /// The first version at which an erasure or an expiry may have taken its versions.
     cut: Option<u64>,
-    /// At least so many of the changes have added a version.
-    puts: u64,
-    /// Whether the last did. A write with several effects is listed twice.
-    has_just_put: bool,
+    /// Before the first change, if the nodes know.
+    past: Option<Past>,
+    /// The versions of the changes that left what a read gives as it was.
+    unseen: Vec<u64>,
+    /// Whether a value has come where a read gave none.
+    was_undeleted: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -96,11 +99,9 @@ impl Since {
         })
     }
 
-    /// Whether the changes account for every number above this version's.
-    fn has_put_all_after(&self, then: &Kept, history: &History) -> bool {
-        self.cut.is_none()
-            && current(history)
-                .is_some_and(|it| it.version == self.last.0 && it.number == then.number + self.puts)
+    /// Whether this version is known to have been the newest at the first change.
+    fn followed(&self, then: &Kept) -> bool {
+        (self.past.as_ref()).is_some_and(|it| it.newest == then.number)
     }
 
     /// Whether its first change was an import of a secret that its source had by this time.
@@ -112,34 +113,55 @@ impl Since {
     /// Whether the secret has the value that it had, by their hashes.
     fn is_back(&self, history: &History) -> bool {
         let (version, Turn { after, .. }) = self.last;
-        current(history).is_some_and(|it| it.version == version)
+        current(history).is_some_and(|it| (it.version..=history.version).contains(&version))
             && self.first.before.is_some_and(|it| it.is_same_value(after))
     }
 }
 
 impl Judge {
     /// Adds a change. `None` if it is not after the time. Then none before it is, whatever its date says.
-    pub fn since(&self, earlier: Option<Since>, last: (u64, Turn)) -> Option<Since> {
+    pub fn since(
+        &self,
+        earlier: Option<Since>,
+        last: (u64, Turn),
+        past: Option<Past>,
+    ) -> Option<Since> {
         let (version, turn) = last;
-        let was_erased = earlier.is_some_and(|it| it.was_erased);
-        let cut = earlier.and_then(|it| it.cut.or(it.has_ended_by(turn.time_s).then_some(version)));
         // But a new secret can be imported with its old dates, and those don't undo an erasure.
-        let may_be_new = |it: Since| {
+        let may_be_new = |it: &Since| {
             (it.was_erased || it.has_ended_by(self.latest_s)) && it.first.time_s <= self.latest_s
         };
         let is_backdated = turn.time_s <= self.time_s;
-        let is_repeat = earlier.is_some_and(|it| it.has_just_put && it.last.1 == turn);
-        let is_put =
-            !is_repeat && turn.after != Shown::Nothing && turn.before != Some(Shown::Nothing);
-        (!is_backdated || earlier.is_some_and(may_be_new)).then(|| Since {
-            first: earlier.map_or(turn, |it| it.first),
-            first_version: earlier.map_or(version, |it| it.first_version),
+        if is_backdated && !earlier.as_ref().is_some_and(may_be_new) {
+            return None;
+        }
+        let has_ended = earlier
+            .as_ref()
+            .is_some_and(|it| it.has_ended_by(turn.time_s));
+        let mut since = earlier.unwrap_or(Since {
+            first: turn,
+            first_version: version,
             last,
-            puts: earlier.map_or(0, |it| it.puts) + u64::from(is_put),
-            has_just_put: is_put,
-            was_erased: was_erased || turn.erases || is_backdated,
-            cut: cut.or((turn.erases || is_backdated).then_some(version)),
-        })
+            was_erased: false,
+            cut: None,
+            past,
+            unseen: Vec::new(),
+            was_undeleted: false,
+        });
+        // What an import brings then has old numbers and dates, but was not here.
+        if (since.cut.is_some() || has_ended) && (turn.before.is_none() || is_backdated) {
+            since.past = Some(Past::default());
+        }
+        since.last = last;
+        since.was_erased |= turn.erases || is_backdated;
+        since.cut = since
+            .cut
+            .or((has_ended || since.was_erased).then_some(version));
+        match turn.before {
+            Some(before) if before == turn.after => since.unseen.push(version),
+            before => since.was_undeleted |= before == Some(Shown::Nothing),
+        }
+        Some(since)
     }
 
     /// `None` if it is as it was. The history is empty if there is none.
@@ -161,9 +183,8 @@ impl Judge {
         let then = then.map(|at| &history.revisions[at]);
         // † A version with one of AWS's stages outlasts later ones, so any number can be missing.
         let is_dropped = next.is_some_and(|it| it.number > then.map_or(0, |it| it.number) + 1)
-            && !since
-                .zip(then)
-                .is_some_and(|(it, then)| it.has_put_all_after(then, history));
+            && !(since.filter(|_| self.sees_all).zip(then))
+                .is_some_and(|(it, then)| it.followed(then));
         let then = then.filter(|_| !is_dropped);
         match self.sees_all {
             true => self.by_changes(history, then, is_dropped, since?),
@@ -181,7 +202,6 @@ impl Judge {
         }
     }
 
-    /// An end that has moved later stays, as each rotation moves it.
     pub fn lifetime(&self, history: &History, since: Option<&Since>, now_ms: u64) -> Lifetime {
         let Some(since) = since.filter(|_| self.sees_all) else {
             return Lifetime::Stays;
@@ -192,12 +212,43 @@ impl Judge {
             (End::Unknown, Some(_)) => Lifetime::Unknown,
             (End::At(end_s), present_ms) => match 1000 * u64::from(end_s) {
                 end_ms if end_ms <= now_ms => Lifetime::Ended,
-                end_ms if present_ms.is_some_and(|it| it + SAME_END_MS >= end_ms) => {
-                    Lifetime::Stays
-                }
+                end_ms if present_ms >= Some(end_ms + 1000) => Lifetime::WasShorter(end_ms),
+                end_ms if present_ms >= Some(end_ms) => Lifetime::Stays,
                 end_ms => Lifetime::Becomes(Some(end_ms)),
             },
         }
+    }
+
+    /// Which of the history's revisions were hidden at the time, as far as that is known.
+    pub fn past(&self, history: &History, since: Option<&Since>) -> Past {
+        let since = since.filter(|_| self.sees_all);
+        let Some((since, mut past)) = since.and_then(|it| Some((it, it.past.clone()?))) else {
+            return Past::default();
+        };
+        // After an erasure or an expiry, later revisions can have the same numbers.
+        if since.cut.is_some() {
+            let old = (history.revisions.iter()).rfind(|it| it.created_s <= self.time_s);
+            past.newest = past.newest.min(old.map_or(0, |it| it.number));
+            past.hidden.retain(|it| *it <= past.newest);
+            past.deletion.take_if(|_| old.is_none());
+        }
+        past
+    }
+
+    /// Whether an older version can be read, of which nothing tells if it could at the time.
+    pub fn may_have_opened(&self, history: &History, since: &Since, step: Option<Step>) -> bool {
+        let mut old = (history.revisions.iter()).filter(|it| it.created_s <= self.time_s);
+        let (Some(then), None) = (old.next_back(), &since.past) else {
+            return false;
+        };
+        let is_put = |version: &u64| history.revisions.iter().any(|it| it.version == *version);
+        let is_open = |it: &Kept| match step {
+            Some(Step::Restore(_)) if !is_live(then) => !it.is_destroyed,
+            _ => is_live(it),
+        };
+        let was_shown = since.first.before != Some(Shown::Nothing);
+        let is_left = !was_shown && is_live(then) && current(history) != Some(then);
+        (since.was_undeleted || !since.unseen.iter().all(is_put)) && (is_left || old.any(is_open))
     }
 
     /// With some of the changes at most, it does what the history shows, unless they contradict that.
@@ -239,7 +290,9 @@ impl Judge {
         let has_kept = since.has_kept(history, self.latest_s);
         let then = then.filter(|it| has_kept && it.deleted_s.is_none_or(|at| at > self.time_s));
         match then {
-            _ if since.first.before == Some(Shown::Nothing) => self.hide_or_delete(history),
+            _ if since.first.before == Some(Shown::Nothing) => {
+                hide_or_delete(history, &self.past(history, Some(since)))
+            }
             // † Hiding it and bringing back what was never current here could each be what is meant.
             _ if has_kept && since.has_imported(history, self.time_s) => {
                 Some(Step::Lost(Loss::Imported(since.first.time_s)))
@@ -268,29 +321,25 @@ impl Judge {
             None => Some(Step::Lost(Loss::PerhapsOtherKind)),
         }
     }
+}
 
-    /// For a secret that no read gave. Only AWS's last delete is noted, and not when it was undone, so in doubt it counts.
-    fn hide_or_delete(&self, history: &History) -> Option<Step> {
-        let (note, all) = (
-            Note::of(&history.labels).unwrap_or_default(),
-            &history.revisions,
-        );
-        let may_have_stood = note.deletion.as_ref().is_some_and(|deletion| {
-            let took_name =
-                |it: &Kept| deletion.time_s < it.created_s && it.created_s <= self.time_s;
-            history.created_s <= self.time_s && !all.iter().any(took_name)
-        });
-        // If that delete had hidden the version of that time, the older ones would still be hidden with it.
-        let mut then = all.iter().filter(|it| it.created_s <= self.time_s);
-        let is_still_hidden =
-            |it: &Kept| !it.is_destroyed && it.deleted_s.is_some_and(|at| at <= self.time_s);
-        let went_alone = then.next_back().is_some_and(is_still_hidden) && then.any(is_live);
-        let stands = note.deletion_at(all.last()?.version).is_some();
-        match may_have_stood && !went_alone && !stands && all.iter().any(is_live) {
-            true => Some(Step::Delete),
-            false => hide(history),
-        }
+/// For a secret that no read gave.
+fn hide_or_delete(history: &History, past: &Past) -> Option<Step> {
+    let note = Note::of(&history.labels).unwrap_or_default();
+    let stands = note
+        .deletion_at(history.revisions.last()?.version)
+        .is_some();
+    let is_new = |it: &Kept| is_live(it) && !past.shows(it.number);
+    let is_open = shows_hidden(history, past) || (!stands && history.revisions.iter().any(is_new));
+    match past.deletion.is_some() && is_open {
+        true => Some(Step::Delete),
+        false => hide(history),
     }
+}
+
+/// Whether a version can be read that was hidden in this past.
+pub fn shows_hidden(history: &History, past: &Past) -> bool {
+    (history.revisions.iter()).any(|it| is_live(it) && past.hides(it.number))
 }
 
 fn hide(history: &History) -> Option<Step> {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_client::{Code, Error, History, Kept};
+use kedge_core::revise::Past;
 use serde_json::{Value, json};
 
 use super::plan::{Lifetime, Step, current};
@@ -23,6 +24,10 @@ pub struct Plan {
     pub as_text: BTreeSet<String>,
     /// And those with one of AWS's stages on a version that was made or deleted since.
     pub staged: BTreeSet<String>,
+    /// Of the entries, the versions that were hidden then.
+    pub pasts: BTreeMap<String, Past>,
+    /// Those with an older version that can be read, and may have been deleted then.
+    pub perhaps_opened: BTreeSet<String>,
     /// Why it can't say which secrets have been erased or undeleted.
     pub blind: Option<Error>,
 }
@@ -78,6 +83,10 @@ impl Plan {
                 }
                 Step::Hide => ("hide", "it did not exist then".into()),
                 Step::Delete => ("hide", "with every version, as DeleteSecret had".into()),
+                Step::HideOlder => (
+                    "hide",
+                    "only the older versions that were deleted then".into(),
+                ),
                 Step::Lost(loss) if loss.is_certain() => ("lost", loss.why()),
                 Step::Lost(loss) => ("perhaps_lost", loss.why()),
             };
@@ -130,7 +139,8 @@ impl Plan {
             .iter()
             .filter(|it| *it.1 == Lifetime::Unknown);
         let ending = Vec::from_iter(unknown.map(|it| it.0.clone()));
-        let [as_text, staged] = [&self.as_text, &self.staged].map(|it| Vec::from_iter(it.clone()));
+        let [as_text, staged, opened] = [&self.as_text, &self.staged, &self.perhaps_opened]
+            .map(|it| Vec::from_iter(it.clone()));
         let differences = [
             (
                 &ending,
@@ -143,6 +153,10 @@ impl Plan {
             (
                 &staged,
                 "have one of AWS's stages on a version that was made or deleted since, so move or remove that stage, or undelete its version",
+            ),
+            (
+                &opened,
+                "may show older versions that were deleted then, which nothing records before format 6, so check `kedge history` and delete those",
             ),
         ];
         let differences = differences.iter().filter(|it| !it.0.is_empty());
@@ -174,6 +188,7 @@ impl Plan {
             "unsure_lifetimes": ending,
             "unsure_kinds": self.as_text,
             "later_stages": self.staged,
+            "unsure_versions": self.perhaps_opened,
             "shows_all_erased": self.blind.is_none(),
         });
         Report { text, json, exit }

@@ -5,6 +5,7 @@ use kedge_agent::aws::Secret;
 use kedge_client::{History, Kept};
 use kedge_core::{
     limits::MAX_VALUE_BYTES,
+    revise::Past,
     stages::{CURRENT, MAX_VERSIONS, Note, Version},
 };
 
@@ -101,7 +102,11 @@ pub fn without_versions(labels: Bytes) -> Bytes {
 
 /// Whether a stage that no put moves gives a version from after this time. Once nothing more is to be undeleted, one
 /// that has been deleted since counts too.
-pub fn is_restaged_since(history: &History, time_s: u32, is_settled: bool) -> bool {
+pub fn is_restaged_since(
+    history: &History,
+    (time_s, past): (u32, &Past),
+    is_settled: bool,
+) -> bool {
     let Some(note) = Note::of(&history.labels) else {
         return false;
     };
@@ -113,7 +118,9 @@ pub fn is_restaged_since(history: &History, time_s: u32, is_settled: bool) -> bo
             > time_s;
         match kept.deleted_s {
             _ if kept.is_destroyed => false,
-            Some(deleted_s) => is_settled && !is_later && deleted_s > time_s,
+            Some(deleted_s) => {
+                is_settled && !is_later && deleted_s > time_s && !past.hides(kept.number)
+            }
             None => is_later,
         }
     };

@@ -8,7 +8,7 @@ use kedge_core::{
         Digest, DigestKey, Effect, Entries, Entry, Header, Notes, Packed, PutsAt, PutsRecord,
         Record,
     },
-    revise::Former,
+    revise::{Former, Past},
     write::Receipt,
 };
 
@@ -37,6 +37,7 @@ pub(crate) struct Decisions {
     /// The revisions that each [`Entry::Puts`] replaces, in `old_steps`, and the write that has its value.
     pub appended: Vec<(PutsAt, ClientWrite)>,
     pub old_steps: Vec<u8>,
+    pub pasts: Vec<(u64, Past)>,
     pub receipts: Vec<Receipt>,
     /// The writes that had effects, with their versions and dates. One of several secrets comes once for each, with its place.
     pub authors: Vec<(ClientWrite, usize, u64, u64)>,
@@ -68,6 +69,7 @@ impl Decisions {
             replaced: Vec::with_capacity(self.replaced.len()),
             appended: Vec::with_capacity(self.appended.len()),
             old_steps: Vec::with_capacity(self.old_steps.len()),
+            pasts: Vec::new(),
             receipts: Vec::with_capacity(self.receipts.len()),
             authors: Vec::with_capacity(self.authors.len()),
         };
@@ -81,6 +83,7 @@ impl Batch {
             replaced,
             appended,
             old_steps,
+            pasts,
             receipts,
             authors,
         } = self.decisions;
@@ -134,6 +137,7 @@ impl Batch {
             audit: audit.into(),
             shifts: shifts.into(),
             formers,
+            pasts,
         };
         PackedBatch {
             term: self.header.term,

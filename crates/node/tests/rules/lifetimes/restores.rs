@@ -2,7 +2,7 @@
 
 use kedge_core::{
     limits::MAX_VALUE_BYTES,
-    revise::{Copied, CopiedRevision},
+    revise::{Copied, CopiedRevision, Past},
     write::{Part, Restore, To},
 };
 
@@ -14,6 +14,7 @@ fn restore(scene: &mut Scene, to: To) -> Restore {
         unchanged_since: scene.history(Values::Writers).version,
         expires_ms: None,
         labels: None,
+        past: Default::default(),
     }
 }
 
@@ -50,6 +51,28 @@ fn a_restore_brings_back_a_deleted_secrets_value_with_its_end_and_labels() {
     let given = restore(&mut scene, To::Given);
     scene.write(beside_a_put(given));
     assert_eq!(scene.readable(), ["old", "good", "good", "given"]);
+}
+
+#[test]
+fn a_restore_hides_what_its_past_had_hidden_with_the_copies_made_since() {
+    for to in [To::Same, To::Kept(5)] {
+        let mut scene = Scene::keeping_deletes();
+        scene.begin_rotation();
+        if to != To::Same {
+            scene.act(Action::Delete);
+        }
+        let past = Past {
+            newest: 2,
+            hidden: vec![1],
+            deletion: None,
+        };
+        let back = Restore {
+            past,
+            ..restore(&mut scene, to)
+        };
+        scene.write(beside_a_put(back));
+        assert_eq!(scene.readable(), ["current", "pending", "current"]);
+    }
 }
 
 #[test]

@@ -54,7 +54,8 @@ fn a_version_that_is_dated_after_the_time_must_be_among_the_changes() {
         latest_s: 100,
         sees_all: true,
     };
-    let is_missed = |first| judge.is_missed(&history, judge.since(None, (first, turn)).as_ref());
+    let is_missed =
+        |first| judge.is_missed(&history, judge.since(None, (first, turn), None).as_ref());
     assert_eq!([2, 3].map(is_missed), [false, true]);
 }
 
@@ -115,7 +116,7 @@ fn turn(time_s: u32, before: Shown, after: Shown) -> Turn {
 fn step(history: &History, changes: &[(u64, Turn)]) -> Option<Step> {
     let since = changes
         .iter()
-        .fold(None, |since, it| JUDGE.since(since, *it));
+        .fold(None, |since, it| JUDGE.since(since, *it, None));
     JUDGE.step(history, since.as_ref())
 }
 
@@ -193,7 +194,7 @@ fn a_lifetime_that_is_over_does_not_begin_again() {
     };
     let (history, since) = (
         history(&[(1, 10, None), (2, 60, None)]),
-        JUDGE.since(None, (2, put)),
+        JUDGE.since(None, (2, put), None),
     );
     let at = |now_ms| JUDGE.lifetime(&history, since.as_ref(), now_ms);
     assert_eq!(

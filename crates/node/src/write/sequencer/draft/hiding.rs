@@ -7,8 +7,9 @@ use kedge_core::{
     limits::MAX_VALUE_BYTES,
     log::{Record, Revision, ValueRef},
     query::Kept,
-    revise::Revise,
+    revise::{Past, Revise},
     stages::{Deletion, MAX_VERSIONS, Note},
+    write::To,
 };
 
 use super::revisions::Edit;
@@ -30,12 +31,7 @@ impl Edit {
         match (revise, revise.whole_since()) {
             (Revise::Delete(_), Some(_)) => self.delete_whole(),
             (Revise::Undelete(_), Some(_)) => self.reopen(newest[0]),
-            (Revise::Delete(_), None) => {
-                self.hide(&all);
-                if let Some(deletion) = &mut self.note.deletion {
-                    deletion.numbers.retain(|it| all.binary_search(it).is_err());
-                }
-            }
+            (Revise::Delete(_), None) => self.delete(&all),
             (Revise::Undelete(_), None) => {
                 // It ends AWS's delete, and is what an agent of 0.5.0 sends for that.
                 if named.contains(&newest[0]) && self.record.binned_s().is_none() {
@@ -51,6 +47,40 @@ impl Edit {
         // Whoever clears away old versions does not mean the current one.
         let is_unnamed = all.contains(&newest[0]) && !named.contains(&newest[0]);
         (!is_unnamed || self.record.revisions.last() == before.as_ref()).then_some(())
+    }
+
+    /// Opens and hides versions for a rollback.
+    pub fn go_back(&mut self, to: To, past: &Past) {
+        let newest = self.newest_number();
+        let whole = BTreeSet::from_iter(past.deletion.iter().flatten());
+        let mut hidden = past.hidden.clone();
+        let shown = match to {
+            To::Kept(number) => {
+                self.reopen(number);
+                Some(number)
+            }
+            To::Same => Some(newest),
+            To::Given => None,
+            To::Hidden => {
+                hidden.extend(self.record.current().map(|it| it.number));
+                None
+            }
+            To::Deleted => {
+                hidden.retain(|it| !whole.contains(it));
+                self.delete_whole_as_in(past);
+                None
+            }
+        };
+        let (mut all, staying) = (
+            self.with_copies(&hidden),
+            self.with_copies(shown.as_slice()),
+        );
+        all.retain(|it| staying.binary_search(it).is_err() || past.hides(*it));
+        all.retain(|it| Some(*it) != shown);
+        // † Or a rollback would leave, or even make, a value readable that was deleted at its time.
+        if !all.is_empty() {
+            self.delete(&all);
+        }
     }
 
     /// Whether AWS's interface has deleted it, or may have.
@@ -135,6 +165,30 @@ impl Edit {
             self.configure(Default::default()).inherited = None;
         }
         self.change(numbers, |it| it.deleted_s = None);
+    }
+
+    /// The numbers are in order.
+    fn delete(&mut self, numbers: &[u64]) {
+        self.hide(numbers);
+        if let Some(deletion) = &mut self.note.deletion {
+            deletion
+                .numbers
+                .retain(|it| numbers.binary_search(it).is_err());
+        }
+    }
+
+    /// An older version that had been undeleted by itself stays open.
+    fn delete_whole_as_in(&mut self, past: &Past) {
+        let live = self.record.revisions.iter().filter(|it| it.is_live());
+        let mut open = Vec::from_iter(live.map(|it| it.number));
+        let shown = Vec::from_iter(open.iter().copied().filter(|it| past.shows(*it)));
+        let (shown, on_top) = (
+            self.with_copies(&shown),
+            self.with_copies(&[self.newest_number()]),
+        );
+        open.retain(|it| shown.binary_search(it).is_ok() && on_top.binary_search(it).is_err());
+        self.delete_whole();
+        self.change(&open, |it| it.deleted_s = None);
     }
 
     fn delete_whole(&mut self) {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use kedge_core::{
+    limits::MAX_VALUE_BYTES,
     log::{Effect, Key, Record, ValueRef},
     policy::Quota,
     revise::Revise,
@@ -26,7 +27,9 @@ impl Draft {
         match action {
             Action::Revise(Revise::Destroy(_)) => self.own_labels(record, facts),
             _ if record.expired => self.remaining_labels(record, facts),
-            Action::Delete | Action::Revise(Revise::Purge) => Some(Bytes::new()),
+            Action::Delete | Action::Revise(Revise::Purge) if record.current().is_some() => {
+                Some(Bytes::new())
+            }
             _ => self.own_labels(record, facts),
         }
     }
@@ -75,6 +78,14 @@ impl Draft {
 
     pub(super) fn labels_at(&self, version: u64, labels: &[u8]) -> Option<ValueRef> {
         (!labels.is_empty()).then(|| self.hashed(version, labels).shortened())
+    }
+
+    /// Gives the record these labels with its present note, and returns their bytes.
+    pub(super) fn store_note(&self, edit: &mut Edit, labels: &[u8]) -> Option<Bytes> {
+        // If there is no room for a deletion, a restore brings back only the newest version.
+        let noted = (edit.note.within(labels)).filter(|it| it.len() <= MAX_VALUE_BYTES)?;
+        edit.relabel(&noted, self.labels_at(edit.record.version, &noted));
+        Some(noted)
     }
 
     pub(super) fn hashed(&self, version: u64, bytes: &[u8]) -> ValueRef {

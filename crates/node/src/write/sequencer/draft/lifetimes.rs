@@ -23,6 +23,7 @@ use kedge_store::{Queue, Usage};
 use super::{
     Draft, Facts,
     forgotten::{self, MAX_WOBBLE_MS, SLACK_MS},
+    restores,
     revisions::REVISION_BYTES,
     secrets::{RECORD_BYTES, disk_bytes},
 };
@@ -470,6 +471,7 @@ impl Draft {
         }
         let (value, revisions) = (Bytes::new(), record.revisions.len());
         self.bytes += REVISION_BYTES * revisions.saturating_sub(2);
+        self.note_past(record.version, restores::past(Some(&old), &[]), facts);
         self.push(Some(old), Effect::Put { record, value }, facts);
         revisions
     }

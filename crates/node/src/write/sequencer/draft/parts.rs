@@ -6,7 +6,7 @@ use kedge_core::{
     limits::MAX_ANSWER_BYTES,
     log::{Key, Record, ValueRef},
     policy::Quota,
-    write::{Action, Outcome, Part, To, Versions, Write},
+    write::{Action, Outcome, Part, Versions, Write},
 };
 
 use super::{Draft, Facts, bin, restores};
@@ -54,7 +54,7 @@ impl Draft {
             if write.action == Action::Delete && old.as_ref().is_none_or(Record::is_gone) {
                 let ended = old.filter(|it| it.expired);
                 expired.extend(ended.map(|it| Some((self.remaining_labels(&it, facts)?, it))));
-            } else if current.is_some() || restore.is_none_or(|it| it.to != To::Hidden) {
+            } else if restore.is_none_or(|it| restores::has_work(it, kept)) {
                 changes.push(Change {
                     copied: restore.and_then(|it| restores::to_copy(it, kept)),
                     value: part.value.clone(),
@@ -121,8 +121,7 @@ impl Draft {
         let plans = changes.into_iter().map(|it| {
             let version = versions.of(it.place).expect("each change has one");
             let (target, value) = ((it.key, it.old.as_ref(), version), it.value.as_ref());
-            let restore = it.part.restore.as_ref().filter(|it| it.to != To::Deleted);
-            let effect = if let Some(restore) = restore {
+            let effect = if let Some(restore) = &it.part.restore {
                 self.plan_restore(quota, target, (restore, value, &it.labels), job, facts)?
             } else {
                 let hash = value.map_or([0; 16], |it| self.digest_key.value_hash(it));
@@ -133,15 +132,17 @@ impl Draft {
             let given = it.part.restore.as_ref().and_then(|it| it.labels.clone());
             let bequest = self.bequeathed(it.old.as_ref(), &it.labels, &it.write.action, quota);
             let labels = bin::noting(bequest, given.as_deref().unwrap_or_default()).or(given);
-            Ok((it.place, labels, it.old, effect))
+            let past = restores::past(it.old.as_ref(), &it.labels);
+            Ok((it.place, labels, past, it.old, effect))
         });
         let plans: Result<Vec<_>, Outcome> = plans.collect();
         *self.usage(app, facts) = usage;
         let (mut plans, mut relabelled) = (plans?, Vec::new());
 
         plans.sort_by_key(|it| it.0);
-        for (place, labels, old, effect) in plans {
+        for (place, labels, past, old, effect) in plans {
             relabelled.extend(labels.map(|it| (effect.key().clone(), it)));
+            self.note_past(effect.version(), past, facts);
             let version = self.push(old, effect, facts);
             self.note_author(job.clone(), place, version);
         }

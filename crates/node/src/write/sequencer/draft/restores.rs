@@ -1,10 +1,12 @@
-//! Deciding a part of a batch that puts a secret back as it was.
+//! Noting how a secret was before each change, and deciding a part of a batch that puts it back so.
 
 use bytes::Bytes;
 use kedge_core::{
-    log::{Effect, Key, Record, Revision, ValueRef},
+    format::Format,
+    log::{Effect, Key, Record, ValueRef},
     policy::Quota,
-    revise::Revise,
+    revise::Past,
+    stages::Note,
     write::{Outcome, Restore, To},
 };
 
@@ -12,6 +14,13 @@ use super::{Draft, Facts, bin, revisions::REVISION_BYTES};
 use crate::message::ClientWrite;
 
 impl Draft {
+    /// `version` is that of the change's first effect.
+    pub(super) fn note_past(&mut self, version: u64, past: Past, facts: &Facts<'_>) {
+        if facts.format >= Format::V6 {
+            self.decisions.pasts.push((version, past));
+        }
+    }
+
     /// `kept` is as [`bin::kept`] gives it.
     pub(super) fn can_restore(
         &self,
@@ -26,9 +35,8 @@ impl Draft {
             && match restore.to {
                 To::Kept(number) => is_in_time && kept.and_then(|it| it.value(number)).is_some(),
                 To::Given => is_in_time,
-                To::Hidden => true,
-                To::Deleted => kept
-                    .is_some_and(|it| !it.is_gone() && it.revisions.iter().any(Revision::is_live)),
+                To::Hidden | To::Same => true,
+                To::Deleted => has_work(restore, kept),
             }
     }
 
@@ -46,21 +54,24 @@ impl Draft {
         let heir = bin::heir(kept, self.lifetimes.now_s()).filter(|_| restore.to == To::Given);
         let record = heir.or_else(|| kept.cloned());
         let mut edit = self.edit(record.unwrap_or(Record::empty(key)), version, labels, quota);
-        match restore.to {
-            To::Kept(number) => edit.reopen(number),
-            To::Given if restore.expires_ms.is_some() && edit.is_restorable() => {
-                return Err(Outcome::Restorable);
-            }
-            To::Given => {}
-            To::Deleted => unreachable!("it is planned as a write of its own is"),
-            To::Hidden => _ = edit.turn(&Revise::Delete(None)),
+        let deletion = edit.note.deletion.clone();
+        if restore.to == To::Given && restore.expires_ms.is_some() && edit.is_restorable() {
+            return Err(Outcome::Restorable);
         }
-        if restore.to != To::Hidden {
-            if restore.expires_ms.is_some() && !self.has_room_to_expire(app, quota, facts) {
-                return Err(Outcome::QuotaExceeded);
-            }
-            edit.record.expires_ms = restore.expires_ms;
+        edit.go_back(restore.to, &restore.past);
+        // As any delete, it goes on whatever the app has used up.
+        if restore.to.only_hides() {
+            let is_noted = edit.note.deletion != deletion;
+            let noted = is_noted.then(|| self.store_note(&mut edit, labels));
+            edit.mark_change(old);
+            let (record, value) = (edit.record, noted.flatten().unwrap_or_default());
+            self.bytes += REVISION_BYTES * record.revisions.len() + value.len();
+            return Ok(Effect::Put { record, value });
         }
+        if restore.expires_ms.is_some() && !self.has_room_to_expire(app, quota, facts) {
+            return Err(Outcome::QuotaExceeded);
+        }
+        edit.record.expires_ms = restore.expires_ms;
         let (stored, bytes) = value.map(|it| self.brought(version, it, job)).unzip();
         let former_labels = edit.record.details.as_ref().and_then(|it| it.labels);
         if let Some(labels) = &restore.labels {
@@ -80,6 +91,38 @@ impl Draft {
         let value = bytes.unwrap_or_default();
         self.bytes += REVISION_BYTES * record.revisions.len() + value.len();
         Ok(Effect::Put { record, value })
+    }
+}
+
+/// `labels` are the record's.
+pub(super) fn past(old: Option<&Record>, labels: &[u8]) -> Past {
+    let deletion = |old: &Record| {
+        let newest = old
+            .revisions
+            .last()
+            .filter(|it| !it.is_live() && !old.is_gone())?;
+        Some(
+            Note::of(labels)?
+                .deletion_at(newest.version)?
+                .numbers
+                .clone(),
+        )
+    };
+    let mut past = old.map(Past::of).unwrap_or_default();
+    let numbers = old.and_then(deletion).map(Vec::into_iter);
+    past.deletion = numbers.map(|all| all.filter(|it| past.hides(*it)).collect());
+    past
+}
+
+/// One that only hides may find nothing to hide.
+pub(super) fn has_work(restore: &Restore, kept: Option<&Record>) -> bool {
+    let shown = kept.filter(|it| !it.is_gone());
+    let mut live = (shown.iter().flat_map(|it| &it.revisions)).filter(|it| it.is_live());
+    match restore.to {
+        To::Kept(_) | To::Given => true,
+        To::Hidden if shown.and_then(Record::current).is_some() => true,
+        To::Hidden | To::Same => live.any(|it| restore.past.hides(it.number)),
+        To::Deleted => live.next().is_some(),
     }
 }
 

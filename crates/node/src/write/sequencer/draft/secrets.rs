@@ -4,7 +4,6 @@ use bytes::Bytes;
 use kedge_core::{
     format::Format,
     ids::AppId,
-    limits::MAX_VALUE_BYTES,
     log::{Effect, Key, Record, Revision, Settings, ValueRef},
     named::{KeyChange, KeyRefusal},
     policy::Quota,
@@ -15,7 +14,7 @@ use kedge_core::{
 
 use kedge_store::Usage;
 
-use super::{Draft, Facts, bin, revisions::Edit};
+use super::{Draft, Facts, bin, restores, revisions::Edit};
 use crate::{HashedWrite, message::ClientWrite};
 
 pub(super) use super::revisions::REVISION_BYTES;
@@ -90,21 +89,27 @@ impl Draft {
             self.erase_leaving(expired, labels.clone(), facts);
         }
         let bequest = self.bequeathed(old.as_ref(), &labels, &write.action, quota);
+        let (first, past) = (
+            self.header.version + 1,
+            restores::past(old.as_ref(), &labels),
+        );
         if let Action::Revise(Revise::Amend(amendment)) = &write.action {
             let mut outcome =
                 self.amend((key.clone(), old, &labels), quota, amendment, job, facts)?;
             if let Outcome::Done { version } = &mut outcome {
+                self.note_past(first, past, facts);
                 self.relabel(&key, bin::noting(bequest, &amendment.labels), facts);
                 *version = self.header.version;
             }
             return Some(outcome);
         }
-        let target = (key.clone(), old.as_ref(), self.header.version + 1);
+        let target = (key.clone(), old.as_ref(), first);
         let (effect, outcome) =
             match self.plan(quota, target, (write, *value_hash, &labels), job, facts) {
                 Ok(plan) => plan,
                 Err(outcome) => return Some(outcome),
             };
+        self.note_past(first, past, facts);
         self.push(old, effect, facts);
         let given = match &write.action {
             Action::Revise(Revise::Configure { labels, .. }) => labels.as_deref(),
@@ -198,14 +203,7 @@ impl Draft {
         // A deletion ends by itself when the newest revision comes back.
         let is_back = edit.record.current().is_some() && old.and_then(Record::current).is_none();
         let is_noted = edit.note.deletion != deletion && !is_back;
-        // If there is no room for it, a restore brings back only the newest version.
-        if is_noted
-            && let Some(noted) = edit
-                .note
-                .within(labels)
-                .filter(|it| it.len() <= MAX_VALUE_BYTES)
-        {
-            edit.relabel(&noted, self.labels_at(version, &noted));
+        if is_noted && let Some(noted) = self.store_note(&mut edit, labels) {
             bytes = noted;
         }
         edit.mark_change(old);
