@@ -57,7 +57,7 @@ pub(crate) struct Fellow {
     pub lag_ms: u64,
     /// Its machine's [lag](kedge_core::lag), and when that was heard.
     pub measured: Option<(Duration, Duration)>,
-    /// Its last vote was well ahead of this replica's.
+    /// Its last vote was well ahead of this replica's, or was withheld because its clock is.
     is_ahead: bool,
     /// When it last made the other votes lapse.
     leapt_at: Option<Duration>,
@@ -222,8 +222,8 @@ impl Fellows {
         self.links().filter_map(|id| Some((id, self.get(&id)?)))
     }
 
-    /// Returns whether the vote has newly passed `bar_ms`. The other votes may then be from before
-    /// a pause that this replica did not notice, so they must be heard again.
+    /// Returns whether the vote has newly passed `bar_ms`, or is newly withheld, as after a long pause. The other
+    /// votes may then be from before a pause that this replica did not notice, so they must be heard again.
     pub fn record_vote(
         &mut self,
         id: &IncarnationId,
@@ -233,7 +233,8 @@ impl Fellows {
         let Some(fellow) = self.attested.get_mut(id) else {
             return false;
         };
-        let was_ahead = std::mem::replace(&mut fellow.is_ahead, clock_ms >= bar_ms);
+        let is_ahead = clock_ms >= bar_ms || clock_ms == 0;
+        let was_ahead = std::mem::replace(&mut fellow.is_ahead, is_ahead);
         let has_leapt = fellow.is_ahead
             && !was_ahead
             && fellow.leapt_at.is_none_or(|at| now >= at + LEAPS_APART);

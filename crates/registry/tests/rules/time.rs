@@ -203,6 +203,24 @@ fn no_confirm_after_an_outage_gives_the_time_at_which_it_began() {
 }
 
 #[test]
+fn a_replica_that_missed_a_pause_does_not_count_a_vote_from_before_it() {
+    for pause in [MINUTE, MONTH] {
+        for [stood, away] in [[0, 1], [1, 2]] {
+            let mut world = World::with_replicas(3).with_members(3);
+            let leader = world.leader().unwrap();
+            let back_ms = world.unix_ms() + pause as u64;
+            world.replicas[(leader + away) % 3].is_cut_off = true;
+            world.run(100);
+            set_clocks(&mut world, pause, pause);
+            world.replicas[(leader + stood) % 3].shift = (0, 0);
+            let times = latest_times(&mut world, 15_000);
+            let behind = back_ms.saturating_sub(times.into_iter().min().unwrap());
+            assert!(behind < 1500, "{behind} ms behind after {pause} ms");
+        }
+    }
+}
+
+#[test]
 fn time_goes_on_whatever_the_members_say_or_fail_to_say() {
     for wall in [-MINUTE, i64::MIN] {
         let mut world = World::serving(3);
