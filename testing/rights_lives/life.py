@@ -46,6 +46,8 @@ class Proposal:
     by: str
     made_at: int
     is_withdrawn: bool = False
+    # In which it was carried out.
+    epoch: int = 0
 
 
 @dataclass
@@ -173,11 +175,11 @@ class Life:
         elif changed:
             objection = f"another order has changed {changed}"
         self.outcome.counts["ended proposals that were signed"] += bool(objection)
-        self.conclude(
-            proposal.order,
-            self.note(self.world.run(signer, "proposal", "sign", file)),
-            objection,
-        )
+        said = self.note(self.world.run(signer, "proposal", "sign", file))
+        # A repeat of the newest order may get its first answer again.
+        if not (said.json.get("changed") and said.json["epoch"] == proposal.epoch):
+            self.conclude(proposal.order, said, objection)
+        proposal.epoch = proposal.epoch or said.json.get("epoch", 0)
 
     def conclude(self, order: Order, said: Said, objection: str | None) -> None:
         """The cluster may refuse any order. It is then held to having changed nothing."""

@@ -282,8 +282,9 @@ class Clients(Order):
         for client in self.topics(model):
             if self.verb == "revoke":
                 model.revoked.setdefault(client, []).append(model.second)
+                model.revoked_in.setdefault(client, set()).add(self.app)
             else:
-                model.revoked.pop(client, None)
+                model.restore(client, self.app)
 
 
 @dataclass
@@ -319,7 +320,7 @@ class RestoreByTime(Order):
 
     def apply(self, model: Model) -> None:
         for client in self.topics(model):
-            del model.revoked[client]
+            model.restore(client, self.app)
 
 
 def revives(model: Model, name: str, keys: Texts) -> str | None:

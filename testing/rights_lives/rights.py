@@ -46,9 +46,9 @@ def verdicts(model: Model, who: Credential) -> list[Verdict]:
     """There are several where the manual leaves the choice open."""
     match who:
         case Issued():
-            return [*of_issued(model, who)]
+            return [*of_issued(model, who), *half_restored(model, who)]
         case Foreign():
-            return [*of_foreign(model, who)]
+            return [*of_foreign(model, who), *half_restored(model, who)]
         case Token():
             return [*of_token(model, who)]
 
@@ -67,6 +67,12 @@ def serial_of(who: Issued | Foreign) -> Client:
 
 def bars_of(model: Model, *names: Client) -> list[str]:
     return [it[1] for it in names if it in model.revoked]
+
+
+def half_restored(model: Model, who: Issued | Foreign) -> Iterator[Verdict]:
+    """The manual restores a serial number only with the options that revoked it."""
+    if model.revoked_in.get(serial := serial_of(who)) and serial not in model.revoked:
+        yield Verdict(bars=[serial[1]])
 
 
 def of_issued(model: Model, who: Issued) -> Iterator[Verdict]:
