@@ -230,7 +230,13 @@ impl RevokedClients {
         self.keeps_log_times |= other.keeps_log_times;
         let same: BTreeSet<_> = self.leaves.iter().map(Shared::digest).collect();
         let leaves = (other.leaves.iter()).filter(|leaf| !same.contains(&leaf.digest()));
-        for entry in leaves.flat_map(|leaf| leaf.entries()) {
+        for mut entry in leaves.flat_map(|leaf| leaf.entries()) {
+            // Before format 6 a repeat forgot the earlier times, so their lack shows no rollback.
+            if let Some(own) = self.get(entry.id).filter(|it| it.at >= entry.at)
+                && !other.keeps_log_times
+            {
+                entry.logged = own.logged;
+            }
             // † An older view must not undo a restoration.
             if entry.at > self.restored_at && entry.expiry > self.lapsed {
                 self.add(entry);

@@ -6,6 +6,7 @@ mod beacon;
 mod branches;
 mod confirms;
 mod custody;
+mod descent;
 mod dropped_orders;
 mod dropping;
 mod formats;
