@@ -51,6 +51,8 @@ struct Dissent {
     since: Duration,
     /// For too long to be a late vote.
     is_lasting: bool,
+    /// Its reading less this replica's timer, when it was last judged.
+    offset: Duration,
 }
 
 impl Dissents {
@@ -117,7 +119,12 @@ impl BySlot {
             let is_far = read > high + MAX_GAP || arrived + MAX_GAP < low;
             // A late reading speaks against a clock outside its span, but for none within it.
             let is_judged = is_agreed || (may_be_agreed && is_far);
-            dissent.take_if(|it| it.process != process || !(is_judged || it.is_lasting));
+            // The verdict was on another setting of that clock, if it has since been set to cluster time.
+            let offset = read.saturating_sub(cx.now);
+            let is_on_time = reading.ms.abs_diff(cx.state().time_ms) <= MAX_TIME_GAP_MS;
+            let is_mended = |it: &Dissent| is_on_time && it.offset.abs_diff(offset) > MAX_GAP;
+            let stands = |it: &Dissent| is_judged || (it.is_lasting && !is_mended(it));
+            dissent.take_if(|it| it.process != process || !stands(it));
             if is_judged {
                 let is_shown = is_far || dissent.is_some_and(|it| it.is_lasting);
                 let since = dissent.map_or(cx.now, |it| it.since);
@@ -125,6 +132,7 @@ impl BySlot {
                     process,
                     since,
                     is_lasting: cx.since(since) >= SETTLES_IN,
+                    offset,
                 });
             }
         }

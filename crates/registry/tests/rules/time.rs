@@ -315,6 +315,29 @@ fn beside_an_outvoted_clock_one_that_leaps_does_not_take_time_along() {
 }
 
 #[test]
+fn a_clock_that_was_mended_unheard_speaks_against_one_that_has_leapt_since() {
+    let mut world = World::with_replicas(3).with_members(3);
+    let leader = world.leader().unwrap();
+    let (mended, third) = ((leader + 1) % 3, (leader + 2) % 3);
+    world.replicas[mended].shift = (0, -2 * MINUTE);
+    world.run(6000);
+    assert_eq!(world.status().wrong_clocks, [mended as u8]);
+    world.replicas[mended].is_cut_off = true;
+    world.run(3000);
+    world.replicas[mended].shift = (0, 0);
+    world.run(1000);
+    world.replicas[leader].shift = (4 * MINUTE as u64, 4 * MINUTE);
+    world.nodes_shift = 4 * MINUTE;
+    world.run(3000);
+    world.kill_replica(third);
+    world.replicas[mended].is_cut_off = false;
+    for _ in 0..15 {
+        world.run(1000);
+        assert!(lead(&world) < 1500, "{} ms ahead", lead(&world));
+    }
+}
+
+#[test]
 fn a_follower_whose_clocks_swing_holds_up_no_other_replica() {
     let mut world = World::with_replicas(3).with_members(3);
     let slot = (world.leader().unwrap() + 1) % 3;
