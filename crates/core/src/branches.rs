@@ -70,6 +70,9 @@ pub struct Branch {
     pub first_version: u64,
     /// Empty unless a recovery began it.
     pub weighed: Weighed,
+    /// Cluster time at its parent's end, if a cold start began it.
+    #[serde(default, with = "since_6")]
+    pub stopped_ms: u64,
 }
 
 /// What a recovery knew. A node that remembers more was not heard, and must not give that up unasked.

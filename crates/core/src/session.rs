@@ -83,7 +83,7 @@ pub enum ToRegistry {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Registration {
-    /// Carries the nonce of a [`ToNode::Pong`] from this replica, unless the sender has its slot already.
+    /// Carries the nonce of a [`ToNode::Pong`] from this replica, unless the sender has its slot already, or [wants none](NO_SLOT).
     pub attestation: Attestation,
     /// The SubjectPublicKeyInfo behind the incarnation's id.
     pub tls_key: Vec<u8>,
@@ -92,6 +92,10 @@ pub struct Registration {
     /// More host names or addresses for its certificate, such as a load balancer's.
     pub names: Vec<String>,
 }
+
+/// What a process that was removed or replaced attests to, so that it can still object. No replica gives out this nonce,
+/// so none of any release seats that process again.
+pub const NO_SLOT: Nonce = Nonce([0; 16]);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Confirm {
@@ -151,7 +155,7 @@ pub struct Fenced {
 }
 
 impl Fenced {
-    /// From a node that is told that it is revoked, and whose view may show a restoration since. It names no recovery,
+    /// From a node that is turned away, and whose view may show a restoration or a slot since. It names no recovery,
     /// and promises nothing. A replica of release 0.5.0 or earlier takes it for a late answer to one.
     pub fn appeal(view: SignedView) -> Self {
         Self {
@@ -242,6 +246,10 @@ pub struct Links {
     /// It has stood still since the registry was last beyond doubt, and so may have lost its slot unawares.
     #[serde(with = "crate::format::since_6")]
     pub was_paused: bool,
+    /// After a cold start: the highest version in the blocks that it has stored above the head. The registry may have
+    /// anchored those, and forgotten it.
+    #[serde(with = "since_6")]
+    pub tail_version: Option<u64>,
 }
 
 /// The nodes' links make one majority with the receiver in it. `seats` are its better linked half.

@@ -12,6 +12,7 @@ fn history(ends: &[(Cause, u64)]) -> Branches {
         cause,
         group: 0,
         began_ms: 0,
+        stopped_ms: 0,
         key_generation: 0,
         era: 0,
         epoch: (index + 1) * LEAP,

@@ -53,6 +53,7 @@ impl Cluster {
             cause,
             group: 0,
             began_ms: 0,
+            stopped_ms: 0,
             key_generation: 0,
             era: self.era,
             epoch: epoch + rng.random_range(LEAPS),

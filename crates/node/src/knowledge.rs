@@ -36,6 +36,8 @@ const LONG_PAUSE: Duration = Duration::from_millis(500);
 const CHEAP_VIEW_BYTES: usize = 256 << 10;
 /// With a million revoked clients, once in 4 s.
 const WHOLE_VIEW_BYTES_A_MS: u64 = 4000;
+/// A replica remembers it for as long as their link lasts.
+const SHOW_SLOT_EVERY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Knowledge {
     /// The newest of each part. Blank until the first confirm.
@@ -53,6 +55,8 @@ pub(crate) struct Knowledge {
     /// Of the last view that is known to be on the disk.
     pub saved_epoch: u64,
     show_at: Duration,
+    /// When it next shows a registry that turns it away that it has had a slot.
+    show_slot_at: Duration,
     file_key: SecretKey,
     node: NodeId,
     registry: PublicKey,
@@ -135,6 +139,7 @@ impl Knowledge {
             keep_at: Duration::ZERO,
             saved_epoch: 0,
             show_at: Duration::ZERO,
+            show_slot_at: Duration::ZERO,
             file_key,
             node: setup.node,
             registry: setup.root.registry,
@@ -219,8 +224,20 @@ impl Knowledge {
         [self.file.get().cloned(), Some(newest)]
     }
 
-    /// For a registry that calls this node revoked: its view, if that has undone any server's revocation.
-    pub fn view_to_appeal_with(&mut self, now: Duration) -> Option<SignedView> {
+    /// Its view, if that may give it a say: it has undone a server's revocation, or seats a node that is now turned away.
+    pub fn view_to_appeal_with(&mut self, refusal: &Refusal, now: Duration) -> Option<SignedView> {
+        match refusal {
+            Refusal::Revoked => self.view_with_a_restoration(now),
+            Refusal::Rejected(_) if !refusal.is_stranger() && now >= self.show_slot_at => {
+                self.show_slot_at = now + SHOW_SLOT_EVERY;
+                let [view, _] = self.views_to_show(now);
+                view
+            }
+            _ => None,
+        }
+    }
+
+    fn view_with_a_restoration(&mut self, now: Duration) -> Option<SignedView> {
         let [view, _] = self.views_to_show(now);
         let may_concern_it = |subject: &Subject| match subject {
             Subject::Node(node) => *node == self.node,
@@ -253,9 +270,9 @@ impl Knowledge {
     }
 
     /// For a node without a slot, which leaves the check to the registry.
-    pub fn marks_to_tell(&self, known: &Known, refusal: &Refusal) -> Vec<Mark> {
+    pub fn marks_to_tell(&self, known: &Known, stays_out: bool) -> Vec<Mark> {
         // † One that is turned away will see no view, so the registry must compare that time with its foundings.
-        let served = (self.last_service()).filter(|_| matches!(refusal, Refusal::Rejected(_)));
+        let served = (self.last_service()).filter(|_| stays_out);
         let served_ms = served.map(|(_, time_ms)| time_ms.min(MAX_FOUNDING_BY_CLOCK));
         let marks = self.marks(known).filter(|it| it.epoch > 0);
         marks.map(|it| self.to_tell(it).dated(served_ms)).collect()

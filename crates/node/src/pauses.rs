@@ -26,6 +26,11 @@ impl Pauses {
         }
     }
 
+    /// The others have gone on without it, even if old disks give it that slot back.
+    pub fn on_slot_lost(&mut self, now: Duration) {
+        self.woke_at = Some(now);
+    }
+
     pub fn on_confirmed(&mut self, round_started_at: Duration) {
         self.woke_at.take_if(|at| *at < round_started_at);
     }

@@ -1,5 +1,7 @@
 //! What the replicas have lately heard from and about the nodes. Only the roll call needs it to be true.
 
+mod tails;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kedge_core::{
@@ -15,7 +17,7 @@ use crate::{
     admin::Outsider,
     candidate::{Candidate, MAX_SLOTS},
     reach::Graph,
-    roll::{Answer, Roll},
+    roll::{Answer, Log, Roll},
     state::State,
 };
 
@@ -112,14 +114,30 @@ impl Census {
     pub fn record_links(&mut self, id: &IncarnationId, links: Links, now: Duration) {
         if let Some(seated) = self.seated.get(id) {
             let unbroken = (!links.was_paused).then_some(*id);
-            (self.roll).record(seated.slot.node, links.epoch, Answer { unbroken });
+            let log = match (links.is_unchecked, links.tail_version) {
+                (true, _) => Log::Unread,
+                (false, tail_version) => Log::Read { tail_version },
+            };
+            (self.roll).record(seated.slot.node, links.epoch, Answer { unbroken }, log);
             self.graph.record(seated.seat, links, now);
         }
     }
 
     /// The members without whose word a registry that has started cold lets nothing be served.
     pub fn awaited(&self, state: &State) -> Vec<NodeId> {
-        self.roll.awaited(state, |node, proven| {
+        match state.view.policy.excuses_absent {
+            true => Vec::new(),
+            false => self.unheard(state),
+        }
+    }
+
+    /// Whether it goes on without some member only by the standing excuse.
+    pub fn relies_on_the_excuse(&self, state: &State) -> bool {
+        state.view.policy.excuses_absent && !self.unheard(state).is_empty()
+    }
+
+    fn unheard(&self, state: &State) -> Vec<NodeId> {
+        self.roll.unheard(state, |node, proven| {
             // One that is off may have come back with another release, in a history that the disks have lost.
             let is_still_revoked = (self.outsiders.get(node))
                 .is_some_and(|(it, _)| it.refusal == Refusal::Revoked)
@@ -146,7 +164,7 @@ impl Census {
     }
 
     pub fn record_outsider(&mut self, outsider: Outsider, now: Duration) {
-        // A removed process is told so once and asks no more, so nothing shows that it still runs.
+        // A removed process is told so once, and asks for no slot again.
         if outsider.refusal == Refusal::Removed {
             self.outsiders.remove(&outsider.node);
         } else if self.outsiders.len() < MAX_OUTSIDERS

@@ -8,13 +8,15 @@ use std::{
 };
 
 use kedge_core::{
+    branches::Mark,
     clock::Span,
     crypto::SecretKey,
     format::Format,
     ids::{IncarnationId, NodeId, Nonce},
     log::ERA_SHIFT,
     session::{
-        Confirm, Confirmed, FOLLOW_FOR, Fenced, Links, Registration, Stamp, ToNode, ToRegistry,
+        Confirm, Confirmed, FOLLOW_FOR, Fenced, Links, NO_SLOT, Registration, Stamp, ToNode,
+        ToRegistry,
     },
     status::Refusal,
     view::SignedView,
@@ -62,6 +64,10 @@ struct Applicant {
     registration: Box<Registration>,
     /// Whether it has attested to this replica's nonce.
     is_fresh: bool,
+    /// Whether it was removed or replaced, and only wants to be heard.
+    has_left: bool,
+    /// Whether it has shown a view in which it had one, although the present admins don't stand behind it.
+    has_had_a_slot: bool,
     /// The newest format that it reads.
     reads: Format,
 }
@@ -131,15 +137,7 @@ impl Registry {
             }
             ToRegistry::Register(registration) => self.register(from, is_seated, registration),
             ToRegistry::Fenced(fenced) => self.fenced(from, is_seated, fenced),
-            ToRegistry::Object(seen) if is_seated || self.is_believed(&from) => {
-                if let Some(node) = self
-                    .platform_of(&from)
-                    .filter(|it| self.state().heeds(it, &seen))
-                {
-                    self.tell_leader(Errand::Object(node, seen));
-                }
-            }
-            ToRegistry::Object(_) => {}
+            ToRegistry::Object(seen) => self.hear_objection(&from, is_seated, seen),
             _ if !is_seated => self.ask(from, false, Ask::Standing),
             ToRegistry::Petition(id, petition) => self.petition(from, id, petition),
             ToRegistry::Claim { hash } => self.tell_leader(Errand::Claim(from, hash)),
@@ -223,6 +221,8 @@ impl Registry {
             (state.stored_version).is_some_and(|it| it >> ERA_SHIFT == u64::from(state.view.era));
         // † Nodes serve on this word, without any anchor.
         let are_all_heard = self.census.awaited(state).is_empty();
+        // † Until those writes are anchored again, a read could miss one that was acknowledged.
+        let may_read = self.census.lets_read(state, self.now());
         let (census, outputs) = (&self.census, &mut self.outputs);
         self.nodes.stuck.retain(|from, id| {
             let Some(seat) = census.seated.get(from).map(|it| it.seat) else {
@@ -230,7 +230,10 @@ impl Registry {
             };
             let reach = census.graph.reach(seat, *id).filter(|_| are_all_heard);
             match reach.filter(|_| is_era_stored) {
-                Some(reach) => outputs.push_back(Output::ToNode(*from, ToNode::Reach(reach))),
+                Some(mut reach) => {
+                    reach.is_for_keys_only |= !may_read;
+                    outputs.push_back(Output::ToNode(*from, ToNode::Reach(reach)))
+                }
                 None => return census.graph.is_stuck(seat),
             }
             false
@@ -244,7 +247,8 @@ impl Registry {
                 Ok(verified) => verified,
                 Err(refusal) => return self.reject(from, &registration, refusal),
             };
-            let earlier = known.filter(|it| it.is_fresh);
+            let has_left = nonce == NO_SLOT;
+            let earlier = known.filter(|it| it.is_fresh && !has_left);
             let earlier = earlier.map(|it| (it.reads, it.candidate.incarnation.since_epoch));
             let given = self.nodes.nonces.read(&from, nonce);
             let given = given.map(|(reads, epoch)| (reads, epoch + 1));
@@ -257,6 +261,8 @@ impl Registry {
                 candidate,
                 registration,
                 is_fresh: reads.is_some(),
+                has_left,
+                has_had_a_slot: known.is_some_and(|it| it.has_had_a_slot),
                 reads: reads.unwrap_or(Format::NEWEST),
             };
             self.nodes.applicants.insert(from, applicant);
@@ -290,6 +296,7 @@ impl Registry {
 
     fn fenced(&mut self, from: IncarnationId, is_seated: bool, fenced: Box<Fenced>) {
         if let Some(shown) = fenced.view.as_ref().filter(|_| !is_seated) {
+            self.note_former_slot(&from, shown);
             self.hear_appeal(&from, shown);
         }
         match self.platform_of(&from) {
@@ -310,14 +317,39 @@ impl Registry {
         }
     }
 
+    fn hear_objection(&mut self, from: &IncarnationId, is_seated: bool, seen: Mark) {
+        let (state, speaker) = (self.state(), self.speaker(from));
+        let is_believed = is_seated
+            || speaker.is_some_and(|it| state.believes(&it.candidate, it.has_had_a_slot, &seen));
+        // † It answers no fence, so this is all that a recovery hears of it.
+        let is_testimony = state.attempt().is_some()
+            && speaker.is_some_and(|it| it.has_left)
+            && !seen.is_of_view();
+        if let Some(node) = self.platform_of(from).filter(|_| is_believed)
+            && (is_testimony || state.heeds(&node, &seen))
+        {
+            self.tell_leader(Errand::Object(node, seen));
+        }
+    }
+
+    fn note_former_slot(&mut self, from: &IncarnationId, shown: &SignedView) {
+        let state = self.group.machine();
+        if let Some(it) = self.nodes.applicants.get_mut(from)
+            && !(it.has_had_a_slot || state.knows_papers_of(&it.candidate))
+        {
+            it.has_had_a_slot =
+                state.was_seated_in(&it.candidate, &shown.view) && is_genuine(shown, &self.trust);
+        }
+    }
+
     /// A revoked node objects with a view that has its restoration. Nothing else that it says counts.
     fn hear_appeal(&mut self, from: &IncarnationId, shown: &SignedView) {
         let (state, view) = (self.state(), &shown.view);
-        if let Some(it) = self.fresh_candidate(from)
-            && state.knows_papers_of(&it)
-            && state.has_forgotten_restoration(it.node, Some(&it), view)
+        if let Some(speaker @ Applicant { candidate: it, .. }) = self.speaker(from)
+            && (speaker.has_had_a_slot || state.knows_papers_of(it))
+            && state.has_forgotten_restoration(it.node, Some(it), view)
             && (state.attempt().is_some()
-                || (state.may_have_gone_back_on(view) && state.heeds(&it.node, &view.mark())))
+                || (state.may_have_gone_back_on(view.epoch) && state.heeds(&it.node, &view.mark())))
             && is_genuine(shown, &self.trust)
         {
             self.tell_leader(Errand::Object(it.node, view.mark()));
@@ -427,6 +459,9 @@ impl Registry {
         }
         let is_disputed = attempt.is_none() && self.state().is_disputed();
         match question.ask {
+            _ if self.speaker(&from).is_some_and(|it| it.has_left) => {
+                self.ask_what_it_remembers(from)
+            }
             // † It may have joined since the view that was adopted, and have the only copy of later writes.
             Ask::Keys if attempt.is_some() && gives_keys && self.could_join(&from) => {
                 self.admit(from, time_ms)
@@ -446,7 +481,9 @@ impl Registry {
                     .filter(|it| it.head.height > height);
                 self.tell(from, ToNode::Carried(blocks.cloned().collect()));
                 let moved_at = self.census.anchored_at.unwrap_or_default();
+                // † One member of every majority has the head, unless disks went back. Only the absent could tell how far.
                 if self.now() >= moved_at + STANDS_STILL_AFTER
+                    && !self.census.relies_on_the_excuse(self.state())
                     && let Some(header) = self.state().idle_header()
                 {
                     self.tell(from, ToNode::Idle(header));
@@ -462,8 +499,19 @@ impl Registry {
         (self.fresh_candidate(id)).is_some_and(|it| self.state().could_join(&it))
     }
 
-    fn is_believed(&self, id: &IncarnationId) -> bool {
-        (self.fresh_candidate(id)).is_some_and(|it| self.state().believes(&it))
+    fn speaker(&self, id: &IncarnationId) -> Option<&Applicant> {
+        (self.nodes.applicants.get(id)).filter(|it| it.is_fresh || it.has_left)
+    }
+
+    /// Any denial does, but only some make it show the view that gives it a say. It is no outsider, since it wants nothing.
+    fn ask_what_it_remembers(&mut self, id: IncarnationId) {
+        let (state, applicant) = (self.state(), &self.nodes.applicants[&id]);
+        let verdict = applicant
+            .candidate(state.view.format)
+            .check(&state.view, false);
+        let doubt = (verdict.err())
+            .filter(|it| *it == Refusal::Revoked || !state.knows_papers_of(&applicant.candidate));
+        self.tell(id, ToNode::Denied(doubt.unwrap_or(Refusal::Registering)));
     }
 
     fn fresh_candidate(&self, id: &IncarnationId) -> Option<Candidate> {

@@ -2,7 +2,7 @@
 //!
 //! Silence is not consent. A member that is off may be the only one whose disk did not go back.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{
     format::Format,
@@ -19,12 +19,21 @@ pub(crate) struct Answer {
     pub unbroken: Option<IncarnationId>,
 }
 
+/// What a member has last said of the blocks above the head.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Log {
+    Unread,
+    Read { tail_version: Option<u64> },
+}
+
 /// The answers on the registry's present branch. None is on a disk.
 #[derive(Default)]
 pub(crate) struct Roll {
     branch: u64,
     epoch: u64,
-    answers: BTreeMap<NodeId, Answer>,
+    answers: BTreeMap<NodeId, (Answer, Log)>,
+    /// When this replica first found that enough had answered.
+    pub ended_at: Option<Duration>,
 }
 
 impl Roll {
@@ -33,19 +42,39 @@ impl Roll {
         let branch = view.branches.since_epoch();
         if std::mem::replace(&mut self.branch, branch) != branch {
             self.answers.clear();
+            self.ended_at = None;
         }
     }
 
     /// From a node that has checked its memory and its log against the view of this epoch.
-    pub fn record(&mut self, node: NodeId, epoch: u64, answer: Answer) {
+    pub fn record(&mut self, node: NodeId, epoch: u64, answer: Answer, log: Log) {
         if (self.branch..=self.epoch).contains(&epoch) {
-            let known = self.answers.entry(node).or_default();
-            known.unbroken = known.unbroken.or(answer.unbroken);
+            let known = self.answers.entry(node).or_insert((answer, log));
+            (known.0.unbroken, known.1) = (known.0.unbroken.or(answer.unbroken), log);
         }
     }
 
+    pub fn log_of(&self, node: &NodeId) -> Log {
+        self.answers.get(node).map_or(Log::Unread, |it| it.1)
+    }
+
+    /// Whether those that have answered are most members, or most of those that stay.
+    pub fn has_quorum(&self, view: &View) -> bool {
+        let has_answered = |it: &Slot| self.answers.contains_key(&it.node);
+        are_most(members(view), has_answered)
+            || are_most(members(view).filter(|it| !it.leaving), has_answered)
+    }
+
+    /// Of those that have read their logs.
+    pub fn has_majority_run_on(&self, proven: &View) -> bool {
+        has_majority_run_on(proven, |node| {
+            let known = self.answers.get(node).filter(|it| it.1 != Log::Unread);
+            known.map(|it| it.0)
+        })
+    }
+
     /// After a cold start. A sequencer shows that some leader has heard enough.
-    pub fn awaited(
+    pub fn unheard(
         &self,
         state: &State,
         has_no_say: impl Fn(&NodeId, &View) -> bool,
@@ -54,30 +83,45 @@ impl Roll {
         let Some(proven) = state.proven_view().filter(|_| is_due) else {
             return Vec::new();
         };
-        awaited(proven, &state.view, |node| {
-            (self.answers.get(node).copied()).or(has_no_say(node, proven).then(Answer::default))
+        unheard(proven, &state.view, |node| {
+            (self.answers.get(node).map(|it| it.0))
+                .or(has_no_say(node, proven).then(Answer::default))
         })
     }
 }
 
-/// The members of `proven` that must still be heard. `view` is that one, with what was ordered since the doubt arose.
-pub(crate) fn awaited(
+fn members(view: &View) -> impl Iterator<Item = &Slot> + Clone {
+    let slots = view.slots.values().map(|it| &**it);
+    slots.filter(|it| it.state == SlotState::Member)
+}
+
+fn are_most<'a>(
+    slots: impl Iterator<Item = &'a Slot> + Clone,
+    counts: impl Fn(&Slot) -> bool,
+) -> bool {
+    2 * slots.clone().filter(|it| counts(it)).count() > slots.count()
+}
+
+fn has_majority_run_on(proven: &View, answer: impl Fn(&NodeId) -> Option<Answer>) -> bool {
+    // † A process that had its slot in that view remembers all that it has stored since, whatever its disk says.
+    are_most(members(proven), |slot| {
+        let process = answer(&slot.node).and_then(|it| it.unbroken);
+        process.is_some() && process == slot.incarnation.as_ref().map(|it| it.id)
+    })
+}
+
+/// The members of `proven` that must still be heard, unless the standing excuse covers them. `view` is that one, with
+/// what was ordered since the doubt arose.
+pub(crate) fn unheard(
     proven: &View,
     view: &View,
     answer: impl Fn(&NodeId) -> Option<Answer>,
 ) -> Vec<NodeId> {
-    let members = || (proven.slots.iter()).filter(|(_, it)| it.state == SlotState::Member);
-    // † A process that had its slot in that view remembers all that it has stored since, whatever its disk says.
-    let has_run_on = |slot: &Slot| {
-        let process = answer(&slot.node).and_then(|it| it.unbroken);
-        process.is_some() && process == slot.incarnation.as_ref().map(|it| it.id)
-    };
-    let meets_every_quorum =
-        2 * members().filter(|(_, it)| has_run_on(it)).count() > members().count();
-    if meets_every_quorum || view.policy.excuses_absent || view.format < Format::V5 {
+    if has_majority_run_on(proven, &answer) || view.format < Format::V5 {
         return Vec::new();
     }
-    let unexcused = members().filter(|(seat, slot)| {
+    let members = (proven.slots.iter()).filter(|(_, it)| it.state == SlotState::Member);
+    let unexcused = members.filter(|(seat, slot)| {
         // † Or one admin could end the wait, by revoking the very node that would tell.
         let was_revoked = proven.is_banned(slot) && view.is_banned(slot);
         !was_revoked && !view.slots.get(seat).is_some_and(|it| it.accepts_loss)

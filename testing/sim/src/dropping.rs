@@ -557,10 +557,8 @@ fn a_recovery_does_not_go_on_from_a_restarted_majority_whose_removal_no_signer_k
     recovery_waits_in(without_an_issuer(9)?, DROP, unaware)
 }
 
-/// See docs/known-issues.md. All who take part see what they would if only the three had died.
 #[test]
-#[should_panic(expected = "P2")]
-fn known_issue_a_recovery_goes_on_from_a_majority_that_was_cut_off_and_removed() {
+fn nor_from_one_that_was_cut_off_and_has_run_on() {
     let cut_off: Ousting = |world, victims| {
         world.befall(Fate::CutOff, victims);
         world.order(Action::DropSilentAbove(3));

@@ -270,6 +270,7 @@ impl Script {
             group: 0,
             key_generation: self.view.key_generation,
             began_ms: self.unix_ms,
+            stopped_ms: 0,
             era: self.view.era,
             epoch: self.view.epoch,
             term: self.stamp.term,

@@ -96,6 +96,7 @@ fn a_restored_clusters_first_start_leaps_less_than_its_clock_does_in_a_second() 
         cause: Cause::ColdStart,
         group: 0,
         began_ms: 0,
+        stopped_ms: 0,
         key_generation: 0,
         era,
         epoch: 0,

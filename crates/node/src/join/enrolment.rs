@@ -7,7 +7,7 @@ use kedge_core::{
     audit::AuditKey,
     crypto::SecretKey,
     guard::Guard,
-    session::{Admission, Registration, ToRegistry},
+    session::{Admission, NO_SLOT, Registration, ToRegistry},
     status::Refusal,
     view::View,
 };
@@ -70,6 +70,11 @@ impl Enrolment {
         self.refusal().is_some_and(Refusal::is_final)
     }
 
+    /// Whether it was removed or replaced. It then takes no slot again, whatever a registry has forgotten.
+    pub fn has_left(&self) -> bool {
+        matches!(self.refusal, Some(Refusal::Removed | Refusal::Replaced))
+    }
+
     pub fn disk_keys(&self) -> &[SecretKey] {
         self.disk_keys.all()
     }
@@ -127,7 +132,9 @@ impl Enrolment {
     }
 
     pub fn on_denied(&mut self, refusal: Refusal) {
-        self.refusal = Some(refusal);
+        if !self.has_left() {
+            self.refusal = Some(refusal);
+        }
         if self.is_over() {
             self.disk_keys = DiskKeys::default();
         }
@@ -165,6 +172,7 @@ impl Enrolment {
         let Some(nonce) = replicas.nonce(slot) else {
             return;
         };
+        let nonce = if self.has_left() { NO_SLOT } else { nonce };
         if !cx.every(&mut self.next_try, RETRY) {
             return;
         }

@@ -75,6 +75,12 @@ impl Node {
             ToNode::Pong { id, nonce, ready } => {
                 self.replicas.on_pong(slot, id, nonce, ready, self.cx.now)
             }
+            ToNode::Denied(refusal) => {
+                self.knowledge.is_disputed = false;
+                self.enrolment.on_denied(refusal.clone());
+                self.tell_what_it_remembers(slot, &refusal);
+            }
+            _ if self.enrolment.has_left() => {}
             ToNode::Admitted(admission) => {
                 // Before the keys, with which a new audit chain begins.
                 (self.cx.gate.audit_predecessor).store(admission.audit_head.map(Into::into));
@@ -87,11 +93,6 @@ impl Node {
             }
             ToNode::Ruling(..) => {}
             ToNode::Disputed => self.knowledge.is_disputed = true,
-            ToNode::Denied(refusal) => {
-                self.knowledge.is_disputed = false;
-                self.tell_what_it_remembers(slot, &refusal);
-                self.enrolment.on_denied(refusal)
-            }
             ToNode::Confirmed(confirmed) => self.on_confirmed(slot, *confirmed),
             ToNode::Notice(stamp) => {
                 if stamp.epoch > self.cx.view.epoch {
@@ -124,14 +125,13 @@ impl Node {
     /// † Without a slot it gets no confirm, so it leaves the check to the registry. Whatever keeps it out may be
     /// from the very state that went back.
     fn tell_what_it_remembers(&mut self, slot: u8, refusal: &Refusal) {
-        if *refusal == Refusal::Revoked
-            && let Some(view) = self.knowledge.view_to_appeal_with(self.cx.now)
-        {
+        if let Some(view) = self.knowledge.view_to_appeal_with(refusal, self.cx.now) {
             let appeal = Box::new(Fenced::appeal(view));
             self.cx.tell_registry(slot, ToRegistry::Fenced(appeal));
         }
         if !refusal.is_stranger() {
-            for seen in self.knowledge.marks_to_tell(&self.known(), refusal) {
+            let stays_out = matches!(refusal, Refusal::Rejected(_)) || self.enrolment.has_left();
+            for seen in self.knowledge.marks_to_tell(&self.known(), stays_out) {
                 self.cx.tell_registry(slot, ToRegistry::Object(seen));
             }
         }

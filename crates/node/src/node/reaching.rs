@@ -173,6 +173,7 @@ impl Node {
             answered,
             is_unchecked: !self.disk.is_checked(),
             was_paused: self.cx.was_paused(),
+            tail_version: self.tail().version(),
         };
         let replica = self.replicas.best(self.cx.now);
         self.cx.tell_registry(replica, ToRegistry::Links(links));

@@ -9,7 +9,11 @@ use crate::{
     Output,
     join::secret::Secret,
     serve::gate::Resignation,
-    write::sequencer::{Facts, Sequencer},
+    write::{
+        ledger::Ledger,
+        sequencer::{Facts, Sequencer},
+        tail::Tail,
+    },
 };
 
 const RETRY: Duration = Duration::from_millis(200);
@@ -107,6 +111,7 @@ impl Node {
                 ToRegistry::Resign { term: stamp.term },
             );
         }
+        self.go_on_from_the_tail();
         let view = self.cx.view.clone();
         while let Some((sequencer, ledger)) = self.role.sequencer_mut().zip(self.disk.ledger()) {
             let facts = Facts {
@@ -169,7 +174,7 @@ impl Node {
             .filter(|&seat| (known.is_empty() || known.contains(seat)) && Some(seat) != failed)
             .collect();
         self.succession.spent_term = stamp.term;
-        self.role = Role::Sequencer(Box::new(Sequencer::new(
+        let mut sequencer = Box::new(Sequencer::new(
             &stamp,
             ledger.store.applied(),
             &secret,
@@ -177,7 +182,26 @@ impl Node {
             prompt,
             self.tuning.heavy_rate,
             &self.cx,
-        )));
+        ));
+        sequencer.begin_with(self.tail().in_term(stamp.term, self.cx.view.epoch));
+        self.role = Role::Sequencer(sequencer);
+    }
+
+    pub(super) fn tail(&self) -> Tail {
+        let of = |it: &Ledger| Tail::of(&it.store, &self.cx.view, &self.knowledge.stamp);
+        self.disk.ledger().map(of).unwrap_or_default()
+    }
+
+    fn go_on_from_the_tail(&mut self) {
+        if let Some(sequencer) = self
+            .role
+            .sequencer_mut()
+            .filter(|it| it.has_applied_its_tail())
+            && let Some(ledger) = self.disk.ledger()
+            && let Some(secret) = self.secret.as_ref().and_then(Secret::anchored)
+        {
+            sequencer.go_on_from(ledger.store.applied(), &secret, &self.receipts, &self.cx);
+        }
     }
 
     pub(super) fn wind_down(&mut self) {

@@ -7,4 +7,5 @@ pub mod ledger;
 pub mod receipts;
 pub mod relay;
 pub mod sequencer;
+pub mod tail;
 pub mod unsaved;

@@ -597,21 +597,16 @@ fn nor_does_it_if_the_node_is_turned_away() {
     }
 }
 
-/// See docs/known-issues.md. Any power cut in the middle of a write leaves such a block, so it can be no objection.
 #[test]
-#[should_panic(expected = "the last block is dropped")]
-fn known_issue_a_block_whose_anchor_a_node_never_heard_of_is_dropped_by_a_cold_start() {
-    let mut script = Script::serving();
-    let last = child_of(&script.header);
-    script.spread(&last);
-    script.pass(SECOND);
-    assert!(script.has_acked(&last));
-    script.start_cold(LEAP);
-    script.reboot();
-    script.confirm();
-    script.confirm();
-    script.commit_in_term();
-    script.confirm();
-    let is_heard = has_objected(&script) || script.has_applied(&last) || script.refusal().is_some();
-    assert!(is_heard, "the last block is dropped");
+fn a_process_that_has_left_takes_no_slot_again_and_still_tells_what_it_remembers() {
+    for refusal in [Refusal::Removed, Refusal::Replaced] {
+        let mut script = Script::serving();
+        script.tell(ToNode::Denied(refusal.clone()));
+        script.pass(SECOND);
+        script.outputs.clear();
+        script.admit(1);
+        script.tell(ToNode::Denied(Refusal::Registering));
+        assert!(has_objected(&script));
+        assert_eq!(script.refusal(), Some(refusal));
+    }
 }

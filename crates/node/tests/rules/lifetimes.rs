@@ -5,6 +5,7 @@ mod restores;
 mod safeguards;
 mod secret;
 mod stages;
+mod tails;
 mod vetoes;
 
 use std::sync::Arc;

@@ -115,8 +115,14 @@ impl Inquiry {
         }
     }
 
-    pub fn hear_appeal(&mut self, node: NodeId, seen: Mark) {
-        self.witnesses.appellants.insert(node, seen);
+    /// From a node that answers no fence. Of a revoked one, a replica passes on only the view.
+    pub fn hear_outsider(&mut self, node: NodeId, seen: Mark) {
+        if seen.is_of_view() {
+            self.witnesses.appellants.insert(node, seen);
+        } else {
+            let known = self.witnesses.leavers.entry(node).or_insert(seen);
+            *known = std::cmp::max_by_key(seen, *known, |it| (it.era, it.head.height));
+        }
     }
 
     /// Once it has ended: the nodes that are no members, and may have the head. A joiner may lose its slot at once.

@@ -238,7 +238,7 @@ impl Leader {
                 cx.propose(&Command::Object(node, seen));
             }
             Errand::Object(node, seen) => {
-                (self.inquiry.iter_mut()).for_each(|it| it.hear_appeal(node, seen))
+                (self.inquiry.iter_mut()).for_each(|it| it.hear_outsider(node, seen))
             }
             Errand::Fenced(node, from, fenced) => {
                 if let Some(inquiry) = &mut self.inquiry {

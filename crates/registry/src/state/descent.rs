@@ -139,6 +139,12 @@ impl State {
             let leavers = view.slots.values_mut().filter(|it| it.leaving);
             leavers.for_each(|it| Arc::make_mut(it).accepts_loss = true);
         }
+        let is_cold_at_format_6 = cause == Cause::ColdStart && view.format >= Format::V6;
+        // † The admins may have cancelled that removal since, and the member gone on to store more.
+        if is_cold_at_format_6 {
+            let excused = view.slots.values_mut().filter(|it| it.accepts_loss);
+            excused.for_each(|it| Arc::make_mut(it).accepts_loss = false);
+        }
         view.branches.0.push(Branch {
             cause,
             group: leap.group,
@@ -151,6 +157,7 @@ impl State {
             version: self.descent.version,
             first_version: 0,
             weighed: Weighed::default(),
+            stopped_ms: if is_cold_at_format_6 { self.time_ms } else { 0 },
         });
         self.history.clear();
         self.begin_term(None);

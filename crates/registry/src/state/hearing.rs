@@ -1,13 +1,13 @@
 //! Whose memory counts against the registry. That is another question than who may join.
 //!
 //! The state that answers it may be the one that went back. So a node is unheard only if its word may be false:
-//! it is revoked, or only former admins stand behind it.
+//! it is revoked, or only former admins stand behind it and it has never had a slot.
 
 use kedge_core::{
-    branches::{Cause, are_near},
+    branches::{Cause, Mark, are_near},
     foundings::sets,
     ids::NodeId,
-    policy::Subject,
+    policy::{ReleaseState, Subject},
     view::View,
 };
 
@@ -16,8 +16,22 @@ use crate::candidate::Candidate;
 
 impl State {
     /// † A cap, a deprecated release or another process in its slot says nothing about its honesty.
-    pub fn believes(&self, candidate: &Candidate) -> bool {
-        self.knows_papers_of(candidate) && self.revoked(candidate.node, Some(candidate)).is_empty()
+    pub fn believes(&self, candidate: &Candidate, has_had_a_slot: bool, seen: &Mark) -> bool {
+        // It dates its memory by its last service, which an admin's slow clock puts above a later founding's number.
+        let is_given_up = self.view.branches.foundings().any(|it| {
+            (seen.founding).is_some_and(|own| it.weighed.founding < own && own <= it.began_ms)
+        });
+        let was_trusted = has_had_a_slot && !is_given_up && self.may_have_gone_back_on(seen.epoch);
+        (self.knows_papers_of(candidate) || was_trusted)
+            && self.revoked(candidate.node, Some(candidate)).is_empty()
+    }
+
+    /// † Whether `shown`, a view that the registry signed, had let it in. Former admins can certify any new node or release.
+    pub fn was_seated_in(&self, candidate: &Candidate, shown: &View) -> bool {
+        let release = shown.policy.releases.get(&candidate.incarnation.release);
+        shown.seat_of_node(&candidate.node).is_some()
+            && (candidate.is_endorsed(&self.view.policy, true)
+                || release.is_some_and(|it| *it != ReleaseState::Revoked))
     }
 
     /// Whether the present admins have certified its platform and its release, or have left them in use.
@@ -44,9 +58,9 @@ impl State {
 
     /// † Whether it can have lost that view at all. A revoked node that has the first root can sign any, and must not
     /// stop a registry that has never started cold, or has not since the admins accepted a loss.
-    pub fn may_have_gone_back_on(&self, shown: &View) -> bool {
+    pub fn may_have_gone_back_on(&self, epoch: u64) -> bool {
         (self.view.branches.last()).is_some_and(|it| it.cause != Cause::Loss)
-            && !are_near(shown.epoch, self.view.epoch)
+            && !are_near(epoch, self.view.epoch)
     }
 
     /// The revocations that shut this node out.

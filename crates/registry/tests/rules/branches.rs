@@ -815,6 +815,7 @@ fn a_minority_of_slow_clocks_does_not_help_a_recovery_to_set_the_time_back() {
 #[test]
 fn a_block_of_a_later_epoch_does_not_stand_in_for_its_orders() {
     let mut world = with_app(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     world.must(Action::Revoke(instance("thief")));

@@ -391,5 +391,11 @@ fn an_idle_header_is_given_only_while_the_log_stands_still() {
     (0..5).for_each(|slot| world.kill_replica(slot));
     (0..5).for_each(|slot| world.start_replica(slot));
     world.run(15_000);
-    assert!(is_given(&mut world));
+    assert!(is_given(&mut world), "the roll call holds them back");
+    world.excuse_the_absent();
+    world.script(0..3, |it| it.disk_fails = true);
+    (0..5).for_each(|slot| world.kill_replica(slot));
+    (0..5).for_each(|slot| world.start_replica(slot));
+    world.run(15_000);
+    assert!(!is_given(&mut world), "nothing else would");
 }

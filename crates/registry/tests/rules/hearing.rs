@@ -205,3 +205,31 @@ fn a_node_removed_before_a_cold_start_holds_up_no_recovery() {
     let order = world.recovery(|_| {});
     await_done(&mut world, &order);
 }
+
+#[test]
+fn former_admins_node_is_heard_only_with_a_signed_view_that_seats_it() {
+    for starts_cold in [false, true] {
+        let mut world = World::serving(4);
+        let seated = world.nodes[3].view.clone().unwrap();
+        world.must(Action::Remove(vec![world.nodes[3].id()]));
+        world.until(5000, |it| it.members() == 3);
+        replace_admins(&mut world);
+        if starts_cold {
+            let same = disks(&world);
+            restart_from(&mut world, same);
+        }
+        write_up_to(&mut world, 10);
+        world.reboot(3);
+        world.run(2000);
+        let unsigned = SignedView {
+            seal: key("node", 3).sign(&world.keys.trust.cluster(), seated.view.seal()),
+            ..seated.clone()
+        };
+        for view in [world.nodes[0].view.clone().unwrap(), unsigned] {
+            world.send(3, appeal(&view));
+            assert!(!is_heard(&mut world, objection()));
+        }
+        world.send(3, appeal(&seated));
+        assert_eq!(is_heard(&mut world, objection()), starts_cold);
+    }
+}

@@ -1,9 +1,10 @@
 //! Who must be heard after a cold start, and in a recovery.
 
-use kedge_core::{format::Format, ids::NodeId};
+use kedge_core::{format::Format, ids::NodeId, session::ToNode};
 use kedge_registry::admin::{Action, Answer, Revocation};
 
 use crate::{
+    branches::write_up_to,
     recovery::{await_done, disks, restart_from, stays_pending},
     world::World,
 };
@@ -184,10 +185,8 @@ fn a_member_that_shows_a_recovery_only_its_view_has_not_answered() {
     stays_pending(&mut world, &order, "`kedge recover --accept-loss --dead 0`");
 }
 
-/// See docs/known-issues.md. The slot does not say when its loss was accepted.
 #[test]
-#[should_panic(expected = "it goes on without")]
-fn known_issue_old_disks_bring_back_a_cancelled_removal_with_its_excuse() {
+fn old_disks_bring_back_a_cancelled_removal_without_its_excuse() {
     let mut world = World::serving(3);
     world.script(0..3, |it| it.anchors = false);
     world.must(Action::RemoveWithLoss(vec![world.nodes[2].id()]));
@@ -201,9 +200,52 @@ fn known_issue_old_disks_bring_back_a_cancelled_removal_with_its_excuse() {
         world.nodes[node].view = None;
         world.reboot(node);
     }
-    world.run(5000);
-    assert!(
-        !world.ask_status().awaited().is_empty(),
-        "it goes on without"
-    );
+    let node = waits_for(&mut world, 2);
+    world.must(Action::RemoveWithLoss(vec![node]));
+    world.await_anchors(3000);
+}
+
+#[test]
+fn the_first_sequencer_after_a_cold_start_has_the_latest_stored_write() {
+    for (holder, is_excused) in [(0, false), (1, false), (2, false), (1, true), (2, true)] {
+        let mut world = World::serving(3);
+        if is_excused {
+            world.excuse_the_absent();
+        }
+        world.script([0], |it| it.tail_version = Some(7));
+        world.script([holder], |it| {
+            (it.tail_version, it.opens) = (Some(8), false)
+        });
+        power_cut(&mut world, 3);
+        assert_eq!(world.sequencer(), None, "one has yet to read its disk");
+        world.script([holder], |it| it.opens = true);
+        world.until(3000, |it| it.sequencer().is_some());
+        assert_eq!(world.sequencer(), Some(holder));
+    }
+}
+
+#[test]
+fn a_store_that_never_opens_holds_up_a_cold_start_only_for_a_while() {
+    let mut world = World::serving(3);
+    world.script([2], |it| it.opens = false);
+    power_cut(&mut world, 3);
+    world.await_anchors(15_000);
+}
+
+#[test]
+fn nothing_is_read_before_a_stored_write_is_anchored_again() {
+    for tail_version in [None, Some(7)] {
+        let mut world = World::serving(3);
+        write_up_to(&mut world, 10);
+        world.script(0..3, |it| {
+            (it.reaches_all, it.disk_fails, it.anchors) = (true, true, false)
+        });
+        world.script([2], |it| it.tail_version = tail_version);
+        power_cut(&mut world, 3);
+        let reads = world.nodes[0].boot.heard.iter().filter_map(|it| match it {
+            ToNode::Reach(it) => Some(!it.is_for_keys_only),
+            _ => None,
+        });
+        assert_eq!(reads.max(), Some(tail_version.is_none()));
+    }
 }

@@ -442,10 +442,8 @@ fn turn_a_witness_away(stage: &mut Stage) -> Checked<usize> {
     Ok(write)
 }
 
-/// A known issue: see docs/recovery.md. Former admins could have made it.
 #[test]
-#[should_panic(expected = "runs, and remembers it")]
-fn known_issue_a_node_that_is_turned_away_for_its_admins_is_not_heard() {
+fn a_former_member_is_heard_although_only_former_admins_have_certified_it() {
     let mut stage = cluster(3, 0).unwrap();
     turn_a_witness_away(&mut stage).unwrap();
     stage.pass(5 * SECOND).unwrap();
@@ -458,10 +456,7 @@ fn a_node_that_was_turned_away_is_heard_once_the_present_admins_certify_it() -> 
     ends_in(SHOWN, 1, 3, |stage| {
         let write = turn_a_witness_away(stage)?;
         let machine = stage.world.nodes().end - 1;
-        // Meanwhile the oracle would report the known issue above.
-        stage.world.forks().outcasts.insert(machine);
         stage.pass(5 * SECOND)?;
-        stage.world.forks().outcasts.remove(&machine);
         stage.stop(machine);
         assert!(stage.world.forks().has_applied(machine, write));
         stage.world.reissue(machine);

@@ -22,6 +22,8 @@ pub(super) struct Anchoring {
     term: u64,
     base: Head,
     key: CarryKey,
+    /// † No lower block is anchored alone. That would end the probation, and with it any claim of the tail's rest.
+    pub least: u64,
     /// The height that the registry knows a majority to have stored.
     pub recorded: u64,
     /// The height that this node knows a majority to have stored.
@@ -44,6 +46,7 @@ impl Anchoring {
             term: stamp.term,
             base: stamp.head,
             key,
+            least: 0,
             recorded: stamp.stored,
             stored: stamp.stored,
             requested: None,
@@ -89,6 +92,7 @@ impl Anchoring {
             return;
         }
         let (above, since) = self.requested.unwrap_or((self.recorded, cx.now));
+        let above = above.max(self.least.saturating_sub(1));
         let Some((head, storers)) = tally.choose(above, &cx.view, cx.now) else {
             return;
         };

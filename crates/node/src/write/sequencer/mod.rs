@@ -64,6 +64,10 @@ const NEWS_PERIOD: Duration = Duration::from_millis(10);
 pub(crate) struct Sequencer {
     pub term: u64,
     draft: Draft,
+    /// What it has yet to send of the [tail](crate::write::tail) that it began with.
+    tail: VecDeque<Block>,
+    /// Where that ends, until it is applied. Only then can any write be decided.
+    tail_end: Option<u64>,
     linger: Linger,
     packing: Packing,
     tally: Tally,
@@ -102,14 +106,9 @@ impl Sequencer {
         cx.count(|counters| &counters.terms_sequenced, 1);
         Self {
             term: stamp.term,
-            draft: Draft::new(
-                base,
-                stamp.term,
-                &cx.view,
-                secret.digest_key(),
-                cx.fresh.clone(),
-                receipts,
-            ),
+            draft: draft_from(base, stamp.term, secret, receipts, cx),
+            tail: VecDeque::new(),
+            tail_end: None,
             linger: Linger::default(),
             packing: Packing::new(base),
             tally: Tally::new(prompt, cx),
@@ -126,6 +125,32 @@ impl Sequencer {
             next_sweep: (Duration::ZERO, 0),
             stirred_at: cx.now,
         }
+    }
+
+    pub fn begin_with(&mut self, tail: Vec<Block>) {
+        if let Some(end) = tail.last().map(|it| it.head().height) {
+            tracing::info!(
+                end,
+                "proposing again the blocks that were stored before the cold start"
+            );
+            (self.tail, self.tail_end) = (tail.into(), Some(end));
+            self.anchoring.least = end;
+        }
+    }
+
+    pub fn has_applied_its_tail(&self) -> bool {
+        self.tail_end == Some(self.applied)
+    }
+
+    pub fn go_on_from(
+        &mut self,
+        base: &Header,
+        secret: &MasterSecret,
+        receipts: &Receipts,
+        cx: &Context,
+    ) {
+        self.draft = draft_from(base, self.term, secret, receipts, cx);
+        (self.packing, self.tail_end) = (Packing::new(base), None);
     }
 
     pub fn is_drained(&self) -> bool {
@@ -204,8 +229,8 @@ impl Sequencer {
         }
         self.tally.review(landed, &cx.view, cx.now);
         self.tally.route.shaky.extend(cx.starved.nodes.iter());
-        let mut block = self.next_block(cx);
-        if let Some(inbox) = inbox.filter(|_| block.is_none()) {
+        let (mut block, may_draft) = (self.next_block(cx), self.tail_end.is_none());
+        if let Some(inbox) = inbox.filter(|_| block.is_none() && may_draft) {
             self.decide(inbox, facts, cx);
             block = self.next_block(cx);
         }
@@ -216,7 +241,7 @@ impl Sequencer {
         {
             // Those who missed blocks learn of the gap from this one, and fetch the rest. It is
             // empty, since the cause may as well be load.
-            block = self.flight.back().filter(|block| block.is_empty()).cloned();
+            block = (self.flight.back().filter(|it| it.is_empty() || !may_draft)).cloned();
             if block.is_none() {
                 self.finish_batch(facts, cx);
                 block = self.next_block(cx);
@@ -345,7 +370,7 @@ impl Sequencer {
     }
 
     fn next_block(&mut self, cx: &Context) -> Option<Block> {
-        let block = self.packing.next_block()?;
+        let block = (self.tail.pop_front()).or_else(|| self.packing.next_block())?;
         self.tally.on_sent(block.head(), cx.now);
         self.tally.route.credit = self.window.credit(cx.now);
         self.window.on_sent(block.bytes().len(), cx.now);
@@ -387,8 +412,19 @@ impl Sequencer {
     pub fn carry(&mut self, stamp: &Stamp, cx: &mut Context) {
         // Inside a region, carrying costs every replica a sync, to save far less than a volley has waited.
         let is_worth_it = !self.linger.sees_volleys() || is_far(&self.tally, cx);
-        if is_worth_it && !self.weight.is_heavy {
+        if is_worth_it && !self.weight.is_heavy && self.tail_end.is_none() {
             (self.anchoring).carry(&self.flight, &self.tally, stamp.leader, cx);
         }
     }
+}
+
+fn draft_from(
+    base: &Header,
+    term: u64,
+    secret: &MasterSecret,
+    receipts: &Receipts,
+    cx: &Context,
+) -> Draft {
+    let (key, fresh) = (secret.digest_key(), cx.fresh.clone());
+    Draft::new(base, term, &cx.view, key, fresh, receipts)
 }

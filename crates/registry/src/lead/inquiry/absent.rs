@@ -11,7 +11,17 @@ use crate::roll::{self, Answer};
 impl Review<'_> {
     /// † A majority that has restarted may be on old disks, and only the members that are off could tell.
     pub(super) fn risk_of_the_absent(&self, choice: &Choice) -> Option<String> {
-        let awaited = roll::awaited(choice.view, &self.cx.state().view, |it| self.answer_of(it));
+        let view = Some(&self.cx.state().view).filter(|it| !it.policy.excuses_absent)?;
+        // † Members that were cut off have run on too, and it may have forgotten that the rest went on without them.
+        let has_forgotten = self.has_gone_back(choice);
+        let awaited = roll::unheard(choice.view, view, |node| {
+            let unbroken = self.answer_of(node)?.unbroken.filter(|_| !has_forgotten);
+            Some(Answer { unbroken })
+        });
+        let cause = match has_forgotten {
+            true => "the registry has lost some of its state",
+            false => "most key nodes have restarted",
+        };
         let named = Vec::from_iter(awaited.iter().take(MAX_NAMED).map(|it| format!("{it:.8}")));
         let more = if awaited.len() > MAX_NAMED {
             " ..."
@@ -20,11 +30,20 @@ impl Review<'_> {
         };
         (!awaited.is_empty()).then(|| {
             format!(
-                "most key nodes have restarted, and members that have not answered may remember later writes: \
+                "{cause}, and members that have not answered may remember later writes: \
                  start {}{more}, and mend or undo whatever keeps those from reading their disks",
                 named.join(", ")
             )
         })
+    }
+
+    fn has_gone_back(&self, choice: &Choice) -> bool {
+        let (state, own) = (self.cx.state(), self.recovery.own_stamp);
+        let epoch = choice.view.epoch;
+        state.blank
+            || state.is_disputed()
+            || !(self.recovery.own_view.has_been_through(epoch) || state.has_words_through(epoch))
+            || (self.panel.stamps()).any(|it| (it.era, it.head.height) > (own.era, own.head.height))
     }
 
     fn answer_of(&self, node: &NodeId) -> Option<Answer> {

@@ -44,7 +44,7 @@ struct Way<'a> {
 impl Review<'_> {
     pub(super) fn resumption(&self, choice: &Choice) -> Result<Resumption, Wait> {
         let (state, view) = (self.cx.state(), &self.cx.state().view);
-        let objections = Vec::from_iter(self.objections().map(|it| it.1));
+        let objections = Vec::from_iter(self.objections().chain(self.leavers()).map(|it| it.1));
         let evidence = Evidence::new(
             (state, self.recovery),
             &self.panel,
@@ -114,6 +114,7 @@ impl Review<'_> {
             self.risk_of_a_revoked_witness(choice),
             self.risk_of_rivals(choice),
             self.risk_of_a_shut_disk(choice),
+            self.risk_of_a_leaver(&verdict),
             risk_of_loss(&verdict, tip),
             doubt,
             self.risk_of_the_absent(choice),
@@ -188,6 +189,32 @@ impl Review<'_> {
                 && (!is_stranger || self.panel.witnesses.contains_key(node))
         };
         (all.map(|(&node, &seen)| (node, seen))).filter(has_say)
+    }
+
+    fn leavers(&self) -> impl Iterator<Item = (NodeId, Mark)> {
+        let has_say = |(node, seen): &(NodeId, Mark)| {
+            !is_revoked(&self.cx.state().view, node)
+                && self.panel.judge.relate(node, seen) != Relation::GivenUp
+        };
+        self.inquiry
+            .witnesses
+            .leavers
+            .clone()
+            .into_iter()
+            .filter(has_say)
+    }
+
+    /// Only says who has the block that is lacking.
+    fn risk_of_a_leaver(&self, verdict: &Verdict) -> Option<String> {
+        let has_it = |(node, seen): &(NodeId, Mark)| {
+            let shown = self.panel.witnesses.get(node).and_then(|it| it.tip());
+            verdict.lacks == Some(seen.head.height)
+                && shown.is_none_or(|it| it.height < seen.head.height)
+        };
+        let (node, _) = self.leavers().find(has_it)?;
+        Some(format!(
+            "a process of node {node} that was removed or replaced remembers later blocks: restart it with its disk"
+        ))
     }
 
     /// † No recovery chooses between histories.

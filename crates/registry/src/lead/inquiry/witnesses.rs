@@ -36,6 +36,8 @@ pub(super) struct Witnesses {
     pub keyings: u64,
     /// The revoked nodes that have shown a replica a view with their restoration.
     pub appellants: BTreeMap<NodeId, Mark>,
+    /// The last block that each remembers, of the processes that were removed or replaced.
+    pub leavers: BTreeMap<NodeId, Mark>,
 }
 
 pub(super) struct Witness {
@@ -84,6 +86,7 @@ impl Witnesses {
             news_at: now,
             keyings: 0,
             appellants: BTreeMap::new(),
+            leavers: BTreeMap::new(),
         }
     }
 

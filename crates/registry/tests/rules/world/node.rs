@@ -62,6 +62,8 @@ pub struct Script {
     pub audit: Option<AuditHead>,
     pub disk_fails: bool,
     pub withholds_registration: bool,
+    pub reaches_all: bool,
+    pub tail_version: Option<u64>,
 }
 
 #[derive(Default)]
@@ -107,6 +109,8 @@ impl Default for Script {
             audit: None,
             disk_fails: false,
             withholds_registration: false,
+            reaches_all: false,
+            tail_version: None,
         }
     }
 }
@@ -333,9 +337,15 @@ impl Node {
             ToRegistry::Links(Links {
                 id: now,
                 epoch: view.epoch,
-                answered: Default::default(),
-                is_unchecked: false,
+                answered: (view
+                    .slots
+                    .keys()
+                    .copied()
+                    .filter(|_| self.script.reaches_all))
+                .collect(),
+                is_unchecked: !self.script.opens,
                 was_paused: false,
+                tail_version: self.script.tail_version,
             })
         })
     }

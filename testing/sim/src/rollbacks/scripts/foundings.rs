@@ -46,7 +46,7 @@ impl Stage {
         (self.world.forks()).node_loses_files(machine, [true, loses_note]);
     }
 
-    fn refusal_of(&self, node: usize) -> Option<Refusal> {
+    pub(super) fn refusal_of(&self, node: usize) -> Option<Refusal> {
         let host = &self.world.machines[self.world.nodes().start + node];
         self.world.processes[host.running[0]].refusal()
     }

@@ -1,11 +1,17 @@
 //! Nodes that alone remember a write, and that the registry's old state would not seat or give keys.
 
-use kedge_core::ids::Hash;
+use std::collections::BTreeSet;
+
+use kedge_core::{ids::Hash, status::Refusal};
 use kedge_registry::admin::{Action, Recover, Revocation};
 use kedge_store::Disk;
 
-use super::{ANY, PAST_THE_TRIED_KEYS, SHOWN, cluster, excused, write_under_new_keys};
+use super::{
+    ANY, LARGE, PAST_THE_TRIED_KEYS, SHOWN, cluster, excused, large_values, write_under_new_keys,
+};
 use crate::{
+    clients::{Kind, PROBE_CLIENT},
+    oracle::forks::name_of,
     rollbacks::stage::{SECOND, Stage},
     violation::Checked,
 };
@@ -18,8 +24,12 @@ fn the_last_node_objects(stage: &mut Stage) -> Checked {
 }
 
 fn a_plain_recovery_waits(stage: &mut Stage, because: &str) -> Checked {
+    a_recovery_waits(stage, Recover::default(), because)
+}
+
+fn a_recovery_waits(stage: &mut Stage, terms: Recover, because: &str) -> Checked {
     let status = stage.status(0)?.unwrap();
-    stage.recover(0, Recover::default(), &status);
+    stage.recover(0, terms, &status);
     for _ in 0..25 {
         stage.pursue_recovery()?;
         stage.pass(SECOND)?;
@@ -128,4 +138,75 @@ fn known_issue_a_restored_node_that_has_lost_its_view_is_not_heard() {
         stage.reads_back(write)
     };
     play().unwrap();
+}
+
+/// A node joins, stores a write and is removed. It runs on while the others go back to before it joined.
+fn go_back_beside_a_removed_node(stage: &mut Stage, letters: &str) -> Checked<usize> {
+    let old = stage.mark();
+    stage.grow(1)?;
+    stage.pass(3 * SECOND)?;
+    let write = stage.write()?;
+    let node = stage.world.machines[stage.world.nodes().end - 1].node;
+    assert!(stage.order(0, Action::Remove(vec![node]))?);
+    stage.pass(3 * SECOND)?;
+    stage.strike_as(old, letters);
+    assert_eq!(stage.refusal_of(3), Some(Refusal::Removed));
+    Ok(write)
+}
+
+#[test]
+fn a_removed_node_that_still_runs_stops_the_cluster() -> Checked {
+    let mut stage = cluster(3, 0)?;
+    let write = go_back_beside_a_removed_node(&mut stage, "bbb bbb.")?;
+    the_last_node_objects(&mut stage)?;
+    assert_eq!(stage.refusal_of(3), Some(Refusal::Removed));
+    stage.demand_recovery()?;
+    stage.reads_back(write)
+}
+
+#[test]
+fn a_removed_node_that_still_runs_holds_up_a_recovery() -> Checked {
+    let mut stage = cluster(3, 0)?;
+    let write = go_back_beside_a_removed_node(&mut stage, "eee bbb.")?;
+    stage.pass(5 * SECOND)?;
+    let accept_empty = true;
+    a_recovery_waits(
+        &mut stage,
+        Recover {
+            accept_empty,
+            ..Recover::default()
+        },
+        "restart it with its disk",
+    )?;
+    stage.demand_recovery()?;
+    stage.reads_back(write)
+}
+
+/// The replicas and one node go back to before a write. The other two have stored it, and never heard that it was anchored.
+#[test]
+fn a_cold_start_keeps_a_write_that_members_have_only_stored() -> Checked {
+    for seed in 0..4 {
+        let mut stage = [cluster, excused][seed % 2](3, seed as u64)?;
+        stage.are_writing = false;
+        stage.pass(SECOND)?;
+        let (old, write) = (stage.mark(), stage.world.clients.operations.len());
+        // Too large for the registry to carry, so a majority stores it before it is anchored.
+        let put = Kind::Write(stage.world.put(name_of(write), LARGE));
+        stage.world.begin(PROBE_CLIENT, put, None);
+        let mut stored = old;
+        while stage.world.clients.operations[write].answer.is_none() {
+            let holders = BTreeSet::from_iter(large_values(&stage.world).iter().map(|it| it.0));
+            if stored == old && holders.len() >= 2 {
+                stored = stage.mark();
+            }
+            stage.world.run_for(SECOND / 5000)?;
+        }
+        stage.strike_as(0, "ooo ooo");
+        stage.strike_as(stored, "ooo obb");
+        stage.strike_as(old, "bbb b..");
+        stage.goes_on()?;
+        stage.reads_back(write)?;
+        assert_eq!(stage.count(ANY), 0);
+    }
+    Ok(())
 }

@@ -1,0 +1,100 @@
+//! The blocks that this node has stored above the head of a registry that has started cold.
+//!
+//! They may have been in flight when it stopped, or it may have anchored them and gone back since. Nothing tells
+//! which, and either way their writes may apply. So its first sequencer proposes them again, before any other.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kedge_core::{
+    audit::WriteRecord,
+    format::Format,
+    log::{Block, ERA_SHIFT, Header, Key, Space},
+    session::{MAX_LIFETIME_LAG_MS, Stamp},
+    timing::MAX_SEQUENCER_SLOW_FOR,
+    view::View,
+    wire,
+};
+use kedge_store::Store;
+
+/// One chain from the head, lowest first, whose last block has effects.
+#[derive(Default)]
+pub(crate) struct Tail(Vec<Block>);
+
+impl Tail {
+    pub fn of(store: &Store, view: &View, stamp: &Stamp) -> Self {
+        // Until format 6 the registry lets nodes read meanwhile, and they may see a lifetime end that these blocks renew.
+        let first = view.branches.on_probation(stamp.stored);
+        let Some(first) = first.filter(|_| view.format >= Format::V6) else {
+            return Self::default();
+        };
+        let mut stored = store.stored_headers();
+        // † A term that the registry saw end anchored nothing more, and revocations have relied on that.
+        stored.retain(|it| it.term >= first.after.term);
+        stored.retain(|it| it.version >> ERA_SHIFT <= view.era.into());
+        stored.sort_by_key(|it| it.height);
+        let mut joined = BTreeMap::new();
+        for header in stored {
+            if header.parent == stamp.head.hash || joined.contains_key(&header.parent) {
+                let hash = header.head().hash;
+                joined.extend(store.block(&hash).map(|block| (hash, block)));
+            }
+        }
+        // By version, since a later term may have proposed only a part of it again.
+        let written = joined.values().filter(|it| it.entries().len() > 0);
+        let last = written.max_by_key(|it| it.header().version);
+        let chain = std::iter::successors(last, |it| joined.get(&it.header().parent));
+        let mut chain = Vec::from_iter(chain.cloned());
+        chain.reverse();
+        let mut changed = BTreeSet::new();
+        let late =
+            (chain.iter()).position(|it| was_too_late(it, first.stopped_ms, store, &mut changed));
+        chain.truncate(late.unwrap_or(chain.len()));
+        while chain.pop_if(|it| it.entries().len() == 0).is_some() {}
+        Self(chain)
+    }
+
+    pub fn version(&self) -> Option<u64> {
+        self.0.last().map(|it| it.header().version)
+    }
+
+    /// The same writes, with their versions and receipts, in blocks of this term.
+    pub fn in_term(self, term: u64, floor: u64) -> Vec<Block> {
+        let mut blocks = Vec::<Block>::new();
+        for old in self.0 {
+            let header = Header {
+                parent: blocks
+                    .last()
+                    .map_or(old.header().parent, |it| it.head().hash),
+                term,
+                floor,
+                ..old.header().clone()
+            };
+            let body = &old.bytes()[old.listing()[0].len()..];
+            let bytes = [&wire::encode(&header)[..], body].concat();
+            blocks.push(Block::decode(bytes.into()).expect("its body has been decoded before"));
+        }
+        blocks
+    }
+}
+
+/// † Whether the registry would no longer have anchored it when it stopped, so that reads may have relied on that.
+/// `changed` has the keys of the blocks between the store's state and this one.
+fn was_too_late(
+    block: &Block,
+    stopped_ms: u64,
+    store: &Store,
+    changed: &mut BTreeSet<Key>,
+) -> bool {
+    let is_old = |date_ms: u64| date_ms + (MAX_SEQUENCER_SLOW_FOR.as_millis() as u64) < stopped_ms;
+    let has_ended = |key: &Key| {
+        let end_ms = store
+            .record(key)
+            .filter(|it| !it.expired)
+            .and_then(|it| it.expires_ms);
+        end_ms.is_some_and(|it| it.saturating_add(MAX_LIFETIME_LAG_MS) < stopped_ms)
+    };
+    let mut firsts = (block.effects().iter())
+        .filter(|it| it.key().space == Space::Secret && changed.insert(it.key().clone()));
+    WriteRecord::all(block.audit()).any(|it| is_old(it.time_ms))
+        || firsts.any(|it| it.record().is_some_and(|it| !it.expired) && has_ended(it.key()))
+}

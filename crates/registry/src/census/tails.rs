@@ -1,0 +1,88 @@
+//! After a cold start: which members have stored writes above the head, and so must make the first blocks.
+//!
+//! A registry that went back has forgotten that it anchored those, and a member that never heard of that can't object.
+
+use std::time::Duration;
+
+use kedge_core::{format::Format, ids::NodeId, status::Refusal};
+
+use super::{Census, Seated};
+use crate::{roll::Log, state::State};
+
+/// For a member that runs to read its disk, and become fit to sequence. A restart must end without an admin.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+pub(crate) enum Tails {
+    /// Some member has yet to tell.
+    Unknown,
+    /// The highest version of each running member that has any.
+    Known(Vec<(u64, NodeId)>),
+}
+
+impl Tails {
+    /// Whether no member that `counts` may have stored later writes than this one.
+    pub fn lets_lead(&self, node: &NodeId, counts: impl Fn(&NodeId) -> bool) -> bool {
+        let Self::Known(all) = self else {
+            return false;
+        };
+        let own = all.iter().find(|it| it.1 == *node).map(|it| it.0);
+        own >= all.iter().filter(|it| counts(&it.1)).map(|it| it.0).max()
+    }
+}
+
+impl Census {
+    pub fn review_roll(&mut self, state: &State, now: Duration) {
+        if self.roll.ended_at.is_none()
+            && state.is_on_probation()
+            && self.roll.has_quorum(&state.view)
+            && self.awaited(state).is_empty()
+        {
+            self.roll.ended_at = Some(now);
+        }
+    }
+
+    /// Whether nodes may read before a block is anchored. A member that is yet to answer may still bring a tail.
+    pub fn lets_read(&self, state: &State, now: Duration) -> bool {
+        let has_waited = self.roll.ended_at.is_some_and(|at| now >= at + PATIENCE);
+        let has_none = |it: &Seated| match self.roll.log_of(&it.slot.node) {
+            Log::Unread => has_waited,
+            Log::Read { tail_version } => tail_version.is_none(),
+        };
+        !state.is_on_probation()
+            || state.view.format < Format::V6
+            || self.members().all(|it| has_none(it.1))
+    }
+
+    pub fn tails(&self, state: &State, now: Duration) -> Tails {
+        let is_due = state.view.format >= Format::V6
+            && self.roll.ended_at.is_none_or(|at| now < at + PATIENCE);
+        let Some(proven) = state.proven_view().filter(|_| is_due) else {
+            return Tails::Known(Vec::new());
+        };
+        let members = self.members().filter(|it| may_come_to_store(it.1, now));
+        let logs =
+            Vec::from_iter(members.map(|(_, it)| (self.roll.log_of(&it.slot.node), it.slot.node)));
+        // One of those has stored whatever was acknowledged.
+        let has_read_enough = self.roll.has_majority_run_on(proven);
+        if self.roll.ended_at.is_none()
+            || (!has_read_enough && logs.iter().any(|it| it.0 == Log::Unread))
+        {
+            return Tails::Unknown;
+        }
+        Tails::Known(Vec::from_iter(logs.into_iter().filter_map(|it| match it {
+            (Log::Read { tail_version }, node) => Some((tail_version?, node)),
+            (Log::Unread, _) => None,
+        })))
+    }
+}
+
+fn may_come_to_store(member: &Seated, now: Duration) -> bool {
+    let is_out = |it: &Refusal| {
+        it.is_stranger()
+            || matches!(
+                it,
+                Refusal::Disk(_) | Refusal::Stopping | Refusal::AwaitingSecret
+            )
+    };
+    (member.live_report(now)).is_some_and(|it| !it.refusal.as_ref().is_some_and(is_out))
+}
