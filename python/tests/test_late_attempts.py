@@ -8,9 +8,10 @@ import subprocess
 from contextlib import contextmanager
 
 import conftest
+import kedge
 import pytest
 import test_whole_calls as calls
-from conftest import KEDGE, reserved_port, running, wait_until
+from conftest import KEDGE, PATIENCE, agent_for, reserved_port, running, wait_until
 
 pytest_plugins = ["keys"]
 mover = calls.mover
@@ -75,3 +76,51 @@ def test_vaults_repeat_of_a_write_in_doubt_stays_in_its_app(
     client.put("up", "")
     assert " 403 " in calls.ask(tmp_path, *call)
     assert not client.list(folder).secrets
+
+
+def test_a_repeat_stays_out_of_the_app_of_a_restarted_agent(cluster, folder, tmp_path):
+    calls.admin(cluster, f"app create app-{folder}")
+    calls.admin(cluster, f"app issue app-{folder} --write --out {tmp_path}/new.toml")
+    doubtful, answered = (
+        [f"POST /v1/secret/data/{folder}-{it}", [], '{"data": {}}'] for it in "ab"
+    )
+    named = [
+        json.loads(json.dumps(call).replace("NAME", folder + kind))
+        for kind, call in calls.CALLS.items()
+    ]
+
+    @contextmanager
+    def agent(profile):
+        with (
+            agent_for(cluster, "--socket", tmp_path / "s", profile=profile) as url,
+            kedge.Client.agent(url, timeout=PATIENCE) as client,
+        ):
+            yield client
+
+    def is_left_in_doubt():
+        client.put(folder, "up")
+        with paused(*(it["pid"] for it in cluster["nodes"])):
+            return " 504 " in calls.ask(tmp_path, *doubtful)
+
+    with agent(None) as client:
+        for call in [*named, answered]:
+            wait_until(lambda call=call: " 200 " in calls.ask(tmp_path, *call))
+        wait_until(is_left_in_doubt)
+    with agent(tmp_path / "new.toml") as client:
+        for call in [*named, doubtful]:
+            assert " 200 " not in calls.ask(tmp_path, *call)
+        assert not client.list().secrets
+        wait_until(lambda: " 200 " in calls.ask(tmp_path, *answered))
+
+
+@pytest.mark.parametrize("mover", ["agent"], indirect=True)
+def test_transits_restore_takes_the_way_of_all_writes(mover, folder, tmp_path, there):
+    client, move = mover
+    there.create()
+    body = json.dumps({"backup": there.backup()})
+    call = [f"POST /v1/transit/restore/{folder}", ["Idempotency-Key: 7"], body]
+    client.list(folder)
+    assert " 204 " in calls.ask(tmp_path, *call)
+    move()
+    client.put("up", "")
+    assert " 403 " in calls.ask(tmp_path, *call)

@@ -146,6 +146,27 @@ def test_a_restarted_agent_is_ready_before_its_service_runs(
         wait_until(lambda: len(text(tmp_path / "tries")) > 2 and is_ready())
 
 
+@pytest.mark.parametrize("was_told", [False, True])
+def test_an_agent_does_not_stay_ready_while_its_first_notice_of_a_change_fails(
+    cluster, direct, folder, tmp_path, was_told
+):
+    options = ["--render", f"{folder}/=db", "--on-change", "rm listens"]
+    if was_told:
+        (tmp_path / "listens").touch()
+        with agent_in(tmp_path, cluster, *options):
+            wait_until(lambda: any(tmp_path.glob("db/..told-*")))
+    else:
+        subprocess.run(
+            command(cluster, *options[:2], "--once"), cwd=tmp_path, check=True
+        )
+    direct.put(f"{folder}/password", "new")
+    with agent_in(tmp_path, cluster, *options) as is_ready:
+        wait_until(is_ready)
+        wait_until(lambda: not is_ready())
+        (tmp_path / "listens").touch()
+        wait_until(is_ready)
+
+
 def test_a_secret_gets_its_file_once_the_one_in_its_way_has_gone(
     cluster, direct, folder, tmp_path
 ):

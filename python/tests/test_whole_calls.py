@@ -145,23 +145,6 @@ def ask(tmp_path, request, headers, body=""):
         return caller.recv(1 << 16).decode().partition("\r\n\r\n")[0]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
-def test_known_issue_vaults_repeat_enters_the_app_of_a_restarted_agent(
-    cluster, folder, tmp_path
-):
-    admin(cluster, f"app create app-{folder}")
-    admin(cluster, f"app issue app-{folder} --write --out {tmp_path}/new.toml")
-    call = [f"POST /v1/secret/data/{folder}", [], '{"data": {}}']
-    for profile in (None, tmp_path / "new.toml"):
-        with (
-            agent_for(cluster, "--socket", tmp_path / "s", profile=profile) as url,
-            kedge.Client.agent(url, timeout=PATIENCE) as client,
-        ):
-            wait_until(lambda: ask(tmp_path, *call).split()[1] in ("200", "403"))
-            if profile and client.list().secrets:
-                pytest.fail("it has applied in both apps")
-
-
 CALLS = {
     "keyed": ["PUT /v1/secrets/NAME", ["Idempotency-Key: NAME"], "value"],
     "aws": [

@@ -47,14 +47,13 @@ VALUES: dict[str, list[Any]] = {
     "source": ["platform", "all", "seal"],
     "type": ["aes256-gcm96", "aes128-gcm96", "ed25519", "ecdsa-p256", "ecdsa-p521"],
 }
-WRAPPING = "context nonce padding_scheme"
-CIPHER = f"{WRAPPING} associated_data"
+CIPHER = "context nonce padding_scheme associated_data"
 PROOF = "context algorithm hash_algorithm prehashed signature_algorithm marshaling_algorithm salt_length signature_context"
 OPTIONS = {
     "encrypt": f"{CIPHER} key_version type convergent_encryption reference partial_failure_response_code",
     "decrypt": f"{CIPHER} reference partial_failure_response_code",
-    "rewrap": f"{WRAPPING} key_version reference",
-    "datakey/plaintext": f"{WRAPPING} key_version bits",
+    "rewrap": f"{CIPHER} key_version reference",
+    "datakey/plaintext": f"{CIPHER} key_version bits",
     "hmac": "algorithm hash_algorithm key_version reference",
     "sign": f"{PROOF} key_version reference",
     "verify": f"{PROOF} reference",
@@ -71,7 +70,7 @@ OTHER_NAMES = {
     "context": ["takes no associated data"],
 }
 # Vault's refusals of a request that has only one meaning, which the agent may take.
-ONLY_OF_FORM = "unconvertible type|for padding scheme|or in none|only Pure Ed25519"
+ONLY_OF_FORM = "unconvertible type|or in none"
 RESULTS = {"ciphertext": "decrypt", "hmac": "verify", "signature": "verify"}
 SETTINGS = ["type", "derived", "deletion_allowed", "auto_rotate_period"]
 SETTINGS += ["supports_encryption", "supports_signing"]
@@ -145,7 +144,9 @@ class Comparison:
         taken = []
         for item, their, our in zip(items, theirs, ours):
             if their.get("error") and not our.get("error"):
-                if re.search(ONLY_OF_FORM, their["error"]):
+                # As the manual says, only the agent rewraps what has associated data.
+                binds = path.startswith("rewrap") and item.get("associated_data")
+                if binds or re.search(ONLY_OF_FORM, their["error"]):
                     continue
                 raise Differs(
                     f"Vault refuses, with {their['error']}, and the agent gives {our}"

@@ -73,6 +73,7 @@ pub(crate) struct Backend {
     /// The caller's own `Date`.
     date_ms: Option<u64>,
     call: Option<CallId>,
+    names_app: bool,
     caller: Option<Stream>,
     repeats: Arc<Repeats>,
     keys: Cached<Hash, Key>,
@@ -87,7 +88,12 @@ pub(crate) struct Backend {
 type Cached<K, V> = Option<Arc<Cache<K, V>>>;
 
 impl Backend {
-    pub fn new(client: Client, caching: Caching, stopped: watch::Receiver<bool>) -> Self {
+    pub fn new(
+        client: Client,
+        caching: Caching,
+        repeats: Repeats,
+        stopped: watch::Receiver<bool>,
+    ) -> Self {
         let caches = caching.secrets.map(|lifetime| {
             let of_history = |it: &Option<History>| it.as_ref().map_or(0, |it| it.version);
             let secrets =
@@ -106,8 +112,9 @@ impl Backend {
             client,
             date_ms: None,
             call: None,
+            names_app: false,
             caller: None,
-            repeats: Default::default(),
+            repeats: repeats.into(),
             keys: (caching.keys).map(|lifetime| Cache::new(lifetime, CACHED_KEYS).into()),
             secrets,
             histories,
@@ -122,12 +129,16 @@ impl Backend {
     pub fn for_request(&self, head: &Parts, id: Option<RequestId>, caller: &Stream) -> Self {
         let (mut backend, app) = (self.clone(), kedge_api::app::meant(&head.headers));
         (backend.call, backend.caller) = (CallId::of(head), Some(caller.clone()));
+        backend.names_app = app.is_some();
         // One write would otherwise apply in both apps.
         let first = backend.call.and_then(|it| self.repeats.first(it));
         backend.client = match (app, first) {
             (None, Some(first)) => self.client.for_app_of(&first),
             _ => self.client.for_one_app(app),
         };
+        if head.headers.contains_key("idempotency-key") {
+            backend.client = backend.client.with_callers_keys();
+        }
         if let Some(id) = id {
             backend.client = backend.client.with_request_id(id);
         }
@@ -163,11 +174,6 @@ impl Backend {
     fn is_awaited(&self) -> impl Fn() -> bool + use<> {
         let caller = self.caller.clone();
         move || caller.as_ref().is_none_or(Stream::is_open)
-    }
-
-    /// It begins no write once the caller has hung up.
-    pub fn writer(&self) -> Client {
-        self.client.awaited_while(self.is_awaited())
     }
 
     pub async fn derive(&self, request: &DeriveRequest<'_>) -> Result<Key, Error> {
@@ -268,13 +274,17 @@ impl Backend {
         let names = kedge_core::audit::Verb::each(&write).map(|(_, name)| name.to_owned());
         let cached = caches.map(|caches| (caches, Vec::from_iter(names)));
         let alias = matches!(write.action, Action::LabelKey { .. }).then(|| write.name.clone());
-        let client = self.writer();
+        let client = self.client.awaited_while(self.is_awaited());
         let send = |write, nonce| client.write_under(write, Some(nonce));
-        self.call
-            .inspect(|it| self.repeats.begin_write(*it, &self.client));
-        let written = self
-            .doubts
-            .write(&self.client, write, send, self.is_awaited());
+        let written = async {
+            if let Some(call) = self.call {
+                (self.repeats.begin_write(call, &self.client, self.names_app)).await?;
+            }
+            (self
+                .doubts
+                .write(&self.client, write, send, self.is_awaited()))
+            .await
+        };
         let written = match written.await {
             Err(error)
                 if error.code == Code::Unavailable && age_s >= IDEMPOTENCY_WINDOW.as_secs() =>
@@ -287,7 +297,7 @@ impl Backend {
         };
         let may_yet_apply = (written.as_ref()).is_err_and(|it| it.code == Code::OutcomeUnknown);
         if let Some(call) = self.call.filter(|_| !may_yet_apply && self.is_awaited()()) {
-            self.repeats.end_write(call);
+            self.repeats.end_write(call).await;
         }
         if let Some(alias) = alias {
             self.aliases.invalidate(&alias);

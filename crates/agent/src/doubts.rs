@@ -30,10 +30,32 @@ type IsAwaited = dyn Fn() -> bool + Send + Sync;
 type Flight = (Action, watch::Receiver<()>);
 
 #[derive(Clone, PartialEq, Eq, Hash)]
-enum Subject {
+pub(crate) enum Subject {
     /// The empty name is that of the app's settings.
     Secret(String),
     Key(String),
+}
+
+impl Subject {
+    /// One that is refused, since it needs a version that nothing has.
+    pub fn futile_write(&self, no_version: u64) -> Write {
+        let revise =
+            |name, revise| Write::new(name, Action::Revise(revise), Condition::Version(no_version));
+        match self {
+            Self::Secret(name) if name.is_empty() => {
+                revise(name, Revise::ConfigureApp(Default::default()))
+            }
+            Self::Secret(name) => revise(name, Revise::Undelete(Vec::new())),
+            Self::Key(name) => {
+                let label = Action::LabelKey {
+                    labels: Default::default(),
+                    unchanged_since: no_version,
+                    creates: None,
+                };
+                Write::new(name, label, Condition::Always)
+            }
+        }
+    }
 }
 
 /// A write in flight.
@@ -156,26 +178,12 @@ fn is_overtaken(error: &Error) -> bool {
 
 /// Afterwards the write with this nonce has applied, or never will.
 async fn settle(client: &Client, subject: &Subject, nonce: &SharedNonce) -> Result<(), Error> {
+    // No change to a key has a condition there.
+    if matches!(subject, Subject::Key(_)) && !client.has_format(Format::V5).await? {
+        return Ok(());
+    }
     // It differs each time, or a refusal for the time's sake would be the answer to every later try.
-    let no_version = rand::random::<u64>() | 1 << 63;
-    let revise =
-        |name, revise| Write::new(name, Action::Revise(revise), Condition::Version(no_version));
-    let write = match subject {
-        Subject::Secret(name) if name.is_empty() => {
-            revise(name, Revise::ConfigureApp(Default::default()))
-        }
-        Subject::Secret(name) => revise(name, Revise::Undelete(Vec::new())),
-        // No change to a key has a condition there.
-        Subject::Key(_) if !client.has_format(Format::V5).await? => return Ok(()),
-        Subject::Key(name) => {
-            let label = Action::LabelKey {
-                labels: Default::default(),
-                unchanged_since: no_version,
-                creates: None,
-            };
-            Write::new(name, label, Condition::Always)
-        }
-    };
+    let write = subject.futile_write(rand::random::<u64>() | 1 << 63);
     match client.write_under(write, Some(nonce.clone())).await {
         Err(it) if matches!(it.code, Code::VersionMismatch | Code::IdempotencyKeyReused) => Ok(()),
         Err(it) if it.code == Code::OutcomeUnknown => {

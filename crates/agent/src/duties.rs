@@ -4,7 +4,7 @@ use std::{
     path::PathBuf,
     pin::pin,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -23,13 +23,13 @@ use tokio::{
     net::TcpListener,
     sync::mpsc,
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
     answers,
     folders::{News, Rendering},
-    telling::{Novelty, Service},
+    telling::{Behind, Novelty, Service},
 };
 
 /// A fleet's pings must stay far fewer than its requests.
@@ -39,6 +39,8 @@ const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How long a single render waits for another agent's turn to end.
 const TURN_PATIENCE: Duration = Duration::from_secs(20);
+/// How long the agent is ready for the sake of a service that may be waiting for it. Kubernetes probes so often.
+const START_WINDOW: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Duties {
@@ -54,7 +56,9 @@ pub struct Duties {
 struct Health {
     /// Why the cluster does not serve the agent, and then why each folder is not current.
     troubles: Mutex<Vec<Option<String>>>,
-    is_service_behind: AtomicBool,
+    is_service_behind: Mutex<Behind>,
+    /// When a probe first found it ready although the service may be behind.
+    excused_at: OnceLock<Instant>,
     served: Gauge,
     stale_folders: Gauge,
     renders: Counter,
@@ -122,7 +126,9 @@ impl Duties {
                                 }
                             }
                             None if !it.untold().is_news_to(&service) => Novelty::Known,
-                            None => Novelty::First,
+                            None => Novelty::First {
+                                replaced_files: it.is_new && !it.was_empty,
+                            },
                         };
                         if has_service {
                             let _ = changed.send((it.untold(), novelty));
@@ -138,7 +144,7 @@ impl Duties {
             });
         }
         let untold = health.untold.clone();
-        let is_behind = move |it| health.is_service_behind.store(it, Relaxed);
+        let is_behind = move |it| *health.is_service_behind.lock() = it;
         tasks.spawn(service.keep_told(news, move || _ = untold.inc(), is_behind));
         tasks
     }
@@ -154,6 +160,14 @@ impl Health {
         self.served.set(troubles[0].is_none().into());
         self.stale_folders
             .set(troubles[1..].iter().flatten().count() as i64);
+    }
+
+    fn owes_notice(&self) -> bool {
+        match *self.is_service_behind.lock() {
+            Behind::No => false,
+            Behind::IfItRuns => self.excused_at.get_or_init(Instant::now).elapsed() > START_WINDOW,
+            Behind::Yes => true,
+        }
     }
 
     async fn probe(self: Arc<Self>, client: Client) {
@@ -217,7 +231,7 @@ impl Health {
             all if all.iter().any(Option::is_some) => {
                 Err("a folder is not current; its log says why".into())
             }
-            _ if health.is_service_behind.load(Relaxed) => {
+            _ if health.owes_notice() => {
                 Err("the service has not been told of a change; its log says why".into())
             }
             _ => Ok(()),

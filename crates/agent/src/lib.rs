@@ -9,6 +9,7 @@ pub mod asn1;
 pub mod aws;
 mod backend;
 mod cache;
+mod creation;
 pub mod document;
 #[doc(hidden)]
 pub mod doubts;
@@ -51,7 +52,7 @@ use kedge_client::Client;
 use rustix::process::{Resource, getrlimit};
 use tokio::{io::BufReader, sync::watch};
 
-use crate::{backend::Backend, listener::Protocol, socket::Stream, token::Token};
+use crate::{backend::Backend, listener::Protocol, repeats::Repeats, socket::Stream, token::Token};
 pub use crate::{
     backend::Caching,
     duties::Duties,
@@ -59,6 +60,8 @@ pub use crate::{
     listener::Listener,
     vault::mounts::{Mount, Mounts},
 };
+#[doc(hidden)]
+pub use creation::creation_step;
 use listener::Caller;
 
 /// Each can hold a request's body in memory. Beyond it the oldest that has not shown the token goes,
@@ -80,8 +83,12 @@ pub async fn serve(
     stop: impl Future,
 ) {
     let (stopping, stopped) = watch::channel(false);
+    let repeats = Repeats::new(
+        &client,
+        listeners.iter().rev().find_map(Listener::file_for_calls),
+    );
     let agent = Arc::new(Agent {
-        backend: Backend::new(client, caching, stopped.clone()),
+        backend: Backend::new(client, caching, repeats, stopped.clone()),
         mounts,
         stopped,
     });

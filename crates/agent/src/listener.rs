@@ -39,6 +39,7 @@ enum Kind {
         listener: TcpListener,
         address: SocketAddr,
         token: Token,
+        token_file: PathBuf,
     },
 }
 
@@ -106,6 +107,7 @@ impl Listener {
             address: listener.local_addr()?,
             listener,
             token,
+            token_file: token_file.into(),
         }))
     }
 
@@ -114,6 +116,24 @@ impl Listener {
         match &self.0 {
             Kind::Unix { path, .. } => format!("unix://{}", path.display()),
             Kind::Tcp { address, .. } => format!("http://{address}"),
+        }
+    }
+
+    /// Where the next agent that listens here finds the calls that may be repeated.
+    pub(crate) fn file_for_calls(&self) -> Option<PathBuf> {
+        match &self.0 {
+            Kind::Unix {
+                path,
+                kubernetes_key,
+                ..
+            } => kubernetes_key
+                .is_none()
+                .then(|| path.with_added_extension("calls")),
+            Kind::Tcp {
+                address,
+                token_file,
+                ..
+            } => Some(token_file.with_added_extension(format!("{}.calls", address.port()))),
         }
     }
 

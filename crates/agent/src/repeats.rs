@@ -1,19 +1,24 @@
 //! Keeps a call's repeats in the app of its first attempt, although its caller names none.
 
-use std::{collections::HashMap, time::Duration};
+mod notes;
+
+use std::{collections::HashMap, path::PathBuf, time::Duration};
 
 use hyper::{Method, http::request::Parts};
-use kedge_client::{Client, surroundings::uptime};
+use kedge_client::{Client, Error, surroundings::uptime};
 use kedge_core::{ids::Hash, limits::IDEMPOTENCY_WINDOW};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
-/// Vault's library waits a minute for an answer, and then a few seconds more.
+use self::notes::{Note, Notes};
+
+/// Vault's library waits a minute for an answer, and then a few seconds more. After this one refusal frees the path.
 const UNNAMED_WINDOW: Duration = Duration::from_secs(120);
 /// It remembers at least so many calls, and at most twice as many.
 const CALLS: usize = 16_384;
 
 /// The same for each attempt at a call.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct CallId {
     hash: [u8; 16],
     /// Otherwise it is that of any call with the same method and path.
@@ -39,54 +44,119 @@ impl CallId {
     }
 }
 
-/// The newer calls that have written, and the older ones.
-#[derive(Default)]
-pub(crate) struct Repeats(Mutex<[HashMap<CallId, Call>; 2]>);
+pub(crate) struct Repeats {
+    /// The newer calls that have written, and the older ones.
+    calls: Mutex<[HashMap<CallId, Call>; 2]>,
+    notes: Option<Notes>,
+}
 
 struct Call {
     /// It stays in one app.
     client: Client,
     /// Its writes whose outcomes the caller may lack.
     open: usize,
-    ends: Duration,
+    /// The uptime of its last attempt in that app.
+    at: Duration,
 }
 
 impl Repeats {
-    /// The client of an earlier attempt.
-    pub fn first(&self, id: CallId) -> Option<Client> {
-        let all = self.0.lock();
-        let call = all.iter().find_map(|it| it.get(&id))?;
-        (uptime() < call.ends).then(|| call.client.clone())
+    /// With the calls that an earlier agent has noted in `file`.
+    pub fn new(client: &Client, file: Option<PathBuf>) -> Self {
+        let noted = file.iter().flat_map(|path| {
+            let warn = |error: &_| tracing::warn!("cannot read {path:?}: {error}");
+            notes::read(path).inspect_err(warn).unwrap_or_default()
+        });
+        let older = noted.filter_map(|Note { id, app, at }| {
+            let (client, open, at) = (client.for_one_app(Some(&app)), 1, at?);
+            Some((id, Call { client, open, at }))
+        });
+        Self {
+            calls: [HashMap::new(), older.collect()].into(),
+            notes: file.map(Notes::at),
+        }
     }
 
-    pub fn begin_write(&self, id: CallId, client: &Client) {
-        let (now, [newer, older]) = (uptime(), &mut *self.0.lock());
-        let earlier = newer.remove(&id).or_else(|| older.remove(&id));
-        let mut call = earlier.filter(|it| now < it.ends).unwrap_or_else(|| Call {
-            client: client.clone(),
-            open: 0,
-            ends: now
-                + if id.is_named {
-                    IDEMPOTENCY_WINDOW
-                } else {
-                    UNNAMED_WINDOW
-                },
-        });
-        call.open += 1;
-        if newer.len() >= CALLS {
-            *older = std::mem::take(newer);
+    /// The client of an earlier attempt.
+    pub fn first(&self, id: CallId) -> Option<Client> {
+        let mut all = self.calls.lock();
+        let calls = all.iter_mut().find(|it| it.contains_key(&id))?;
+        let (client, age) = (
+            calls[&id].client.clone(),
+            uptime().saturating_sub(calls[&id].at),
+        );
+        if age >= IDEMPOTENCY_WINDOW
+            || !id.is_named && age >= UNNAMED_WINDOW && !is_current(&client)
+        {
+            calls.remove(&id);
         }
-        newer.insert(id, call);
+        (age < IDEMPOTENCY_WINDOW).then_some(client)
+    }
+
+    /// `is_tied` if its caller names the app, so that the next agent need not know it.
+    pub async fn begin_write(
+        &self,
+        id: CallId,
+        client: &Client,
+        is_tied: bool,
+    ) -> Result<(), Error> {
+        // A new agent learns its app only from an answer.
+        if !is_tied && client.app_changes() == 0 {
+            client.status().await?;
+        }
+        let (at, is_current) = (uptime(), is_current(client));
+        {
+            let [newer, older] = &mut *self.calls.lock();
+            let earlier = newer.remove(&id).or_else(|| older.remove(&id));
+            let (client, open) = (client.clone(), 0);
+            let mut call = earlier.unwrap_or(Call { client, open, at });
+            call.open += 1;
+            call.at = if is_current { at } else { call.at };
+            if newer.len() >= CALLS {
+                *older = std::mem::take(newer);
+            }
+            newer.insert(id, call);
+        }
+        if is_current
+            && !is_tied
+            && let Some(noted) = self.note(id, client, Some(at))
+        {
+            noted.await;
+        }
+        Ok(())
     }
 
     /// Its caller is about to hear what became of it.
-    pub fn end_write(&self, id: CallId) {
+    pub async fn end_write(&self, id: CallId) {
+        let mut noted = None;
         // That answer can still be lost, but only a name tells a repeat from a new call.
-        for calls in self.0.lock().iter_mut().filter(|_| !id.is_named) {
+        for calls in self.calls.lock().iter_mut().filter(|_| !id.is_named) {
             match calls.get_mut(&id) {
                 Some(call) if call.open > 1 => call.open -= 1,
-                _ => drop(calls.remove(&id)),
+                Some(_) => {
+                    noted = calls
+                        .remove(&id)
+                        .and_then(|it| self.note(id, &it.client, None))
+                }
+                None => {}
             }
         }
+        if let Some(noted) = noted {
+            noted.await;
+        }
     }
+
+    fn note(
+        &self,
+        id: CallId,
+        client: &Client,
+        at: Option<Duration>,
+    ) -> Option<impl Future<Output = ()> + use<>> {
+        let app = client.only_app()?.into();
+        Some(self.notes.as_ref()?.add(Note { id, app, at }))
+    }
+}
+
+/// Whether this clone's app is the agent's. One that had none gets that.
+fn is_current(client: &Client) -> bool {
+    client.stays_app(client.app_changes())
 }

@@ -40,8 +40,20 @@ pub(crate) enum Novelty {
     /// Also if a file was only put back, or a command that removes one would never rest.
     Known,
     /// The service may not run yet, and may be waiting for the agent to be ready.
-    First,
+    First {
+        replaced_files: bool,
+    },
     Change,
+}
+
+/// Whether a service is left with secrets that have been replaced.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Behind {
+    #[default]
+    No,
+    /// Unless it has yet to start, which only a pid file would show.
+    IfItRuns,
+    Yes,
 }
 
 /// Ends all that a command has started, unless the command ended by itself.
@@ -67,15 +79,15 @@ impl Service {
         format!("{:.16}", Hash::of("kedge service", &(pid_file, command)))
     }
 
-    /// After each try, `is_behind` hears whether the service is left with secrets that have been replaced.
+    /// `is_behind` hears how things stand after each try.
     pub async fn keep_told(
         self,
         mut news: mpsc::UnboundedReceiver<(Untold, Novelty)>,
         failed: impl Fn(),
-        is_behind: impl Fn(bool),
+        is_behind: impl Fn(Behind),
     ) {
         let (mut untold, mut pause, name) = (BTreeMap::new(), FIRST_PAUSE, self.name());
-        let (mut owes_signal, mut owes_command, mut owes_change) = (false, false, false);
+        let (mut owes_signal, mut owes_command, mut behind) = (false, false, Behind::No);
         // The uptime of the last change whose signal found no process.
         let mut unheard_at = None;
         let has_failed = |result: Result<()>| {
@@ -92,13 +104,14 @@ impl Service {
                     if count == 0 {
                         return;
                     }
-                    owes_change |= heard.iter().any(|(it, novelty)| self.has_older_than(it, *novelty));
+                    let each = heard.iter().map(|(it, novelty)| self.has_older_than(it, *novelty));
+                    behind = each.fold(behind, Behind::max);
                     if heard.iter().any(|it| it.1 != Novelty::Known) {
                         (owes_signal, owes_command, pause) = (true, true, FIRST_PAUSE);
                     }
                     // A restart must not make the agent ready for the length of a try.
-                    if owes_change && heard.iter().any(|it| it.1 == Novelty::First) {
-                        is_behind(true);
+                    if heard.iter().any(|it| matches!(it.1, Novelty::First { .. })) {
+                        is_behind(behind);
                     }
                     untold.extend(heard.into_iter().map(|(it, _)| (it.folder.clone(), it)));
                 }
@@ -109,13 +122,13 @@ impl Service {
                 () = sleep(FIRST_PAUSE), if unheard_at.is_some() && !owes_signal && !owes_command => {
                     if let Some(start) = self.start() {
                         owes_signal = unheard_at.take() >= Some(start);
-                        owes_change = owes_signal;
+                        behind = if owes_signal { Behind::Yes } else { Behind::No };
                     }
                 }
             }
             if owes_signal {
                 let sent = self.send_signal();
-                if let (Ok(is_heard), true) = (&sent, owes_change) {
+                if let (Ok(is_heard), Behind::Yes) = (&sent, behind) {
                     unheard_at = (!is_heard).then(uptime);
                 }
                 owes_signal = has_failed(sent.map(drop));
@@ -129,25 +142,28 @@ impl Service {
                 std::mem::take(&mut untold)
                     .into_values()
                     .for_each(|it| it.told(&name));
-                owes_change = false;
+                behind = Behind::No;
             }
-            if owes_change {
+            if behind == Behind::Yes {
                 untold.values().for_each(|it| it.note_failure(&name));
             }
-            is_behind(owes_change);
+            is_behind(behind);
         }
     }
 
     /// Whether it runs with older files, as far as can be told.
-    fn has_older_than(&self, files: &Untold, novelty: Novelty) -> bool {
-        match (novelty, &self.signal) {
-            (Novelty::Known, _) => false,
-            (Novelty::Change, _) => true,
-            (Novelty::First, None) => files.has_failed(&self.name()),
-            (Novelty::First, Some((_, file))) => {
-                let runs = |pid| test_kill_process(pid) != Err(Errno::SRCH);
-                files.is_change_to(&self.name()) && process_in(file).is_ok_and(runs)
-            }
+    fn has_older_than(&self, files: &Untold, novelty: Novelty) -> Behind {
+        let could_have = match novelty {
+            Novelty::Known => return Behind::No,
+            Novelty::Change => return Behind::Yes,
+            Novelty::First { replaced_files } => replaced_files || files.is_change_to(&self.name()),
+        };
+        let runs = |pid| test_kill_process(pid) != Err(Errno::SRCH);
+        match &self.signal {
+            None if files.has_failed(&self.name()) => Behind::Yes,
+            None if could_have => Behind::IfItRuns,
+            Some((_, file)) if could_have && process_in(file).is_ok_and(runs) => Behind::Yes,
+            _ => Behind::No,
         }
     }
 

@@ -181,6 +181,13 @@ impl Client {
         clone
     }
 
+    /// A clone for another program that chooses its own idempotency keys.
+    #[doc(hidden)]
+    pub fn with_callers_keys(mut self) -> Self {
+        self.asker.chooses_keys = true;
+        self
+    }
+
     /// A clone whose requests have this id in the audit trail. Derives carry none.
     pub fn with_request_id(&self, id: RequestId) -> Self {
         let mut clone = self.clone();
@@ -350,7 +357,7 @@ impl Client {
         }
         let is_of_key = matches!(write.action, Action::Key(_) | Action::ImportKey(_));
         self.writes.fetch_add(1, Relaxed);
-        let answer = self.call(Operation::write(write, nonce)).await;
+        let answer = self.call(Operation::write(write, nonce, &self.asker)).await;
         if (answer.as_ref()).is_err_and(|it| it.code != Code::OutcomeUnknown) {
             self.writes.fetch_sub(1, Relaxed);
         }

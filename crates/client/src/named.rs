@@ -1,12 +1,12 @@
 //! Named keys, which stay in the cluster. Under a lease, a use waits for no other region.
 
+mod import;
+
 use bytes::Bytes;
 use kedge_core::{
-    format::Format,
     frames::Page,
-    named::{KeyChange, KeyImport, KeyInfo, KeyOp, KeyState, KeyUse, KeyUses, Used},
+    named::{KeyChange, KeyInfo, KeyOp, KeyState, KeyUse, KeyUses, Used},
     query::{Found, Query},
-    revise::MAX_KEPT,
 };
 
 use crate::{Action, Client, Code, Condition, Error, Write};
@@ -14,89 +14,7 @@ use crate::{Action, Client, Code, Condition, Error, Write};
 impl Client {
     /// Returns the number of the key's newest version. This client's later uses see the change.
     pub async fn change_key(&self, name: &str, change: KeyChange) -> Result<u32, Error> {
-        self.write_key(name, Action::Key(change)).await
-    }
-
-    /// Makes a key from material that exists elsewhere, or adds the versions that the key lacks.
-    /// Up to eight versions are one atomic write. If a longer import fails part way, repeat it.
-    /// From format 6 the key is [unfinished](KeyInfo::is_unfinished) until then.
-    pub async fn import_key(&self, name: &str, import: &KeyImport) -> Result<u32, Error> {
-        import.check()?;
-        self.needs_format_5("an import").await?;
-        let newest = self.write_parts(name, import).await?;
-        let last = import.versions.last().expect("it was checked");
-        if last.is_retired {
-            return Ok(newest);
-        }
-        let now = self.key(name).await.map_err(unread)?;
-        let is_retired = |key: &KeyInfo, it| key.version(it).is_some_and(|it| it.is_retired);
-        let live = import.versions.iter().filter(|it| !it.is_retired);
-        let live = Vec::from_iter(live.map(|it| it.number));
-        // A source that lacks the newest version is too old to say which are in use.
-        if last.number < newest || !live.iter().any(|it| is_retired(&now, *it)) {
-            now.check_finished()?;
-            return Ok(newest);
-        }
-        let below = live[0];
-        let why = format!(
-            "the key has all these versions, but some that the source uses are retired here; `kedge keys retire --below {below}` brings them back"
-        );
-        Err(Error::new(Code::VersionMismatch, why))
-    }
-
-    /// The same from a source that lists all its versions. It then fails if older ones are in use here.
-    pub async fn import_whole_key(&self, name: &str, import: &KeyImport) -> Result<u32, Error> {
-        let newest = self.import_key(name, import).await?;
-        let first = import.versions[0].number;
-        if first == 1 {
-            return Ok(newest);
-        }
-        let now = self.key(name).await.map_err(unread)?;
-        let live = now.versions.iter().filter(|it| !it.is_retired);
-        let (trimmed, kept): (Vec<_>, Vec<_>) =
-            live.map(|it| it.number).partition(|it| *it < first);
-        if trimmed.is_empty() {
-            return Ok(newest);
-        }
-        // `Retire` also brings versions back, so from here it could undo another client's.
-        let below = kept.first().unwrap_or(&first);
-        let why = format!(
-            "the key has all these versions, but older ones that the source has dropped are in use here; `kedge keys retire --below {below}` retires them"
-        );
-        Err(Error::new(Code::VersionMismatch, why))
-    }
-
-    async fn write_parts(&self, name: &str, import: &KeyImport) -> Result<u32, Error> {
-        let held = (self.key_if_any(name).await?).map_or_else(Vec::new, |it| it.versions);
-        let joint = held.last().map(|it| it.number);
-        let from_joint = (import.versions.iter()).skip_while(|it| Some(it.number) != joint);
-        // A refusal part way would leave a key that no repeat can finish.
-        if held.len() + from_joint.skip(1).count() > MAX_KEPT as usize {
-            let why = "a key has at most 1,000 versions, retired ones too, and this import would give it more; choose another name";
-            return Err(Error::new(Code::VersionMismatch, why));
-        }
-        let format = match self.has_format(Format::V6).await? {
-            true => Format::V6,
-            false => Format::V5,
-        };
-        let mut newest = 0;
-        for part in import.parts(joint, format) {
-            let written = self.write_key(name, Action::ImportKey(part.into())).await;
-            newest = written.map_err(|mut error| {
-                if newest > 0 {
-                    error.message = format!(
-                        "the key has versions up to {newest}, and the rest got: {}",
-                        error.message
-                    );
-                }
-                error
-            })?;
-        }
-        Ok(newest)
-    }
-
-    async fn write_key(&self, name: &str, action: Action) -> Result<u32, Error> {
-        let written = self.write(Write::new(name, action, Condition::Always));
+        let written = self.write(Write::new(name, Action::Key(change), Condition::Always));
         Ok(written.await?.added.map_or(0, |it| it.number as u32))
     }
 
@@ -186,8 +104,4 @@ impl Client {
             .await?
             .data)
     }
-}
-
-fn unread(error: Error) -> Error {
-    error.in_doubt("the key is imported, and reading it back got")
 }

@@ -102,6 +102,7 @@ pub fn parse(text: &str) -> Result<(String, KeyImport), Error> {
     let import = KeyImport {
         versions: numbers.map(version).collect::<Result<_, _>>()?,
         allows_deletion: policy.deletion_allowed,
+        is_trial: false,
     };
     import.check()?;
     Ok((backup.policy.name, import))

@@ -351,6 +351,26 @@ fn a_second_restore_begins_above_the_first_ones_recoveries() {
         version.unwrap() >> kedge_core::log::ERA_SHIFT
     });
     assert!(second >= first + 512);
+
+    // As after 65 restores.
+    let mut files = std::fs::read_dir(old.path(""))
+        .unwrap()
+        .map(|it| it.unwrap().path());
+    let note = files
+        .find(|it| it.to_str().unwrap().contains("/restored-"))
+        .unwrap();
+    std::fs::write(&note, "8191").unwrap();
+    let restore = |more| {
+        run(
+            &old.path(""),
+            None,
+            &format!("restore b --share share {more} {shape}"),
+        )
+    };
+    restore("--out last --old-is-dead").fails(1, "restored-");
+    restore("--out drill --drill").ok();
+    std::fs::remove_file(note).unwrap();
+    restore("--out last --old-is-dead").ok();
 }
 
 /// A limit: see docs/trust-model.md. Without a profile of the old cluster, `restore` can't reach it.

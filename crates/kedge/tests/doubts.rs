@@ -7,7 +7,9 @@ use std::cell::Cell;
 use common::{Cluster, Curl, Running, wait_until};
 use futures_util::{StreamExt as _, stream};
 use kedge_agent::doubts::Doubts;
-use kedge_client::{Action, Client, Code, Condition, Error, KeyChange, Profile, Revise, Write};
+use kedge_client::{
+    Action, Algorithm, Client, Code, Condition, Error, KeyChange, Material, Profile, Revise, Write,
+};
 
 /// Sends `late` and then `next`, but holds the former back until the latter is done. Says whether it still applies.
 fn applies_late(cluster: &Cluster, agents: [&Doubts; 2], late: Write, next: Action) -> bool {
@@ -39,6 +41,7 @@ fn a_write_in_doubt_never_applies_after_the_agents_next_to_that_name() {
     let (cluster, agent) = (Cluster::start(), Doubts::default());
     let configure = Action::Revise(Revise::ConfigureApp(Default::default()));
     let create = Action::Key(KeyChange::Create(Default::default()));
+    let import = Action::ImportKey(Box::new(Material::new(Algorithm::Aes256, &[7; 32]).into()));
     for (late, next) in [
         (
             always("db", Action::Revise(Revise::Purge)),
@@ -46,6 +49,7 @@ fn a_write_in_doubt_never_applies_after_the_agents_next_to_that_name() {
         ),
         (always("", configure.clone()), configure),
         (always("key", Action::Key(KeyChange::Disable)), create),
+        (always("key", import), Action::Key(KeyChange::Retire(1))),
     ] {
         assert!(!applies_late(&cluster, [&agent; 2], late, next));
     }
@@ -142,8 +146,7 @@ fn a_write_that_is_overtaken_is_sent_anew_only_while_its_caller_waits() {
 }
 
 #[test]
-#[should_panic(expected = "it undid a later call")]
-fn known_issue_a_late_kms_change_undoes_what_followed_its_repeat_under_another_id() {
+fn a_late_kms_change_undoes_nothing_that_followed_its_repeat_under_another_id() {
     let (cluster, key) = (Cluster::start(), Action::Key);
     let disable = |id: &str| Write {
         idempotency_key: Some(format!("aws-{id}")),
@@ -152,18 +155,23 @@ fn known_issue_a_late_kms_change_undoes_what_followed_its_repeat_under_another_i
     let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::from_profile(&profile).unwrap();
-        for write in [
-            always("key", key(KeyChange::Create(Default::default()))),
-            disable("repeat"),
-            always("key", key(KeyChange::Enable)),
-        ] {
-            client
-                .write_under(write, Some(Default::default()))
-                .await
-                .unwrap();
+        client
+            .change_key("key", KeyChange::Create(Default::default()))
+            .await
+            .unwrap();
+        let send = |id: String| client.write_under(disable(&id), Some(Default::default()));
+        // Under one lease the last has the repeat's birth, like an attempt that was held.
+        for turn in 0.. {
+            assert!(turn < 200, "each undid a later call");
+            client.renew_lease().await.unwrap();
+            send(format!("repeat-{turn}")).await.unwrap();
+            client.change_key("key", KeyChange::Enable).await.unwrap();
+            if let Err(error) = send(format!("first-{turn}")).await {
+                assert!(error.message.contains("overtaken"), "{error}");
+                break;
+            }
         }
-        let late = client.write_under(disable("first"), Some(Default::default()));
-        assert!(late.await.is_err(), "it undid a later call");
+        assert!(!client.key_state("key").await.unwrap().is_disabled);
     });
 }
 

@@ -34,10 +34,19 @@ fn back_up(cluster: &Cluster) {
     (cluster.admin(&["backup", "--out", file.to_str().unwrap()])).ok();
 }
 
-fn restore_as(cluster: &Cluster, name: &str) -> Ran {
+fn restore(cluster: &Cluster, more: &[&str]) -> Ran {
     let file = cluster.path("backup");
-    let options = ["--app", "demo", "--key", "k", "--as", name];
-    cluster.admin(&[&["restore", file.to_str().unwrap()], &options[..]].concat())
+    cluster.admin(
+        &[
+            &["restore", file.to_str().unwrap(), "--app=demo", "--key=k"],
+            more,
+        ]
+        .concat(),
+    )
+}
+
+fn restore_as(cluster: &Cluster, name: &str) -> Ran {
+    restore(cluster, &["--as", name])
 }
 
 fn signing_key(numbers: RangeInclusive<u32>) -> KeyImport {
@@ -50,6 +59,7 @@ fn signing_key(numbers: RangeInclusive<u32>) -> KeyImport {
     KeyImport {
         versions: numbers.map(version).collect(),
         allows_deletion: false,
+        is_trial: false,
     }
 }
 
@@ -176,10 +186,10 @@ fn a_disabled_key_opens_nothing_during_its_restore() {
     assert_eq!(open().unwrap(), "4242");
 }
 
-fn destroy(cluster: &Cluster) {
+fn destroy(cluster: &Cluster, name: &str) {
     (cluster.admin(&["app", "quota", "demo", "--min-destroy-wait", "0s"])).ok();
-    keys(cluster, "destroy k --wait 0s", "").ok();
-    let confirm = || keys(cluster, "destroy k --confirm", "").text();
+    keys(cluster, &format!("destroy {name} --wait 0s"), "").ok();
+    let confirm = || keys(cluster, &format!("destroy {name} --confirm"), "").text();
     common::wait_until("the wait's end", || confirm().contains("Destroyed"));
 }
 
@@ -190,7 +200,7 @@ fn a_new_key_takes_no_number_of_the_destroyed_one_whose_name_it_has() {
     keys(&cluster, "create other", "").ok();
     keys(&cluster, "create k", "").ok();
     let check = format!("check-hmac k {}", keys(&cluster, "hmac k", "m").ok().trim());
-    destroy(&cluster);
+    destroy(&cluster, "k");
     // An attempt that is refused must not make it forget.
     allow("1");
     keys(&cluster, "create k", "");
@@ -234,10 +244,10 @@ fn an_import_gives_a_destroyed_keys_number_only_to_the_same_key() {
     keys(&cluster, "create k", "").ok();
     let check = format!("check-hmac k {}", keys(&cluster, "hmac k", "m").ok().trim());
     back_up(&cluster);
-    destroy(&cluster);
+    destroy(&cluster, "k");
     // Another key's life must not make it forget.
     keys(&cluster, "create k", "").ok();
-    destroy(&cluster);
+    destroy(&cluster, "k");
     keys(
         &cluster,
         "import k --aes - --encoding hex",
@@ -263,4 +273,56 @@ fn a_later_backup_with_no_new_version_retires_once() {
     keys(&cluster, "retire copy --below 1", "").ok();
     assert!(restore_as(&cluster, "copy").ok().contains("--below 2"));
     assert!(!is_retired());
+}
+
+#[test]
+fn a_destroyed_keys_number_in_any_part_stops_an_import_before_it_writes_and_a_dry_run_too() {
+    let (cluster, runtime) = (Cluster::start(), Runtime::new().unwrap());
+    let client = library(&runtime, &cluster);
+    let import = |key: KeyImport| runtime.block_on(client.import_key("k", &key));
+    import(signing_key(1..=20)).unwrap();
+    keys(&cluster, "disable k", "").ok();
+    back_up(&cluster);
+    let mut stranger = signing_key(99..=99);
+    stranger.versions[0].number = 18;
+    runtime
+        .block_on(client.import_key("copy", &stranger))
+        .unwrap();
+    destroy(&cluster, "copy");
+    for more in [&["--as=copy", "--dry-run"][..], &["--as=copy"]] {
+        restore(&cluster, more).fails(4, "destroyed");
+    }
+    for name in ["--as=k", "--as=free"] {
+        restore(&cluster, &[name, "--dry-run"]).ok();
+    }
+    assert_eq!(keys(&cluster, "list", "").ok(), "k\n");
+
+    let import = |numbers| runtime.block_on(client.import_key("copy", &signing_key(numbers)));
+    import(1..=3).unwrap();
+    assert!(import(1..=20).unwrap_err().message.contains("destroyed"));
+    assert!(keys(&cluster, "sign copy", "m").ok().starts_with("3:"));
+}
+
+#[test]
+fn an_interrupted_restore_gives_the_backups_settings_only_to_a_key_that_it_made() {
+    let (cluster, runtime) = (Cluster::start(), Runtime::new().unwrap());
+    let client = library(&runtime, &cluster);
+    let import = |name, key: KeyImport| runtime.block_on(client.import_key(name, &key)).unwrap();
+    import("k", signing_key(1..=20));
+    for line in ["rotate k --every 90d", "disable k"] {
+        keys(&cluster, line, "").ok();
+    }
+    back_up(&cluster);
+    import("new", signing_key(1..=1).unfinished());
+    import("live", signing_key(1..=1));
+    import("live", signing_key(1..=8).unfinished());
+    for (name, gets_them) in [("new", true), ("live", false)] {
+        restore_as(&cluster, name).ok();
+        let key = runtime.block_on(client.key(name)).unwrap();
+        assert_eq!(
+            [key.state.is_disabled, key.state.rotation_period_s > 0],
+            [gets_them; 2]
+        );
+        assert_eq!(key.versions.iter().filter(|it| !it.is_retired).count(), 20);
+    }
 }

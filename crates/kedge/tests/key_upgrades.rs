@@ -9,7 +9,8 @@ use common::{
     old::{Old, hand_out, servers, start_as},
     wait_until,
 };
-use kedge_client::{Algorithm, Client, Error, KeyImport, Material, Profile};
+use kedge_agent::creation_step;
+use kedge_client::{Algorithm, Client, Error, KeyChange, KeyImport, Kind, Material, Profile};
 use kedge_core::{
     format::Format,
     named::{ContextUse, KeyInfo},
@@ -24,7 +25,11 @@ struct Scene {
 impl Scene {
     /// Its servers are of release 0.5.0.
     fn new() -> Self {
-        let old = Old::of_format(5);
+        Self::at_format(5)
+    }
+
+    fn at_format(format: u8) -> Self {
+        let old = Old::of_format(format);
         let cluster = Cluster::of_release(&old.executable);
         Self { old, cluster }
     }
@@ -41,6 +46,14 @@ impl Scene {
             cluster.await_safe();
         }
         cluster.restart_authority_as(Path::new(KEDGE));
+    }
+
+    fn raise(&self) {
+        wait_until("format 6", || {
+            // It is refused until the registry has heard from the new authority.
+            self.cluster.admin(&["format", "raise"]);
+            self.ask(async |client| client.has_format(Format::V6).await.unwrap())
+        });
     }
 
     fn ask<T>(&self, call: impl AsyncFnOnce(Client) -> T) -> T {
@@ -81,25 +94,21 @@ impl Scene {
         ])
     }
 
-    /// As after a kill between its two writes. Returns the status.
-    fn repeat_create_with_period(&self) -> u16 {
-        self.keys("create k");
+    /// Each goes to a new agent. Returns the status.
+    fn create_with_period(&self, name: &str) -> u16 {
         let (mut command, socket) = (self.cluster.kedge("demo"), self.cluster.path("agent.sock"));
         command.args(["agent", "--socket"]).arg(&socket);
         let _agent = Running::start(&mut command, &self.cluster.path("agent.log"));
         let (curl, body) = (Curl::through(&socket), br#"{"auto_rotate_period": "24h"}"#);
         wait_until("the agent", || curl.put("up", "yes").status == 200);
-        curl.request("POST", "/v1/transit/keys/k", &[], body).status
+        curl.request("POST", &format!("/v1/transit/keys/{name}"), &[], body)
+            .status
     }
 
-    /// A quota stops it after a few writes.
-    fn interrupt_import(&self) {
-        (self
-            .cluster
-            .admin(&["app", "quota", "demo", "--max-bytes=3000"]))
-        .ok();
-        let refusal = self.import("k", &vaults(60)).unwrap_err();
-        assert!(refusal.message.contains("has versions up to"), "{refusal}");
+    fn destroy(&self, name: &str) {
+        self.keys(&format!("destroy {name} --wait 0s"));
+        let confirm = async |client: Client| client.change_key(name, KeyChange::Confirm).await;
+        wait_until("the wait's end", || self.ask(confirm).is_ok());
     }
 }
 
@@ -121,19 +130,50 @@ fn has_retired(key: &KeyInfo) -> bool {
 }
 
 #[test]
-fn at_format_5_an_import_retires_nothing_of_its_own() {
+fn at_format_5_an_import_adds_all_its_versions_in_one_write_or_none() {
     let scene = Scene::new();
-    scene.interrupt_import();
-    assert!(!has_retired(&scene.key("k")));
+    for (refused, taken) in [(9, 8), (16, 15), (23, 22)] {
+        let versions = || scene.ask(async |client| client.key_if_any("k").await.unwrap());
+        let before = versions();
+        let refusal = scene.import("k", &vaults(refused)).unwrap_err();
+        assert!(refusal.message.contains("format raise"), "{refusal}");
+        assert_eq!(versions(), before);
+        assert_eq!(scene.import("k", &vaults(taken)).unwrap(), taken);
+        assert!(!has_retired(&scene.key("k")));
+    }
 }
 
-/// A known issue: see docs/keys.md. Release 0.5.0 would never clear the mark.
 #[test]
-#[should_panic(expected = "half a key is in use")]
-fn known_issue_before_format_6_a_half_imported_key_is_in_use() {
-    let scene = Scene::new();
-    scene.interrupt_import();
-    assert!(scene.key("k").is_unfinished(), "half a key is in use");
+fn a_key_that_is_destroyed_at_format_4_keeps_its_numbers_also_through_a_rollback() {
+    let mut scene = Scene::at_format(4);
+    scene.keys("create k");
+    scene.upgrade();
+    scene.destroy("k");
+    for executable in [scene.old.executable.clone(), KEDGE.into()] {
+        for node in scene.cluster.manifest.nodes.clone() {
+            scene.cluster.kill(&node);
+            start_as(&mut scene.cluster, &node, &executable);
+            scene.cluster.await_safe();
+        }
+        scene.cluster.curl("demo", 0).put("up", "yes").ok();
+        assert!(
+            scene
+                .ask(async |client| client.keys("", None).await)
+                .unwrap()
+                .secrets
+                .is_empty()
+        );
+        _ = std::fs::remove_file(scene.file());
+        scene.back_up();
+    }
+    scene.raise();
+    assert!(
+        scene
+            .import("k", &vaults(1))
+            .unwrap_err()
+            .message
+            .contains("destroyed")
+    );
 }
 
 #[test]
@@ -175,11 +215,7 @@ fn after_the_raise_a_rotation_treats_a_context_as_the_newest_version_does() {
     }
     scene.keys("rotate rotated");
     scene.upgrade();
-    wait_until("format 6", || {
-        // It is refused until the registry has heard from the new authority.
-        scene.cluster.admin(&["format", "raise"]);
-        scene.ask(async |client| client.has_format(Format::V6).await.unwrap())
-    });
+    scene.raise();
     scene.import("rotated", &vaults(1)).unwrap();
     scene.keys("rotate rotated");
     scene.keys("rotate untouched");
@@ -191,18 +227,26 @@ fn after_the_raise_a_rotation_treats_a_context_as_the_newest_version_does() {
 }
 
 #[test]
-fn at_format_5_a_create_with_a_period_passes_for_a_key_that_exists() {
-    assert_eq!(Scene::new().repeat_create_with_period(), 200);
-}
-
-/// A known issue. Nothing tells this key from one that is meant to have no period.
-#[test]
-#[should_panic(expected = "the period is dropped")]
-fn known_issue_before_format_6_a_repeated_create_drops_the_period() {
+fn at_format_5_a_repeated_create_gives_its_period_only_to_the_key_that_it_made() {
     let scene = Scene::new();
-    let is_refused = scene.repeat_create_with_period() != 200;
-    assert!(
-        is_refused || scene.key("k").state.rotation_period_s > 0,
-        "the period is dropped"
-    );
+    let period_after_create = |name| {
+        assert_eq!(scene.create_with_period(name), 200);
+        scene.key(name).state.rotation_period_s
+    };
+    scene.keys("create other");
+    assert_eq!(period_after_create("other"), 0);
+    // As after a kill between its two writes.
+    let first = creation_step("k", Kind::Aes256, 86_400, None);
+    scene.ask(async |client| client.write(first).await).unwrap();
+    assert_eq!(period_after_create("k"), 86_400);
+    scene.keys("rotate k --every 0");
+    assert_eq!(period_after_create("k"), 0);
+    (scene
+        .cluster
+        .admin(&["app", "quota", "demo", "--min-destroy-wait=0s"]))
+    .ok();
+    for name in ["k", "other"] {
+        scene.destroy(name);
+        assert_eq!(period_after_create(name), 86_400);
+    }
 }

@@ -8,6 +8,7 @@ mod call;
 mod failure;
 mod input;
 mod kms;
+mod once;
 mod paging;
 mod secrets;
 mod signature;

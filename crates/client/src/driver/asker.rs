@@ -11,6 +11,8 @@ pub(crate) struct Asker {
     pub request_id: Option<RequestId>,
     /// Whether its author still waits, if that is another program.
     pub is_awaited: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
+    /// Whether that program chooses its own idempotency keys, and so gives each repeat the same.
+    pub chooses_keys: bool,
     /// For requests that must all be one app's. The first answer sets it.
     pub app: Option<Arc<OnceLock<Arc<str>>>>,
 }

@@ -19,6 +19,7 @@ use tokio::sync::mpsc;
 use zeroize::Zeroizing;
 
 use super::{
+    asker::Asker,
     lease::Leaseholder,
     link::{Link, Pace},
 };
@@ -62,6 +63,7 @@ pub(crate) struct Identified {
     /// Made at the first attempt, and the same for all.
     pub id: Option<WriteId>,
     nonce: Option<SharedNonce>,
+    may_be_repeated: bool,
     write: Write,
 }
 
@@ -112,9 +114,12 @@ impl Derive {
 }
 
 impl Operation {
-    pub fn write(write: Write, nonce: Option<SharedNonce>) -> Self {
+    pub fn write(write: Write, nonce: Option<SharedNonce>, asker: &Asker) -> Self {
+        // A key from an SDK's id is a new one once the program itself repeats its call.
+        let is_tied = asker.chooses_keys && write.idempotency_key.is_some();
         Self::Write(Box::new(Identified {
             id: None,
+            may_be_repeated: nonce.is_some() && !is_tied,
             nonce,
             write,
         }))
@@ -168,7 +173,7 @@ impl Operation {
 
     /// Whether it is another program's write, which nothing ties to that program's next attempt.
     fn may_be_repeated(&self) -> bool {
-        matches!(self, Self::Write(it) if it.nonce.is_some() && it.write.idempotency_key.is_none())
+        matches!(self, Self::Write(it) if it.may_be_repeated)
     }
 
     /// Whether it tells a time that needs format 5: a read's, or that of a keyed write's present attempt.

@@ -5,7 +5,12 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{Algorithm, ContextUse, Kind, ciphertext::invalid, material::Material};
-use crate::{error::Error, format::Format, generations::NEWEST, revise::MAX_KEPT};
+use crate::{
+    error::Error,
+    format::{Format, since_6},
+    generations::NEWEST,
+    revise::MAX_KEPT,
+};
 
 /// Each version is an effect that repeats the key's whole record, so more would make large blocks.
 const VERSIONS_IN_A_WRITE: usize = 8;
@@ -17,6 +22,9 @@ pub struct KeyImport {
     pub versions: Vec<ImportedVersion>,
     /// For a new key's [`KeyState::allows_deletion`](super::KeyState::allows_deletion).
     pub allows_deletion: bool,
+    /// It changes nothing, and is refused if the import would be for what the name holds or has held. It needs format 6.
+    #[serde(with = "since_6")]
+    pub is_trial: bool,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +49,7 @@ impl From<Material> for KeyImport {
         Self {
             versions: vec![first],
             allows_deletion: false,
+            is_trial: false,
         }
     }
 }
@@ -83,7 +92,7 @@ impl KeyImport {
     pub fn only(&self, places: Range<usize>) -> Self {
         Self {
             versions: self.versions[places].into(),
-            allows_deletion: self.allows_deletion,
+            ..*self
         }
     }
 
@@ -96,11 +105,13 @@ impl KeyImport {
         self
     }
 
-    /// Release 0.5.0 would bind each seed's context.
+    /// Release 0.5.0 knows no trial, and would bind each seed's context.
     pub fn needs_format_6(&self) -> bool {
         let mut schemes = self.versions.iter().map(|it| it.material.scheme);
-        schemes
-            .any(|it| matches!(it.algorithm, Algorithm::Seed(_)) && it.context != ContextUse::Bound)
+        self.is_trial
+            || schemes.any(|it| {
+                matches!(it.algorithm, Algorithm::Seed(_)) && it.context != ContextUse::Bound
+            })
     }
 
     pub fn kind(&self) -> Kind {

@@ -24,6 +24,7 @@ fn key_of(versions: &[(u32, u8)]) -> KeyImport {
     KeyImport {
         versions: versions.iter().map(version).collect(),
         allows_deletion: false,
+        is_trial: false,
     }
 }
 

@@ -6,7 +6,7 @@ use kedge_core::{
     log::Block,
     named::KeyChange,
     policy::{Caller, PolicyChange, Quota},
-    revise::Revise,
+    revise::{Amendment, Revise},
     write::{Action, Condition, Outcome, Part, Write, WriteId},
 };
 use kedge_node::{ClientWrite, Forwarded, HashedWrite, Message};
@@ -82,6 +82,59 @@ fn a_write_in_doubt_undoes_nothing_that_has_followed_its_repeat() {
         scene.send(&late).into_result().unwrap();
         assert_eq!(scene.deliver(held), Outcome::Overtaken);
     }
+}
+
+#[test]
+fn a_repeat_may_have_another_idempotency_key_and_other_dates() {
+    let keyed = |write: Write| {
+        ["first", "repeat"].map(|id| Write {
+            idempotency_key: Some(id.into()),
+            ..write.clone()
+        })
+    };
+    let key = |change| always("key", Action::Key(change));
+    let purge = always("db", Action::Revise(Revise::Purge));
+    let create = |labels: &'static str| {
+        let amendment = Amendment {
+            values: vec!["leaked".into()],
+            labels: labels.into(),
+            ..Default::default()
+        };
+        always("db", Action::Revise(Revise::Amend(amendment.into())))
+    };
+    for ([late, repeat], next) in [
+        (keyed(key(KeyChange::Enable)), key(KeyChange::Disable)),
+        (keyed(purge.clone()), put("new")),
+        ([r#"{"at": "1"}"#, r#"{"at": "2"}"#].map(create), purge),
+    ] {
+        let mut scene = Scene::new();
+        scene.forward([key(KeyChange::Create(Default::default()))]);
+        scene.run();
+        let held = scene.attempt(caller(), &late);
+        scene.send(&repeat);
+        scene.write(next).into_result().unwrap();
+        assert_eq!(scene.deliver(held), Outcome::Overtaken);
+    }
+}
+
+#[test]
+fn a_late_attempt_brings_no_deleted_alias_back() {
+    let label = |labels: &'static str, unchanged_since| {
+        let (labels, creates) = (labels.into(), None);
+        always(
+            "alias/a",
+            Action::LabelKey {
+                labels,
+                unchanged_since,
+                creates,
+            },
+        )
+    };
+    let mut scene = Scene::new();
+    let held = scene.attempt(caller(), &label("made at 1", 0));
+    let version = scene.send(&label("made at 2", 0)).into_result().unwrap();
+    scene.send(&label("", version)).into_result().unwrap();
+    assert_eq!(scene.deliver(held), Outcome::Overtaken);
 }
 
 #[test]

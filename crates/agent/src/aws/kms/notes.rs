@@ -1,14 +1,13 @@
 //! What KMS keeps in the labels under a key's name: a key's description and tags, or an alias's target.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
 use bytes::Bytes;
-use kedge_client::{Action, Client, Code, Condition, Error, History, Write};
+use kedge_client::{Action, Client, Error, History};
 use kedge_core::query::{Found, Query};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    aws::{call::Call, failure::Failure, tags::Form},
+    aws::{call::Call, failure::Failure, once, tags::Form},
+    doubts::Subject,
     editing,
     labels::Labels,
 };
@@ -61,61 +60,38 @@ pub(super) async fn edit(
     name: &str,
     decide: impl Fn(&History) -> Result<Bytes, Failure>,
 ) -> Result<(), Failure> {
-    edit_under(call, name, None, decide).await
+    call.needs_format_5(NEED_LABELS).await?;
+    let read = || fetch(&call.backend.client, name);
+    editing::edit(call.backend, name, read, |it| {
+        Ok((labelling(it, &decide)?, ()))
+    })
+    .await
 }
 
-/// For an edit that `decide` refuses once it `is_done`. A retry then succeeds, if an earlier attempt got as far as its write.
+/// For an edit that `decide` refuses once it `is_done`.
 pub(super) async fn edit_once(
     call: &Call<'_>,
     name: &str,
     is_done: impl Fn(&History) -> bool,
     decide: impl Fn(&History) -> Result<Bytes, Failure>,
 ) -> Result<(), Failure> {
-    let idempotency_key = Some(format!("aws-{:x}", call.identity()));
-    let was_done = AtomicBool::new(false);
-    let edited = edit_under(call, name, idempotency_key.clone(), |history| {
-        was_done.store(is_done(history), Relaxed);
-        decide(history)
+    call.needs_format_5(NEED_LABELS).await?;
+    let (subject, read) = (Subject::Key(name.into()), || {
+        fetch(&call.backend.client, name)
     });
-    let edited = edited.await;
-    if !(was_done.into_inner() && call.may_be_a_retry()) {
-        return edited;
-    }
-    // No name has that version, so it only shows whether the key has been used.
-    let test = Action::LabelKey {
-        labels: Bytes::new(),
-        unchanged_since: u64::MAX,
-        creates: None,
-    };
-    let test = Write {
-        idempotency_key,
-        ..Write::new(name, test, Condition::Always)
-    };
-    match call.backend.write(test).await {
-        Err(error) if error.code == Code::IdempotencyKeyReused => Ok(()),
-        Err(error) if error.code != Code::VersionMismatch => Err(error.into()),
-        _ => edited,
-    }
+    once::edit(call, subject, read, is_done, |it| labelling(it, &decide)).await
 }
 
-async fn edit_under(
-    call: &Call<'_>,
-    name: &str,
-    idempotency_key: Option<String>,
+fn labelling(
+    history: Option<History>,
     decide: impl Fn(&History) -> Result<Bytes, Failure>,
-) -> Result<(), Failure> {
-    call.needs_format_5(NEED_LABELS).await?;
-    let read = || fetch(&call.backend.client, name);
-    editing::edit_under(call.backend, name, idempotency_key, read, |history| {
-        let history = history.unwrap_or_default();
-        let action = Action::LabelKey {
-            labels: decide(&history)?,
-            unchanged_since: history.version,
-            creates: None,
-        };
-        Ok((Some(action), ()))
-    })
-    .await
+) -> Result<Option<Action>, Failure> {
+    let history = history.unwrap_or_default();
+    Ok(Some(Action::LabelKey {
+        labels: decide(&history)?,
+        unchanged_since: history.version,
+        creates: None,
+    }))
 }
 
 async fn fetch(client: &Client, name: &str) -> Result<Option<History>, Error> {

@@ -10,9 +10,12 @@ use super::{
     secret::{Secret, Version},
 };
 use crate::{
-    aws::{call::Call, failure::Failure, input::Input},
+    aws::{call::Call, failure::Failure, input::Input, once},
+    doubts::Subject,
     editing::{self, PATCH_ATTEMPTS},
 };
+
+const CHANGING: &str = "changing secrets through AWS's protocol";
 
 /// The `SecretId` that is all that is left of the input.
 pub(super) fn named(call: &Call<'_>, mut input: Input) -> Result<SecretId, Failure> {
@@ -66,6 +69,23 @@ pub(super) async fn edit<T>(
     edit_by(call, id, read, decide).await
 }
 
+/// Like [`edit`], for a change that `decide` refuses once it `is_done`.
+pub(super) async fn edit_once(
+    call: &Call<'_>,
+    id: &SecretId,
+    is_done: impl Fn(Secret) -> bool,
+    decide: impl Fn(Option<Secret>) -> Result<Option<Action>, Failure>,
+) -> Result<(), Failure> {
+    call.needs_format_5(CHANGING).await?;
+    let read = || call.backend.client.history(&id.stored, Values::None);
+    let is_done = |it: &History| is_done(Secret::of(it.clone()));
+    let subject = Subject::Secret(id.stored.clone());
+    once::edit(call, subject, read, is_done, |it| {
+        decide(it.map(Secret::of))
+    })
+    .await
+}
+
 /// Like [`edit`], for a write that may bring the first value. If the secret has had none, `decide` also gets the history from
 /// which to start, which numbers its versions after those of a deleted secret that the app still keeps.
 pub(super) async fn edit_or_begin<T>(
@@ -103,8 +123,7 @@ async fn edit_by<T, F: Future<Output = Result<Option<History>, Error>>>(
     read: impl Fn() -> F,
     decide: impl Fn(Option<Secret>) -> Result<(Option<Action>, T), Failure>,
 ) -> Result<T, Failure> {
-    call.needs_format_5("changing secrets through AWS's protocol")
-        .await?;
+    call.needs_format_5(CHANGING).await?;
     editing::edit(call.backend, &id.stored, read, |it| {
         decide(it.map(Secret::of))
     })

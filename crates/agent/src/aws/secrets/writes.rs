@@ -120,20 +120,23 @@ pub(super) async fn move_stage(call: &Call<'_>, mut input: Input) -> Answer {
         }
         _ => Values::None,
     };
-    store::edit(call, &id, values, |secret| {
+    let decide = |secret| {
         let mut secret = live(secret)?;
         let holder = secret.staged(&stage).map(|it| &it.id);
         if to.is_some() && holder == to.as_ref() {
-            return Ok((None, ()));
+            return Ok(None);
         } else if holder != from.as_ref() {
             return Err(bad_parameter(
                 "RemoveFromVersionId must name the version that has this stage, if any has",
             ));
         }
         restage(&mut secret, &stage, to.as_deref())?;
-        Ok((Some(secret.into_action()?), ()))
-    })
-    .await?;
+        Ok(Some(secret.into_action()?))
+    };
+    match to {
+        Some(_) => store::edit(call, &id, values, |it| Ok((decide(it)?, ()))).await?,
+        None => store::edit_once(call, &id, |it| it.staged(&stage).is_none(), decide).await?,
+    }
     Ok(id.describe(json!({})))
 }
 

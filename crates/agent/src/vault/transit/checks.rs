@@ -61,6 +61,13 @@ async fn refuse_what_vault_cannot_open(
             KeyOp::DataKey => {
                 "Vault passes over a data key's `associated_data`; leave it out, or give a `context`"
             }
+            KeyOp::Rewrap
+                if let Err(error) = result
+                    && error.code == Code::Invalid =>
+            {
+                error.message += "; unlike Vault's, this rewrap heeds `associated_data`, so leave that out if the ciphertext has none";
+                continue;
+            }
             _ => continue,
         };
         *result = Err(Error::new(Code::Invalid, why));

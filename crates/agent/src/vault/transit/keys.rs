@@ -11,6 +11,7 @@ use kedge_import::vault_backup;
 use serde_json::{Value, json};
 
 use crate::asn1::public_key_pem;
+use crate::creation::create_in_two_writes;
 use crate::vault::{
     answer::{self, Answer, Failure, invalid, missing, refused, time, unsupported},
     fields::Fields,
@@ -46,12 +47,17 @@ pub(super) async fn create(keys: Keys<'_>, name: &str, mut fields: Fields) -> An
         ));
     }
     fields.refuse_rest(&["name"])?;
-    let is_one_write = period_s == 0 || keys.client.has_format(Format::V6).await?;
-    let create = match period_s {
-        1.. if is_one_write => KeyChange::CreateRotating(kind, period_s),
-        _ => KeyChange::Create(kind),
+    let change = |change| keys.backend.change_key(name, change);
+    let made = match period_s {
+        0 => change(KeyChange::Create(kind)).await.map(drop),
+        _ if keys.client.has_format(Format::V6).await? => {
+            change(KeyChange::CreateRotating(kind, period_s))
+                .await
+                .map(drop)
+        }
+        _ => create_in_two_writes(keys.backend, name, kind, period_s).await,
     };
-    match keys.backend.change_key(name, create).await {
+    match made {
         // As in Vault, making it again changes nothing.
         Err(error) if error.code == Code::VersionMismatch => {
             let info = keys.client.key(name).await?;
@@ -61,19 +67,7 @@ pub(super) async fn create(keys: Keys<'_>, name: &str, mut fields: Fields) -> An
             }
         }
         Err(error) => Err(error.into()),
-        Ok(_) if is_one_write => changed(keys, name).await,
-        Ok(_) => {
-            let set = keys
-                .backend
-                .change_key(name, KeyChange::RotateEvery(period_s))
-                .await;
-            set.map_err(|it| {
-                it.in_doubt(
-                    "the key is made, but set auto_rotate_period again in its config, which got",
-                )
-            })?;
-            changed(keys, name).await
-        }
+        Ok(()) => changed(keys, name).await,
     }
 }
 
@@ -106,7 +100,8 @@ pub(super) async fn restore(keys: Keys<'_>, name: &str, mut fields: Fields) -> A
             "this key already exists; `force` adds the versions that it lacks",
         ));
     }
-    (keys.backend.writer().import_whole_key(name, &import).await).map_err(refused)?;
+    let send = |write| keys.backend.write(write);
+    (keys.client.import_whole_key_by(name, &import, send).await).map_err(refused)?;
     Ok(answer::done())
 }
 

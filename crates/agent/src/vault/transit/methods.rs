@@ -16,6 +16,8 @@ pub(super) struct Choice {
     /// What else a verification takes, since the request leaves it open.
     pub takes_pkcs1: bool,
     pub takes_any_salt: bool,
+    /// See [`check_scheme`].
+    pub names_scheme: bool,
 }
 
 impl Choice {
@@ -45,13 +47,24 @@ impl Choice {
             Some("pkcs1v15") => Padding::Pkcs1,
             _ => return Err(invalid("`signature_algorithm` is pss or pkcs1v15")),
         };
-        check_scheme(fields).map(|()| Self {
+        check_scheme(fields).map(|names_scheme| Self {
+            names_scheme,
             hash,
             padding,
             // cosign signs with PKCS#1 v1.5, and names no algorithm when it verifies.
             takes_pkcs1: algorithm.is_none() && pss.is_none(),
             takes_any_salt: padding == Padding::PssMax,
         })
+    }
+
+    /// To Vault that asks for Ed25519ph, whose signatures differ.
+    pub fn check_fit(self, kind: Kind) -> Result<(), Failure> {
+        match (kind, self.hash) {
+            (Kind::Ed25519, Sha::Sha512) => Err(invalid(
+                "an Ed25519 key takes no `hash_algorithm`; leave it out",
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// Only a signature needs the key's kind. As in Vault, it ignores what that kind has no use for.
@@ -104,15 +117,19 @@ pub(super) fn passed_over(field: &str) -> Failure {
     ))
 }
 
-pub(super) fn check_scheme(fields: &mut Fields) -> Result<(), Failure> {
+/// Whether it names a padding for RSA's encryption.
+pub(super) fn check_scheme(fields: &mut Fields) -> Result<bool, Failure> {
+    let mut is_named = false;
     for field in [
         "padding_scheme",
         "decrypt_padding_scheme",
         "encrypt_padding_scheme",
     ] {
-        if fields.text(field)?.is_some_and(|it| it != "oaep") {
-            return Err(unsupported(&format!("any `{field}` but oaep")));
+        match fields.text(field)?.as_deref() {
+            None => {}
+            Some("oaep") => is_named = true,
+            Some(_) => return Err(unsupported(&format!("any `{field}` but oaep"))),
         }
     }
-    Ok(())
+    Ok(is_named)
 }

@@ -31,7 +31,7 @@ struct Options {
     version: u32,
     /// Signatures are as in JWS: ECDSA's are two numbers end to end, and all are in base64url.
     is_jws: bool,
-    /// Known only for signatures.
+    /// Known only for signatures, and if a padding is named.
     kind: Kind,
     choice: Choice,
     is_prehashed: bool,
@@ -70,12 +70,21 @@ pub(super) async fn run(
     // Only the key's kind says how a signature is written.
     if matches!(op, KeyOp::Sign | KeyOp::Verify) {
         options.kind = backend.client.key_state(key).await.map_err(refused)?.kind;
+        options.choice.check_fit(options.kind)?;
+    } else if (options.choice.names_scheme || items.iter().any(names_scheme))
+        && let Some(info) = backend.client.key_if_any(key).await.map_err(refused)?
+    {
+        options.kind = info.state.kind;
     }
 
     let read = |item: &mut Fields| {
         let mut asked = options.read(op, key, item)?;
         asked.method = options.choice.method(asked.op, options.kind);
-        check_scheme(item)?;
+        if (check_scheme(item)? || options.choice.names_scheme) && !options.kind.is_rsa() {
+            return Err(invalid(
+                "no RSA key has this name, and no other takes a `padding_scheme`",
+            ));
+        }
         if options.is_prehashed {
             asked.op = (asked.op.of_digest())
                 .ok_or_else(|| unsupported("`prehashed`, but for signatures"))?;
@@ -271,6 +280,10 @@ impl Options {
             KeyOp::Verify | KeyOp::VerifyDigest | KeyOp::CheckHmac => json!({"valid": true}),
         })
     }
+}
+
+fn names_scheme(item: &Fields) -> bool {
+    matches!(check_scheme(&mut item.clone()), Ok(true))
 }
 
 fn has_signature(item: &Fields) -> bool {

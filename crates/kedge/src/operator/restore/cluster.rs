@@ -63,7 +63,10 @@ pub fn restore(
     let label = &opened.contents.label;
     let earlier = EarlierRestores::beside(&opened.paths[0], label.secret);
     // An earlier restore's cluster may have been recovered since, as the backup's may.
-    let version = first_version(label.era.max(earlier.era()?), label.time_ms, clock_ms()?);
+    let (now_ms, noted) = (clock_ms()?, earlier.era()?);
+    let from = |era| first_version(label.era.max(era), label.time_ms, now_ms);
+    let version = from(noted * u32::from(purpose == Purpose::Replacement));
+    ensure!(is_exact(version) || !is_exact(from(0)), earlier.used_up());
     let mut secrets = 0;
     let made = init.found(|founding, beginning| {
         secrets = begin(founding, beginning, &nodes, &mut opened, (purpose, version))?;
@@ -90,6 +93,9 @@ pub fn restore(
         && let Err(error) = earlier.note((version >> ERA_SHIFT) as u32)
     {
         text += &format!("\n{error:#}.");
+    }
+    if !is_exact(version) {
+        text += "\nThe backup's versions are near 2^53, so the new ones are above it. Programs must read them as 64-bit integers, and not as JavaScript's numbers.";
     }
     let mut json = made.json;
     json["backup"] = backup_json;
@@ -183,6 +189,10 @@ fn begin(
     }
     (beginning.head, beginning.time_ms) = (Some(header), label.time_ms);
     Ok(secrets)
+}
+
+fn is_exact(version: u64) -> bool {
+    version >> ERA_SHIFT < EXACT_ERAS
 }
 
 /// If restores know nothing of each other, only the clock can put a later one's versions above an earlier one's.

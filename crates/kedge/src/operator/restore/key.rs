@@ -53,7 +53,7 @@ impl OneKey {
                 found = Some(SavedKey::of(&record, &values)?);
             }
         }
-        let saved = found.with_context(|| {
+        let mut saved = found.with_context(|| {
             let why = format!("the backup has no key {name:?} of app {app}; check both names, or try an earlier backup");
             Error::new(Code::NotFound, why)
         })?;
@@ -61,22 +61,31 @@ impl OneKey {
             self.new_name.as_deref().unwrap_or(name),
             &opened.contents.label,
         );
-        let (is_taken, unretired) = as_writer(app, profile, label.secret, async |client| {
-            if dry_run {
-                return match patiently(|| client.key_state(name)).await {
-                    Err(error) if error.code == Code::NotFound => Ok((false, None)),
-                    found => Ok(found.map(|_| (true, None))?),
-                };
-            }
-            let written = patiently(|| saved.write(client, name)).await;
-            written.with_context(|| format!("cannot restore the key as {name:?}"))
-        })?;
+        saved.import.is_trial = dry_run;
+        let (is_tried, (is_taken, unretired)) =
+            as_writer(app, profile, label.secret, async |client| {
+                if dry_run && !patiently(|| client.has_format(Format::V6)).await? {
+                    let found = patiently(|| client.key_if_any(name)).await?;
+                    return Ok((false, (found.is_some(), None)));
+                }
+                let written = patiently(|| saved.write(client, name)).await;
+                Ok((
+                    true,
+                    written.with_context(|| format!("cannot restore the key as {name:?}"))?,
+                ))
+            })?;
         let ((backup, backup_json), versions) = (describe(label), saved.import.versions.len());
         let verb = match dry_run {
+            true if is_tried && is_taken => {
+                "Nothing was written. It is there already, and would keep its settings. A real run would restore"
+            }
+            true if is_tried => "Nothing was written. A real run would restore",
             true if is_taken => {
                 "Nothing was written. A key has that name. If it is the same key and is not to be destroyed, or with another name for --as, a real run would restore"
             }
-            true => "Nothing was written. A real run would restore",
+            true => {
+                "Nothing was written. Unless another key had that name and was destroyed, a real run would restore"
+            }
             false if is_taken => "It was there already, and keeps its settings. Restored",
             false => "Restored",
         };
@@ -126,6 +135,7 @@ impl SavedKey {
             import: KeyImport {
                 versions: versions.collect::<Result<_>>()?,
                 allows_deletion: state.allows_deletion,
+                is_trial: false,
             },
             state,
             version: record.version,
@@ -137,7 +147,8 @@ impl SavedKey {
     async fn write(&self, client: &Client, name: &str) -> Result<(bool, Option<u32>), Error> {
         let (mut import, found) = (self.import.clone(), client.key_if_any(name).await?);
         let can_mark = client.has_format(Format::V6).await?;
-        let Some(key) = found.filter(|it| !it.is_unfinished()) else {
+        // † A key gets its settings before its second version, so any other has had them, and may have changed them since.
+        let Some(key) = found.filter(|it| !it.is_unfinished() || it.versions.len() > 1) else {
             return self
                 .create(client, name, can_mark)
                 .await
@@ -147,10 +158,13 @@ impl SavedKey {
             || labels_of(client, name)
                 .await?
                 .is_some_and(|it| it.version < self.version);
+        let newest = key.versions.last().map(|it| it.number);
         for it in &mut import.versions {
             if let Some(held) = key.version(it.number) {
+                // The newest is retired only to mark the key as unfinished.
+                let is_retired = held.is_retired && Some(held.number) != newest;
                 // † Only a backup that adds versions, or has a later change, is known to be newer than the key.
-                it.is_retired = held.is_retired || (is_later && it.is_retired);
+                it.is_retired = is_retired || (is_later && it.is_retired);
                 it.created_s = it.created_s.filter(|_| held.is_imported);
             }
         }
@@ -187,14 +201,27 @@ impl SavedKey {
 
     /// If it can be marked so, the key is unfinished until it has its settings.
     async fn create(&self, client: &Client, name: &str, can_mark: bool) -> Result<(), Error> {
-        let mark = |it: KeyImport| if can_mark { it.unfinished() } else { it };
+        let has_settings =
+            self.state.is_disabled || self.state.rotation_period_s > 0 || self.labels.is_some();
+        if self.import.is_trial || !has_settings {
+            return client.import_key(name, &self.import).await.map(drop);
+        } else if can_mark {
+            let is_trial = true;
+            (client.import_key(
+                name,
+                &KeyImport {
+                    is_trial,
+                    ..self.import.clone()
+                },
+            ))
+            .await?;
+            (client.import_key(name, &self.import.only(0..1).unfinished())).await?;
+        } else {
+            client.import_key(name, &self.import).await?;
+        }
         if self.state.is_disabled {
-            client
-                .import_key(name, &mark(self.import.only(0..1)))
-                .await?;
             client.change_key(name, KeyChange::Disable).await?;
         }
-        client.import_key(name, &mark(self.import.clone())).await?;
         self.label(client, name).await?;
         // Last, since an unmarked key may rotate at once.
         if let period_s @ 1.. = self.state.rotation_period_s {

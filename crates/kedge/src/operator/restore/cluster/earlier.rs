@@ -33,6 +33,13 @@ impl EarlierRestores {
         })
     }
 
+    pub fn used_up(&self) -> String {
+        format!(
+            "nothing was restored, since earlier restores have used up the versions below 2^53. If no client remembers a version of theirs, remove {:?}, and this one begins lower",
+            self.0
+        )
+    }
+
     pub fn note(&self, era: u32) -> Result<()> {
         files::replace(&self.0, format!("{era}\n").as_bytes(), 0o644).with_context(|| {
             format!(

@@ -33,17 +33,28 @@ impl Draft {
             None => Ok(new_record(key, import)),
         };
         let retired_s = self.lifetimes.date_retirement(facts);
-        let steps =
-            match record.and_then(|it| self.import_steps(it, import, retired_s, facts.format)) {
-                Ok(steps) => steps,
-                Err(refusal) => return Outcome::KeyRefused(refusal),
-            };
+        let steps = record.and_then(|mut record| {
+            let first = import.versions.first().map(|it| it.number.into());
+            // The parts before it were only tried too.
+            if import.is_trial && first > record.revisions.last().map(|it| it.number) {
+                record.revisions.clear();
+            }
+            self.import_steps(record, import, retired_s, facts.format)
+        });
+        let steps = match steps {
+            Ok(steps) => steps,
+            Err(refusal) => return Outcome::KeyRefused(refusal),
+        };
         let newest = steps.last().and_then(|(it, _)| it.revisions.last());
         let added = Added {
             number: newest.map_or(0, |it| it.number),
             created_s: self.lifetimes.now_s(),
             has_labels: false,
         };
+        if import.is_trial {
+            let version = old.map_or(0, |it| it.version);
+            return Outcome::Added { version, added };
+        }
         match self.store_all(quota, old, steps, facts) {
             Outcome::Done { version } => Outcome::Added { version, added },
             refused => refused,

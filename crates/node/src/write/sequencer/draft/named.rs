@@ -120,8 +120,8 @@ impl Draft {
             // † Or the next key of this name would call this one's signatures false.
             if facts.format >= Format::V5 {
                 self.reserve_numbers_of(&record, chance, facts);
-                self.bury(&record, tombstone, facts);
             }
+            self.bury(&record, tombstone, facts);
         } else if let Some(labels) = job.hashed.write.action.value().filter(|it| !it.is_empty()) {
             // An effect brings only one value.
             let (version, len, hash) = (version + 1, labels.len() as u32, job.hashed.value_hash);

@@ -8,7 +8,8 @@ use kedge_core::{
     audit::Verb,
     ids::{AppId, Hash},
     log::Key,
-    write::{Outcome, Receipt},
+    revise::Revise,
+    write::{Action, Outcome, Receipt, Write},
 };
 
 use super::{Draft, Facts};
@@ -54,11 +55,26 @@ impl Repeats {
 
 /// For [`Receipt::request`]. It covers the app, or one app could test what another has written.
 pub(super) fn request_of(job: &ClientWrite, app: AppId) -> [u8; 16] {
-    let mut request = job.hashed.request_hash;
-    if job.id.may_be_repeated {
-        request = Hash::of("kedge repeated request", &(app, request)).truncated();
-        request[..MARK.len()].copy_from_slice(&MARK);
+    const DOMAIN: &str = "kedge repeated request";
+    if !job.id.may_be_repeated {
+        return job.hashed.request_hash;
     }
+    let Write { name, action, .. } = &job.hashed.write;
+    let repeat_may_differ = match action {
+        // A name can be free again, and each attempt to take it has its own dates and ids.
+        Action::LabelKey {
+            unchanged_since, ..
+        } => *unchanged_since == 0,
+        Action::Revise(Revise::Amend(it)) => it.unchanged_since == 0,
+        // Their verb says all that they do, and a repeat may have another key.
+        Action::Key(_) | Action::Revise(Revise::Purge) => true,
+        _ => false,
+    };
+    let mut request: [u8; 16] = match repeat_may_differ {
+        true => Hash::of(DOMAIN, &(app, None::<()>, name, Verb::of(action))).truncated(),
+        false => Hash::of(DOMAIN, &(app, Some(job.hashed.request_hash))).truncated(),
+    };
+    request[..MARK.len()].copy_from_slice(&MARK);
     request
 }
 
