@@ -13,7 +13,6 @@ from .trying import Trier
 GRACE = 10
 # A busy node may turn a good client away for longer than that.
 LEAST_TRIES = 20
-SHADOWED = "unplanned changes by another CA's mapping, a known issue"
 
 
 class Differs(Exception):
@@ -95,9 +94,7 @@ class Judge:
             self.unplanned_losses(plan, before, now),
             self.unplanned_gains(plan, before, now),
         )
-        if (lost or gained) and before.listings and now.listings - before.listings:
-            self.counts[SHADOWED] += 1
-        elif lost or gained:
+        if lost or gained:
             raise Differs(
                 "unplanned",
                 f"{who} has lost {lost} and gained {gained}, after {before.bars} and {plan}",

@@ -11,7 +11,7 @@ from .cluster import Cluster, Stuck, attempt
 from .record import WRITES, Trail
 
 # Nothing is missing; hosts have cut some trails short; a member gave none, and the next run catches up.
-EXPORTED = (0, 1, 5)
+EXPORTED = (0, 1, 3, 5)
 
 
 class Archive:

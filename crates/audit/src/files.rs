@@ -133,10 +133,10 @@ impl Batches {
     fn authentic(&self, header: Header, bytes: &[u8]) -> Option<Batch> {
         let length = u32::try_from(bytes.len().checked_sub(PREFIX_BYTES)?).ok()?;
         let is_whole = bytes.starts_with(&length.to_le_bytes());
-        let mut keys = self.keys.iter();
-        let key = keys.find(|key| is_whole && key.generation == header.generation)?;
+        let keys = self.keys.iter().rev();
+        let mut keys = keys.filter(|key| is_whole && key.generation == header.generation);
         Some(Batch {
-            plain: header.open(bytes, key)?,
+            plain: keys.find_map(|key| header.open(bytes, key))?,
             head: header.head(bytes),
             bytes: bytes.len() as u64,
             header,

@@ -134,7 +134,7 @@ impl Folder {
     ) -> io::Result<Vec<Chain>> {
         let mut predecessors = Vec::new();
         let mut each = |entry: Entry<'_>| match entry.record.event {
-            Event::Follows(head) => predecessors.push((head, entry.record.time_ms)),
+            Event::Follows(head) => predecessors.push((head, entry.chain, entry.record.time_ms)),
             _ => each(entry),
         };
         let mut readers = Readers {
@@ -187,10 +187,20 @@ impl Folder {
                 }
             }
         }
-        for (head, time_ms) in predecessors {
+        for &(head, _, time_ms) in &predecessors {
             let reader = readers.of(head.chain);
             reader.found.followed_ms = reader.found.followed_ms.max(Some(time_ms));
             reader.followed_at = reader.followed_at.max(head.records);
+        }
+        // No chain names one whose boot died before the registry had heard of it.
+        let began_ms = |chain| predecessors.iter().find(|it| it.1 == chain).map(|it| it.2);
+        let last = heads
+            .last()
+            .filter(|last| predecessors.iter().all(|it| it.0.chain != last.chain));
+        let last_began_ms = last.and_then(|it| began_ms(it.chain));
+        for Reader { found, .. } in readers.readers.iter_mut().filter(|it| it.anchor.is_none()) {
+            let later_ms = last_began_ms.filter(|it| Some(*it) >= began_ms(found.chain));
+            found.followed_ms = found.followed_ms.or(later_ms);
         }
         let sum = heads.iter().find(is_sum).map(|it| readers.check_sum(it));
         let chains = readers.readers.into_iter().map(Reader::finish);
@@ -430,6 +440,27 @@ mod tests {
             .read(NODE, &[key()], &[head], |entry| numbers.push(entry.number))
             .unwrap();
         (numbers, chains.remove(0).problems)
+    }
+
+    #[test]
+    fn a_boot_that_the_registry_never_heard_of_is_over_once_a_later_one_has_begun() {
+        let (scratch, first) = (tempfile::tempdir().unwrap(), chain("db", 0).2);
+        let [_, last, _] = [4, 5, 6].map(|number| {
+            let mut sealer = Sealer::new(NODE, &key(), Nonce([number; 16]));
+            let (header, batch) = sealer.seal(&crate::trail::link_to(first, number.into()), 1, 0);
+            fs::write(scratch.path().join(Name::of(&header).to_string()), batch).unwrap();
+            sealer.head()
+        });
+        let mut folder = Folder::default();
+        folder.add(scratch.path()).unwrap();
+        let mut chains = folder.read(NODE, &[key()], &[first, last], |_| {}).unwrap();
+        chains.sort_by_key(|it| it.chain);
+        assert!(
+            chains[1..]
+                .iter()
+                .map(|it| it.followed_ms)
+                .eq([Some(5), None, None])
+        );
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kedge_core::{
     ids::Hash,
-    login::{BACKDATE, RENEWABLE},
+    login::{BACKDATE, HAS_LEEWAY, RENEWABLE, without_leeway},
     policy::{Access, split_uri},
 };
 use rand::RngExt;
@@ -18,6 +18,9 @@ pub struct Term {
     pub issued_ms: u64,
     pub ends_ms: u64,
     pub is_renewable: bool,
+    /// It is as an admin issued it, and not from a login or a renewal.
+    is_first: bool,
+    has_leeway: bool,
 }
 
 impl Credential {
@@ -25,10 +28,13 @@ impl Credential {
         let (_, certificate) = x509_parser::parse_x509_certificate(self.certificate()).ok()?;
         let ms = |time: x509_parser::time::ASN1Time| time.timestamp().max(0) as u64 * 1000;
         let mut units = certificate.subject().iter_organizational_unit();
+        let mut attributes = certificate.subject().iter_attributes();
         Some(Term {
             issued_ms: ms(certificate.validity().not_before) + BACKDATE.as_millis() as u64,
             ends_ms: ms(certificate.validity().not_after),
             is_renewable: units.any(|it| it.as_str() == Ok(RENEWABLE)),
+            is_first: certificate.subject().iter_organization().next().is_none(),
+            has_leeway: attributes.any(|it| it.as_str() == Ok(HAS_LEEWAY)),
         })
     }
 
@@ -61,7 +67,19 @@ impl Credential {
 impl Term {
     /// From its issue. By chance, so that a fleet that started together does not renew together.
     pub fn renewal_after(&self) -> Duration {
-        let lifetime = Duration::from_millis(self.ends_ms.saturating_sub(self.issued_ms));
+        // Its first use must leave it a whole lifetime too.
+        if self.is_renewable && self.is_first {
+            return Duration::ZERO;
+        }
+        self.renewal_period()
+    }
+
+    /// Between two renewals or logins.
+    pub fn renewal_period(&self) -> Duration {
+        let mut lifetime = Duration::from_millis(self.ends_ms.saturating_sub(self.issued_ms));
+        if self.has_leeway {
+            lifetime = without_leeway(lifetime);
+        }
         lifetime.mul_f64(rand::rng().random_range(0.25..0.5))
     }
 }

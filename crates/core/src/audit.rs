@@ -31,10 +31,18 @@ impl AuditHead {
 }
 
 /// Opens one node's trail, and nothing else that its per-node key protects.
+///
+/// From format 6 each root has one for each generation. A node seals under the newest root's, and a reader tries them all.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct AuditKey {
     pub generation: u32,
     pub key: SecretKey,
+}
+
+impl PartialEq for AuditKey {
+    fn eq(&self, other: &Self) -> bool {
+        self.generation == other.generation && self.key.expose() == other.key.expose()
+    }
 }
 
 impl AuditKey {
@@ -44,6 +52,14 @@ impl AuditKey {
             generation,
             key: key.subkey("kedge audit key", &[]),
         })
+    }
+
+    /// One node's part of a [later root's](crate::trust::RegistryRoot::audit_keys).
+    pub fn of_node(&self, node: &NodeId) -> Self {
+        Self {
+            generation: self.generation,
+            key: self.key.subkey("node", &node.0),
+        }
     }
 }
 

@@ -14,7 +14,7 @@ use crate::{
     ids::{AppName, Hash, Nonce, PublicKey},
     policy::{ClientId, Policy, Standing},
     roots::{RootChange, Roots},
-    trust::{Endorsed, NotEndorsed, TrustRoot},
+    trust::{AdminSet, Endorsed, NotEndorsed, TrustRoot},
 };
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +51,9 @@ pub struct Custody {
     /// The last word on renewals since the raise to format 6. It is `revoked` if they are off.
     #[serde(with = "crate::format::since_6")]
     pub renewals: Option<Standing>,
+    /// The last of those words that turned them off.
+    #[serde(with = "crate::format::since_6")]
+    pub renewals_ended: Option<Standing>,
 }
 
 /// How long a certificate can outlast its certifier: the default lifetime, so that the usual ones run their course.
@@ -214,6 +217,7 @@ impl Custody {
             CustodyChange::MarkRenewals(mark, mut word) => {
                 word.at = self.renewals.map_or(word.at, |last| word.at.after(last.at));
                 (self.renewal_mark, self.renewals) = (Some(mark), Some(word));
+                self.renewals_ended = Some(word).filter(|it| it.revoked).or(self.renewals_ended);
             }
             CustodyChange::BackedUp(note) => self.last_backup = Some(note),
             CustodyChange::Roots(change) => self.roots.apply(change),
@@ -244,6 +248,16 @@ impl Policy {
             });
         };
         escrow.verify(trust).map(|_| escrow.statement.clone())
+    }
+}
+
+impl AdminSet {
+    /// For an admin whom it leaves out.
+    pub fn dismissal_of(&self, key: PublicKey) -> CustodyChange {
+        match self.disowns {
+            true => CustodyChange::Disown(key),
+            false => CustodyChange::Dismiss(key),
+        }
     }
 }
 

@@ -118,6 +118,8 @@ impl View {
     pub fn next_admins(&self, keys: Vec<PublicKey>, threshold: u8) -> AdminSet {
         AdminSet {
             generation: self.policy.admins.next_generation(self.format),
+            disowns: self.format >= crate::format::Format::V6
+                && (self.policy.admins.keys.iter()).any(|it| !keys.contains(it)),
             keys,
             threshold,
             founding: self.policy.custody.founding,

@@ -132,7 +132,7 @@ fn replace_admins(view: &mut View, next: &Succession) {
     let new_root = (!leavers.is_empty()).then_some(CustodyChange::Roots(RootChange::Order));
     for change in leavers
         .into_iter()
-        .map(CustodyChange::Dismiss)
+        .map(|key| next.admins.dismissal_of(key))
         .chain(new_root)
     {
         policy.apply(PolicyChange::Custody(change));

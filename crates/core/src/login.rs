@@ -31,6 +31,21 @@ pub const MAX_MESSAGE_BYTES: usize = 96 << 10;
 /// A client's certificate starts this far in the past, for verifiers whose clocks are behind.
 pub const BACKDATE: Duration = Duration::from_secs(24 * 60 * 60);
 
+/// The title in the subject of a certificate that lasts [`with_leeway`].
+pub const HAS_LEEWAY: &str = "with leeway";
+/// X.520's attribute for a title.
+pub const TITLE_OID: [u64; 4] = [2, 5, 4, 12];
+
+/// How long a renewed certificate lasts from format 6. Its client renews within the extra half, so each use leaves it a whole lifetime.
+pub fn with_leeway(lifetime: Duration) -> Duration {
+    lifetime.saturating_add(Duration::from_secs(lifetime.as_secs().div_ceil(2)))
+}
+
+/// The reverse of [`with_leeway`], for whole seconds.
+pub fn without_leeway(validity: Duration) -> Duration {
+    validity - Duration::from_secs(validity.as_secs().div_ceil(3))
+}
+
 /// One byte. A node of release 0.4.0 closes the connection instead.
 pub const WELCOME: u8 = 1;
 

@@ -280,6 +280,9 @@ pub struct Admission {
     /// This node's last, for its next audit chain to name.
     #[serde(with = "crate::format::since_5")]
     pub audit_head: Option<crate::audit::AuditHead>,
+    /// From the later roots, oldest first.
+    #[serde(with = "crate::format::since_6")]
+    pub audit_keys: Vec<crate::audit::AuditKey>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    audit::AuditKey,
     crypto::{BadSeal, Sealed, SecretKey, Signature, SigningKey, Statement, UnsealKey},
     format::Format,
     frozen,
@@ -105,6 +106,7 @@ impl TrustRoot {
     pub fn empty(format: Format) -> Self {
         Self {
             admins: AdminSet {
+                disowns: false,
                 generation: 0,
                 keys: Vec::new(),
                 threshold: 1,
@@ -182,6 +184,19 @@ pub struct AdminSet {
     /// The number of the [founding](crate::foundings) under which they were named.
     #[serde(with = "crate::format::since_5")]
     pub founding: u64,
+    /// Whether what the admins whom it leaves out have certified ends at once.
+    #[serde(with = "crate::format::since_6")]
+    pub disowns: bool,
+}
+
+impl std::fmt::Display for AdminSet {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        if self.disowns {
+            f.write_str("cut off any clients that the departing admins have certified, and ")?;
+        }
+        write!(f, "make admins of any {} of:", self.threshold)?;
+        self.keys.iter().try_for_each(|key| write!(f, " {key}"))
+    }
 }
 
 impl Statement for AdminSet {
@@ -323,7 +338,7 @@ impl<T: Statement> Endorsed<T> {
     }
 }
 
-/// The secret from which all of the registry's keys derive. Of a [later one](crate::roots), only those for clients are used.
+/// The secret from which all of the registry's keys derive. Of a [later one](crate::roots), only those for clients and auditors are used.
 #[derive(Debug, Clone)]
 pub struct RegistryRoot(SecretKey);
 
@@ -367,6 +382,14 @@ impl RegistryRoot {
 
     pub fn admin_log_key(&self) -> SecretKey {
         self.0.subkey("kedge admin log", &[])
+    }
+
+    /// A later root's keys to all nodes' audit trails, one for each generation up to `newest`.
+    pub fn audit_keys(&self, newest: u32) -> impl Iterator<Item = AuditKey> {
+        (0..=newest).map(|generation| AuditKey {
+            generation,
+            key: (self.0).subkey("kedge audit keys", &generation.to_be_bytes()),
+        })
     }
 
     /// A node's keys, one for each generation up to `newest`.

@@ -221,6 +221,7 @@ fn admin_set(generation: u32, keys: [u8; 2]) -> AdminSet {
         keys: keys.map(|byte| key(byte).public()).into(),
         threshold: 2,
         founding: 0,
+        disowns: false,
     }
 }
 

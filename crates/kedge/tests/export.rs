@@ -194,7 +194,7 @@ fn a_removed_chain_shows_although_the_registry_has_no_head_for_it() {
         cluster.admin(&["status"]).text().contains("--accept-empty")
     });
     cluster.admin(&["recover", "--accept-empty"]).ok();
-    verify(&cluster).ok();
+    assert_eq!(verify(&cluster).code, Some(3), "it was only killed");
     files.iter().for_each(|it| fs::remove_file(it).unwrap());
     let verdict = verify(&cluster);
     assert_eq!(verdict.code, Some(1));

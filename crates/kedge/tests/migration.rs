@@ -151,9 +151,14 @@ fn waits_for_the_order_and_then_opens_whole(old: &Old, mut cluster: Cluster) {
     facts.check(&cluster);
     let trails =
         Vec::from_iter((cluster.manifest.nodes.iter()).map(|it| it.data.to_str().unwrap()));
-    cluster
+    // It exits with 3 if one of those boots was killed.
+    let verdict = cluster
         .admin(&[&["audit", "verify"], &trails[..]].concat())
-        .ok();
+        .text();
+    assert!(
+        verdict.contains("No sealed record is altered or missing."),
+        "{verdict}"
+    );
 }
 
 fn migrates_from(format: u8) {

@@ -58,9 +58,18 @@ fn with_a_withdrawn_proposal() -> Cluster {
 #[test]
 fn an_earlier_copy_of_a_withdrawn_proposal_is_refused() {
     let cluster = with_a_withdrawn_proposal();
-    for copy in ["first", "second"] {
+    let proposed = run(&cluster, "a", "platform delegate --cap 3 --out made --json").json();
+    fs::copy(
+        proposed["proposal"].as_str().unwrap(),
+        cluster.path("papers"),
+    )
+    .unwrap();
+    run(&cluster, "a", "proposal withdraw papers").ok();
+    for copy in ["first", "second", "papers"] {
         let shown = run_until(&cluster, "c", &format!("proposal show {copy}"), &[0]);
         assert!(mentions(&shown, "withdrawn"), "it names no withdrawal");
+        let shown = run(&cluster, "c", &format!("proposal show {copy} --json")).json();
+        assert!(shown["ended"].to_string().contains("withdrawn"), "{shown}");
         run(&cluster, "c", &format!("proposal sign {copy}")).fails(1, "withdrawn");
     }
 }

@@ -95,6 +95,23 @@ fn a_killed_nodes_last_reads_raise_a_doubt() {
         Some(cluster.admin(&["audit", "export"]).text())
             .filter(|it| it.contains(r#""event":"unclosed""#))
     });
+    let verify = [
+        "audit",
+        "verify",
+        node.data.to_str().unwrap(),
+        "--node",
+        &node.id,
+    ];
+    for command in [&verify[..], &["audit", "export"]] {
+        for (since, code) in [("1h", 3), ("0s", 0)] {
+            // A running node's files can be a batch behind the registry's head.
+            let ran = wait_for("a verdict", || {
+                Some(cluster.admin(&[command, &["--since", since]].concat()))
+                    .filter(|it| it.code != Some(1))
+            });
+            assert_eq!(ran.code, Some(code), "{}", ran.text());
+        }
+    }
     let first = json!({"time": "2020-01-01T00:00:00Z", "event": "list", "from_block": false});
     let unused = common::kedge(&cluster.manifest.admin)
         .args("--json audit unused --app demo --since 30d -".split(' '))

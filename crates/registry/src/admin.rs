@@ -7,6 +7,7 @@ mod delegates;
 mod logbook;
 mod loss;
 mod outlook;
+mod receipts;
 mod revocations;
 mod rosters;
 mod settings;
@@ -33,6 +34,7 @@ use kedge_core::{
 pub use logbook::Logbook;
 pub use loss::Loss;
 pub use outlook::{Footing, Outlook};
+pub use receipts::Receipts;
 pub(crate) use revocations::Target;
 pub use revocations::{Destruction, Instances, Revocation};
 pub use rosters::Rosters;
@@ -77,6 +79,8 @@ pub struct Session {
     pub signature: Signature,
     /// Lets a replica that has lost its state recognise a later admin.
     pub successions: Vec<Succession>,
+    #[serde(with = "kedge_core::format::since_6")]
+    pub receipts: Receipts,
 }
 
 #[derive(Serialize)]
@@ -106,6 +110,7 @@ impl Session {
             admin: admin.public(),
             signature: admin.signature(cluster, &SessionLink(link)),
             successions,
+            receipts: Receipts::default(),
         }
     }
 }
@@ -180,6 +185,23 @@ pub enum Answer {
     Saved(bool),
     Receipt(Signature),
     Successions(Vec<Succession>),
+    /// As `Audit`, with the later roots' keys to every trail.
+    AuditWith(Vec<Trail>, Vec<AuditKey>),
+}
+
+impl Answer {
+    /// Those of an answer to [`Call::Audit`], each with all of its keys.
+    pub fn trails(&self) -> Option<Vec<Trail>> {
+        let (mut trails, later) = match self {
+            Self::Audit(trails) => (trails.clone(), &[][..]),
+            Self::AuditWith(trails, later) => (trails.clone(), &later[..]),
+            _ => return None,
+        };
+        for Trail { node, keys, .. } in &mut trails {
+            keys.extend(later.iter().map(|it| it.of_node(node)));
+        }
+        Some(trails)
+    }
 }
 
 /// What it takes to read one key node's audit trail, and to see that none of it is missing.
@@ -429,10 +451,7 @@ impl fmt::Display for Action {
             Self::AllowRelease(release) => write!(f, "allow release {release}"),
             Self::DeprecateRelease(release) => write!(f, "deprecate release {release}"),
             Self::AddClientCa(ca) => write!(f, "trust {ca}"),
-            Self::ReplaceAdmins(Succession { admins, .. }) => {
-                write!(f, "make admins of any {} of:", admins.threshold)?;
-                admins.keys.iter().try_for_each(|key| write!(f, " {key}"))
-            }
+            Self::ReplaceAdmins(next) => write!(f, "{}", next.admins),
             Self::ReplaceReplica { slot, platform } => {
                 write!(f, "give registry slot {slot} to platform {platform}")
             }

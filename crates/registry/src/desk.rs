@@ -1,6 +1,7 @@
 //! A replica's side of its talk with admins.
 
 mod delegates;
+mod later_roots;
 mod papers;
 mod saved;
 mod shelf;
@@ -24,10 +25,11 @@ use crate::{
     Clock, Output, Registry,
     admin::{
         Action, Answer, Call, Delegates, FOR_NOW, Footing, Loss, NO_ADMIN, NOT_IN_OFFICE,
-        NOT_TAKEN_UP, OVERTAKEN, Order, Recover, Reply, Request, Rosters, Session, Trail,
+        NOT_TAKEN_UP, OVERTAKEN, Order, Receipts, Recover, Reply, Request, Rosters, Session, Trail,
     },
     candidate::{Lineage, MAX_SLOTS},
     message::Errand,
+    overlap,
     state::SignedOrder,
 };
 
@@ -45,6 +47,7 @@ const MAX_ORDER_BYTES: usize = 1 << 20;
 const MAX_SUCCESSIONS: usize = 256;
 
 const ON_PROBATION: &str = "the registry has restarted, and takes this order once a majority of key nodes store blocks again";
+const OFFICE_IN_DOUBT: &str = "the registry has restarted, and does not know the `admin set` that names this key: start the key nodes, or run `kedge recover`";
 const BEFORE_GENESIS: &str = "the registry has gone back to before the cluster's first start, and takes this order once `kedge recover` has begun";
 const AWAITS_REMOVAL: &str = "a majority of the other members must first hold all the data";
 
@@ -52,6 +55,7 @@ pub(crate) struct Desk {
     pub challenge: Nonce,
     /// The changes of admins that this replica's folder remembers, verified.
     pub remembered: Vec<Succession>,
+    open_root: later_roots::Opener,
     calls: Vec<OpenCall>,
     recovering: Option<Recovering>,
     /// The last action that was written to this process's log.
@@ -105,6 +109,7 @@ impl Desk {
         Self {
             challenge,
             remembered: Vec::new(),
+            open_root: Box::new(|_| None),
             calls: Vec::new(),
             recovering: None,
             logged,
@@ -330,7 +335,10 @@ impl Registry {
             return Some(Answer::Refused(NO_ADMIN.into()));
         }
         if is_confirmed && self.acts_before_office(call) {
-            return Some(Answer::Refused(NOT_IN_OFFICE.into()));
+            return match self.state().is_on_probation() {
+                true => is_late.then(|| Answer::Pending(OFFICE_IN_DOUBT.into())),
+                false => Some(Answer::Refused(NOT_IN_OFFICE.into())),
+            };
         }
         match &mut call.wish {
             Wish::Status { is_whole } if is_confirmed || is_late => {
@@ -345,6 +353,7 @@ impl Registry {
                 {
                     status.forgotten_successions.clone_from(remembered);
                 }
+                status.receipts = Receipts::of(&status.view, &self.root, &self.cluster());
                 Some(Answer::Status(Box::new(status)))
             }
             Wish::Root(platform) if is_confirmed && !is_late => self.root_for(platform),
@@ -365,7 +374,14 @@ impl Registry {
             Wish::Foresee(action) if is_confirmed => {
                 Some(Answer::Foreseen(self.state().preview((**action).clone())))
             }
-            Wish::Audit(nodes) if is_confirmed => Some(Answer::Audit(self.trails(nodes))),
+            // Or the records under that root would pass for damaged.
+            Wish::Audit(_) if is_confirmed && self.awaits_root() => {
+                is_late.then(|| Answer::Pending(later_roots::AWAITS_ROOT.into()))
+            }
+            Wish::Audit(nodes) if is_confirmed => Some(match self.later_audit_keys() {
+                keys if keys.is_empty() => Answer::Audit(self.trails(nodes)),
+                keys => Answer::AuditWith(self.trails(nodes), keys),
+            }),
             Wish::Order(order) if is_confirmed => self
                 .pursue(order)
                 .or_else(|| is_late.then(|| Answer::Pending(self.obstacle_to(order)))),
@@ -388,9 +404,21 @@ impl Registry {
             }
             _ => false,
         };
-        let is_borne_out =
-            state.is_open() && !state.is_on_probation() && self.genesis.admits(&state.view.secret);
-        needs_office && is_borne_out && !self.is_heir(key, &self.desk.remembered)
+        // Before format 6 true heirs have no receipt, so a restart is doubt enough.
+        let is_in_doubt = !state.is_open()
+            || !self.genesis.admits(&state.view.secret)
+            || (state.is_on_probation() && state.view.format < Format::V6);
+        needs_office && !is_in_doubt && !self.has_taken_office(&call.session)
+    }
+
+    /// By an `admin set` that the log has forgotten.
+    fn has_taken_office(&self, session: &Session) -> bool {
+        let (key, known) = (&session.admin, self.view().policy.successions.len());
+        let mut forgotten = session.successions.iter().skip(known).map(|it| &it.admins);
+        self.is_heir(key, &self.desk.remembered)
+            || (self.is_heir(key, &session.successions)
+                && forgotten
+                    .any(|it| it.keys.contains(key) && session.receipts.show(it, &self.trust)))
     }
 
     fn is_still_entitled(&self, call: &OpenCall) -> bool {
@@ -493,6 +521,8 @@ impl Registry {
         }
         let among = order.signed.spared_among.clone();
         let checked = (state.check_renewers(&order.signed.order.action, &self.trust))
+            .and_then(|()| state.check_certifiable(&order.signed.order.action, &self.trust))
+            .and_then(|()| overlap::check_order(&state.view.policy, &order.signed.order.action))
             .and_then(|()| state.check_no_copy_withdrawn(&order.signed.order))
             .and_then(|()| self.check_spare(&mut order.signed))
             .and_then(|()| self.check_readers(&mut order.signed));

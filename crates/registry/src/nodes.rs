@@ -527,6 +527,7 @@ impl Registry {
         let admit = Admit {
             node,
             audit_head: self.state().last_audit_head(node),
+            audit_keys: Vec::from_iter(self.later_audit_keys().iter().map(|it| it.of_node(&node))),
             node_keys: self.root.node_keys(&node, self.state().view.key_generation),
             guards: self.state().view.policy.custody.guards.clone(),
             tls_key: registration.tls_key.clone(),

@@ -17,7 +17,7 @@ use kedge_core::{
     wire,
 };
 use kedge_net::{Badge, BootKey, Connection, Endpoint, LinkError, MAX_FRAME_BYTES, Role};
-use kedge_registry::admin::{Answer, Call, NO_ADMIN, Reply, Request, Session};
+use kedge_registry::admin::{Answer, Call, NO_ADMIN, Receipts, Reply, Request, Session};
 use parking_lot::Mutex;
 
 use crate::{
@@ -46,6 +46,7 @@ struct Links {
     key: SigningKey,
     /// Each leads from the trust root to `key`. Never empty.
     lines: Vec<Vec<Succession>>,
+    receipts: Receipts,
     vetting: Option<Arc<Vetting>>,
     /// By address. A handshake costs far more than an order.
     idle: Mutex<BTreeMap<String, Vec<Link>>>,
@@ -79,6 +80,7 @@ impl Admin {
             registry: root.registry,
             key: key.clone(),
             lines: vec![successions],
+            receipts: Receipts::default(),
             vetting: None,
             idle: Mutex::default(),
             best: Mutex::default(),
@@ -98,6 +100,13 @@ impl Admin {
     pub fn or_by(mut self, lines: impl IntoIterator<Item = Vec<Succession>>) -> Self {
         let links = Arc::get_mut(&mut self.links).expect("it has made no call yet");
         links.lines.extend(lines);
+        self
+    }
+
+    /// For a replica that has forgotten that its key took office.
+    pub fn showing(mut self, receipts: Receipts) -> Self {
+        let links = Arc::get_mut(&mut self.links).expect("it has made no call yet");
+        links.receipts = receipts;
         self
     }
 
@@ -185,6 +194,7 @@ impl Links {
         for line in &self.lines {
             let (id, call, mut session) = (0, call.clone(), link.session.clone());
             session.successions.clone_from(line);
+            session.receipts.clone_from(&self.receipts);
             let request = wire::encode(&Request { id, session, call });
             self.sent.fetch_add(1, Relaxed);
             link.connection.send(request.into()).await?;

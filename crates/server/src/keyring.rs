@@ -25,7 +25,7 @@ pub struct Keyring {
 }
 
 pub(crate) struct Held {
-    root: RegistryRoot,
+    pub root: RegistryRoot,
     pub nodes: Ca,
     pub clients: Ca,
     pub signer: SigningKey,

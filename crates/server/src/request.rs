@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use kedge_core::{
-    login::{BACKDATE, RENEWABLE},
+    login::{BACKDATE, HAS_LEEWAY, RENEWABLE, without_leeway},
     policy::{Access, split_uri},
 };
 use x509_parser::{extensions::GeneralName, parse_x509_certificate};
@@ -46,13 +46,17 @@ impl Certified {
             .context("its certificate is not from `kedge app issue`")?;
         let validity = certificate.validity();
         let seconds = validity.not_after.timestamp() - validity.not_before.timestamp();
+        let mut lifetime = Duration::from_secs(seconds.try_into()?).saturating_sub(BACKDATE);
+        if (certificate.subject().iter_attributes()).any(|it| it.as_str() == Ok(HAS_LEEWAY)) {
+            lifetime = without_leeway(lifetime);
+        }
         Ok(Self {
             grant: ClientGrant {
                 app: app.parse()?,
                 instance: instance.into(),
                 may_write: access == Access::Write,
                 role: Access::role(&access),
-                lifetime: Duration::from_secs(seconds.try_into()?).saturating_sub(BACKDATE),
+                lifetime,
                 secret,
                 is_renewable: (certificate.subject().iter_organizational_unit())
                     .any(|it| it.as_str() == Ok(RENEWABLE)),

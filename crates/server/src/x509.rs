@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use kedge_core::{
     crypto::SecretKey,
     ids::{AppName, Hash, PublicKey},
-    login::{BACKDATE, RENEWABLE},
+    login::{BACKDATE, HAS_LEEWAY, RENEWABLE, TITLE_OID, with_leeway},
     policy::{Access, RoleName, bind_uri},
     roots::signer_uri,
     trust::RegistryRoot,
@@ -57,6 +57,7 @@ pub struct Online {
     pub serial: Option<Vec<u8>>,
     pub certifier: Option<PublicKey>,
     pub lifetime: Duration,
+    pub has_leeway: bool,
 }
 
 /// Both in PEM.
@@ -138,7 +139,14 @@ impl Ca {
     /// In DER. It starts at `time_ms`.
     pub fn issue_online(&self, online: &Online, time_ms: u64) -> Result<Vec<u8>> {
         let now = SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms);
-        let mut params = client(&online.app, online.uri.clone(), now, online.lifetime)?;
+        let validity = match online.has_leeway {
+            true => with_leeway(online.lifetime),
+            false => online.lifetime,
+        };
+        let mut params = client(&online.app, online.uri.clone(), now, validity)?;
+        if online.has_leeway {
+            (params.distinguished_name).push(DnType::from_oid(&TITLE_OID), HAS_LEEWAY);
+        }
         let [organization, unit] = online.grounds.to_subject();
         params
             .distinguished_name

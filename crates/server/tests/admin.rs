@@ -30,6 +30,7 @@ fn cluster() -> (SigningKey, TrustRoot) {
             keys: vec![key.public()],
             threshold: 1,
             founding: 0,
+            disowns: false,
         },
         authority: key.public(),
         registry: key.public(),

@@ -210,6 +210,7 @@ fn a_chain_with_many_certificates_of_one_name_is_not_searched() {
 fn the_newest_root_renews_for_a_ca_that_does_not_list_it() {
     let newest = Ca::for_nodes(&RegistryRoot::random(&mut rand::rng()));
     let online = Online {
+        has_leeway: false,
         app: "pay".parse().unwrap(),
         uri: "kedge://pay/api/read".into(),
         key: ClientKey::generate().unwrap().0,

@@ -40,6 +40,7 @@ impl Keys {
                 keys: admins.iter().map(SigningKey::public).collect(),
                 threshold: 2,
                 founding: 0,
+                disowns: false,
             },
             authority: key("authority", 0).public(),
             registry: root.signing_key().public(),

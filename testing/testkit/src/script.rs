@@ -252,6 +252,7 @@ impl Script {
     pub fn admit(&mut self, keys: u8) {
         self.tell(ToNode::Admitted(Admission {
             audit_head: None,
+            audit_keys: Vec::new(),
             guards: self.view.policy.custody.guards.clone(),
             is_format_4: true,
             later: Vec::new(),

@@ -16,7 +16,7 @@ use kedge_server::files::{self, Stored};
 use serde_json::json;
 
 use super::{
-    Operator, Registry,
+    Operator, Registry, delegate,
     key::{self, OwnKey},
     proposal::{self, Change},
 };
@@ -32,13 +32,18 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
-    /// Replace the admins. Keys left out lose their power
+    /// Replace the admins. Keys left out lose their power, and the clients that they have certified are cut off
     Set {
         #[arg(required = true, value_name = "KEY", value_parser = key::parse_public)]
         keys: Vec<PublicKey>,
         /// How many of them must sign a change
         #[arg(long, value_name = "M", value_parser = value_parser!(u8).range(1..))]
         threshold: u8,
+        // Lets an admin change keys while their clients run. Off, since one who leaves may have certified themselves.
+        // Use it for keys that nobody has misused. See journal/bugs/a-former-admins-certificates-lasted.md.
+        /// Let those keys' certificates run out instead, within 90 days
+        #[arg(long)]
+        keep_clients: bool,
     },
     /// Show the newest admin actions
     Log {
@@ -60,7 +65,11 @@ impl Command {
                 Ok(list(&status.view.policy.admins, own))
             }
             Self::New { out } => copy_with_new_key(operator, &out),
-            Self::Set { keys, threshold } => {
+            Self::Set {
+                keys,
+                threshold,
+                keep_clients,
+            } => {
                 let keys = Vec::from_iter(BTreeSet::from_iter(keys));
                 ensure!(
                     usize::from(threshold) <= keys.len(),
@@ -68,7 +77,11 @@ impl Command {
                     keys.len()
                 );
                 let status = Registry::connect(operator)?.status(operator)?;
-                let admins = status.view.next_admins(keys, threshold);
+                let mut admins = status.view.next_admins(keys, threshold);
+                admins.disowns &= !keep_clients;
+                if admins.disowns {
+                    delegate::confirm_cut_off("the keys that you leave out have")?;
+                }
                 let admins = Endorsed::unsigned(admins, status.view.policy.successions.clone());
                 proposal::propose(operator, Change::Admins(admins), None)
             }

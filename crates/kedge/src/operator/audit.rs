@@ -12,18 +12,29 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use kedge_audit::{Chain, Entry, Event, Folder, Record, Writes};
 use kedge_client::Profile;
-use kedge_core::{audit::Verb, ids::NodeId, policy::Policy, trace::RequestId};
+use kedge_core::{
+    audit::Verb,
+    ids::{NodeId, Nonce},
+    policy::Policy,
+    trace::RequestId,
+};
 use kedge_registry::admin::Trail;
 use serde_json::{Value, json};
 
 use super::{Operator, Registry};
-use crate::report::{Report, count, table};
+use crate::report::{Report, count, table, timestamp};
 use export::describe;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Check that no record is altered or missing. Exits with 1 if one is
-    Verify(Trails),
+    /// Check that no record is altered or missing. Exits with 1 if one is, and with 3 if a node was killed, and so may have lost some
+    Verify {
+        /// Ask only about the time from then on: such as 2027-01-05T00:00:00Z, or an age such as 24h
+        #[arg(long, value_name = "TIME", value_parser = export::parse_since)]
+        since: Option<u64>,
+        #[command(flatten)]
+        trails: Trails,
+    },
     /// Show who wrote, read or was denied what, oldest first. Exits with 1 if the trails have gaps
     Find {
         #[command(flatten)]
@@ -69,6 +80,8 @@ pub struct Filter {
 /// What reading the trails showed.
 struct Checked {
     chains: Vec<Chain>,
+    /// The chains that were left open in the time asked about, and by when.
+    kills: BTreeMap<Nonce, u64>,
     /// `None` if only some nodes' trails were read, which need not have every write.
     writes: Option<Writes>,
 }
@@ -90,9 +103,16 @@ impl Command {
     pub fn run(self, profile: Profile) -> Result<Report> {
         match self {
             Self::Export(export) => export.run(&Operator::new(profile)?),
-            Self::Verify(trails) => Ok(verdict(
-                &trails.read(&mut Operator::new(profile)?, |_, _| {})?,
-            )),
+            Self::Verify { since, trails } => {
+                let checked =
+                    trails.read(&mut Operator::new(profile)?, since.unwrap_or(0), |_, _| {})?;
+                let mut report = verdict(&checked);
+                if report.exit == 0 && !checked.kills.is_empty() {
+                    (report.exit, report.json["whole"]) = (crate::exit::NOT_FOUND, false.into());
+                    report.text += " To ask only about the time after a kill, add --since.";
+                }
+                Ok(report)
+            }
             Self::Find { filter, trails } => find(&mut Operator::new(profile)?, &filter, &trails),
             Self::Unused(unused) => unused.run(profile),
         }
@@ -103,10 +123,14 @@ impl Trails {
     fn read(
         &self,
         operator: &mut Operator,
+        since_ms: u64,
         mut each: impl FnMut(Entry<'_>, &Policy),
     ) -> Result<Checked> {
         let registry = Registry::connect(operator)?;
-        let policy = registry.status(operator)?.view.policy.clone();
+        let status = registry.status(operator)?;
+        let policy = status.view.policy.clone();
+        let slots = status.view.slots.values().zip(&status.nodes);
+        let silent = Vec::from_iter(slots.filter(|it| !it.1.live).map(|it| it.0.node));
         let named = self
             .files()?
             .nodes()
@@ -115,20 +139,46 @@ impl Trails {
         let mut trails = registry.audit(named.collect())?;
         trails.retain(|trail| self.nodes.is_empty() || self.nodes.contains(&trail.node));
         // Listed again, so that a running node's files are ahead of its head.
-        let files = self.files()?;
+        let mut files = self.files()?;
+        files.since_ms = since_ms;
+        let mut kills = BTreeMap::new();
         let (mut chains, mut writes) = (Vec::new(), Writes::default());
         for Trail {
-            node, keys, heads, ..
+            node,
+            keys,
+            heads,
+            ended_ms,
         } in trails
         {
             let read = files.read(node, &keys, &heads, |entry| {
                 writes.note(&entry.record);
                 each(entry, &policy);
             });
-            chains.extend(read.with_context(|| format!("cannot read the trail of node {node}"))?);
+            let read = read.with_context(|| format!("cannot read the trail of node {node}"))?;
+            let ended_ms = ended_ms.or(silent
+                .contains(&node)
+                .then_some(since_ms.max(status.stamp.time_ms)));
+            let open = read.iter().filter(|it| !it.closed);
+            let ends = open.filter_map(|it| Some((it.chain, it.followed_ms.or(ended_ms)?)));
+            kills.extend(ends.filter(|it| it.1 >= since_ms));
+            let is_older = |it: &Chain| {
+                it.followed_ms
+                    .or(ended_ms)
+                    .is_some_and(|end| end < since_ms)
+            };
+            chains.extend(read.into_iter().map(|mut chain| {
+                if is_older(&chain) {
+                    (chain.closed, chain.problems) = (true, Vec::new());
+                }
+                chain
+            }));
         }
         let writes = self.nodes.is_empty().then_some(writes);
-        Ok(Checked { chains, writes })
+        Ok(Checked {
+            chains,
+            kills,
+            writes,
+        })
     }
 
     fn files(&self) -> Result<Folder> {
@@ -203,7 +253,13 @@ impl Newest {
     }
 }
 
-fn verdict(Checked { chains, writes }: &Checked) -> Report {
+fn verdict(
+    Checked {
+        chains,
+        kills,
+        writes,
+    }: &Checked,
+) -> Report {
     let records = chains.iter().map(|chain| chain.records as usize).sum();
     let anchored: u64 = chains.iter().map(|chain| chain.anchored).sum();
     let mut text = format!(
@@ -225,8 +281,12 @@ fn verdict(Checked { chains, writes }: &Checked) -> Report {
         );
     }
     for Chain { node, chain, .. } in chains.iter().filter(|chain| !chain.closed) {
+        let fate = match kills.get(chain) {
+            Some(by_ms) => format!("It was killed or cut off by {}", timestamp(*by_ms)),
+            None => "Unless that boot still runs, it was killed".into(),
+        };
         text += &format!(
-            "Node {node}, chain {chain}: not closed. Unless that boot still runs, it was killed, and its last records may be lost.\n"
+            "Node {node}, chain {chain}: not closed. {fate}, and its last records may be lost.\n"
         );
     }
     for Chain { node, summed, .. } in chains.iter().filter(|chain| chain.summed > 0) {
@@ -234,7 +294,9 @@ fn verdict(Checked { chains, writes }: &Checked) -> Report {
             "Node {node}: of its {summed} oldest chains the registry has only the sum of their records.\n"
         );
     }
-    let gaps: Vec<_> = writes.iter().flat_map(Writes::gaps).collect();
+    let passed = chains.iter().map(|it| it.passed_version).max();
+    let gaps = writes.iter().flat_map(Writes::gaps);
+    let gaps = Vec::from_iter(gaps.filter(|it| Some(*it.end()) > passed));
     let unrecorded: u64 = gaps.iter().map(|gap| gap.end() - gap.start() + 1).sum();
     let span = writes.as_ref().and_then(Writes::span);
     if let Some((first, last)) = span.as_ref().map(|span| (span.start(), span.end())) {
@@ -255,7 +317,7 @@ fn verdict(Checked { chains, writes }: &Checked) -> Report {
             "Name the folders that hold the rest, or choose nodes with --node. Otherwise what the node did not remove was taken by a crash, a failing disk or the host."
         }
     };
-    let json = json!({"whole": whole, "records": records, "anchored": anchored, "chains": chains, "writes": writes});
+    let json = json!({"whole": whole, "records": records, "anchored": anchored, "chains": chains, "writes": writes, "killed": Vec::from_iter(kills.keys())});
     Report {
         text,
         json,
@@ -268,7 +330,7 @@ fn find(operator: &mut Operator, filter: &Filter, trails: &Trails) -> Result<Rep
         limit: filter.limit,
         ..Newest::default()
     };
-    let checked = trails.read(operator, |entry, policy| {
+    let checked = trails.read(operator, 0, |entry, policy| {
         if filter.allows(&entry.record, policy) {
             newest.add(&entry);
         }

@@ -15,12 +15,11 @@ use kedge_core::{
     policy::{CaName, ClientCa, UriMapping, UriScheme},
     view::View,
 };
-use kedge_registry::admin::{Action, Revocation, Status};
-use kedge_server::{
-    files,
-    genesis::Memory,
-    notary::{anchors, overlap::other_way_in},
+use kedge_registry::{
+    admin::{Action, Revocation, Status},
+    overlap::{check_order, check_revives_none, other_way_in},
 };
+use kedge_server::{files, genesis::Memory, notary::anchors};
 use serde_json::json;
 
 use super::{
@@ -80,6 +79,9 @@ pub enum Command {
     Restore {
         /// Its hash or its name, as `ca list` prints them
         id: String,
+        /// Also if it shares some roots or keys with another revoked CA, whose clients under those then come back
+        #[arg(long)]
+        shared: bool,
     },
     /// List the trusted CAs, and the revoked ones
     List,
@@ -151,13 +153,33 @@ impl Command {
                          Revoke both, the first with --only"
                     );
                 }
-                proposal::order_at(operator, action, &status)
+                let report = proposal::order_at(operator, action, &status)?;
+                // An order or a keeper's file may have overtaken it.
+                let now = Registry::connect(operator)?.status(operator)?;
+                if let Some(why) = other_way_in(&now.view.policy, &id).filter(|_| !only) {
+                    bail!(
+                        "it is revoked, but its clients are still served, since meanwhile {why}. Revoke that one too"
+                    );
+                }
+                Ok(report)
             }
-            Self::Restore { id } => {
+            Self::Restore { id, shared } => {
                 let status = Registry::connect(operator)?.status(operator)?;
                 let id = find(&status.view.policy.revoked_cas, &id)?;
                 issuers::check_keys_not_withdrawn(&status.view.policy, &id)?;
-                proposal::order(operator, Action::Restore(Revocation::ClientCa(id)))
+                let (policy, action) = (
+                    &status.view.policy,
+                    Action::Restore(Revocation::ClientCa(id)),
+                );
+                if let Err(why) = check_revives_none(policy, &policy.revoked_cas[&id])
+                    && check_order(policy, &action).is_ok()
+                    && !shared
+                {
+                    bail!(
+                        "{why}. Since each of the two bars the other, --shared restores this one with the clients that they have in common"
+                    );
+                }
+                proposal::order(operator, action)
             }
             Self::List => Ok(list(&Registry::connect(operator)?.status(operator)?)),
         }

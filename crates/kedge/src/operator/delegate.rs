@@ -144,7 +144,12 @@ fn remove(operator: &mut Operator, key: PublicKey, keep_clients: bool) -> Result
             certifies || custody.upheld_admins.contains(&key) || custody.dismissed.contains(&key)
         }
     };
-    let cuts_clients = has_clients && !keep_clients;
+    // The old cluster may have named it after the backup.
+    let is_unknown = status.view.policy.has_inherited_cas()
+        && !(custody.can_dismiss(&key)
+            || custody.dismissed.contains(&key)
+            || admins.keys.contains(&key));
+    let cuts_clients = (has_clients || is_unknown) && !keep_clients;
     if !cuts_clients || status.view.format < Format::V6 {
         let dismissal = Action::Custody(CustodyChange::Dismiss(key));
         let mut report = proposal::order_at(operator, dismissal, &status)?;
@@ -154,17 +159,26 @@ fn remove(operator: &mut Operator, key: PublicKey, keep_clients: bool) -> Result
         }
         return Ok(report);
     }
+    confirm_cut_off("the key has")?;
+    let disowning = Action::Custody(CustodyChange::Disown(key));
+    let mut report = proposal::order_at(operator, disowning, &status)?;
+    if is_unknown {
+        report.exit = crate::exit::NOT_FOUND;
+        report.text += "\nThis cluster knows no duty of that key, so check its spelling. If it certified clients before the restore, those are cut off.";
+    }
+    Ok(report)
+}
+
+/// Asks only at a terminal.
+pub(super) fn confirm_cut_off(who_has: &str) -> Result<()> {
     if stdin().is_terminal() && stderr().is_terminal() {
-        eprint!(
-            "This cuts off every client that the key has certified. To go on, type `cut off`: "
-        );
+        eprint!("This cuts off every client that {who_has} certified. To go on, type `cut off`: ");
         let mut typed = String::new();
         stdin().read_line(&mut typed)?;
         ensure!(
             typed.trim() == "cut off",
-            "nothing was changed; to end only its duties, add --keep-clients"
+            "nothing was changed; to let those clients go on, add --keep-clients"
         );
     }
-    let disowning = Action::Custody(CustodyChange::Disown(key));
-    proposal::order_at(operator, disowning, &status)
+    Ok(())
 }

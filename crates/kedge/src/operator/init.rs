@@ -204,6 +204,7 @@ impl Shape {
                 keys: dealt.chain(self.admin_keys.clone()).collect(),
                 threshold: self.threshold,
                 founding: 0,
+                disowns: false,
             },
             authority: SigningKey::from_seed(&authority.0).public(),
             registry: root.signing_key().public(),

@@ -15,13 +15,10 @@ use kedge_core::{
     view::View,
 };
 use kedge_registry::admin::{Action, Status};
+use kedge_registry::overlap::{check_forgets_none, check_revives_none, twins_of};
 use kedge_server::{
     files,
-    notary::{
-        anchors,
-        overlap::{check_forgets_none, check_revives_none, twins_of},
-        tokens::KUBERNETES_CLAIMS,
-    },
+    notary::{anchors, tokens::KUBERNETES_CLAIMS},
 };
 use serde_json::json;
 

@@ -125,11 +125,8 @@ pub fn describe(
     mut report: Report,
 ) -> Report {
     if let Some(order) = order {
-        match prospects(operator, order) {
-            Ok((lines, takes_away)) => {
-                report.text += &lines;
-                report.json["takes_away"] = json!(takes_away);
-            }
+        match add_prospects(operator, order, &mut report) {
+            Ok(()) => {}
             Err(_) if !order.action.needs_basis() => {}
             Err(_) => report.text += "Without the registry, what it would take away is unknown.\n",
         }
@@ -144,7 +141,7 @@ pub fn describe(
 }
 
 /// Asks the registry, so that a proposer can't make a loss seem smaller.
-fn prospects(operator: &Operator, order: &Order) -> Result<(String, Vec<String>)> {
+fn add_prospects(operator: &Operator, order: &Order, report: &mut Report) -> Result<()> {
     let registry = Registry::connect(operator)?;
     let status = registry.any_status()?;
     ensure!(status.confirmed, "the registry has no quorum");
@@ -153,12 +150,13 @@ fn prospects(operator: &Operator, order: &Order) -> Result<(String, Vec<String>)
         false => Outlook::default(),
     };
     let is_stale = order.action.needs_basis() && order.basis != Some(outlook.basis);
+    let end = end_of(&registry, &status, order)?.or(is_stale.then(|| CHANGED_SINCE.into()));
     let lost = outlook.takes_away.iter().map(|it| one_line(it));
     let lines = match Vec::from_iter(lost).join("\n  ") {
-        _ if let Some(why) = end_of(&registry, &status, order)? => {
-            format!("It can't be carried out: {}.\n", one_line(&why))
+        _ if let Some(why) = &end => {
+            add_end(why, report);
+            String::new()
         }
-        _ if is_stale => format!("It can't be carried out: {CHANGED_SINCE}.\n"),
         _ if let Some(why) = &outlook.refusal => {
             format!("The registry would refuse it now: {}.\n", one_line(why))
         }
@@ -166,5 +164,13 @@ fn prospects(operator: &Operator, order: &Order) -> Result<(String, Vec<String>)
         lost if lost.is_empty() => lost,
         lost => format!("It would take away:\n  {lost}\n"),
     };
-    Ok((lines, outlook.takes_away))
+    report.text += &lines;
+    report.json["takes_away"] = json!(outlook.takes_away);
+    report.json["refusal"] = json!(outlook.refusal);
+    Ok(())
+}
+
+pub fn add_end(why: &str, report: &mut Report) {
+    report.text += &format!("It can't be carried out: {}.\n", one_line(why));
+    report.json["ended"] = why.into();
 }

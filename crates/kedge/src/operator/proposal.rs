@@ -162,7 +162,13 @@ impl Command {
         );
         proposal.origin = Origin::read(file, &proposal.cluster, proposal.change.hash())?;
         match &self {
-            Self::Show { .. } => Ok(proposal.summary(operator)),
+            Self::Show { .. } => {
+                let mut report = proposal.summary(operator);
+                if let Some(why) = proposal.change.end_of_papers(operator) {
+                    origin::add_end(&why, &mut report);
+                }
+                Ok(report)
+            }
             Self::Withdraw { .. } => proposal.withdraw(operator),
             Self::Sign { out, .. } => {
                 if let Change::Admins(admins) = &proposal.change
@@ -229,6 +235,9 @@ impl Proposal {
                 release.statement.awaits_order,
                 "this proposal would allow its release even if its order lapsed; make it again"
             );
+        }
+        if let Some(why) = self.change.end_of_papers(operator) {
+            anyhow::bail!(why);
         }
         match self.change.order_to_come() {
             // The registry judges what the last signer sends it.
@@ -547,12 +556,7 @@ impl Effect for Escrow {
 
 impl Effect for AdminSet {
     fn effect(&self) -> String {
-        let keys: Vec<_> = self.keys.iter().map(ToString::to_string).collect();
-        format!(
-            "make admins of any {} of: {}",
-            self.threshold,
-            keys.join(" ")
-        )
+        self.to_string()
     }
 }
 

@@ -118,6 +118,7 @@ impl Registry {
                 .filter(|it| *it != successions);
             let others = Vec::from_iter(others.map(<[_]>::to_vec));
             let admin = Admin::new(trust, replicas, key, successions).or_by(others);
+            let admin = admin.showing(logbook.receipts);
             // `release allow` must reach a cluster that is yet to be migrated, whose replicas may show no evidence.
             match memory.format().has_custody() {
                 true => admin.vetting(vetting),
@@ -361,10 +362,8 @@ impl Registry {
 
     /// The keys and heads of these nodes' audit trails, and of every other that has a head.
     pub fn audit(&self, nodes: Vec<NodeId>) -> Result<Vec<Trail>> {
-        match self.call(None, Call::Audit(nodes))? {
-            Answer::Audit(trails) => Ok(trails),
-            other => Err(unexpected(other)),
-        }
+        let answer = self.call(None, Call::Audit(nodes))?;
+        answer.trails().ok_or_else(|| unexpected(answer))
     }
 
     /// Repeats the order until it is decided, and returns the epoch that shows it.

@@ -12,7 +12,9 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use kedge_core::{
+    format::Format,
     ids::AppName,
+    login::with_leeway,
     policy::{ClientId, Expiry, Fate, Moment, UriScheme},
 };
 use kedge_registry::admin::{Action, Destruction, Instances, Revocation};
@@ -87,10 +89,17 @@ impl Revoke {
         let Self { target, .. } = &self;
         let (app, given) = (&target.app, target.names()?);
         (target.instances.iter()).try_for_each(|it| naming::check_not_a_credential(it))?;
-        let expiry = (self.expires_within).map_or(Expiry::NEVER, |it| Expiry::after(unix_ms(it)));
         let status = Registry::connect(operator)?.status(operator)?;
         let view = &status.view;
         naming::find(view, app)?;
+        let expiry = match self.expires_within {
+            // A renewed certificate outlasts the lifetime that the admin knows of.
+            Some(time) if view.format >= Format::V6 && view.policy.renews() => {
+                Expiry::after(unix_ms(with_leeway(time)))
+            }
+            Some(time) => Expiry::after(unix_ms(time)),
+            None => Expiry::NEVER,
+        };
         let is_whole = given.is_empty() && target.serials.is_empty();
         if is_whole && stdin().is_terminal() && stderr().is_terminal() {
             confirm_revocation(app, stdin().lock())?;

@@ -150,7 +150,7 @@ impl Good {
     async fn by_renewal(profile: &Profile, notary: &Notary, out: Option<&Path>) -> Result<Self> {
         let why = "this profile has no [login] table and no renewable certificate; an admin makes one with `kedge ca profile` or `kedge app issue --renewable`";
         // Read once, since an admin may replace it meanwhile.
-        let (_, mut pem) = profile.credential_pem()?;
+        let (_, pem) = profile.credential_pem()?;
         let own = Credential::from_pem(&pem).context(why)?;
         let mut credential = last_given(out, &own).unwrap_or_else(|| own.clone());
         let term = credential
@@ -161,7 +161,7 @@ impl Good {
         let since = |ms| now.saturating_sub(Duration::from_millis(ms));
         let mut renew_in = term.renewal_after().saturating_sub(since(term.issued_ms));
         if renew_in.is_zero() {
-            renew_in = term.renewal_after();
+            renew_in = term.renewal_period();
             match notary.renew(&credential).await {
                 Ok(renewed) => credential = renewed,
                 Err(error) if since(term.ends_ms).is_zero() => {
@@ -172,9 +172,10 @@ impl Good {
                 Err(error) => return Err(error.into()),
             }
         }
+        // The same text for the same certificate, or its caller would take it for a new one.
+        let pem = with_certificate(&pem, credential.certificate())?;
         let mut unsaved = None;
         if credential != own {
-            pem = with_certificate(&pem, credential.certificate())?;
             unsaved = profile
                 .save_renewed(&credential)
                 .err()

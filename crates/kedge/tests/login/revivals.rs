@@ -278,3 +278,75 @@ fn a_keeper_publishes_its_last_file_again_after_another_has_failed() {
     fs::write(&file, keys).unwrap();
     wait_until("the second", || count("Nothing changed") == 2);
 }
+
+/// Makes `root.crt`, and these intermediates under it.
+fn with_intermediates(names: &[&str]) -> Cluster {
+    let cluster = Cluster::start();
+    certify(&cluster, "root", "-days 2");
+    (names.iter()).for_each(|it| certify(&cluster, it, "-CA root.crt -CAkey root.key"));
+    cluster
+}
+
+fn bundle(cluster: &Cluster, file: &str, names: [&str; 2]) {
+    let both = names.map(|it| fs::read(cluster.path(&format!("{it}.crt"))).unwrap());
+    fs::write(cluster.path(file), both.concat()).unwrap();
+}
+
+const ADD: &str = "ca add --map spiffe://corp/{app}";
+
+#[test]
+fn a_bundle_and_a_revocation_of_one_of_its_roots_do_not_both_pass_at_once() {
+    let cluster = with_intermediates(&["stolen"]);
+    bundle(&cluster, "both.pem", ["root", "stolen"]);
+    admin(&cluster, &format!("{ADD} root.crt --name corp {KEEPER}")).ok();
+    for _ in 0..10 {
+        admin(&cluster, &format!("{ADD} stolen.crt --name stolen")).ok();
+        let codes = std::thread::scope(|scope| {
+            let published = scope.spawn(|| publish(&cluster, "corp", "both.pem").code);
+            [
+                admin(&cluster, "ca revoke stolen").code,
+                published.join().unwrap(),
+            ]
+        });
+        assert_ne!(codes, [Some(0); 2]);
+        publish(&cluster, "corp", "root.crt").ok();
+    }
+}
+
+#[test]
+fn one_of_two_revoked_bundles_that_bar_each_other_can_be_restored() {
+    let cluster = with_intermediates(&["a", "shared", "b"]);
+    for name in ["a", "b"] {
+        bundle(&cluster, "bundle.pem", [name, "shared"]);
+        admin(&cluster, &format!("{ADD} bundle.pem --name team-{name}")).ok();
+    }
+    admin(&cluster, "ca revoke team-a --only").ok();
+    admin(&cluster, "ca revoke team-b").ok();
+    admin(&cluster, "ca restore team-a").fails(1, "--shared");
+    admin(&cluster, "ca restore team-a --shared").ok();
+    admin(&cluster, "ca restore team-b").ok();
+}
+
+#[test]
+fn a_proposal_names_the_other_cas_mapping_and_the_keeper_that_it_takes_away() {
+    let cluster = with_intermediates(&["team"]);
+    admin(
+        &cluster,
+        &format!("{ADD},write root.crt --name corp {KEEPER}"),
+    )
+    .ok();
+    let other = admin(&cluster, "admin new --json --out other").json()["key"].take();
+    let own = admin(&cluster, "admin list --json").json()["you"].take();
+    admin(
+        &cluster,
+        &format!("admin set {own} {other} --threshold 2").replace('"', ""),
+    )
+    .ok();
+    for (rest, loss) in [
+        (" team.crt", "may match first"),
+        (",write root.crt --name corp", "the keeper"),
+    ] {
+        let lost = admin(&cluster, &format!("{ADD}{rest} --json")).json()["takes_away"].take();
+        assert!(lost.to_string().contains(loss), "{lost}");
+    }
+}

@@ -6,6 +6,7 @@ use kedge_core::{
     attest::Attestation,
     audit::AuditKey,
     crypto::SecretKey,
+    format::Format,
     guard::Guard,
     session::{Admission, NO_SLOT, Registration, ToRegistry},
     status::Refusal,
@@ -37,6 +38,7 @@ pub(crate) struct Enrolment {
     is_expired: bool,
     /// The newest root that has certified it.
     certified_by: u32,
+    has_later_audit_keys: bool,
     disk_keys: DiskKeys,
     pub key_note: KeyNote,
     /// Whether to ask for them, although the view calls for no more.
@@ -55,6 +57,7 @@ impl Enrolment {
             certificate_ends_ms: None,
             is_expired: false,
             certified_by: 0,
+            has_later_audit_keys: false,
             disk_keys: DiskKeys::default(),
             key_note: KeyNote::new(setup),
             is_wanted: false,
@@ -122,7 +125,9 @@ impl Enrolment {
         (self.refusal, self.admitted_at, self.is_wanted) = (None, cx.now, false);
         (self.admitted_ms, self.certificate_ends_ms) = (cx.gate.time_ms(), None);
         (self.disk_keys).add(&setup.sealing_key, &admission.node_keys, &admission.guards);
-        let audit_keys = AuditKey::all(&admission.node_keys).collect();
+        self.has_later_audit_keys = !admission.audit_keys.is_empty();
+        let first = AuditKey::all(&admission.node_keys);
+        let audit_keys = first.chain(admission.audit_keys).collect();
         cx.gate.audit_keys.store(Arc::new(audit_keys));
         self.certified_by = admission.later.last().map_or(0, |it| it.0);
         let certificates = [(0, admission.certificate)]
@@ -157,7 +162,11 @@ impl Enrolment {
         let age = moved.max(cx.now.saturating_sub(self.admitted_at));
         self.is_expired = (self.certificate_ends_ms).is_some_and(|it| it <= cx.gate.time_ms());
         let is_stale = age >= RENEWAL || self.is_expired;
-        let is_certified = self.certified_by >= cx.view.policy.custody.roots.newest();
+        let newest = cx.view.policy.custody.roots.newest();
+        // An admission from before the raise to format 6 has only the first root's.
+        let has_audit_keys =
+            self.has_later_audit_keys || newest == 0 || cx.view.format < Format::V6;
+        let is_certified = self.certified_by >= newest && has_audit_keys;
         if self.refusal.is_none() && has_keys && is_certified && !is_stale {
             self.replica = None;
             return;

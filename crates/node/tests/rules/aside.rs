@@ -229,6 +229,7 @@ fn a_disk_that_needs_newer_keys_than_a_restored_registry_gave_is_read_once_they_
         let (node_keys, certificate) = (vec![key(6), key(7)], Vec::new());
         script.tell(ToNode::Admitted(Admission {
             audit_head: None,
+            audit_keys: Vec::new(),
             guards: Vec::new(),
             later: Vec::new(),
             is_format_4: false,
@@ -259,6 +260,7 @@ fn a_node_that_knows_of_keys_it_was_not_given_does_not_call_its_disk_empty() {
     let admit = |script: &mut Script| {
         script.tell(ToNode::Admitted(Admission {
             audit_head: None,
+            audit_keys: Vec::new(),
             guards: Vec::new(),
             later: Vec::new(),
             is_format_4: false,

@@ -44,6 +44,7 @@ fn the_registry_cannot_name_who_opens_a_backup() {
         generation: 1,
         keys: thief.clone(),
         founding: 0,
+        disowns: false,
         threshold: 1,
     };
     let signed =

@@ -10,7 +10,7 @@ use kedge_core::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Action, Call, Highest, NEWER_ADMINS, Order, Recover, Revocation, Rosters, Status,
+    Action, Call, Highest, NEWER_ADMINS, Order, Receipts, Recover, Revocation, Rosters, Status,
     rosters::Shrinkage,
 };
 
@@ -27,6 +27,8 @@ pub struct Logbook {
     lines: Vec<Line>,
     #[serde(with = "kedge_core::format::since_5")]
     rosters: Rosters,
+    #[serde(with = "kedge_core::format::since_6")]
+    pub receipts: Receipts,
 }
 
 /// The changes of admins that one history has had.
@@ -42,6 +44,7 @@ impl Logbook {
         self.note_highest(Highest::of(&status.view));
         self.note_line(&status.view.policy.successions, status.view.founding());
         self.rosters.note(status);
+        self.receipts.include(&status.receipts);
         if !status.forgotten_successions.is_empty() {
             self.note_line(&status.forgotten_successions, 0);
         }
@@ -229,6 +232,7 @@ mod tests {
                 keys: vec![PublicKey([admin; 32])],
                 threshold: 1,
                 founding: 0,
+                disowns: false,
             },
             signatures: Default::default(),
         };

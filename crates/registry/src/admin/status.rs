@@ -72,6 +72,9 @@ pub struct Status {
     /// The issuers of those.
     #[serde(with = "kedge_core::format::since_5")]
     pub issuers_of_dropped: BTreeSet<PublicKey>,
+    /// For the admins of its view, who keep it in case the registry forgets them.
+    #[serde(with = "kedge_core::format::since_6")]
+    pub receipts: super::Receipts,
 }
 
 const ROLL_CALL: &str = "start the members that have not answered";

@@ -137,6 +137,7 @@ impl Action {
             ) => ONE_ADMIN.from(When::Always).cutting_clients(),
             Self::Destroy(_, Destruction::CallOff) => ONE_ADMIN,
             // The new set carries the threshold's signatures, and the number of the set that it follows.
+            Self::ReplaceAdmins(next) if next.admins.disowns => ONE_ADMIN.cutting_clients(),
             Self::ReplaceAdmins(_) => ONE_ADMIN,
             // The format only rises, so this can undo nothing. A cluster that is being migrated has no state to name.
             Self::RaiseFormat(_) => Terms {

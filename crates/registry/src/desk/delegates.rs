@@ -101,8 +101,7 @@ impl Registry {
         let absent = (view.slots.values())
             .filter(|it| it.incarnation.is_none())
             .filter(|it| !view.policy.banned_platforms.contains(&it.node));
-        let dropped = (self.state().dropped.iter().map(|it| it.node))
-            .filter(|it| view.format >= Format::V6 && !view.policy.banned_platforms.contains(it));
+        let dropped = (self.state().awaited_trails()).filter(|_| view.format >= Format::V6);
         Members {
             dropped: dropped.collect(),
             absent: absent.map(|it| it.node).collect(),

@@ -30,7 +30,7 @@ const MAX_JOBS: usize = 8;
 const MAX_MISSES: u8 = 30;
 
 pub(crate) struct Shelf {
-    /// The same at every replica, so that files can be passed on as they are.
+    /// The first root's. Every replica has the same keys, so that files can be passed on as they are.
     key: SecretKey,
     held: BTreeSet<Hash>,
     /// How often each file was not on its disk.
@@ -57,25 +57,29 @@ impl Shelf {
             checked_at: Duration::ZERO,
         }
     }
+}
 
-    /// A name stands for one content, so its key never seals another.
-    fn cipher(&self, name: &Hash) -> Cipher {
-        Cipher::new(&self.key.subkey("volume", &name.0))
+impl Registry {
+    /// One for each root, newest first. A name stands for one content, so its key never seals another.
+    fn volume_ciphers(&self, name: &Hash) -> Vec<Cipher> {
+        let roots = self.later_roots();
+        let later = roots.iter().rev().map(|it| it.admin_log_key());
+        let keys = later.chain([self.shelf.key.clone()]);
+        Vec::from_iter(keys.map(|it| Cipher::new(&it.subkey("volume", &name.0))))
     }
 
-    fn open(&self, name: &Hash, file: &[u8]) -> Option<Vec<ActionRecord>> {
-        let bytes = self.cipher(name).open(0, &[], file.to_vec())?;
+    fn open_volume(&self, name: &Hash, file: &[u8]) -> Option<Vec<ActionRecord>> {
+        let ciphers = self.volume_ciphers(name);
+        let bytes = (ciphers.iter()).find_map(|it| it.open(0, &[], file.to_vec()))?;
         // † Every admin has the key, so only the hash shows that the records are the true ones.
         let is_true = Hash::of_bytes(&bytes) == *name;
         wire::decode(&bytes).ok().filter(|_| is_true)
     }
-}
 
-impl Registry {
     /// The answer to [`Output::Shelf`]: what the file now holds, if it could be read.
     pub fn shelved(&mut self, name: Hash, file: Option<Vec<u8>>) {
         let askers = self.shelf.jobs.remove(&name).unwrap_or_default();
-        let records = file.as_ref().and_then(|file| self.shelf.open(&name, file));
+        let records = file.as_ref().and_then(|file| self.open_volume(&name, file));
         if let Some(file) = file.filter(|_| records.is_some()) {
             self.shelf.held.insert(name);
             for asker in askers {
@@ -116,7 +120,7 @@ impl Registry {
 
     pub(crate) fn take_volume(&mut self, name: Hash, file: &[u8]) {
         let is_wanted = self.lists_volume(&name) && !self.shelf.held.contains(&name);
-        if is_wanted && self.shelf.open(&name, file).is_some() {
+        if is_wanted && self.open_volume(&name, file).is_some() {
             self.start_job(name, Some(file.to_vec()));
         }
     }
@@ -150,10 +154,12 @@ impl Registry {
         }
         self.shelf.tended_at = now;
         let (volumes, slot) = (&self.state().volumes, self.me.slot);
-        for volume in Vec::from(volumes.at_hand()) {
+        // A replica that has just left may have the newest root that this one has.
+        let at_hand = Some(volumes.at_hand()).filter(|_| !self.awaits_root());
+        for volume in Vec::from(at_hand.unwrap_or_default()) {
             if !self.shelf.held.contains(&volume.name) {
                 let mut file = self.state().encode_volume(volume.last);
-                self.shelf.cipher(&volume.name).seal(0, &[], &mut file, 0);
+                self.volume_ciphers(&volume.name)[0].seal(0, &[], &mut file, 0);
                 return self.start_job(volume.name, Some(file));
             } else if !volume.is_held_by(slot) {
                 self.tell_leader(Errand::Shelved(slot, volume.name));

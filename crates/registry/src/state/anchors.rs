@@ -49,7 +49,13 @@ impl State {
         let is_news = named.anchors != publication.anchors;
         (named.anchors, named.as_of_ms) = (publication.anchors.clone(), publication.as_of_ms);
         let is_fit = check_anchors(&named.anchors).is_ok();
-        (is_due && is_news && is_fit).then_some(ca)
+        let revives_none = |ca: &ClientCa| {
+            self.view.format < Format::V6
+                || crate::overlap::check_revives_none(&self.view.policy, ca).is_ok()
+        };
+        (is_due && is_news && is_fit)
+            .then_some(ca)
+            .filter(revives_none)
     }
 
     pub(super) fn publish(&mut self, publication: &Publication) {

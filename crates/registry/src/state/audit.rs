@@ -11,6 +11,8 @@ use super::State;
 
 /// One for each boot: forty restarts of 200 nodes, in under 1 MB.
 const MAX_CHAINS: usize = 8192;
+/// No order removes a joiner that was sent back, so one that has died must not be awaited for good.
+const JOINER_AWAITED_MS: u64 = 3_600_000;
 
 impl State {
     pub fn is_new_audit_head(&self, node: NodeId, head: &AuditHead) -> bool {
@@ -37,6 +39,28 @@ impl State {
             let ended = self.trails_ended_ms.entry(node).or_default();
             *ended = self.time_ms.max(*ended);
         }
+    }
+
+    pub(super) fn pause_trail(&mut self, node: NodeId, may_return: bool) {
+        let has_trail = self.trails_ended_ms.contains_key(&node);
+        match may_return && has_trail && self.find_dropped(&node).is_none() {
+            true => self.trails_paused.insert(node),
+            false => self.trails_paused.remove(&node),
+        };
+    }
+
+    /// The nodes without a slot that may yet come back, and give the rest of their trails.
+    pub fn awaited_trails(&self) -> impl Iterator<Item = NodeId> {
+        let policy = &self.view.policy;
+        let dropped = (self.dropped.iter()).filter(|it| {
+            it.issuer
+                .is_none_or(|it| !policy.revoked_issuers.contains(&it))
+        });
+        let is_recent = |ended_ms| self.time_ms < ended_ms + JOINER_AWAITED_MS;
+        let joiners = (self.trails_paused.iter().copied())
+            .filter(move |it| self.trail_ended_ms(it).is_some_and(is_recent));
+        (dropped.map(|it| it.node).chain(joiners))
+            .filter(|it| !policy.banned_platforms.contains(it))
     }
 
     /// At a raise, for the nodes that left before it.
@@ -81,6 +105,7 @@ impl State {
             let has_left = |it: &&(NodeId, _)| self.view.seat_of_node(&it.0).is_none();
             let node = heads.iter().find(has_left).unwrap_or(&heads[0]).0;
             self.trails_ended_ms.remove(&node);
+            self.trails_paused.remove(&node);
             return heads.retain(|it| it.0 != node);
         };
         let mut sum = AuditHead {
@@ -139,6 +164,17 @@ mod tests {
             state.anchor_audit_heads(vec![boot(1, 0), boot(1, 1), boot(2, 2)]);
             assert_eq!(state.last_audit_head(boot(1, 0).0), told);
         }
+    }
+
+    #[test]
+    fn the_trail_of_a_joiner_that_was_sent_back_is_awaited_for_an_hour() {
+        let mut state = State::first(&TrustRoot::empty(Format::NEWEST));
+        state.anchor_audit_heads(vec![boot(0, 0), boot(1, 1)]);
+        state.pause_trail(boot(0, 0).0, true);
+        state.pause_trail(boot(1, 1).0, false);
+        assert!(state.awaited_trails().eq([boot(0, 0).0]));
+        state.time_ms += JOINER_AWAITED_MS;
+        assert_eq!(state.awaited_trails().count(), 0);
     }
 
     #[test]

@@ -121,6 +121,9 @@ pub(crate) struct State {
     /// When each node that has audit heads last lost its slot, or a later time.
     #[serde(with = "kedge_core::format::since_6")]
     trails_ended_ms: BTreeMap<NodeId, u64>,
+    /// Those of them that were joiners, and were sent back to waiting.
+    #[serde(with = "kedge_core::format::since_6")]
+    trails_paused: BTreeSet<NodeId>,
     #[serde(skip)]
     record_index: RecordIndex,
     #[serde(skip)]
@@ -234,6 +237,7 @@ impl State {
             leavers: BTreeSet::new(),
             dropped: VecDeque::new(),
             trails_ended_ms: BTreeMap::new(),
+            trails_paused: BTreeSet::new(),
             record_index: RecordIndex::new(),
             history: History::default(),
             rehearsal: RefCell::default(),

@@ -53,6 +53,24 @@ impl State {
         self.set(PolicyChange::Custody(CustodyChange::Roots(change)));
     }
 
+    /// A certificate that no node takes would replace one that works.
+    pub fn check_certifiable(&self, action: &Action, trust: &TrustRoot) -> Result<(), String> {
+        let (Action::Certify(it), policy) = (action, &self.view.policy) else {
+            return Ok(());
+        };
+        require(
+            policy.client_cas.contains_key(&policy.own_ca(trust)) || policy.custody.roots.is_due(),
+            "the registry's client CA is revoked: see `kedge ca list`",
+        )?;
+        require(
+            !(policy.custody).has_ended(&it.certifier, &it.app, self.time_ms),
+            format!(
+                "this key was dismissed, so no node would take its certificate: `kedge delegate add KEY --certify {}` lets it certify, and brings its earlier clients back",
+                it.app
+            ),
+        )
+    }
+
     /// † A renewer can certify any of the CA's clients, and those who sign read only "with renewals".
     pub fn check_renewers(&self, action: &Action, trust: &TrustRoot) -> Result<(), String> {
         let Action::AddClientCa(ca) = action else {

@@ -283,11 +283,13 @@ impl State {
 
     /// Without a reason, its process may register again.
     pub(super) fn vacate(&mut self, seat: Seat, why: Option<Refusal>) {
+        let may_return = why.is_none();
         if let Some(why) = why {
             self.dismiss(seat, why);
         }
         if let Some(node) = self.view.slots.get(&seat).map(|it| it.node) {
             self.end_trail(node);
+            self.pause_trail(node, may_return);
         }
         self.change(Change::Vacate(seat));
     }

@@ -42,7 +42,7 @@ pub(crate) fn keep_foreign_revocations(view: &mut View, other: &View) {
     theirs.revoked_clients.retain(|_, _| has_admin);
     if !has_admin {
         let custody = theirs.custody.edit();
-        (custody.graces, custody.renewals) = Default::default();
+        (custody.graces, custody.renewals, custody.renewals_ended) = Default::default();
     }
     theirs.apps = own.apps.clone();
     theirs.custody.edit().roots.clone_from(&own.custody.roots);

@@ -131,3 +131,44 @@ fn a_new_replica_says_that_it_lacks_old_files_until_it_has_them_or_nobody_has() 
         assert_eq!(files >= 16, !is_lost, "{files}");
     }
 }
+
+#[test]
+fn the_first_root_opens_no_volume_from_after_the_next() {
+    use kedge_core::{
+        roots::{Root, RootChange},
+        trust::RegistryRoot,
+    };
+    let mut world = with_app();
+    fill_log(&mut world, 30);
+    let earlier = world.replicas[2].shelf.clone().unwrap();
+    let rng = &mut <rand_chacha::ChaCha20Rng as rand::SeedableRng>::seed_from_u64(99);
+    let (later, keeper) = (RegistryRoot::random(rng), world.keys.root.petition_key());
+    let sealed = later.seal_to(&keeper.public(), rng).unwrap();
+    let replicas = world.view().policy.replicas.clone();
+    let root = Root {
+        number: 1,
+        node_ca: b"nodes".into(),
+        client_ca: b"clients".into(),
+        copies: replicas.iter().map(|it| (*it, sealed.clone())).collect(),
+    };
+    let order = kedge_core::custody::CustodyChange::Roots(RootChange::Order);
+    world.must(Action::Custody(order));
+    for slot in 0..replicas.len() {
+        let (registry, later) = (world.process(slot).unwrap(), later.clone());
+        registry.open_roots_with(move |_| Some(later.clone()));
+        registry.change_roots(RootChange::Add(root.clone()));
+    }
+    world.until(1000, |it| it.view().policy.custody.roots.newest() == 1);
+    fill_log(&mut world, 30);
+
+    let (key, shelf) = (
+        world.keys.root.admin_log_key(),
+        world.replicas[2].shelf.clone().unwrap(),
+    );
+    assert!(shelf.len() > earlier.len());
+    for (name, file) in shelf {
+        let opened = Cipher::new(&key.subkey("volume", &name.0)).open(0, &[], file);
+        assert_eq!(opened.is_some(), earlier.contains_key(&name));
+    }
+    assert_eq!(whole_log(&mut world).len(), 62);
+}

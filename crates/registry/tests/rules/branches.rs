@@ -259,17 +259,18 @@ fn new_admins_revoke_on_a_registry_that_has_forgotten_them() {
         write_up_to(&mut world, 10);
         let old = snapshot(&world);
         replace_admins(&mut world);
+        let receipts = world.ask_status().receipts;
         write_up_to(&mut world, 20);
         go_back(&mut world, &old, 0..nodes_go_back);
         if nodes_go_back > 0 {
-            // They bear the registry out, until it next starts without them.
+            // They bear the registry out, so only a receipt shows that these admins took office.
             write_up_to(&mut world, 0);
+            world.receipts = Default::default();
             world.must_refuse(
                 Action::Revoke(instance("thief")),
                 "run `kedge recover` first",
             );
-            let old = snapshot(&world);
-            go_back(&mut world, &old, 0..0);
+            world.receipts = receipts;
         }
         world.must(Action::Revoke(instance("thief")));
         (0..3).for_each(|node| drop(world.reboot(node)));

@@ -502,6 +502,8 @@ fn an_heirs_revocation_outlasts_her_predecessors_recovery() {
     write_up_to(&mut world, 10);
     let (old, former) = (snapshot(&world), world.keys.admins.clone());
     replace_admins(&mut world);
+    // It brings her the receipt.
+    world.ask_status();
     go_back(&mut world, &old, 0..0);
     world.must(Action::Revoke(instance("thief")));
     (world.keys.admins, world.keys.successions) = (former, Vec::new());

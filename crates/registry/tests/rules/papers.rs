@@ -5,6 +5,7 @@ use kedge_core::{
     custody::{CustodyChange, Duty, GRACE_MS},
     format::Format,
     ids::{AppName, Hash, PublicKey},
+    trust::Succession,
 };
 use kedge_registry::admin::*;
 
@@ -101,18 +102,39 @@ fn what_a_disowned_certifier_issued_ends_at_once_and_returns_only_with_its_duty(
     }
 }
 
-/// Or replacing an admin would cut off every client that they have certified.
 #[test]
-#[should_panic(expected = "its certificates still count")]
-fn known_issue_a_former_admins_certificates_last_for_90_days() {
-    let mut world = World::serving(3);
-    let former = world.keys.admins[2].public();
-    crate::trust::leave_out_the_third(&mut world);
-    let soon_ms = world.stamp().time_ms + 10_000;
-    assert!(
-        (world.view().policy.custody).has_ended(&former, &pay(), soon_ms),
-        "its certificates still count"
+fn a_former_admins_certificates_end_at_once_unless_the_new_set_keeps_them() {
+    for keeps in [false, true] {
+        let mut world = World::serving(3);
+        let mut keys = Vec::from_iter(world.keys.admins.iter().map(|it| it.public()));
+        let former = keys.pop().unwrap();
+        let mut admins = world.view().next_admins(keys, 2);
+        admins.disowns &= !keeps;
+        let signatures = world.keys.endorse(admins.clone()).signatures;
+        world.must(Action::ReplaceAdmins(Succession { admins, signatures }));
+        let (now_ms, policy) = (world.stamp().time_ms, world.view().policy.clone());
+        let has_ended = |time_ms| policy.custody.has_ended(&former, &pay(), time_ms);
+        assert_eq!(
+            [now_ms, now_ms + GRACE_MS + 1].map(has_ended),
+            [!keeps, true]
+        );
+    }
+}
+
+#[test]
+fn a_restored_cluster_disowns_a_certifier_that_it_never_knew() {
+    use kedge_core::policy::{ClientCa, UriScheme};
+    let (mut world, disown) = (
+        World::serving(3),
+        Action::Custody(CustodyChange::Disown(CERTIFIER)),
     );
+    world.must_refuse(disown.clone(), "has no duty");
+    world.must(Action::AddClientCa(ClientCa::new(
+        b"the old cluster's".into(),
+        UriScheme::Native,
+    )));
+    world.must(disown);
+    assert!(has_ended(&world, &pay(), 0));
 }
 
 #[test]

@@ -52,6 +52,7 @@ fn a_raise_whose_last_signer_leaves_out_the_admins_lets_no_new_node_in() {
     // As sets were numbered before format 4.
     let admins = AdminSet {
         founding: 0,
+        disowns: false,
         generation: 1,
         keys,
         threshold: 2,

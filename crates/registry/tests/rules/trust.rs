@@ -529,24 +529,6 @@ fn a_platform_that_was_once_revoked_gets_no_registry_slot() {
     );
 }
 
-/// Keys from a later root would be lost with that root. See journal/bugs/limits-of-trust.md.
-#[test]
-#[should_panic(expected = "the first root gives it")]
-fn known_issue_the_first_root_opens_later_audit_records() {
-    let (mut world, node) = (World::with_replicas(3), NodeId([1; 16]));
-    leave_out_the_third(&mut world);
-    let Answer::Audit(trails) = world.call(Call::Audit(vec![node])) else {
-        panic!("no trails");
-    };
-    let newest = trails[0].keys.last().unwrap().key.expose();
-    let kept = world.keys.root.node_keys(&node, 9);
-    let mut kept = kedge_core::audit::AuditKey::all(&kept);
-    assert!(
-        kept.all(|it| it.key.expose() != newest),
-        "the first root gives it"
-    );
-}
-
 #[test]
 fn an_order_that_is_on_its_way_to_the_log_is_not_refused() {
     let mut world = World::at_format(3, Format::OLDEST);
@@ -599,15 +581,30 @@ fn admins_whose_set_was_signed_and_never_carried_out_neither_revoke_nor_audit() 
     assert!(world.view().policy.banned_platforms.is_empty());
 }
 
-/// A known issue: see docs/known-issues.md. A registry that has forgotten that `admin set` looks the same.
 #[test]
-#[should_panic(expected = "one who never took office revokes")]
-fn known_issue_admins_whose_set_was_signed_can_revoke_during_a_cold_start() {
+fn admins_whose_set_was_only_signed_revoke_nobody_during_a_cold_start() {
     let mut world = World::serving(3);
     let heirs = vec![key("heir", 0), key("heir", 1)];
     let next = succession(&world, heirs.iter().map(SigningKey::public).collect());
     world.stop_nodes(0..3);
     crate::time::restart(&mut world);
+    let order = world.draft(Action::Revoke(Revocation::Node(NodeId([1; 16]))));
+    (world.keys.admins, world.keys.successions) = (heirs, vec![next]);
+    world.submit(&world.keys.endorse(order), 5);
+    let banned = &world.view().policy.banned_platforms;
+    assert!(banned.is_empty(), "one who never took office revokes");
+}
+
+/// A true admin who has not used their profile since `admin set` has no receipt either.
+#[test]
+#[should_panic(expected = "one who never took office revokes")]
+fn known_issue_admins_whose_set_was_signed_can_revoke_during_a_recovery() {
+    let mut world = World::serving(3);
+    let heirs = vec![key("heir", 0), key("heir", 1)];
+    let next = succession(&world, heirs.iter().map(SigningKey::public).collect());
+    world.stop_nodes(0..3);
+    let recovery = world.recovery(|_| {});
+    world.submit(&recovery, 3);
     let order = world.draft(Action::Revoke(Revocation::Node(NodeId([1; 16]))));
     (world.keys.admins, world.keys.successions) = (heirs, vec![next]);
     world.submit(&world.keys.endorse(order), 5);

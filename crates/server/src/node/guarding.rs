@@ -189,6 +189,7 @@ mod tests {
     fn is_guarded(guarding: &mut Guarding, from: u8, view: &View) -> bool {
         let mut message = ToNode::Admitted(Admission {
             audit_head: None,
+            audit_keys: Vec::new(),
             node_keys: Vec::new(),
             certificate: Vec::new(),
             later: Vec::new(),

@@ -3,7 +3,6 @@
 //! It keeps no state. A certificate only says who a client is, and nodes judge each request anew.
 
 pub mod anchors;
-pub mod overlap;
 pub mod tokens;
 mod workers;
 
@@ -13,6 +12,7 @@ use kedge_core::{
     clock::{Span, in_doubt},
     crypto::{Signed, UnsealKey},
     error::{Code, Error},
+    format::Format,
     ids::Hash,
     login::{Envelope, Minute, Petition, PetitionKey, Plea, Publication, Ruling, Verdict, Wish},
     policy::{CaName, Caller, ClientCa, ClientUri, Named, bind_uri},
@@ -20,6 +20,7 @@ use kedge_core::{
     view::View,
 };
 use kedge_front::identity::{self, Grounds};
+use kedge_registry::overlap;
 use rustls::{
     SignatureScheme,
     crypto::{WebPkiSupportedAlgorithms, aws_lc_rs},
@@ -268,6 +269,7 @@ fn log_in(
         serial: None,
         certifier: None,
         lifetime: Duration::from_secs(terms.lifetime_seconds.into()),
+        has_leeway: false,
     };
     Ok((online, caller))
 }
@@ -301,6 +303,8 @@ fn renewal(caller: &Caller, certificate: &[u8], view: &View) -> Result<Online, E
         serial: Some(old.serial),
         certifier: old.certifier,
         lifetime: old.grant.lifetime,
+        // A replica of release 0.5.0 would take it for part of the lifetime.
+        has_leeway: view.format >= Format::V6,
     })
 }
 

@@ -67,13 +67,15 @@ pub(super) struct Driver {
 
 impl Driver {
     pub(super) fn new(
-        registry: Registry,
+        mut registry: Registry,
         network: Network,
         disks: Disks,
         keyring: Arc<Keyring>,
         notary: Workers,
         health: Arc<Health>,
     ) -> Self {
+        let opener = keyring.clone();
+        registry.open_roots_with(move |root| Some(opener.open(root)?.root.clone()));
         Self {
             cluster: registry.cluster(),
             last_lease: None,

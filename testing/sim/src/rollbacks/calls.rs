@@ -27,7 +27,8 @@ impl Stage {
         let line = team
             .logbook
             .line_for(&world.keys.trust, &key.public(), None);
-        let session = Session::new(key, &world.keys.cluster, world.admin.link, line);
+        let mut session = Session::new(key, &world.keys.cluster, world.admin.link, line);
+        session.receipts = team.logbook.receipts.clone();
         if let Some(pid) = world.replica_at(slot, 0) {
             let input = Input::FromAdmin(wire::encode(&Request { id, session, call }));
             world.after(delay, Event::Input(pid, input));

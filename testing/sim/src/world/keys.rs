@@ -58,6 +58,7 @@ impl Keys {
                 keys: vec![admin.public(), second_admin.public(), absent.public()],
                 threshold: 2,
                 founding: 0,
+                disowns: false,
             },
             authority: authority.public(),
             registry: root.signing_key().public(),

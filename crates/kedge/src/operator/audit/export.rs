@@ -89,6 +89,20 @@ struct Place {
     open: BTreeSet<Nonce>,
 }
 
+impl Place {
+    /// The registry's head is one batch ahead, with no record more, if the node closed that chain.
+    fn left_open(&self, trail: &Trail) -> BTreeSet<Nonce> {
+        let mut open = self.open.clone();
+        for head in &trail.heads {
+            let read = self.seen.chains.get(&head.chain);
+            if read.is_some_and(|it| it.records == head.records && it.batches < head.batches) {
+                open.remove(&head.chain);
+            }
+        }
+        open
+    }
+}
+
 /// A run of an earlier release forgets that.
 fn may_have_been_silent() -> bool {
     true
@@ -99,6 +113,7 @@ struct Run {
     since_ms: u64,
     out: BufWriter<StdoutLock<'static>>,
     gaps: BTreeSet<String>,
+    has_kills: bool,
 }
 
 impl Export {
@@ -114,6 +129,7 @@ impl Export {
             }),
             out: BufWriter::new(io::stdout().lock()),
             gaps: BTreeSet::new(),
+            has_kills: false,
         };
         if ends_in_a_torn_line() {
             writeln!(run.out)?;
@@ -185,7 +201,13 @@ impl Export {
         if !run.gaps.is_empty() {
             eprintln!("kedge: the trail has gaps; the lines whose event is \"gap\" name them");
         }
+        if run.has_kills {
+            eprintln!(
+                "kedge: a killed node's last reads may have no record; the lines whose event is \"unclosed\" say when"
+            );
+        }
         Ok(Report::silent(match (run.gaps.len(), silent.len()) {
+            (0, 0) if run.has_kills => exit::NOT_FOUND,
             (0, 0) => 0,
             (0, _) => exit::UNAVAILABLE,
             _ => 1,
@@ -273,7 +295,7 @@ impl Run {
     /// Why a node that may yet give the rest of its trail can't be asked for it.
     fn absence(
         &self,
-        Trail { node, heads, .. }: &Trail,
+        trail @ Trail { node, heads, .. }: &Trail,
         members: &Members,
     ) -> Option<&'static str> {
         let is_unread = |head: &AuditHead| {
@@ -285,8 +307,10 @@ impl Run {
             let reported = self.cursor.cut.get(&head.chain).copied();
             read.map(|it| it.records).max(reported) < Some(head.records)
         };
-        let was_silent = self.cursor.trails.get(node).is_some_and(|it| it.was_silent);
-        if members.dropped.contains(node) && (was_silent || heads.iter().any(is_unread)) {
+        let place = self.cursor.trails.get(node);
+        let may_have_more =
+            place.is_some_and(|it| it.was_silent || !it.left_open(trail).is_empty());
+        if members.dropped.contains(node) && (may_have_more || heads.iter().any(is_unread)) {
             return Some(
                 "it was dropped for its silence; if it is gone for good, run `kedge node remove` with that id",
             );
@@ -306,16 +330,10 @@ impl Run {
         self.line(&json!({"time": timestamp(members.time_ms), "event": event, "node": node, "detail": why}))
     }
 
-    /// The registry's head is one batch ahead, with no record more, if the node closed that chain.
     fn note_departure(&mut self, trail: &Trail, members: &Members) -> Result<()> {
         let place = self.cursor.trails.entry(trail.node).or_default();
-        let mut open = std::mem::take(&mut place.open);
-        for head in &trail.heads {
-            let read = place.seen.chains.get(&head.chain);
-            if read.is_some_and(|it| it.records == head.records && it.batches < head.batches) {
-                open.remove(&head.chain);
-            }
-        }
+        let open = place.left_open(trail);
+        place.open.clear();
         let time_ms = trail.ended_ms.unwrap_or(members.time_ms);
         (open.into_iter()).try_for_each(|chain| self.unclosed(trail.node, chain, time_ms))
     }
@@ -325,6 +343,7 @@ impl Run {
         if time_ms < self.since_ms {
             return Ok(());
         }
+        self.has_kills = true;
         let why = "it was killed or cut off before this time, so its last reads may have no record";
         self.line(&json!({"time": timestamp(time_ms), "event": "unclosed", "node": node, "chain": chain, "detail": why}))
     }

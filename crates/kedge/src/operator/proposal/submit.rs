@@ -17,7 +17,7 @@ use kedge_core::{
     wire,
 };
 use kedge_registry::admin::{self, Action, Destruction, Loss, Order, Revocation};
-use kedge_server::notary::overlap::check_revives_none;
+use kedge_registry::overlap;
 use kedge_server::overview::findings;
 use serde_json::json;
 
@@ -37,17 +37,8 @@ pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report
     }
     let registry = Registry::connect(operator)?;
     let status = registry.status(operator)?;
-    let trusted = match action {
-        Action::AddClientCa(ca) => Some(ca),
-        Action::Restore(Revocation::ClientCa(id)) => {
-            status.view.policy.revoked_cas.get(id).map(|it| &**it)
-        }
-        _ => None,
-    };
-    if let Some(ca) = trusted {
-        // Another CA may have been revoked since this was proposed.
-        check_revives_none(&status.view.policy, ca).map_err(anyhow::Error::msg)?;
-    }
+    // Another CA may have been revoked since this was proposed, which the registry checks only from format 6.
+    overlap::check_order(&status.view.policy, action).map_err(anyhow::Error::msg)?;
     let before = origin::foresee(&registry, &status, action)?;
     // Even an order that changes nothing waits here until what it asks for holds.
     let epoch = registry.carry_out(order)?;

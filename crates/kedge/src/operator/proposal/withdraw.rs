@@ -1,7 +1,7 @@
 //! Ending a proposal. Whoever adds the last signature has its papers, with or without its order, so those are revoked.
 
 use anyhow::{Result, bail, ensure};
-use kedge_core::{attest::Platform, ids::NodeId, trust::Endorsed};
+use kedge_core::{attest::Platform, ids::NodeId, policy::Subject, trust::Endorsed};
 use kedge_registry::admin::{Action, Revocation, Status};
 use kedge_server::overview::Overview;
 
@@ -31,6 +31,21 @@ impl Change {
         }
         let why = "the cluster has this release already; `kedge release revoke` bars it";
         report.ok_or_else(|| anyhow::anyhow!(why))
+    }
+
+    /// Why its papers would be worthless, as after a withdrawal. They can be made without the registry, so `None` then.
+    pub(super) fn end_of_papers(&self, operator: &Operator) -> Option<String> {
+        let subject = match self {
+            Self::Node(_, it, _) | Self::OwnNode(it, _) => {
+                Subject::Node(NodeId::of_platform(&it.statement.key))
+            }
+            Self::Issuer(_, it) | Self::OwnIssuer(it) => Subject::Issuer(it.statement.key),
+            Self::Release(it, None) => Subject::Release(it.statement.measurement),
+            _ => return None,
+        };
+        let status = Registry::connect(operator).ok()?.any_status().ok()?;
+        (status.confirmed && status.view.policy.is_revoked(&subject))
+            .then(|| format!("this proposal was withdrawn, or {subject} has been revoked"))
     }
 
     fn revocation(&self, status: &Status) -> Result<Option<Revocation>> {

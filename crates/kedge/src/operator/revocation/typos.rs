@@ -1,6 +1,9 @@
 //! Whether a name that was just revoked is that of any client.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    io::{IsTerminal, stderr, stdin},
+};
 
 use kedge_core::{
     ids::AppName,
@@ -56,6 +59,11 @@ pub fn check(
              {name:?} is revoked all the same, so if that name is right, nothing more is needed."
         );
     } else {
+        // A script may revoke what another folder has issued, and does not mistype.
+        if stdin().is_terminal() && stderr().is_terminal() {
+            report.exit = exit::NOT_FOUND;
+        }
+        report.json["unknown_here"] = json!(names);
         report.text += &format!(
             "\nThis profile's folder has issued no instance {name:?}. If that name is mistyped, its client is still served: --certificate reads the right one."
         );

@@ -71,7 +71,7 @@ impl Planner<'_> {
         }
         for key in leavers {
             steps.extend(self.state.graces_for(key).into_iter().map(Step::Set));
-            steps.push(custody(CustodyChange::Dismiss(key)));
+            steps.push(custody(next.dismissal_of(key)));
         }
         steps
     }

@@ -13,7 +13,7 @@ use super::{
     plan::{Planned, Planner, Step, unfit_unless},
     signed::require,
 };
-use crate::admin::Certify;
+use crate::{admin::Certify, overlap::shadows};
 
 const MAX_CLIENT_CAS: usize = 64;
 
@@ -30,6 +30,7 @@ impl Planner<'_> {
         self.rests_on_kin(new);
         self.takes_away(now.into_iter().flat_map(|now| losses(now, new)));
         self.takes_away(is_revoked.then(|| format!("the revocation of {subject}")));
+        self.note_shadows(new);
         self.state.check_named(new)?;
         require(
             policy.client_cas.len() < MAX_CLIENT_CAS
@@ -61,6 +62,31 @@ impl Planner<'_> {
         }
         steps.push(Step::Set(self.state.listing(new.clone())));
         Ok(steps)
+    }
+
+    /// A client that two listings take goes by only one's mappings.
+    pub(super) fn note_shadows(&mut self, new: &ClientCa) {
+        let (policy, hash) = (self.policy, Hash::of_bytes(&new.der));
+        let now = policy.client_cas.get(&hash).map(|it| &**it);
+        let is_preview = self.is_preview;
+        for (id, other) in policy.client_cas.iter().filter(|_| is_preview) {
+            let [before, after] = [now, Some(new)].map(|ca| {
+                ca.filter(|it| shadows(it, other))
+                    .map_or(&[][..], mappings_of)
+            });
+            let has_same_roots = now.is_some_and(|it| it.roots().eq(new.roots()));
+            for theirs in mappings_of(other) {
+                let differs = |own: &UriMapping, from: &[UriMapping]| {
+                    own.overrides(theirs) && !(has_same_roots && from.contains(own))
+                };
+                self.takes_away(after.iter().filter(|it| differs(it, before)).map(|own| {
+                    format!("the mapping {theirs}, where {own} of CA {hash:.16} may match first")
+                }));
+                self.takes_away(before.iter().filter(|it| differs(it, after)).map(|own| {
+                    format!("the mapping {own}, where {theirs} of CA {id:.16} may match instead")
+                }));
+            }
+        }
     }
 
     /// Its keys may have been withdrawn or revoked meanwhile under another listing.
@@ -129,6 +155,7 @@ impl Planner<'_> {
         let mut new = ClientCa::clone(now);
         new.uris = uris;
         self.takes_away(losses(now, &new));
+        self.note_shadows(&new);
         Ok(vec![Step::Set(PolicyChange::AddClientCa(new))])
     }
 
@@ -149,6 +176,13 @@ impl Planner<'_> {
         )?;
         require(!self.app(app)?.revoked, format!("app {app} is revoked"))?;
         Ok(Vec::new())
+    }
+}
+
+fn mappings_of(ca: &ClientCa) -> &[UriMapping] {
+    match &ca.uris {
+        UriScheme::Mapped(mappings) => mappings,
+        _ => &[],
     }
 }
 
@@ -174,6 +208,9 @@ fn losses(now: &ClientCa, new: &ClientCa) -> Vec<String> {
             lost.push(format!("the key {:.16}", Hash::of_bytes(key)));
         }
     }
+    let keeper = |ca: &ClientCa| ca.named.as_ref()?.keeper.clone();
+    let former = keeper(now).filter(|_| keeper(now) != keeper(new));
+    lost.extend(former.map(|it| format!("the keeper {it}")));
     lost.extend((now.renews() && !new.renews()).then(|| "every renewed certificate".into()));
     lost
 }

@@ -18,6 +18,8 @@ use super::{
 
 /// Every node holds them all, in its view.
 const MAX_DUTIES: usize = 100_000;
+/// Beyond this, only a key that has a duty is dismissed, so that one admin can't fill the view.
+const MAX_DISMISSED: usize = 4096;
 
 impl Planner<'_> {
     pub(super) fn change_custody(&mut self, change: &CustodyChange) -> Planned {
@@ -31,6 +33,10 @@ impl Planner<'_> {
             CustodyChange::Disown(key)
                 if self.policy.custody.dismissed.contains(key)
                     && !self.policy.custody.can_dismiss(key) => {}
+            CustodyChange::Disown(key)
+                if self.policy.has_inherited_cas()
+                    && !self.policy.custody.can_dismiss(key)
+                    && self.policy.custody.dismissed.len() < MAX_DISMISSED => {}
             CustodyChange::Dismiss(key) | CustodyChange::Disown(key) => {
                 steps = self.before_dismissal(*key)?
             }

@@ -13,12 +13,14 @@ const LINK: IncarnationId = IncarnationId([9; 32]);
 
 impl World {
     pub fn session(&self, admin: &SigningKey) -> Session {
-        Session::new(
+        let mut session = Session::new(
             admin,
             &self.keys.trust.cluster(),
             LINK,
             self.keys.successions.clone(),
-        )
+        );
+        session.receipts = self.receipts.clone();
+        session
     }
 
     /// Asks the last replica that runs, which seldom leads. Returns the call's id.
@@ -51,7 +53,10 @@ impl World {
 
     pub fn ask_status(&mut self) -> Status {
         match self.call(Call::Status) {
-            Answer::Status(status) => *status,
+            Answer::Status(status) => {
+                self.receipts.include(&status.receipts);
+                *status
+            }
             other => panic!("{other:?}"),
         }
     }

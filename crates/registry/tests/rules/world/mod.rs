@@ -44,6 +44,7 @@ pub struct World {
     pub rehearsals: Vec<Arc<kedge_registry::Rehearsal>>,
     /// The replica that admins call, in place of the last one that runs.
     pub called: Option<usize>,
+    pub receipts: kedge_registry::admin::Receipts,
     /// What a replica's folder remembers when it starts.
     pub genesis: Genesis,
     /// What anchors say.
@@ -138,6 +139,7 @@ impl World {
             counter: 0,
             replies: Vec::new(),
             called: None,
+            receipts: Default::default(),
             genesis: Genesis::Unknown,
             version: None,
             written: 0,

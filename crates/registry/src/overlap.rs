@@ -12,6 +12,8 @@ use x509_parser::{
     oid_registry::OID_PKCS1_RSASSAPSS, parse_x509_certificate,
 };
 
+use crate::admin::{Action, Revocation};
+
 /// What vouches for a CA's clients.
 enum Anchor<'a> {
     Root(&'a [u8]),
@@ -35,7 +37,9 @@ impl Anchor<'_> {
 
     fn has_key_of(&self, other: &Self) -> bool {
         match (self, other) {
-            (Self::Root(own), Self::Root(other)) => ClientId::of_ca(own) == ClientId::of_ca(other),
+            (Self::Root(own), Self::Root(other)) => {
+                ClientId::of_ca(own).is_some_and(|it| Some(it) == ClientId::of_ca(other))
+            }
             (
                 Self::TokenKey { issuer, key },
                 Self::TokenKey {
@@ -97,7 +101,7 @@ fn may_have_issued(issuer: &X509Certificate<'_>, issued: &X509Certificate<'_>) -
 
 /// Another trusted CA through which some clients of CA `id` would come in after its revocation.
 pub fn other_way_in(policy: &Policy, id: &Hash) -> Option<String> {
-    let ca = policy.client_cas.get(id)?;
+    let ca = policy.client_cas.get(id).or(policy.revoked_cas.get(id))?;
     let (anchors, audience) = (Anchor::all_of(ca), ca.tokens().map(|it| &it.audience));
     let others = policy.client_cas.iter().filter(|it| it.0 != id);
     // A listing with another audience takes none of its tokens.
@@ -109,6 +113,13 @@ pub fn other_way_in(policy: &Policy, id: &Hash) -> Option<String> {
     })
 }
 
+/// Whether `ca` takes some certificates that `other` does, and may decide for them.
+pub(crate) fn shadows(ca: &ClientCa, other: &ClientCa) -> bool {
+    let anchors = Anchor::all_of(ca);
+    let is_above = |its: &Anchor<'_>| anchors.iter().any(|own| own.overlap_with(its).is_some());
+    ca.der != other.der && other.tokens().is_none() && Anchor::all_of(other).iter().any(is_above)
+}
+
 /// The other listings of its issuer that have one of its keys, under whichever id.
 pub fn twins_of(policy: &Policy, new: &ClientCa) -> BTreeSet<Hash> {
     let keys = Anchor::all_of(new);
@@ -118,8 +129,30 @@ pub fn twins_of(policy: &Policy, new: &ClientCa) -> BTreeSet<Hash> {
     twins.map(|(&hash, _)| hash).collect()
 }
 
+/// As [`check_revives_none`], for any order. Of two revoked CAs that bar each other, either may be restored.
+pub fn check_order(policy: &Policy, action: &Action) -> Result<(), String> {
+    match action {
+        Action::AddClientCa(ca) => check_revives_none(policy, ca),
+        Action::Restore(Revocation::ClientCa(id)) if let Some(ca) = policy.revoked_cas.get(id) => {
+            let could_go_first =
+                |other: &ClientCa| check_among(policy, other, &|it| it.der == ca.der).is_ok();
+            check_among(policy, ca, &could_go_first)
+        }
+        _ => Ok(()),
+    }
+}
+
 /// † Only an order that names a revoked CA lets its clients back in. `new` is to be added, replaced or restored.
 pub fn check_revives_none(policy: &Policy, new: &ClientCa) -> Result<(), String> {
+    check_among(policy, new, &|_| true)
+}
+
+/// For those revoked CAs that `counts`.
+fn check_among(
+    policy: &Policy,
+    new: &ClientCa,
+    counts: &dyn Fn(&ClientCa) -> bool,
+) -> Result<(), String> {
     let is_it =
         |ca: &ClientCa| ca.der == new.der || name_of(ca).is_some_and(|it| Some(it) == name_of(new));
     let anchors = Anchor::all_of(new);
@@ -139,7 +172,7 @@ pub fn check_revives_none(policy: &Policy, new: &ClientCa) -> Result<(), String>
             }
             None => Vec::new(),
         };
-        if let Some(relation) = new_overlap(&had, &anchors, &barred) {
+        if let Some(relation) = new_overlap(&had, &anchors, &barred).filter(|_| counts(revoked)) {
             let name = name_of(revoked).map_or(String::new(), |it| format!(" ({it})"));
             return Err(format!(
                 "client CA {id}{name} is revoked, and one of these roots or keys {relation}: \
@@ -166,10 +199,7 @@ fn new_overlap(
         let is_news = |key: &&Anchor<'_>| {
             anchor.has_key_of(key) || had.iter().all(|it| it.overlap_with(key).is_none())
         };
-        barred
-            .iter()
-            .filter(is_news)
-            .find_map(|key| anchor.overlap_with(key))
+        (barred.iter()).find_map(|key| anchor.overlap_with(key).filter(|_| is_news(&key)))
     })
 }
 

@@ -1,0 +1,51 @@
+//! The keys to the audit trails and the admin log that come from [later roots](kedge_core::roots).
+//!
+//! Former admins and replicas have had the first root, and each earlier one.
+
+use kedge_core::{audit::AuditKey, format::Format, roots::Root, trust::RegistryRoot};
+
+use crate::Registry;
+
+pub(super) const AWAITS_ROOT: &str = "this replica has yet to get one of the registry's roots from the others: see `kedge root list`";
+
+/// Unseals this replica's copy of a root, if it has one.
+pub(super) type Opener = Box<dyn Fn(&Root) -> Option<RegistryRoot> + Send>;
+
+impl Registry {
+    /// Only the driver has the platform's key.
+    pub fn open_roots_with(
+        &mut self,
+        opener: impl Fn(&Root) -> Option<RegistryRoot> + Send + 'static,
+    ) {
+        self.desk.open_root = Box::new(opener);
+    }
+
+    /// Those that it can open, oldest first.
+    pub(super) fn later_roots(&self) -> Vec<RegistryRoot> {
+        let roots = self.roots_for_audits().iter();
+        roots.filter_map(&self.desk.open_root).collect()
+    }
+
+    /// For all nodes. The last is for new records.
+    pub(crate) fn later_audit_keys(&self) -> Vec<AuditKey> {
+        let (roots, newest) = (self.later_roots(), self.view().key_generation);
+        roots.iter().flat_map(|it| it.audit_keys(newest)).collect()
+    }
+
+    /// Whether another replica has one that this one lacks.
+    pub(super) fn awaits_root(&self) -> bool {
+        let replicas = &self.view().policy.replicas;
+        self.roots_for_audits().iter().any(|root| {
+            !root.copies.contains_key(&self.me.node)
+                && replicas.iter().any(|it| root.copies.contains_key(it))
+        })
+    }
+
+    /// Release 0.5.0 opens only what is under the first.
+    fn roots_for_audits(&self) -> &[Root] {
+        match self.view().format >= Format::V6 {
+            true => &self.view().policy.custody.roots.later,
+            false => &[],
+        }
+    }
+}
