@@ -3,7 +3,7 @@
 Models that tested 0.5.0 left leads on membership, disks and hangs. "By reading" means that nothing was run.
 
 ## Shown, and fixed
-[One app's lost record](bugs/one-apps-lost-record-stopped-the-others.md), [a hung compaction](bugs/a-hung-compaction-went-unnoticed.md), [an index larger than the room](bugs/a-checkpoint-that-could-not-fit.md), [keys on full disks](bugs/refused-keyed-writes-filled-the-disks.md), [an empty block](bugs/an-empty-block-stopped-the-survivors.md), [a survivor that asks the dead](bugs/a-survivor-asked-the-dead-first.md), [a backup among joiners](bugs/joiners-used-up-a-backups-tries.md), and [the step on probation](bugs/cold-survivors-were-said-to-lack-the-data.md).
+[One app's lost record](bugs/one-apps-lost-record-stopped-the-others.md), [scattered deletes and expiries on a filled disk](bugs/the-ballast-only-ever-shrank.md), [a copy that new blocks filled](bugs/new-blocks-filled-a-copys-disk.md), [a hung compaction](bugs/a-hung-compaction-went-unnoticed.md), [an index larger than the room](bugs/a-checkpoint-that-could-not-fit.md), [keys on full disks](bugs/refused-keyed-writes-filled-the-disks.md), [an empty block](bugs/an-empty-block-stopped-the-survivors.md), [a survivor that asks the dead](bugs/a-survivor-asked-the-dead-first.md), [a backup among joiners](bugs/joiners-used-up-a-backups-tries.md), and [the step on probation](bugs/cold-survivors-were-said-to-lack-the-data.md).
 
 ## Ruled out, by reading
 | Lead | Why |
@@ -15,10 +15,6 @@ Models that tested 0.5.0 left leads on membership, disks and hangs. "By reading"
 | Survivors stay down if they have missed only an expiry. A tester showed this | They can't tell it from a client's write, since they have only the digest after it |
 
 ## Open
-**A copy that new blocks have filled.** [Two earlier fixes lost values](bugs/paused-node-fills-its-own-disk.md). On paper, a node could refuse blocks only until a peer first answers. But it must then fetch those blocks, which takes the same room.
-
-**Scattered deletes on a disk that something else has filled** use up the ballast and free nothing, since no segment becomes three quarters garbage. A tester saw it twice, with 18,000 of 100,000 secrets. `known_issue_scattered_deletes_use_up_a_filled_disks_ballast` shows it on the store.
-
 **Untraced.** One hang in a run of batches, one `recover` that gave no answer, a pause of 55 s, and replicas out of reach in two runs. None was seen again, and none was looked for here.
 
 ## Three cases that could not finish their set-up

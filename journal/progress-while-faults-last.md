@@ -15,4 +15,4 @@ The manual promises service only to a majority of members, so the check now goes
 Without `--drop-silent` those clusters would have served. `membership.md` now says so, with the step that ends it. Counting a returning node before an anchor would change what a majority is, and was not tried.
 
 Six of the next 2,000 failed only at a sound *joiner*, while the members served. In two, harmed joiners filled the join window, which the manual allows for up to five minutes.
-In four, the joiner's disk took 20 s for a piece of its copy, and it took no write until that piece was in. Most such joiners do take them; these had probably missed a block. Joiners are now asked only when neither holds.
+In four, the joiner's disk took 20 s for a piece of its copy, and it took no write until that piece was in. That was [a bug](bugs/a-copying-joiner-said-that-data-was-missing.md). Joiners are now asked unless harmed ones may fill the window.

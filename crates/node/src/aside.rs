@@ -2,7 +2,7 @@
 //!
 //! | Label | Made | Removed |
 //! |---|---|---|
-//! | `recovery-ERA-HEIGHT-HASH` | On hearing of a recovery, unless that went on from further along this node's chain | Once the recovered chain has passed through the same state. Otherwise only by hand |
+//! | `recovery-ERA-HEIGHT-HASH` | On hearing of a recovery, unless that went on from its last write or further along its chain | Once the recovered chain has passed through the same state. Otherwise only by hand |
 //! | `recovery-ERA-unread` | In place of that, if the recovery has given up some of the disk's keys | Only by hand |
 //! | `unread-ERA-HEIGHT` | For files that the node had no key for or could not open, once it has caught up without them | Only by hand |
 //! | `copy-ERA-HEIGHT` | Before a copy over a usable state, whose source may die half way, or when a damaged store goes on without an app | Once a later state of that era is whole and on disk, or the disk can't hold both |
@@ -72,7 +72,7 @@ fn copy_prefix(era: u32) -> String {
     format!("copy-{era}-")
 }
 
-/// Whether this history has gone on past that block. A node that is far behind copies, and so never sees its own state come again.
+/// Whether this history has gone on from that block or a later one. A node that is far behind copies, and so never sees its own state come again.
 fn was_passed(tip: &Header, view: &View) -> bool {
     let branches = &view.branches.0;
     let later = &branches[branches.partition_point(|it| it.epoch <= tip.floor)..];
@@ -95,7 +95,8 @@ fn was_passed(tip: &Header, view: &View) -> bool {
             false => Some(branch.after.head.height),
         };
         terms.push(branch.term);
-        reached >= Some(tip.height) && branch.after.head.height > tip.height
+        let head = branch.after.head;
+        head == tip.head() || (reached >= Some(tip.height) && head.height > tip.height)
     };
     let is_listed = later.first().is_some_and(|it| tip.floor <= it.after.epoch);
     let is_complete = later.last().is_some_and(|it| it.era == view.era);
@@ -119,7 +120,10 @@ impl Asides {
     /// † A recovery may have resumed from a chain that lacks this node's writes, so they are set aside first.
     pub fn on_era(&mut self, view: &View, tip: &Header, store: &mut Store) {
         let era = view.era;
-        if era > self.era && tip.height > 0 && !was_passed(tip, view) {
+        // The blocks that it has only stored may all be empty.
+        let is_kept =
+            |it: &&Header| it.digest == tip.digest && it.height > 0 && was_passed(it, view);
+        if era > self.era && tip.height > 0 && ![tip, store.applied()].iter().any(is_kept) {
             let label = format!("recovery-{era}-{}-{:.8}", tip.height, tip.head().hash);
             tracing::warn!(
                 "keeps its data in set-aside/{label}, which goes only if the recovery has kept all of it"

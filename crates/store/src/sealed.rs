@@ -8,7 +8,10 @@ use kedge_core::{
 };
 use rand::CryptoRng;
 
-use crate::{Disk, DiskError, Tuning, ballast::Ballast};
+use crate::{
+    Disk, DiskError, Tuning,
+    ballast::{Ballast, Share, is_no_room},
+};
 
 /// A host can plant a file of any size, so larger ones are not even read. No link carries a view of this size.
 const MAX_BYTES: u64 = 256 << 20;
@@ -71,11 +74,13 @@ pub fn draft_sealed(
         file.sync()
     };
     let size = sealed.len() as u64;
-    let gets_room = |error: &_| Ballast::default().give(disk, error, size, &Tuning::default());
-    match write() {
-        Err(error) if size <= SMALL_BYTES && gets_room(&error) => write()?,
-        outcome => outcome?,
-    }
+    let gets_room = |error: &_| size <= SMALL_BYTES && is_no_room(error);
+    Ballast::default().write(
+        (disk, &Tuning::default()),
+        (size, Share::All),
+        write,
+        gets_room,
+    )?;
     Ok(draft)
 }
 

@@ -14,8 +14,8 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     Disk, ReadError, Tuning,
-    ballast::Ballast,
-    file::{DataFile, Source},
+    ballast::{Ballast, Share, is_no_room},
+    file::{DataFile, FlushError, Source},
     gap::{Clues, Gap, Lack},
     index::{Entry, Index, PackedKey, Place, Placed, pack},
     seeds::Seeds,
@@ -65,6 +65,20 @@ impl Shared {
 
     pub fn reads_ended(&self) -> u64 {
         self.reads.load(Relaxed)
+    }
+
+    /// [`DataFile::flush`], with room from the ballast if it takes that.
+    pub fn flush(
+        &self,
+        file: &DataFile,
+        name: &str,
+        end: u64,
+        share: Share,
+    ) -> Result<(), FlushError> {
+        let (disk, wanted) = (&*self.disk, (end.saturating_sub(file.durable()), share));
+        let lacks_room = |error: &_| matches!(error, FlushError::Io(it) if is_no_room(it));
+        let flush = || file.flush(disk, name, end);
+        (self.ballast).write((disk, &self.tuning), wanted, flush, lacks_room)
     }
 
     /// Reads a value, or reports it for repair.

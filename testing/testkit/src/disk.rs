@@ -154,7 +154,7 @@ impl MemDisk {
         self.faults.lock().given = None;
     }
 
-    /// Like [`Self::set_full`], but room that the ballast gives can be used, until the next sync.
+    /// Like [`Self::set_full`], but room that the ballast or a removal gives can be used, until the next sync.
     pub fn fill(&self) {
         self.set_full(true);
         self.faults.lock().given = Some(0);
@@ -300,7 +300,16 @@ impl Disk for MemDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.folder.lock().files.remove(name);
+        let removed = self.folder.lock().files.remove(name);
+        let is_linked = self.aside.lock().values().any(|it| it.contains_key(name));
+        if let Some(file) = removed.filter(|_| !is_linked) {
+            let freed = file.content.lock().bytes.len() as u64;
+            self.faults
+                .lock()
+                .given
+                .iter_mut()
+                .for_each(|it| *it += freed);
+        }
         Ok(())
     }
 
@@ -311,18 +320,26 @@ impl Disk for MemDisk {
     }
 
     fn free_bytes(&self) -> Option<u64> {
-        let free = (*self.size.lock())?.saturating_sub(self.used_bytes());
+        let size = (*self.size.lock())?;
+        let free = size.saturating_sub(self.used_bytes() + self.ballast());
         Some(self.faults.lock().given.unwrap_or(free))
     }
 
     fn ballast(&self) -> u64 {
-        self.faults.lock().ballast
+        // A size fails no write, so files that outgrow it take the ballast's room.
+        let size = *self.size.lock();
+        let unused = size.map_or(u64::MAX, |it| it.saturating_sub(self.used_bytes()));
+        self.faults.lock().ballast.min(unused)
     }
 
     fn set_ballast(&self, bytes: u64) -> io::Result<()> {
         let faults = &mut *self.faults.lock();
-        let freed = std::mem::replace(&mut faults.ballast, bytes).saturating_sub(bytes);
-        faults.given = faults.given.map(|it| it + freed);
+        if let Some(given) = &mut faults.given {
+            *given = (*given + faults.ballast)
+                .checked_sub(bytes)
+                .ok_or(io::ErrorKind::StorageFull)?;
+        }
+        faults.ballast = bytes;
         Ok(())
     }
 

@@ -195,7 +195,7 @@ impl CatchUp {
                 let is_empty = reply.is_empty();
                 self.pieces.on_piece(request, reply, ledger);
                 if is_empty {
-                    self.peers.on_lack(from, cx.now);
+                    self.peers.on_lack(from, false, cx.now);
                     return false;
                 }
             }
@@ -205,7 +205,10 @@ impl CatchUp {
                     _ if ask.budget() > 0 && is_joiner(&from, cx) => {
                         self.peers.on_miss(from, cx.now)
                     }
-                    _ => self.peers.on_lack(from, cx.now),
+                    _ => {
+                        let is_of_blocks = matches!(ask, Ask::Blocks { .. } | Ask::Run { .. });
+                        self.peers.on_lack(from, is_of_blocks, cx.now)
+                    }
                 };
                 self.give_up(ask, cx.now + pause, ledger);
                 return false;
@@ -268,8 +271,11 @@ impl CatchUp {
         self.losses
             .advance(ledger, (spent, has_pooled), &mut self.peers, cx);
         self.pieces.advance(ledger, &mut self.peers, cx);
-        if !ledger.lacks_anchored() && ledger.store.is_whole() {
-            self.peers.on_sated(ledger.has_gap());
+        if !ledger.lacks_anchored() {
+            match ledger.store.is_whole() {
+                true => self.peers.on_sated(ledger.has_gap()),
+                false => self.peers.on_level(),
+            }
         }
     }
 

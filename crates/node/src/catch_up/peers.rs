@@ -60,6 +60,8 @@ pub(super) struct Peers {
     giver: Option<IncarnationId>,
     /// Since when peers have only said that they lack the data, and when to try those again.
     lacking: Option<(Duration, Duration)>,
+    /// Whether they have said so only of blocks, which may not have existed yet.
+    lack_only_blocks: bool,
 }
 
 pub(super) struct Asked {
@@ -85,6 +87,7 @@ impl Default for Peers {
             failures: 0,
             giver: None,
             lacking: None,
+            lack_only_blocks: false,
         }
     }
 }
@@ -212,8 +215,15 @@ impl Peers {
         }
     }
 
+    /// This node has every block that is known to be anchored, though it may be copying.
+    pub fn on_level(&mut self) {
+        self.lacking
+            .take_if(|_| std::mem::take(&mut self.lack_only_blocks));
+    }
+
     /// Returns how long to pause.
-    pub fn on_lack(&mut self, peer: IncarnationId, now: Duration) -> Duration {
+    pub fn on_lack(&mut self, peer: IncarnationId, is_of_blocks: bool, now: Duration) -> Duration {
+        self.lack_only_blocks = is_of_blocks && (self.lack_only_blocks || self.lacking.is_none());
         self.rest(peer, now + LACKS_FOR);
         self.failures = self.failures.saturating_add(1);
         let pause = MAX_PAUSE.min(PAUSE * self.failures);
@@ -224,6 +234,7 @@ impl Peers {
     /// No peer is left that could have what this node lacks.
     pub fn on_alone(&mut self, now: Duration) {
         self.lacking.get_or_insert((now, now));
+        self.lack_only_blocks = false;
     }
 
     /// A joiner lacks something, as was likely. Returns how long to pause.
@@ -265,7 +276,7 @@ impl Peers {
             })
         });
         if picked.is_none() {
-            self.lacking.get_or_insert((cx.now, cx.now));
+            self.on_alone(cx.now);
         }
         picked
     }

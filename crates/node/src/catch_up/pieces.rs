@@ -65,7 +65,8 @@ impl Pieces {
         };
         let store = &mut ledger.store;
         while self.unpacking < MAX_UNPACKING
-            && let Some(at) = (self.early.iter()).position(|(_, it)| it.head().height <= height)
+            && let Some(at) =
+                (self.early.iter()).position(|(_, it)| store.can_take(it.head().height))
         {
             let (request, reply) = self.early.remove(at);
             let job = Box::new(store.unpack(request, reply));

@@ -85,10 +85,8 @@ fn a_node_that_was_off_keeps_only_a_state_that_a_recovery_may_have_lost() {
     assert!(keeps(&[1]) && keeps(&[100, 1]) && keeps(&[1, 100]));
 }
 
-/// A known issue: see docs/known-issues.md. It counts on passing through that block's state again.
 #[test]
-#[should_panic(expected = "its old state stays")]
-fn known_issue_a_node_that_copies_keeps_the_very_state_that_a_recovery_went_on_from() {
+fn a_node_that_copies_does_not_keep_the_very_state_that_a_recovery_went_on_from() {
     let mut script = Script::serving();
     let last = with_writes(&script);
     script.spread(&last);

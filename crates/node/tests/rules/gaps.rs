@@ -63,6 +63,36 @@ fn data_is_missing_only_if_it_is_anchored() {
 }
 
 #[test]
+fn a_block_that_peers_lacked_and_the_tree_brought_leaves_no_data_missing() {
+    let mut script = Script::serving();
+    script.anchor(&block(Header {
+        height: 100,
+        digest: Digest([7; 16]),
+        ..script.header.clone()
+    }));
+    let answer_for_blocks = |script: &mut Script, answer| {
+        script.confirm();
+        let mut questions = std::iter::repeat_with(|| script.await_question()).take(10);
+        let (peer, id, _) = questions
+            .find(|it| matches!(it.2, Ask::Blocks { .. }))
+            .unwrap();
+        script.hear(peer, Message::Answer { id, answer });
+    };
+    let far = script.header.clone();
+    answer_for_blocks(&mut script, Answer::CopyFrom(far));
+    let next = child_of(&script.header);
+    script.anchor(&next);
+    answer_for_blocks(&mut script, Answer::Lacking);
+    script.spread(&next);
+    // The first piece of its copy is slow.
+    for _ in 0..4 {
+        script.pass(SECOND);
+        script.confirm();
+        assert_ne!(script.refusal(), Some(Refusal::DataMissing));
+    }
+}
+
+#[test]
 fn a_node_whose_disk_is_full_asks_for_no_blocks_until_it_has_room() {
     let (mut script, [_, second, third]) = missing_the_second();
     script.disk.set_full(true);

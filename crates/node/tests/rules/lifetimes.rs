@@ -268,6 +268,43 @@ fn expiries_slow_down_as_the_disks_fill_but_never_stop() {
     assert_eq!(expire_with(8 << 20), 1000 - on_full_disks);
 }
 
+/// Makes this many keyed deletes of a name that is gone, on full disks.
+fn delete_nothing(scene: &mut Scene, count: u64) {
+    for seat in [OTHER, SEQUENCER] {
+        (scene.script).hear(scene.script.process(seat), Message::Room(0));
+    }
+    scene.script.pass(11 * MOMENT);
+    let delete = Write::new("gone", Action::Delete, Condition::Always);
+    let time_ms = scene.script.stamp.time_ms;
+    scene.clock_ms = Some(time_ms);
+    scene.forward((0..count).map(|n| keyed(&format!("{time_ms}-{n}"), delete.clone())));
+    let blocks = scene.run();
+    let answered = blocks
+        .iter()
+        .flat_map(Block::receipts)
+        .filter(|it| it.outcome == Outcome::NotFound);
+    assert_eq!(answered.count() as u64, count, "a delete is refused");
+}
+
+#[test]
+fn full_disks_take_keyed_deletes_of_nothing_as_fast_as_their_keys_end() {
+    let mut scene = Scene::new();
+    scene.write(put("name", None));
+    for _ in 0..12 {
+        delete_nothing(&mut scene, 10_000);
+        scene.set_time(scene.script.stamp.time_ms + 300_000);
+    }
+}
+
+/// A known issue: see docs/known-issues.md. Each needs its key stored.
+#[test]
+#[should_panic(expected = "a delete is refused")]
+fn known_issue_a_flood_of_keyed_deletes_of_nothing_is_refused_on_full_disks() {
+    let mut scene = Scene::new();
+    scene.write(put("name", None));
+    (0..12).for_each(|_| delete_nothing(&mut scene, 10_000));
+}
+
 #[test]
 fn full_disks_hold_up_no_revival() {
     let mut scene = Scene::new();

@@ -38,8 +38,8 @@ impl Store {
         }
     }
 
-    /// A reply that can't be used counts as a failure: so does one about records from above the
-    /// applied height, or from below where the copy began. Returns false if the disk failed.
+    /// A reply that can't be used counts as a failure: so does one about records that it
+    /// [can't take](Self::can_take) yet, or from below where the copy began. Returns false if the disk failed.
     pub fn merge_unpacked(&mut self, unpacked: Unpacked) -> bool {
         let Unpacked {
             request,
@@ -57,7 +57,7 @@ impl Store {
             return is_written;
         }
         let since = (self.copy.comparison.as_ref()).map(|comparison| comparison.recent.since());
-        let is_in_time = since.is_some_and(|since| (since..=self.applied.height).contains(&height));
+        let is_in_time = since.is_some_and(|since| since <= height && self.can_take(height));
         let id = request.id;
         match (request.wanted, content) {
             (Wanted::Ranges(questions), Content::Ranges(parts)) if is_in_time => {
@@ -67,7 +67,10 @@ impl Store {
             }
             (Wanted::Values(_), Content::Values(values)) => {
                 self.copy.outstanding.remove(&id);
-                self.merge_values(values);
+                match self.needs_vouching() {
+                    true => self.vouch_for(values),
+                    false => self.merge_values(values),
+                }
             }
             (wanted, _) => self.copy_failed(CopyRequest::new(id, wanted)),
         }
@@ -141,6 +144,7 @@ impl Store {
         // Only at the end of a pass does this store have what is left of that app.
         let has_passed = self.copy.outstanding.is_empty()
             && (self.copy.comparison.as_ref()).is_some_and(|it| it.open.is_empty());
+        self.copy.has_passed |= has_passed;
         if let Some(lack) = own_lack.or(lack.filter(|_| has_passed)) {
             self.do_without(lack);
         }

@@ -15,6 +15,7 @@ mod refill;
 mod serve;
 mod span;
 mod unpack;
+mod vouching;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -34,7 +35,7 @@ use crate::{
     Store,
     file::DataFile,
     gap::Gap,
-    index::{PackedKey, Placed, pack},
+    index::{PackedKey, Place, Placed, pack},
 };
 
 /// Into how many parts a source cuts a range.
@@ -65,6 +66,9 @@ pub(crate) struct Copy {
     is_resting: bool,
     most_missing: u64,
     has_damage_to_keep: bool,
+    /// Whether it has compared all its records with a peer's since it jumped.
+    has_passed: bool,
+    vouched: vouching::Vouched,
     /// Whether a peer has given some of what is now lacking.
     pub is_fed: bool,
     pub copied_bytes: u64,
@@ -151,7 +155,7 @@ impl Store {
         }
         let (wanted, count) = match self.is_comparison_due() {
             true => self.next_ranges()?,
-            false if self.awaits_room() => return None,
+            false if self.awaits_room() && !self.needs_vouching() => return None,
             false => (self.copy.retries.pop().or_else(|| self.next_values())?, 0),
         };
         let id = self.copy.next_id;
@@ -271,6 +275,21 @@ impl Store {
         }
     }
 
+    /// Whether a peer's records as of this height can be taken in now. Otherwise they must wait for its blocks.
+    ///
+    /// Records that are ahead do no harm, since the digest hides them until those blocks have written them again.
+    pub fn can_take(&self, height: u64) -> bool {
+        height <= self.applied.height || self.must_make_room()
+    }
+
+    /// Only a peer's records tell a store that has jumped what is garbage, and on a full disk it could free none.
+    pub(crate) fn must_make_room(&self) -> bool {
+        let is_copying = self.is_copying();
+        (is_copying || self.has_jumped)
+            && self.has_only_room_for_upkeep()
+            && ((is_copying && !self.copy.has_passed) || self.has_garbage_to_free())
+    }
+
     /// Whether the answers that are out could take the room that is left. Once that is gone, few bring values.
     fn may_overflow(&self) -> bool {
         let out = self.copy.outstanding.len() * self.shared.tuning.batch_bytes;
@@ -297,7 +316,7 @@ impl Store {
             .doubted
             .keys()
             .filter_map(|id| state.segments.get(id));
-        !totals.lacks_places() && doubted.all(|it| it.size() + totals.leaf_bytes <= free)
+        !self.is_searching() && doubted.all(|it| it.size() + totals.leaf_bytes <= free)
     }
 
     /// Whether the disk could not hold new copies of all that is in doubt beside the old. A segment goes only once it has none.
@@ -376,8 +395,14 @@ impl Store {
             .take()
             .or_else(|| self.copy.may_start_pass().then(Vec::new))?;
         let only = self.segment_in_turn(start.is_empty());
-        let is_wanted = |it: &Placed| match only.filter(|_| it.place.is_doubted()) {
-            Some(segment) => it.place.segment == segment,
+        let (is_vouching, has_room) = (self.needs_vouching(), self.has_half_its_reserve());
+        let is_wanted = |it: &Placed| match only {
+            _ if is_vouching => {
+                it.place == Place::MISSING && !self.copy.vouched.0.contains(&it.value.version)
+            }
+            Some(segment) if it.place.is_doubted() => it.place.segment == segment,
+            // One without a place frees no segment.
+            Some(_) => it.is_missing() && has_room,
             None => it.is_missing(),
         };
         let state = self.shared.state.read();

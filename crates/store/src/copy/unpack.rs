@@ -14,6 +14,7 @@ use super::{
     recent::fingerprint,
 };
 use crate::{
+    ballast::Share,
     file::{DataFile, FlushError},
     frame::Frame,
     gap::Lack,
@@ -120,7 +121,7 @@ impl UnpackJob {
     }
 
     fn flush(&self) -> Result<(), FlushError> {
-        let flush = |it: &Arc<DataFile>| it.flush(&*self.shared.disk, &it.name, it.size());
+        let flush = |it: &Arc<DataFile>| self.shared.flush(it, &it.name, it.size(), Share::Spare);
         self.segment.as_ref().map_or(Ok(()), flush)
     }
 

@@ -124,7 +124,9 @@ impl Store {
     fn is_checkpoint_due(&self) -> bool {
         // Blocks that wait to be applied look like garbage too, and each checkpoint writes them again.
         let waiting: u64 = self.chain.all().map(|it| u64::from(it.extent.len)).sum();
-        if self.replayed_garbage().saturating_sub(waiting) > self.allowance().garbage {
+        let garbage = self.replayed_garbage().saturating_sub(waiting);
+        // What the last checkpoint itself has logged is no reason for the next.
+        if garbage.min(self.log.replay.bytes) > self.allowance().replayed {
             return true;
         }
         let state = self.shared.state.read();

@@ -11,8 +11,11 @@ const ROUND_DIVISOR: u64 = 8;
 /// Restarts leave tiny segments, and each is held open.
 const MAX_TINY_SEGMENTS: usize = 16;
 
-/// The ballast is lent only for a segment that frees this many times what it takes.
+/// The ballast's core is lent only for a segment that frees this many times what it takes.
 const LOAN_RETURN: u64 = 4;
+
+/// On the ballast, a segment is emptied once this part of it is garbage.
+const FILLED_DIVISOR: u64 = 8;
 
 /// On a short disk, a step moves this part of the slack: half of a small disk's ballast.
 const SHORT_STEP_DIVISOR: u64 = 32;
@@ -70,7 +73,11 @@ impl Store {
 
     /// Says of each segment in turn whether its values fit beside those of the ones before it.
     fn room_to_move(&self) -> impl FnMut(&State, &DataFile) -> bool + use<> {
-        let (free, mut taken) = (self.free_bytes(), 0);
+        let (mut free, mut taken) = (self.free_bytes(), 0);
+        if self.shared.ballast.is_in_use() {
+            // The rest is for the next checkpoint.
+            free = free.min(self.needs().segments);
+        }
         let loan = (self.shared.ballast.loan()).saturating_sub(self.log.unsynced_bytes());
         move |state, segment| {
             let bytes = used(state, segment.id);
@@ -171,7 +178,13 @@ impl Store {
         if garbage <= usual.min(allowance.garbage) {
             let has_many = old.iter().filter(|it| it.size() < tiny).count() > MAX_TINY_SEGMENTS;
             let due = &self.maintenance.turnover.due;
-            old.retain(|it| due.contains(&it.id) || (has_many && it.size() < tiny));
+            let is_needed = |it: &DataFile| {
+                self.shared.ballast.is_in_use()
+                    && used(&state, it.id) < it.size() - it.size() / FILLED_DIVISOR
+            };
+            old.retain(|it| {
+                due.contains(&it.id) || (has_many && it.size() < tiny) || is_needed(it)
+            });
         }
         old.sort_by_key(|segment| {
             (

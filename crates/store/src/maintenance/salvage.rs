@@ -136,11 +136,24 @@ impl Store {
     pub(super) fn end_needless_search(&mut self) {
         if self.has_all_records() && !self.shared.state.read().index.totals().lacks_places() {
             self.copy.is_fed &= self.missing_values() > 0;
-            self.maintenance.salvage = Salvage {
-                due: self.maintenance.ticks + PEERS_TICKS,
-                ..Salvage::default()
-            };
+            self.end_search();
         }
+    }
+
+    pub(crate) fn end_search(&mut self) {
+        self.maintenance.salvage = Salvage {
+            due: self.maintenance.ticks + PEERS_TICKS,
+            ..Salvage::default()
+        };
+    }
+
+    pub(crate) fn is_searching(&self) -> bool {
+        !self.maintenance.salvage.unsearched.is_empty()
+    }
+
+    /// Whether a whole pass has left some that it could not read.
+    pub(crate) fn keeps_unreadable_segments(&self) -> bool {
+        self.is_searching() && self.maintenance.salvage.is_in_vain
     }
 
     pub(super) fn next_search(&mut self) -> Option<Search> {

@@ -5,15 +5,17 @@
 
 use kedge_core::status::DiskSpace;
 
-use crate::Store;
+use crate::{Store, ballast::Needs};
 
 /// An eighth of the disk, up to this much, is for deletes, upkeep and the audit trail.
 const MAX_RESERVE_BYTES: u64 = 8 << 30;
 
 /// What upkeep may leave uncollected. Without word from the disk, there is no limit.
 pub(super) struct Allowance {
-    /// In old segments, and again in those that a restart replays.
+    /// In old segments.
     pub garbage: u64,
+    /// In those that a restart replays.
+    pub replayed: u64,
     /// How much one round of compaction may take on.
     pub round: u64,
 }
@@ -25,7 +27,10 @@ impl Store {
         let stats = self.stats();
         // The last fifth is for garbage.
         let capacity = usable / 5 * 4;
-        let unwritten = usable.saturating_sub(stats.disk_bytes + stats.unsynced_bytes);
+        let unwritten = match self.shared.ballast.is_in_use() {
+            true => 0,
+            false => usable.saturating_sub(stats.disk_bytes + stats.unsynced_bytes),
+        };
         Some(DiskSpace {
             capacity,
             used: live,
@@ -47,9 +52,9 @@ impl Store {
     pub(super) fn space_measured(&mut self, free: u64, ours: u64) {
         self.maintenance.space = Some(free.saturating_add(ours));
         // Both the recent blocks and the segment being written keep garbage from being collected.
-        let pinned = self.allowance().garbage / 2;
-        self.chain.history.trim(pinned);
-        self.log.limit_segments(pinned);
+        let allowance = self.allowance();
+        self.chain.history.trim(allowance.replayed / 2);
+        self.log.limit_segments(allowance.garbage / 2);
     }
 
     /// Whether its files have begun to take what is kept back.
@@ -71,12 +76,40 @@ impl Store {
         })
     }
 
-    /// What is free once all that waits is written, the ballast aside.
+    /// What is free once all that waits is written, the ballast's core aside.
     pub(crate) fn free_bytes(&self) -> u64 {
         let (stats, space) = (self.stats(), self.maintenance.space.unwrap_or(u64::MAX));
         match self.shared.ballast.is_in_use() {
-            true => 0,
+            true => (self.shared.ballast.spare()).saturating_sub(stats.unsynced_bytes),
             false => space.saturating_sub(stats.disk_bytes + stats.unsynced_bytes),
+        }
+    }
+
+    /// Whether any more in the log could leave too little to free its garbage.
+    pub(crate) fn has_only_room_for_upkeep(&self) -> bool {
+        let needs = self.needs();
+        self.is_short_of_room() && self.free_bytes() < needs.checkpoint + needs.segments
+    }
+
+    /// Whether it has so much garbage that upkeep will free some, once it may remove files.
+    pub(crate) fn has_garbage_to_free(&self) -> bool {
+        let live = self.usable_and_live().map_or(u64::MAX, |it| it.1);
+        let garbage = self.stats().disk_bytes.saturating_sub(live);
+        // It leaves some in old segments, in replayed ones, and in those of recent blocks.
+        garbage.saturating_sub(self.needs().checkpoint) / 3 > self.allowance().garbage
+    }
+
+    pub(super) fn needs(&self) -> Needs {
+        let (files, tuning) = (self.stats().disk_bytes, &self.shared.tuning);
+        let state = self.shared.state.read();
+        let leaves = state.index.totals().leaf_bytes;
+        let largest = state.segments.values().map(|it| it.size()).max();
+        // With its sums, and the frames that it has twice.
+        let checkpoint = leaves + leaves / 4 + leaves.min(tuning.twinned_bytes() / 2);
+        Needs {
+            files,
+            checkpoint: checkpoint.max(self.maintenance.stats().disk_bytes),
+            segments: largest.unwrap_or(0) + tuning.slack_bytes / 4,
         }
     }
 
@@ -90,16 +123,22 @@ impl Store {
         else {
             return Allowance {
                 garbage: u64::MAX,
+                replayed: u64::MAX,
                 round: u64::MAX,
             };
         };
         let stats = self.stats();
         let taken = stats.disk_bytes + stats.unsynced_bytes;
         let least = self.shared.tuning.slack_bytes / 8;
+        // On the ballast, a checkpoint must come while it still fits.
+        let most = match self.shared.ballast.is_in_use() {
+            true => self.free_bytes().saturating_sub(self.needs().checkpoint) / 2,
+            false => u64::MAX,
+        };
+        let garbage = (usable / 16).max(usable.saturating_sub(live) / 6);
         Allowance {
-            garbage: (usable / 16)
-                .max(usable.saturating_sub(live) / 6)
-                .max(least),
+            garbage: garbage.max(least),
+            replayed: garbage.min(most).max(least),
             round: (space.saturating_sub(taken) / 2).max(1),
         }
     }

@@ -443,3 +443,65 @@ fn reads_that_are_slow_do_not_count_as_hung() {
         node.store.finish(thread.join().unwrap());
     }
 }
+
+/// Zeroes the log, and this much of the checkpoint, and then lets a peer answer.
+fn is_mended(index_tenths: usize, harm: fn(&Node, &Node)) -> bool {
+    let mut truth = Truth::default();
+    let writes = Vec::from_iter((0..2000).map(|n| Write::Put(n * 1237 % 2000, 600)));
+    writes.chunks(5).for_each(|it| drop(truth.block(it)));
+    let (source, mut node) = (Node::with(1, &truth), Node::with(2, &truth));
+    let size = node.disk.used_bytes() * 8 / 5;
+    node.disk.set_size(size);
+    node.settle();
+    harm(&node, &source);
+    node.disk.edit(&node.files("index")[0], |file| {
+        let kept = file.len() * (10 - index_tenths) / 10;
+        file[kept..].fill(0)
+    });
+    let damaged = node.files("log");
+    for name in &damaged {
+        node.disk.edit(name, |file| file[8..].fill(0));
+    }
+    node.reopen();
+    if node.store.applied() != &truth.header {
+        node.store.begin_copy(&truth.header);
+    }
+    for _ in 0..5000 {
+        node.tick();
+        for request in Vec::from_iter(std::iter::from_fn(|| node.store.next_copy_request())) {
+            let (reply, _) = source.answer(&request).unwrap();
+            node.store.merge(request, reply);
+        }
+        node.store.on_caught_up(true);
+        assert!(node.disk.used_bytes() < size);
+    }
+    assert!(node.sync() && (!node.store.is_whole() || node.check(&truth) == 0));
+    let files = node.files("log");
+    // The last has no value.
+    let mut of_values = damaged.iter().rev().skip(1);
+    assert!(node.store.is_whole() || of_values.all(|it| files.contains(it)));
+    node.store.is_whole()
+}
+
+#[test]
+fn a_widely_damaged_disk_is_mended_although_something_else_has_filled_it() {
+    assert!(is_mended(0, |node, _| node.disk.fill()));
+}
+
+#[test]
+fn a_widely_damaged_disk_is_mended_although_its_index_is_damaged_too() {
+    assert_eq!(
+        [2, 4, 6, 8, 10].map(|tenths| is_mended(tenths, |_, _| ())),
+        [true; 5]
+    );
+}
+
+#[test]
+fn damaged_segments_stay_while_a_value_without_a_place_is_at_no_peer() {
+    let lose_some_values = |_: &Node, source: &Node| {
+        for name in &source.files("log")[..3] {
+            source.disk.edit(name, |file| file[8..].fill(0));
+        }
+    };
+    assert!(!is_mended(6, lose_some_values));
+}

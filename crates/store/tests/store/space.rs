@@ -4,6 +4,8 @@ use kedge_store::{Disk, Tuning};
 use kedge_testkit::{BadReads, store::*};
 
 const SIZE: u64 = 400 << 10;
+/// The part of the default ballast that is for the log alone.
+const CORE: u64 = 8 << 20;
 
 /// Applies the writes, as a sequencer would: puts only while there is room.
 fn offer(node: &mut Node, truth: &mut Truth, writes: impl Iterator<Item = Write>) -> usize {
@@ -151,13 +153,10 @@ fn a_disk_that_something_else_has_filled_takes_deletes_and_offers_no_room() {
     node.assert_holds(&truth);
     node.disk.set_full(false);
     node.settle();
-    assert_eq!(node.disk.ballast(), ballast);
+    assert!(node.disk.ballast() >= ballast);
 }
 
-/// A known issue: see docs/known-issues.md. No segment gets empty enough for the ballast's loan.
-#[test]
-#[should_panic(expected = "the ballast is used up")]
-fn known_issue_scattered_deletes_use_up_a_filled_disks_ballast() {
+fn on_a_filled_disk() -> (Node, Truth) {
     let mut truth = Truth::default();
     let writes = Vec::from_iter((0..3000).map(|n| Write::Put(n, 1000)));
     writes.chunks(8).for_each(|it| drop(truth.block(it)));
@@ -165,6 +164,13 @@ fn known_issue_scattered_deletes_use_up_a_filled_disks_ballast() {
     node.disk.set_size(1 << 30);
     node.settle();
     node.disk.fill();
+    (node, truth)
+}
+
+#[test]
+fn scattered_deletes_give_room_back_on_a_filled_disk() {
+    let (mut node, mut truth) = on_a_filled_disk();
+    let used = node.disk.used_bytes();
     for n in (0..3000).step_by(5) {
         truth.block(&[Write::Delete(n)]);
         node.follow(&truth);
@@ -173,6 +179,45 @@ fn known_issue_scattered_deletes_use_up_a_filled_disks_ballast() {
         assert!(is_stored, "the ballast is used up");
         node.tick();
     }
+    assert!(node.disk.used_bytes() < used * 9 / 10);
+    node.crash();
+    node.follow(&truth);
+    node.assert_holds(&truth);
+}
+
+#[test]
+fn blocks_that_free_nothing_never_use_up_a_filled_disks_ballast() {
+    free_nothing(false);
+}
+
+/// A known issue: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the ballast is used up")]
+fn known_issue_a_filler_that_is_quicker_than_the_ballast_uses_it_up() {
+    free_nothing(true);
+}
+
+/// As under a backlog of expiries, or in an idle cluster.
+fn free_nothing(is_filler_quicker: bool) {
+    let (mut node, mut truth) = on_a_filled_disk();
+    for n in 0..2400 {
+        let ballast = node.disk.ballast();
+        truth.block(&Vec::from_iter(
+            (n % 2 == 0).then_some(Write::Hide(n / 2, 0)),
+        ));
+        node.follow(&truth);
+        assert!(node.sync(), "the ballast is used up after {n}");
+        node.tick();
+        if is_filler_quicker && node.disk.ballast() > ballast {
+            node.disk.set_ballast(ballast).unwrap();
+            node.disk.fill();
+        }
+        if n % 1000 == 999 {
+            node.reopen();
+        }
+    }
+    node.follow(&truth);
+    node.assert_holds(&truth);
 }
 
 #[test]
@@ -228,39 +273,42 @@ fn a_copy_asks_for_no_more_at_once_than_its_disk_has_room_for() {
     node.assert_holds(&truth);
 }
 
-/// A known issue: see docs/known-issues.md. No file may go until the log is durable.
 #[test]
-#[should_panic(expected = "it stays full")]
-fn known_issue_a_copy_that_has_filled_its_disk_makes_no_room() {
-    let (mut node, mut source, mut truth, size) = jumped_on_a_small_disk(300, 2000);
-    // New blocks fill it before any answer comes, and more wait in memory.
-    for n in 0.. {
-        truth.block(&[Write::Put(n * 7 % 300, 2000)]);
+fn new_blocks_leave_a_copy_the_room_to_end_however_long_no_peer_answers() {
+    let overwrite = |n| vec![Write::Put(n * 7 % 300, 2000)];
+    let replace = |n| vec![Write::Delete(n), Write::Put(300 + n, 2000)];
+    for writes in [overwrite, replace] {
+        let (mut node, mut source, mut truth, size) = jumped_on_a_small_disk(300, 2000);
+        (0..size as u32 / 1000).for_each(|n| drop(truth.block(&writes(n))));
+        source.follow(&truth);
+        let mut early = Vec::new();
+        for tick in 0..5000 {
+            // As a node does, it takes blocks while the store says so, and keeps an answer until it has that one's.
+            while let Some(block) = truth.blocks.get(node.height() as usize)
+                && node.store.has_room()
+            {
+                node.store.apply(block);
+            }
+            if let Some(request) = (tick > 100)
+                .then(|| node.store.next_copy_request())
+                .flatten()
+            {
+                early.push((source.answer(&request).unwrap().0, request));
+            }
+            for (reply, request) in std::mem::take(&mut early) {
+                match node.store.can_take(reply.head().height) {
+                    true => node.store.merge(request, reply),
+                    false => early.push((reply, request)),
+                }
+            }
+            node.tick();
+            assert!(node.disk.used_bytes() < size, "it is full");
+        }
+        node.assert_holds(&truth);
+        node.crash();
         node.follow(&truth);
-        match node.disk.used_bytes() < size {
-            true => drop(node.sync()),
-            false if node.store.stats().unsynced_bytes > 50_000 => break,
-            false => {}
-        }
+        node.assert_holds(&truth);
     }
-    source.follow(&truth);
-    for _ in 0..3000 {
-        let waiting = node.store.stats().unsynced_bytes;
-        node.disk.set_full(node.disk.used_bytes() + waiting > size);
-        if let Some(request) = node.store.next_copy_request() {
-            let (reply, _) = source.answer(&request).unwrap();
-            node.store.merge(request, reply);
-        }
-        node.tick();
-    }
-    assert_eq!(node.store.space().unwrap().room, 0, "`status` goes by this");
-    assert!(
-        node.store.is_whole() && node.store.is_synced(),
-        "it stays full"
-    );
-    node.assert_holds(&truth);
-    node.crash();
-    node.assert_holds(&truth);
 }
 
 #[test]
@@ -367,13 +415,14 @@ fn thinned_out(stay: fn(&u32) -> bool, fill: fn(&Node)) -> (Node, Truth) {
 #[test]
 fn compaction_begins_no_segment_whose_values_do_not_fit() {
     const LEFT: u64 = 4 << 20;
-    let leave_little = |node: &Node| node.disk.set_size(node.disk.used_bytes() + LEFT);
+    let leave_little = |node: &Node| node.disk.set_size(node.disk.used_bytes() + CORE + LEFT);
     let (mut node, truth) = thinned_out(|n| n % 5 > 0, leave_little);
     for _ in 0..300 {
         if let Some(job) = node.store.maintain() {
             node.store.finish(job.run());
         }
-        assert!(Some(node.store.stats().unsynced_bytes) < node.disk.free_bytes());
+        let free = node.disk.free_bytes().unwrap() + node.disk.ballast() - CORE;
+        assert!(node.store.stats().unsynced_bytes < free);
         node.sync();
     }
     node.assert_holds(&truth);
@@ -381,7 +430,10 @@ fn compaction_begins_no_segment_whose_values_do_not_fit() {
 
 #[test]
 fn a_compaction_whose_room_is_taken_leaves_the_ballast_to_deletes() {
-    let leave_enough = |node: &Node| node.disk.set_size(node.disk.used_bytes() + (20 << 20));
+    let leave_enough = |node: &Node| {
+        node.disk
+            .set_size(node.disk.used_bytes() + CORE + (20 << 20))
+    };
     let (mut node, mut truth) = thinned_out(|n| n % 5 > 0, leave_enough);
     // No sync ends while it runs.
     for _ in 0..300 {

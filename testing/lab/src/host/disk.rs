@@ -100,7 +100,7 @@ fn sized_files(data: &Path) -> Vec<(PathBuf, u64)> {
     };
     files(data)
         .into_iter()
-        .filter(|name| !name.ends_with("ballast"))
+        .filter(|name| !name.ends_with("ballast") && !name.ends_with("ballast-spare"))
         .filter_map(|name| sized(data.join(name)))
         .collect()
 }

@@ -82,14 +82,14 @@ fn needed(world: &World, harms: &Harms) -> Option<MachineId> {
     harmed.rfind(|it| !are_enough && (was_one_dropped || *it >= harms.first_joiner))
 }
 
-/// The unharmed members. Other unharmed nodes too, unless copies crawl, or harmed ones may fill the join window.
+/// The unharmed members. Other unharmed nodes too, unless harmed ones may fill the join window.
 fn due_to_serve(world: &World, harms: &Harms) -> Vec<MachineId> {
     let (members, mut due) = (members(world), unharmed(world, harms));
     let competes = |it: MachineId| {
         let harm = harms.struck.get(&it);
         !members.contains(&it) && harm.is_some_and(|it| !Harm::SILENT.contains(it))
     };
-    if harms.do_copies_crawl || world.nodes().any(competes) {
+    if world.nodes().any(competes) {
         due.retain(|it| members.contains(it));
     }
     due

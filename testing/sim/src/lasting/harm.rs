@@ -75,7 +75,6 @@ pub(super) struct Harms {
     pub first_joiner: MachineId,
     /// And have been mended.
     pub were_silent: Vec<MachineId>,
-    pub do_copies_crawl: bool,
     pub counts: BTreeMap<String, u64>,
     cuts: Vec<(MachineId, Cut)>,
 }

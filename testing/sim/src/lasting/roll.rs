@@ -49,7 +49,6 @@ pub(super) fn replace(world: &mut World, harms: &mut Harms, load: Load) -> Check
         old.shuffle(&mut world.rng);
     }
     old.truncate(4);
-    harms.do_copies_crawl = true;
     for batch in old.chunks(world.rng.random_range(1..=4)) {
         world.piece_delay = [CRAWL, CRAWL, world.up_to(CRAWL / 20)][world.rng.random_range(0..3)];
         let mut pairs = Vec::new();
@@ -73,7 +72,6 @@ pub(super) fn replace(world: &mut World, harms: &mut Harms, load: Load) -> Check
             require!(Progress, is_in_time, "no new node of {pairs:?} is ready");
         }
     }
-    (world.piece_delay, harms.do_copies_crawl) = (Duration::ZERO, false);
     Ok(())
 }
 

@@ -8,7 +8,7 @@ use kedge_core::{audit::Verb, ids::AppId, limits::MIN_IDEMPOTENCY_KEYS};
 use super::{Draft, Facts};
 use crate::message::ClientWrite;
 
-/// How many deletes have freed nothing, for each app that is over its share of the disks.
+/// For each app that is over its share of the disks, the fewest keys that it has had since.
 #[derive(Default)]
 pub(super) struct IdleDeletes(HashMap<AppId, u64>);
 
@@ -27,8 +27,10 @@ impl Draft {
             return false;
         }
         // An app that clears out its data meets some names that are gone. A flood would take the room that real deletes need.
-        let count = self.idle_deletes.0.entry(app).or_default();
-        *count += 1;
-        *count <= MIN_IDEMPOTENCY_KEYS
+        // Keys that have ended give their room back, so only their growth counts.
+        let keys = self.usage(app, facts).idempotency_keys;
+        let fewest = self.idle_deletes.0.entry(app).or_insert(keys);
+        *fewest = keys.min(*fewest);
+        keys < *fewest + MIN_IDEMPOTENCY_KEYS
     }
 }
