@@ -207,13 +207,13 @@ fn takes_write(world: &mut World, write: Write) -> bool {
 /// Stores the secret `junk`, and then damages the same frames on every disk: those that `is_hit` picks, by
 /// their file's name, their number in it and the size of their values.
 fn lose_frames(settles: Duration, is_hit: impl Fn(&str, usize, usize) -> bool) -> Checked<World> {
-    let mut world = with_junk(0, settles)?;
+    let mut world = with_junk(3, settles)?;
     hit_frames(&mut world, is_hit);
     Ok(world)
 }
 
-fn with_junk(seed: u64, settles: Duration) -> Checked<World> {
-    let mut world = cluster(3, seed)?;
+fn with_junk(nodes: usize, settles: Duration) -> Checked<World> {
+    let mut world = cluster(nodes, 0)?;
     world.set_load(None);
     world.run_for(2 * SECOND)?;
     let write = world.put("junk".into(), LARGE);

@@ -284,7 +284,9 @@ impl CatchUp {
             (Ask::Piece { request, .. }, Some(ledger)) if request.is_pooling() => {
                 self.pooling.on_reply(request, None, ledger)
             }
-            (Ask::Piece { request, .. }, Some(ledger)) => ledger.store.copy_failed(request),
+            (Ask::Piece { request, .. }, Some(ledger)) => {
+                self.pieces.on_failed(request, ledger, retry_at)
+            }
             (Ask::Run { .. }, _) => {}
             _ => self.fetcher.ask_by(retry_at),
         }

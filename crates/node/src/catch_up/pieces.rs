@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use kedge_core::{ids::IncarnationId, seats::Seat};
 use kedge_store::{CopyReply, CopyRequest, Unpacked};
+use rand::seq::IteratorRandom;
 
 use super::{
     peers::{MAX_PAUSE, Peers},
@@ -31,6 +33,8 @@ pub(super) struct Pieces {
     unsent: Option<CopyRequest>,
     /// After the disk has failed, or a question for lost values.
     resume_at: Duration,
+    /// With whom the present pass compares a lost app's records.
+    partner: Option<(Seat, IncarnationId)>,
 }
 
 impl Pieces {
@@ -59,6 +63,28 @@ impl Pieces {
         }
     }
 
+    pub fn on_failed(&mut self, request: CopyRequest, ledger: &mut Ledger, retry_at: Duration) {
+        if self.partner.take().is_some() {
+            self.resume_at = retry_at;
+        }
+        ledger.store.copy_failed(request);
+    }
+
+    /// Any one node may have them, however far, and those that lack them too answer all the same.
+    fn partner_for(
+        &mut self,
+        request: &CopyRequest,
+        cx: &mut Context,
+    ) -> Option<(Seat, IncarnationId)> {
+        if self.partner.is_none() || request.begins_a_pass() {
+            let others = cx.view.incarnations().filter(|(.., it)| it.id != cx.me);
+            self.partner = others
+                .map(|(seat, _, it)| (seat, it.id))
+                .choose(&mut cx.rng);
+        }
+        self.partner
+    }
+
     pub fn advance(&mut self, ledger: &mut Ledger, peers: &mut Peers, cx: &mut Context) {
         let Some(height) = ledger.height() else {
             return;
@@ -78,7 +104,12 @@ impl Pieces {
             && cx.due(self.resume_at)
             && let Some(request) = self.unsent.take().or_else(|| store.next_copy_request())
         {
-            let Some(peer) = peers.pick_for_bulk(request.is_for_spans(), cx) else {
+            let is_for_lost_app = store.lost_app().is_some() && request.is_for_records();
+            let partner = is_for_lost_app
+                .then(|| self.partner_for(&request, cx))
+                .flatten();
+            let Some(peer) = partner.or_else(|| peers.pick_for_bulk(request.is_for_spans(), cx))
+            else {
                 self.unsent = Some(request);
                 return;
             };

@@ -42,6 +42,10 @@ fn without_note(status: &Status) -> Option<Finding> {
 }
 
 fn asides(status: &Status) -> Option<Finding> {
+    // They may have the last copy of what is lost.
+    if status.nodes.iter().any(has_lost_values) {
+        return None;
+    }
     let live = status.nodes.iter().filter(|node| node.live);
     let keeping = live.filter(|node| node.report.as_ref().is_some_and(|it| it.asides > 0));
     let nodes = Vec::from_iter(keeping.map(|node| node.node));

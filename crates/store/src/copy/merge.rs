@@ -141,12 +141,16 @@ impl Store {
         }
         self.merge_changes(changes);
         self.merge_values(values);
-        // Only at the end of a pass does this store have what is left of that app.
+        // Only at the end of a full pass does this store have what is left of that app.
         let has_passed = self.copy.outstanding.is_empty()
-            && (self.copy.comparison.as_ref()).is_some_and(|it| it.open.is_empty());
+            && (self.copy.comparison.as_ref())
+                .is_some_and(|it| it.open.is_empty() && it.above.is_none());
         self.copy.has_passed |= has_passed;
         if let Some(lack) = own_lack.or(lack.filter(|_| has_passed)) {
             self.do_without(lack);
+        }
+        if has_passed {
+            self.settle_disputes();
         }
         self.check_digest();
     }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     gap::Lack,
-    index::{Entry, PackedKey, Summary},
+    index::{END, Entry, PackedKey, Summary},
 };
 
 /// A record's bytes on the wire for each two revisions, roughly, but for its key.
@@ -54,6 +54,15 @@ impl CopyRequest {
 
     pub fn is_pooling(&self) -> bool {
         self.is_pooling
+    }
+
+    pub fn is_for_records(&self) -> bool {
+        matches!(self.wanted, Wanted::Ranges(_))
+    }
+
+    /// Whether it asks about all keys, as the first of each comparison does.
+    pub fn begins_a_pass(&self) -> bool {
+        matches!(&self.wanted, Wanted::Ranges(all) if all.iter().any(|it| it.start.is_empty() && it.end == END))
     }
 
     /// Whether it is only for whole ranges, which a peer that is still copying may have too.

@@ -91,6 +91,8 @@ struct Comparison {
     /// What was written off at the last look, and the ticks until the next pass then.
     gap: Option<Gap>,
     rest: u8,
+    /// Keys of a peer's lost app that only one side had, and whether that was this store.
+    disputed: BTreeMap<PackedKey, bool>,
     /// The ranges that spans have brought, as start and end. No two touch.
     copied: BTreeMap<PackedKey, PackedKey>,
 }
@@ -243,6 +245,7 @@ impl Store {
                 has_begun: false,
                 gap,
                 rest: 0,
+                disputed: BTreeMap::new(),
                 copied: BTreeMap::new(),
             });
         } else if let Some(comparison) = &mut self.copy.comparison

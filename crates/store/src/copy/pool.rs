@@ -17,6 +17,7 @@ use super::{
 use crate::{
     Store,
     frame::Change,
+    gap::Gap,
     index::{Index, PackedKey},
 };
 
@@ -45,7 +46,7 @@ struct Difference {
 }
 
 /// A key that may or may not exist, with the record that it would have.
-type Doubt = (Record, Digest);
+pub(super) type Doubt = (Record, Digest);
 
 impl Pool {
     pub fn new(store: &Store) -> Self {
@@ -144,16 +145,23 @@ impl Pool {
 impl Store {
     /// Returns whether the store now has all its records. Their values are fetched as ever.
     pub fn mend(&mut self, pool: &Pool) -> bool {
+        let gap = self.shared.state.read().clues.gap;
+        self.mend_without(pool, None) || (gap.is_some() && self.mend_without(pool, gap))
+    }
+
+    fn mend_without(&mut self, pool: &Pool, gap: Option<Gap>) -> bool {
         let state = self.shared.state.read();
         // What the digest lacks if every key in doubt is gone.
-        let mut lacking = self.applied.digest;
-        lacking ^= state.index.totals().digest;
+        let mut lacking = state.residue() ^ gap.map(|it| it.residue).unwrap_or_default();
         let (mut changes, mut doubts) = (Vec::new(), BTreeMap::<_, Vec<Doubt>>::new());
         for (key, Difference { newest, dissent }) in &pool.differences {
             let ours = state.index.get(key).map(|entry| entry.record(key));
             let Some(record) = newest.clone().or_else(|| ours.clone()) else {
                 continue;
             };
+            if gap.is_some_and(|it| it.app == record.key.app) {
+                continue;
+            }
             let digest = self.digest_key.record(&record);
             (ours.iter()).for_each(|ours| lacking ^= self.digest_key.record(ours));
             if *dissent == 0 {
@@ -188,7 +196,7 @@ impl Store {
 }
 
 /// Keys that the same nodes have share one fate, unless there are few enough to try each by itself.
-fn choices(mut groups: Vec<Vec<Doubt>>) -> Vec<Vec<Doubt>> {
+pub(super) fn choices(mut groups: Vec<Vec<Doubt>>) -> Vec<Vec<Doubt>> {
     groups.sort_by_key(Vec::len);
     let (mut spare, mut choices) = (MAX_CHOICES.saturating_sub(groups.len()), Vec::new());
     for group in groups {
@@ -203,14 +211,14 @@ fn choices(mut groups: Vec<Vec<Doubt>>) -> Vec<Vec<Doubt>> {
     choices
 }
 
-fn sum(doubts: &[Doubt]) -> Digest {
+pub(super) fn sum(doubts: &[Doubt]) -> Digest {
     let mut sum = Digest::default();
     doubts.iter().for_each(|(_, digest)| sum ^= *digest);
     sum
 }
 
 /// Which of the digests make up `target`, one bit each. A sum is an XOR, so this is Gaussian elimination.
-fn subset_with_sum(digests: &[Digest], target: Digest) -> Option<u64> {
+pub(super) fn subset_with_sum(digests: &[Digest], target: Digest) -> Option<u64> {
     if digests.len() > MAX_CHOICES {
         return None;
     }

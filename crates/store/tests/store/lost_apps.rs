@@ -1,6 +1,6 @@
 //! Going on without an app of which every disk has lost a record.
 
-use kedge_store::{ReadError, Which};
+use kedge_store::{Pool, ReadError, Which};
 use kedge_testkit::store::*;
 
 /// Keys 1, 4, 7 and so on are one app's.
@@ -8,8 +8,12 @@ const LOST: u32 = 1;
 
 /// A store whose log lacks the blocks at these heights, and their echoes.
 fn damaged(id: u8, truth: &Truth, heights: &[u64]) -> Node {
-    let (mut node, mut hits) = (Node::new(id), Vec::new());
-    for block in &truth.blocks {
+    damage(Node::new(id), truth, heights)
+}
+
+fn damage(mut node: Node, truth: &Truth, heights: &[u64]) -> Node {
+    let mut hits = Vec::new();
+    for block in &truth.blocks[node.height() as usize..] {
         node.store.keep_locator();
         let before = node.disk.contents();
         node.store.apply(block);
@@ -137,4 +141,51 @@ fn stores_that_have_written_off_different_records_mend_each_other() {
         compare(&mut one, &two);
         one.assert_holds(&truth);
     }
+}
+
+#[test]
+fn a_disk_mends_the_app_although_it_has_missed_many_of_its_creates_and_deletes() {
+    let missed = (100..600)
+        .step_by(3)
+        .flat_map(|n| [Write::Delete(n), Write::Put(n + 900, 9)]);
+    let missed = Vec::from_iter(missed);
+    let lost = [
+        Write::Put(901, 9),
+        Write::Put(LOST, 9),
+        Write::Delete(LOST + 3),
+    ];
+    for (lost, missed) in lost
+        .chunks(1)
+        .map(|it| (it, &missed[..]))
+        .chain([(&lost[..], &missed[..20])])
+    {
+        let (truth, heights) = truth_with(&[lost, missed]);
+        let (mut node, mut holder) = (damaged(1, &truth, &heights[..1]), Node::new(2));
+        write_off(&mut node);
+        (truth.blocks[..heights[0] as usize].iter()).for_each(|it| holder.store.apply(it));
+        holder.store.begin_copy(&truth.header);
+        holder.copy_from(&node);
+        compare(&mut node, &holder);
+        node.assert_holds(&truth);
+    }
+}
+
+#[test]
+fn other_apps_records_are_pooled_beside_a_lost_app() {
+    let (mut truth, heights) = truth_with(&[&puts([LOST])]);
+    let mut nodes = [1, 2].map(|id| damaged(id, &truth, &heights));
+    nodes.iter_mut().for_each(write_off);
+    let mut heights = [0, 3]
+        .map(|n| truth.block(&puts([n])).head().height)
+        .into_iter();
+    let [mut one, two] = nodes.map(|it| damage(it, &truth, &[heights.next().unwrap()]));
+    let mut pool = Pool::new(&one.store);
+    pool.turn_to_next_peer();
+    while let Some(request) = pool.next_request(&one.store) {
+        let (reply, _) = two.answer(&request).unwrap();
+        assert!(pool.take(&one.store, request, reply));
+    }
+    assert!(one.store.mend(&pool));
+    assert_eq!(one.store.lost_app(), Some(key(LOST).app));
+    assert_eq!(one.store.record(&key(0)).as_ref(), truth.state.get(&key(0)));
 }

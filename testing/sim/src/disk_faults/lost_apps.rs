@@ -14,9 +14,9 @@ use crate::{
 
 /// Also returns the disks from before the damage. That must come once the registry has dropped the block, and
 /// before its echo.
-fn lose_a_record(seed: u64) -> Checked<(World, Vec<(MachineId, MemDisk)>)> {
-    for twentieths in 4..12 {
-        let mut world = with_junk(seed, twentieths * SECOND / 20)?;
+fn lose_a_record(nodes: usize) -> Checked<(World, Vec<(MachineId, MemDisk)>)> {
+    for twentieths in (4..12).rev() {
+        let mut world = with_junk(nodes, twentieths * SECOND / 20)?;
         let whole = copy_disks(&world, world.nodes());
         hit_frames(&mut world, |_, _, values| values >= LARGE);
         world.run_for(10 * SECOND)?;
@@ -49,7 +49,7 @@ fn assert_serves_only_the_other_app(world: &mut World) -> Checked {
 
 #[test]
 fn one_apps_lost_record_stops_no_other_app() -> Checked {
-    let (mut world, _) = lose_a_record(0)?;
+    let (mut world, _) = lose_a_record(3)?;
     assert_serves_only_the_other_app(&mut world)?;
     let joiner = world.add_node();
     world.boot(joiner);
@@ -64,12 +64,13 @@ fn one_apps_lost_record_stops_no_other_app() -> Checked {
 
 #[test]
 fn a_lost_record_comes_back_with_a_disk_that_is_far_behind() -> Checked {
-    for seed in 0..2 {
-        let (mut world, whole) = lose_a_record(seed)?;
+    // Of six, each has a peer in its own region that lacks it too.
+    for nodes in [3, 6] {
+        let (mut world, whole) = lose_a_record(nodes)?;
         world.set_load(Some(Load::Mixed(SECOND / 20)));
         world.run_for(20 * SECOND)?;
         // One of them may not have applied that block.
-        for (machine, disk) in &whole[1..] {
+        for (machine, disk) in &whole[1..3] {
             restart_from(&mut world, *machine, disk);
             world.run_for(5 * SECOND)?;
         }
