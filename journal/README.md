@@ -157,7 +157,6 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Request ids, slow requests and usage](request-ids-and-slow-requests.md)
 
 ## Testing
-- [Progress while faults last](progress-while-faults-last.md)
 - [Hostile hosts around an unmodified binary](hostile-hosts.md)
 - [Fault tests on real processes](fault-tests-on-real-processes.md)
 - [What the simulator found](what-the-simulator-found.md)
@@ -178,6 +177,10 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Leads on secrets, keys and backups](leads-on-secrets-and-keys.md)
 - [Checks and promises that changed since 0.5.0](checks-changed-since-0.5.0.md)
 - [Mending 0.5.0: what the fixes broke, what they cost, and what is open](mending-0.5.0.md)
+- [Progress while faults last](progress-while-faults-last.md)
+- [Checking what clients are told](true-answers.md)
+- [Rights' lives](rights-lives.md)
+- [Leads on recovery, upgrades, disks, rights and audit](leads-on-recovery-and-access.md)
 
 ## Measuring
 - [An honest measure](an-honest-measure.md)
@@ -204,9 +207,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 
 - [A `SecretBinary` came back as text](bugs/a-binary-secret-came-back-as-text.md)
 - [A blob with an altered name opened](bugs/a-blob-with-an-altered-name-opened.md)
+- [A bundle raced a CA's revocation](bugs/a-bundle-raced-a-revocation.md)
 - [A keeper's bundle let a revoked CA's clients back in](bugs/a-bundle-revived-a-revoked-ca.md)
 - [A cache fell behind what its own agent had said](bugs/a-cache-fell-behind-its-agent.md)
 - [A cached answer ignored `Kedge-App`](bugs/a-cached-answer-ignored-its-app.md)
+- [A renewable certificate ended although it was used](bugs/a-certificate-ended-in-use.md)
 - [A certificate from before the genesis could get keys of two secrets](bugs/a-certificate-from-before-the-genesis.md)
 - [A change of keys stopped nodes whose disks were full](bugs/a-change-of-keys-stopped-full-disks.md)
 - [A checkpoint that could not fit was drafted every second](bugs/a-checkpoint-that-could-not-fit.md)
@@ -264,12 +269,21 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A new term was ended by a report from before it](bugs/a-new-term-ended-by-an-old-report.md)
 - [A term's end was counted twice](bugs/a-terms-end-was-counted-twice.md)
 - [A client went on behind what it had seen](bugs/a-client-went-on-behind-itself.md)
+- [A cold start dropped a write that members had stored](bugs/a-cold-start-dropped-a-stored-write.md)
+- [A joiner with a slow copy said that data was missing](bugs/a-copying-joiner-said-that-data-was-missing.md)
+- [A damaged index kept every damaged segment](bugs/a-damaged-index-pinned-every-segment.md)
+- [A failed first notice left an agent ready](bugs/a-failed-first-notice-left-an-agent-ready.md)
 - [A first log refused a revocation](bugs/a-first-log-refused-a-revocation.md)
+- [A former admin's certificates lasted for 90 days](bugs/a-former-admins-certificates-lasted.md)
 - [A joiner's trail hid every earlier write from `audit export`](bugs/a-joiner-hid-earlier-writes-from-the-export.md)
 - [A kept delete was erased as soon as the time was mended](bugs/a-kept-delete-was-erased-early.md)
 - [Watchers heard twice of a kept delete](bugs/a-kept-secret-was-deleted-twice.md)
+- [A key that was destroyed at format 4 did not keep its numbers](bugs/a-key-destroyed-at-format-4-left-nothing.md)
 - [A key did not match its own backup](bugs/a-key-did-not-match-its-own-backup.md)
+- [A killed node's trail passed for whole](bugs/a-killed-nodes-trail-passed-for-whole.md)
 - [A lab test failed now and then for a taken port](bugs/a-lab-test-took-the-other-labs-port.md)
+- [A late KMS change undid a later one](bugs/a-late-kms-change-undid-a-later-one.md)
+- [A late `transit/restore` retired versions again](bugs/a-late-restore-retired-versions-again.md)
 - [A cache hid a write that applied after its 504](bugs/a-late-write-left-the-cache.md)
 - [A late write undid what had followed its repeat at another agent](bugs/a-late-write-undid-what-followed-its-repeat.md)
 - [A later backup of a key retired nothing](bugs/a-later-backup-retired-nothing.md)
@@ -452,6 +466,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A named key's version was used before a majority had its seed](bugs/encrypted-under-an-unsaved-seed.md)
 - [`admin set` did not end earlier issuers](bugs/ended-issuer-revived.md)
 - [The new ways to end a credential did not hold everywhere](bugs/endings-that-did-not-hold.md)
+- [Three endings were missed](bugs/endings-that-were-missed.md)
 - [With two agents on a folder, equal files restarted the service](bugs/equal-files-restarted-a-service.md)
 - [Two recoveries gave out one era](bugs/era-given-out-twice.md)
 - [Messages that named no cause, or a safeguard that was not there](bugs/errors-that-named-no-cause.md)
@@ -476,6 +491,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A writer's dates could drop a key's version at once](bugs/a-retirement-dated-by-its-writer.md)
 - [A policy's plan never said what it would take away](bugs/a-policy-plan-that-took-nothing-away.md)
 - [Forgotten connections stopped a client for 15 s](bugs/forgotten-connections-stopped-a-client.md)
+- [A member that only former admins had certified was not heard](bugs/former-admins-member-was-not-heard.md)
 - [At a frozen node, a revoked client decrypted and signed](bugs/frozen-node-named-keys.md)
 - [A node with a full disk asked for the same blocks without a pause](bugs/full-disk-asks-without-pause.md)
 - [At a limit, no right could be taken away](bugs/full-lists-kept-rights.md)
@@ -510,6 +526,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Kept versions got a put refused under a lowered quota](bugs/kept-versions-refused-a-put-under-a-lowered-quota.md)
 - [A key's change ignored `If-Match`](bugs/key-change-ignores-its-condition.md)
 - [Key nodes' clocks, or one replica's, held time back](bugs/key-nodes-held-time-back.md)
+- [Keyed deletes ran out on short disks](bugs/keyed-deletes-ran-out-on-short-disks.md)
 - [A keyed rotation kept its 429 after room was made](bugs/keyed-rotation-keeps-its-429.md)
 - [A keyed write took a live lock](bugs/keyed-write-took-a-live-lock.md)
 - [A node wrote under keys that the cluster had given up](bugs/keys-of-an-unchecked-registry.md)
@@ -551,6 +568,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [When most key nodes are killed outright, the rest wait for an admin](bugs/most-nodes-killed-outright.md)
 - [An intermediate with `--name` escaped revocation and narrowing](bugs/named-intermediate.md)
 - [Before the raise, a node stored audit records that the old release called damaged](bugs/new-audit-record-before-raise.md)
+- [New blocks filled the disk of a node whose copy got no answer](bugs/new-blocks-filled-a-copys-disk.md)
 - [A listing of a share gave a `next` that no request could send](bugs/next-too-long-under-a-share.md)
 - [`status` named no way out when no key node had the secret](bugs/no-way-out-without-the-secret.md)
 - [A plain client could take a revoked node for a good one for 30 days](bugs/node-certificates-last-a-month.md)
@@ -558,6 +576,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - ["Not found" had no version](bugs/not-found-had-no-version.md)
 - [An authority that was not upgraded attested nobody after the next `admin set`](bugs/old-authority-after-the-raise.md)
 - [After a restore, the old cluster could still acknowledge writes](bugs/old-cluster-after-a-restore.md)
+- [Old disks brought back a cancelled removal, with its excuse](bugs/old-disks-brought-back-an-excuse.md)
 - [Old registry disks gave old orders again](bugs/old-disks-gave-old-orders-again.md)
 - [`--old-is-dead` missed a cluster that was itself restored](bugs/old-is-dead-missed-a-restored-cluster.md)
 - [Older nodes name no app](bugs/older-nodes-name-no-app.md)
@@ -640,9 +659,21 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A node that was restored during a recovery did not come back](bugs/restored-during-a-recovery.md)
 - [A restored node had no say in a recovery](bugs/a-restored-node-had-no-say.md)
 - [Old disks silenced a restored node for good](bugs/old-disks-silenced-a-restored-node.md)
+- [One app's lost record stopped every app](bugs/one-apps-lost-record-stopped-the-others.md)
 - [A recovery left a disk shut that it could have opened](bugs/a-recovery-left-a-disk-shut.md)
 - [A borrowed read was answered after a long pause](bugs/a-loan-outlasted-a-pause.md)
+- [A clock that had been mended stayed outvoted](bugs/a-mended-clock-stayed-outvoted.md)
+- [After a raise, a returning node took the registry for rolled back](bugs/a-raise-looked-like-a-rollback.md)
+- [A recovery believed a majority that had been cut off](bugs/a-recovery-believed-cut-off-members.md)
+- [The state that a recovery went on from stayed set aside](bugs/a-recoverys-own-state-stayed-aside.md)
+- [A process that was removed or replaced never objected](bugs/a-removed-process-never-objected.md)
+- [A repeat entered the app of a restarted agent](bugs/a-repeat-entered-a-restarted-agents-app.md)
+- [Before format 6, a repeated create dropped its period](bugs/a-repeated-create-dropped-its-period.md)
+- [The repeat of an interrupted restore disabled a key in use](bugs/a-repeated-restore-disabled-a-live-key.md)
 - [A recovery that had been replaced waited for ever](bugs/a-replaced-recovery-waited-for-ever.md)
+- [The retry of a stage's removal reported a failure](bugs/a-stages-removal-failed-at-its-retry.md)
+- [After a long pause, a replica that had missed it vouched for the old time](bugs/a-withheld-vote-left-old-votes-standing.md)
+- [An import stopped a live key at a destroyed key's number](bugs/an-import-stopped-at-a-destroyed-number.md)
 - [`node restore` did not bring a node back after `admin set`](bugs/restored-node-stays-out.md)
 - [`restore --app` added its waits to lifetimes](bugs/restored-tokens-outlived-their-ends.md)
 - [Sixteen restores took versions past 2^53](bugs/restores-used-up-the-versions.md)
@@ -658,6 +689,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [`rollback` trusted dates that `time set` had made wrong](bugs/rollback-across-a-correction.md)
 - [`rollback` blamed a change for a refused lifetime](bugs/rollback-blamed-a-change-for-a-refused-lifetime.md)
 - [`rollback` called a staged version lost](bugs/rollback-called-a-staged-version-lost.md)
+- [`rollback` guessed which versions had been deleted](bugs/rollback-guessed-which-versions-were-deleted.md)
 - [`rollback` kept a bad deploy's lifetime](bugs/rollback-kept-a-bad-lifetime.md)
 - [`rollback` left the versions of a deleted secret open](bugs/rollback-left-a-deleted-secrets-versions-open.md)
 - [A rollback left a revived secret](bugs/rollback-left-a-revived-secret.md)
@@ -693,13 +725,16 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Suspended replicas left time behind for good](bugs/suspended-replicas-left-time-behind.md)
 - [Sweeps of expiries slow other apps, and make none late](bugs/sweeps-of-expiries-slow-others.md)
 - [Four tests that a paused machine failed](bugs/tests-that-a-paused-machine-failed.md)
+- [The 66th restore of one backup began above 2^53](bugs/the-66th-restore-passed-2-to-the-53.md)
 - [The agent dropped a write's date if that was ahead](bugs/the-agent-dropped-a-later-date.md)
 - [The shipped HAProxy file cut writes at a planned stop](bugs/the-balancer-cut-a-planned-stop.md)
 - [The shipped HAProxy file never failed over to another region](bugs/the-balancer-never-went-abroad.md)
+- [On a filled disk the ballast only ever shrank](bugs/the-ballast-only-ever-shrank.md)
 - [A kept delete and its versions disagreed](bugs/the-bin-and-its-versions-disagreed.md)
 - [The tests' Kubernetes API server never came up](bugs/the-tests-api-server-never-came-up.md)
 - [Eleven mutations had stopped testing their rules](bugs/later-rules-masked-mutations.md)
 - [The tests' fake beacon died of a stray datagram](bugs/the-fake-beacon-died-of-a-stray-datagram.md)
+- [The first root opened later audit records](bugs/the-first-root-opened-later-records.md)
 - [A cut-off node lost its last refusal over HTTP/2](bugs/the-last-refusal-over-http2-was-lost.md)
 - [The last acknowledged write went when the registry went back a moment](bugs/the-last-write-before-a-power-loss.md)
 - [The `rollback` of 0.5.0 failed at new servers](bugs/the-old-rollback-failed-at-new-servers.md)
@@ -718,6 +753,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Transit bound associated data where Vault does not](bugs/transit-bound-data-that-vault-does-not.md)
 - [Transit dropped settings and contexts, and said 200](bugs/transit-drops-fields.md)
 - [Transit went on publishing a disabled key](bugs/transit-published-a-disabled-key.md)
+- [Transit took three fields in another sense than Vault](bugs/transit-took-fields-that-vault-refuses.md)
 - [Transit's refusal of a passed-over field misled, or was missing](bugs/transits-refusals-misled-or-were-missing.md)
 - [Versions that Vault had trimmed stayed in use without a word](bugs/trimmed-versions-stayed-in-use.md)
 - [Nodes refused the registry's true disks](bugs/true-disks-were-not-believed.md)
@@ -743,6 +779,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A watch that resumed from before a share didn't tell of it](bugs/watch-from-before-a-share.md)
 - [A watch skipped its first changes after a lapsed lease](bugs/watch-skips.md)
 - [A watch went on in another app](bugs/watch-went-on-in-another-app.md)
+- [Three lost writes that no rule can prevent](bugs/what-no-roll-call-reaches.md)
 - [A half-full disk with wide damage was never mended](bugs/widely-damaged-disk-never-heals.md)
 - [A withdrawal said "Done" in vain, or cut off nodes that served](bugs/withdrawals-that-misfire.md)
 - [A withdrawn proposal still gave away a root, a release or a backup](bugs/withdrawn-proposals.md)
@@ -756,3 +793,5 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Writes whose bodies had no clear end were carried out](bugs/writes-without-a-clear-end.md)
 - [Servers moved under the mount point of a detached volume](bugs/written-under-a-detached-volume.md)
 - [What a wrong time had dated outlived `time set`](bugs/wrong-time-outlived-its-correction.md)
+- [Before format 6, half an imported key was in use](bugs/half-a-key-before-format-6.md)
+- [Admins had no proof that they had taken office](bugs/heirs-had-no-receipt.md)

@@ -130,6 +130,7 @@ fn seeds(run: fn(u64) -> Report, seeds: std::ops::Range<u64>, threads: usize) ->
                 "seed {}: the admin did without harmed disks",
                 report.seed
             ));
+            doubted += 1;
         }
         for (name, count) in report.counts {
             *counts.entry(name).or_default() += count;

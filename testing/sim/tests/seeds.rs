@@ -43,6 +43,8 @@ fn no_seed_breaks_a_promise_and_every_fault_strikes() {
     assert!(counts["loans"] > 500, "{counts:#?}");
     assert!(counts["forged secrets"] > 0 && counts["revocations"] > 0);
     assert_eq!(counts["harmed majorities"], 0);
+    // About one seed in 70 restarts everything while a retired member has its slot.
+    assert!(counts["retired members excused"] <= 15, "{counts:#?}");
     assert_eq!(
         counts["doubts overruled"], 0,
         "a recovery asked for --accept-loss, which about one seed in 100,000 has reason to"
