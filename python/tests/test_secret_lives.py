@@ -9,11 +9,9 @@ import pytest
 from conftest import KEDGE, wait_until
 
 from testing.secret_lives.cluster import new_app, started
-from testing.secret_lives.life import Differs, run
+from testing.secret_lives.life import run
 from testing.secret_lives.model import Settings
 from testing.secret_lives.steps import draw
-
-known_issue = pytest.mark.xfail(strict=True, raises=Differs)
 
 
 @pytest.fixture(scope="module")
@@ -38,10 +36,8 @@ def test_drawn_sequences_fit_the_model(own_cluster):
     all_fit(own_cluster, [calm(draw(seed)) for seed in range(24)])
 
 
-def fits(cluster, sequence, but_for=None):
-    if find := run(cluster, sequence):
-        assert find.kind == but_for, find
-        raise Differs(find)
+def fits(cluster, sequence):
+    all_fit(cluster, [sequence])
 
 
 @pytest.mark.parametrize(
@@ -150,6 +146,7 @@ def test_a_rollback_hides_just_the_versions_that_were_hidden(own_cluster):
         ("aws_delete a", "delete a; kv_undelete a 0 1"),
         ("aws_delete a; kv_undelete a 1", "aws_restore a"),
         ("delete a", "kv_undelete a 0 1"),
+        ("expire a", "put a; put a"),
         (f"{restored}; {hide}", "kv_undelete a 0"),
         (hide, f"kv_undelete a 0; {restored}"),
     ]
@@ -164,10 +161,45 @@ def test_a_rollback_keeps_a_later_end_only_for_the_same_value(own_cluster):
     all_fit(own_cluster, [sequence.format(it) for it in ("", "same")])
 
 
-@known_issue
-def test_known_issue_previous_misses_an_undelete_after_a_pending_put(own_cluster):
-    sequence = "put a; kv_delete a 0; put a; aws_put a AWSPENDING; kv_undelete a 4"
-    fits(own_cluster, sequence, but_for="kv_undelete, previous")
+def test_a_pending_put_keeps_a_previous_value_that_is_deleted_or_over_the_limit(
+    own_cluster,
+):
+    sequences = [
+        "put a; kv_delete a 0; put a; aws_put a AWSPENDING; kv_undelete a 4",
+        "put a; kv_delete a 0; put a; aws_put a blue; kv_destroy a 4; kv_undelete a 1",
+        "put a; put a; kv_limit a 1; aws_put a blue; kv_limit a 0",
+    ]
+    all_fit(own_cluster, sequences)
+
+
+def test_inherited_versions_with_equal_bytes_stay_apart_after_a_rollback(own_cluster):
+    sequence = "keep; put a same; aws_put a {}; mark 1; aws_put a same; delete a; aws_create a empty; rollback; kv_destroy a 1"
+    all_fit(own_cluster, [sequence.format(it) for it in ("", "binary")])
+
+
+def test_an_older_versions_undelete_ends_delete_secret_only_after_a_kept_delete(
+    own_cluster,
+):
+    sequences = [
+        "put a; delete a; aws_create a; kv_destroy a 0; aws_delete a",
+        "put a; put a; aws_delete a; kv_destroy a 0; delete a",
+        "put a; put a; kv_destroy a 0; delete a; aws_create a empty; aws_delete a",
+    ]
+    all_fit(own_cluster, [f"keep; {it}; kv_undelete a 1" for it in sequences])
+
+
+def test_the_list_of_awss_versions_gets_no_put_refused(own_cluster):
+    listed = "aws_create a; aws_put a; aws_put a; aws_put a; aws_put a blue; aws_put a"
+    fits(own_cluster, f"{listed}; aws_put a; quota 1500; pause; put b")
+
+
+def test_a_restore_takes_no_end_for_the_same_that_is_seconds_later(own_cluster):
+    fits(own_cluster, "put a same 5000; backup; pause; put a same 5000; restore")
+
+
+def test_no_quota_refuses_delete_secret_of_a_secret_without_values(own_cluster):
+    filled = "put b; put b; put b; put b; put b; kv_tag a; quota 1500; pause"
+    fits(own_cluster, f"{filled}; aws_delete a; aws_restore a; aws_delete a")
 
 
 RESTORED_THEN_HIDDEN = (
@@ -179,14 +211,17 @@ def test_a_rollback_tells_vaults_delete_from_an_undone_delete_secret(own_cluster
     fits(own_cluster, f"{RESTORED_THEN_HIDDEN}; put a; rollback")
 
 
-@known_issue
-def test_known_issue_vaults_delete_bars_a_restored_lifetime(own_cluster):
-    sequence = "put a 9000; backup; put a; aws_put a blue; kv_delete a 0; restore"
-    fits(own_cluster, sequence, but_for="restore, history")
+def test_only_delete_secret_bars_a_lifetime(own_cluster):
+    sequences = [
+        "put a 9000; backup; put a; aws_put a blue; kv_delete a 0; restore",
+        "aws_create a; kv_delete a; kv_tag a; put a 9000",
+        "mark 1; aws_create a; rollback; put a 9000",
+        "aws_create a; kv_delete a; aws_delete a; put a 9000; aws_restore a",
+    ]
+    all_fit(own_cluster, sequences)
 
 
-@known_issue
-def test_known_issue_a_staged_version_gets_a_put_refused(own_cluster):
+def test_a_staged_version_gets_no_put_refused(own_cluster):
     with new_app(own_cluster, Settings()) as app:
         for _ in range(6):
             app.plain.ask("PUT", "/v1/secrets/b", "b")
@@ -197,9 +232,8 @@ def test_known_issue_a_staged_version_gets_a_put_refused(own_cluster):
         )
         own_cluster.order("app", "quota", app.name, "--max-bytes=1500")
         wait_until(lambda: refuses_a_new_secret(app))
-        assert app.plain.ask("PUT", "/v1/secrets/a", "a" * 300).status == 200
-        if (answer := app.plain.ask("PUT", "/v1/secrets/a", "a" * 300)).status == 429:
-            raise Differs(answer.text)
+        for _ in range(3):
+            assert app.plain.ask("PUT", "/v1/secrets/a", "a" * 300).status == 200
 
 
 def refuses_a_new_secret(app):
@@ -208,8 +242,7 @@ def refuses_a_new_secret(app):
     return status == 429
 
 
-@known_issue
-def test_known_issue_another_secrets_max_versions_refuses_a_put(own_cluster):
+def test_another_secrets_max_versions_gets_no_put_refused(own_cluster):
     with new_app(own_cluster, Settings()) as app:
         app.plain.ask("POST", "/v1/secret/metadata/a", {"max_versions": 10})
         for _ in range(10):
@@ -218,5 +251,4 @@ def test_known_issue_another_secrets_max_versions_refuses_a_put(own_cluster):
         wait_until(
             lambda: app.plain.ask("PUT", "/v1/secrets/a", "a" * 2000).status == 429
         )
-        if (answer := app.plain.ask("PUT", "/v1/secrets/b", "b" * 300)).status == 429:
-            raise Differs(answer.text)
+        assert app.plain.ask("PUT", "/v1/secrets/b", "b" * 300).status == 200

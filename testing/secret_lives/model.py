@@ -48,7 +48,6 @@ class Record:
     # The versions up to this number are those of a kept delete.
     inherited: int = 0
     made_here: bool = False
-    made_by_aws: bool = False
 
     @property
     def top(self) -> Value | None:
@@ -107,7 +106,7 @@ class Record:
         if not self.exists:
             self.forget_labels()
             self.stages = {PREVIOUS: self.previous} if self.previous else {}
-            self.exists, self.made_here, self.made_by_aws = True, True, False
+            self.exists, self.made_here = True, True
             self.end, self.limit, self.inherited = None, 0, self.newest
 
     def bring_back(self) -> None:
@@ -166,7 +165,7 @@ class Settings:
     keep: bool = False
     versions: int = 10
     tight: bool = False
-    # Some secret has `max_versions`, so its versions count against every put.
+    # Some secret has `max_versions`, so its versions can get a write of several secrets refused.
     limited: bool = False
 
 

@@ -34,15 +34,17 @@ def write(secret: Secret, branch: Branch, value: Value, end: End | None = None) 
 
 
 def lifetime(now: Record, branch: Branch) -> None:
-    """DeleteSecret refuses one, and Vault's delete may if it could have been that."""
+    """DeleteSecret refuses one."""
     told = "marked for deletion" in branch.result.said
     at_stake = any(
-        it.held and not it.deleted and not it.destroyed for it in now.versions.values()
+        it.held
+        and not it.destroyed
+        and (not it.deleted or (it is now.top and not now.unborn))
+        for it in now.versions.values()
     )
     if at_stake and not branch.result.code:
         raise Impossible("lifetime after DeleteSecret: passed, but must be refused")
-    of_aws = now.made_by_aws or set(now.stages) - {PREVIOUS}
-    if told and not (now.held or (now.deleted_to_aws and of_aws and not now.end)):
+    if told and not now.held:
         raise Impossible(f"lifetime without DeleteSecret: {branch.result.said}")
     if told:
         raise Unchanged
@@ -54,7 +56,7 @@ def put(step: Step, secret: Secret, branch: Branch) -> None:
         lifetime(now, branch)
     branch.refused(
         must="absent" in step.words and now.current,
-        may=branch.full and (now.limit or branch.settings.limited),
+        may=branch.full and now.limit,
     )
     ends = [(result.sent + it, result.answered + it + 7) for it in step.numbers]
     write(secret, branch, Value(step.text, step.serial), ends[0] if ends else None)
@@ -80,7 +82,7 @@ def expire(step: Step, secret: Secret, branch: Branch) -> None:
     """A put with a short lifetime, and its end."""
     now = secret.now
     lifetime(now, branch)
-    branch.refused(may=branch.full and (now.limit or branch.settings.limited))
+    branch.refused(may=branch.full and now.limit)
     write(secret, branch, Value(step.text, step.serial))
     old = {n: it for n, it in now.versions.items() if n <= now.inherited}
     oldest = now.newest - (secret.cut_to or 0)
@@ -208,7 +210,7 @@ def aws_create(step: Step, secret: Secret, branch: Branch) -> None:
     now = secret.now
     branch.refused(must=now.exists, may=branch.full)
     now.make()
-    now.description, now.made_by_aws = str(step.serial), True
+    now.description = str(step.serial)
     if "empty" not in step.words:
         write(secret, branch, aws_value(step))
 
@@ -281,10 +283,7 @@ def aws_tag(step: Step, secret: Secret, branch: Branch) -> None:
 
 def aws_delete(step: Step, secret: Secret, branch: Branch) -> None:
     branch.refused(must=not secret.now.exists, may=secret.now.deleted_to_aws)
-    now = secret.now
-    already = now.deleted_to_aws and not any(map(now.readable, now.versions.values()))
-    if not (already and branch.either()):
-        now.hold()
+    secret.now.hold()
 
 
 def aws_restore(step: Step, secret: Secret, branch: Branch) -> None:

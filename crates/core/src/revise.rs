@@ -72,6 +72,8 @@ pub enum Revise {
     },
     /// It needs format 5.
     Amend(Box<Amendment>),
+    /// Like `Delete(None)`, which an agent of 0.5.0 also sends for AWS's delete. It needs format 6.
+    DeleteNewest,
 }
 
 /// Adds values and replaces the labels in one block, so that no reader sees one without the other.

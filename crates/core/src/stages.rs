@@ -31,6 +31,9 @@ pub struct Note {
     pub versions: Vec<Version>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub deletion: Option<Deletion>,
+    /// The version at which Vault's kind of delete last hid the newest revision. The sequencer writes it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hidden_alone: Option<u64>,
     /// The newest number that an import has brought.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub imported: Option<u64>,
@@ -43,7 +46,7 @@ pub struct Note {
     /// Likewise the number of each copy and of its version's revision, for when one is dropped or inherited.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub copies: Vec<(u64, u64)>,
-    /// Likewise the last revision that is no copy, although `versions` had no room for it.
+    /// Likewise the last revision that is no copy, although it is inherited, or `versions` had no room for it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unlisted: Option<u64>,
 }
@@ -87,6 +90,7 @@ impl Note {
     /// Without what may be lost. An import that finds no number of its own goes by values and dates.
     pub fn essence(&self) -> Self {
         Self {
+            hidden_alone: None,
             imported: None,
             put_back: None,
             ..self.clone()
@@ -107,7 +111,8 @@ impl Note {
             copies,
             ..Self::default()
         };
-        Some(note).filter(|it| *it != Self::default())
+        let unlisted = Some(newest);
+        (note != Self::default()).then_some(Self { unlisted, ..note })
     }
 
     /// For a secret whose newest revision has this version.
@@ -117,12 +122,22 @@ impl Note {
 
     /// Whether AWS's interface has deleted the secret, or may have. No lifetime can begin on it then.
     pub fn is_restorable(&self, newest: &Kept, has_lifetime: bool) -> bool {
-        // An agent of 0.5.0 hides only the newest, as Vault's delete does.
+        // An agent of 0.5.0 hides only the newest, by the same request as for Vault's delete.
         let is_hidden = newest.deleted_s.is_some() && !newest.is_destroyed;
-        let is_awss = self.creation.is_some() || self.staying().next().is_some();
+        let is_unclear = is_hidden && self.hidden_alone != Some(newest.version);
         self.deletion_at(newest.version).is_some()
             || (self.deleted_s.is_some() && self.newest >= newest.number)
-            || (is_hidden && is_awss && !has_lifetime)
+            || (is_unclear && self.is_awss() && !has_lifetime)
+    }
+
+    /// Whether AWS's interface has made the secret, or staged a version.
+    pub fn is_awss(&self) -> bool {
+        self.creation.is_some() || self.staying().next().is_some()
+    }
+
+    /// The parts that a delete or an undelete changes.
+    pub fn deletes(&self) -> (Option<Deletion>, Option<u32>, Option<u64>) {
+        (self.deletion.clone(), self.deleted_s, self.hidden_alone)
     }
 
     /// The revisions that still have a stage after a put, which moves `AWSCURRENT` and `AWSPREVIOUS`.

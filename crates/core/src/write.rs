@@ -81,6 +81,7 @@ impl Action {
             Self::LabelKey {
                 creates: Some(_), ..
             } => Format::V6,
+            Self::Revise(Revise::DeleteNewest) => Format::V6,
             Self::Key(change) if change.needs_format_6() => Format::V6,
             Self::ImportKey(import) if import.needs_format_6() => Format::V6,
             _ if self.needs_format_5() => Format::V5,
@@ -119,10 +120,10 @@ impl Action {
 
     /// Whether it only takes values away, from sight or for good.
     pub fn removes(&self) -> bool {
-        use Revise::{Delete, Destroy, Purge};
+        use Revise::{Delete, DeleteNewest, Destroy, Purge};
         matches!(
             self,
-            Self::Delete | Self::Revise(Delete(_) | Destroy(_) | Purge)
+            Self::Delete | Self::Revise(Delete(_) | DeleteNewest | Destroy(_) | Purge)
         )
     }
 }

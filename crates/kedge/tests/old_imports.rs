@@ -88,13 +88,11 @@ fn an_import_that_an_old_sequencer_finishes_has_all_its_versions() {
         .ok();
 }
 
-/// It can't be told from a secret that was written here in the same second as Vault's.
 #[test]
-#[should_panic(expected = "the destroyed value is still served")]
-fn known_issue_a_copy_by_the_old_command_at_a_new_sequencer_is_called_a_conflict() {
+fn a_copy_by_the_old_command_at_a_new_sequencer_is_known_as_one() {
     let cluster = Cluster::start();
     copy_first(&cluster, TIME_S, None);
-    import(&cluster, &[true]);
+    import(&cluster, &[true]).ok();
     let status = cluster.curl("demo", 0).get("db").status;
     assert_eq!(status, 404, "the destroyed value is still served");
 }

@@ -88,8 +88,12 @@ pub struct Usage {
     pub secrets: u64,
     /// By [`Record::charged_bytes`].
     pub bytes: u64,
-    /// The part of that in older versions than the two newest, of secrets that don't say how many to keep.
-    pub unasked_bytes: u64,
+    /// The part of that in older versions than the two newest.
+    pub older_bytes: u64,
+    /// What puts will add to those, since a stage keeps it.
+    pub reserved_bytes: u64,
+    /// The part of `bytes` in secrets' labels.
+    pub label_bytes: u64,
     /// Of all its values, whatever the quota makes of them.
     pub stored_bytes: u64,
     pub idempotency_keys: u64,
@@ -101,6 +105,11 @@ pub struct Usage {
 }
 
 impl Usage {
+    /// Of the older versions, and of those that no put can keep from becoming such.
+    pub fn aging_bytes(&self) -> u64 {
+        self.older_bytes + self.reserved_bytes
+    }
+
     /// Adds a record with a `sign` of 1, and takes it away with -1.
     pub fn count<K>(&mut self, space: Space, record: &Record<K>, sign: i64) {
         let add =
@@ -110,7 +119,11 @@ impl Usage {
             record.values().map(|it| u64::from(it.len)).sum(),
         );
         if space == Space::Secret && !record.expired {
-            add(&mut self.unasked_bytes, record.unasked_bytes());
+            add(&mut self.older_bytes, record.older_bytes());
+            let reserved = record.details.as_ref().map_or(0, |it| it.reserved_bytes);
+            add(&mut self.reserved_bytes, reserved.into());
+            let labels = record.details.as_ref().and_then(|it| it.labels);
+            add(&mut self.label_bytes, labels.map_or(0, |it| it.len.into()));
         }
         add(&mut self.binned, record.binned_s().is_some().into());
         match space {

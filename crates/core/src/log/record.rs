@@ -64,6 +64,8 @@ pub struct Details {
     pub binned_s: Option<u32>,
     /// If it took the name of such a secret: that one's newest number, and its `binned_s`.
     pub inherited: Option<(u64, u32)>,
+    /// From format 6: what its two newest revisions will add to [`Record::older_bytes`], since a stage keeps them.
+    pub reserved_bytes: u32,
     pub created_s: u32,
     pub updated_s: u32,
 }
@@ -86,6 +88,7 @@ enum Extras {
     Labels(ValueRef),
     Kind(Option<ValueRef>, (u64, ValueKind)),
     Binned(Option<ValueRef>, Option<(u64, ValueKind)>, Bin),
+    Reserving(Option<ValueRef>, Option<(u64, ValueKind)>, Bin, u32),
 }
 
 /// [`Details::binned_s`] and [`Details::inherited`].
@@ -95,6 +98,9 @@ const NO_BIN: Bin = (None, None);
 impl From<Details> for StoredDetails {
     fn from(it: Details) -> Self {
         let extras = match (it.labels, it.kind, (it.binned_s, it.inherited)) {
+            (labels, kind, bin) if it.reserved_bytes > 0 => {
+                Extras::Reserving(labels, kind, bin, it.reserved_bytes)
+            }
             (None, None, NO_BIN) => Extras::None,
             (Some(labels), None, NO_BIN) => Extras::Labels(labels),
             (labels, Some(kind), NO_BIN) => Extras::Kind(labels, kind),
@@ -106,11 +112,12 @@ impl From<Details> for StoredDetails {
 
 impl From<StoredDetails> for Details {
     fn from(StoredDetails(settings, extras, created_s, updated_s): StoredDetails) -> Self {
-        let (labels, kind, (binned_s, inherited)) = match extras {
-            Extras::None => (None, None, NO_BIN),
-            Extras::Labels(labels) => (Some(labels), None, NO_BIN),
-            Extras::Kind(labels, kind) => (labels, Some(kind), NO_BIN),
-            Extras::Binned(labels, kind, bin) => (labels, kind, bin),
+        let (labels, kind, (binned_s, inherited), reserved_bytes) = match extras {
+            Extras::None => (None, None, NO_BIN, 0),
+            Extras::Labels(labels) => (Some(labels), None, NO_BIN, 0),
+            Extras::Kind(labels, kind) => (labels, Some(kind), NO_BIN, 0),
+            Extras::Binned(labels, kind, bin) => (labels, kind, bin, 0),
+            Extras::Reserving(labels, kind, bin, bytes) => (labels, kind, bin, bytes),
         };
         Self {
             settings,
@@ -118,6 +125,7 @@ impl From<StoredDetails> for Details {
             kind,
             binned_s,
             inherited,
+            reserved_bytes,
             created_s,
             updated_s,
         }
@@ -204,10 +212,14 @@ impl<K> Record<K> {
 
     /// The revision before the current one, if a read would give both.
     pub fn previous(&self) -> Option<&Revision> {
+        self.before_current().filter(|it| it.is_live())
+    }
+
+    /// The same, even if it is deleted or destroyed.
+    pub fn before_current(&self) -> Option<&Revision> {
         let (current, before) = (self.current()?, self.revisions.iter().nth_back(1)?);
         // One that a stage has kept may never have been current. Format 1's numbers have gaps anyway.
-        let is_next = before.number + 1 == current.number || before.created_s == 0;
-        (is_next && before.is_live()).then_some(before)
+        (before.number + 1 == current.number || before.created_s == 0).then_some(before)
     }
 
     /// That of the revision with this number, even if it is deleted.
@@ -297,14 +309,10 @@ impl<K> Record<K> {
         charged_bytes(all, free.map_or(0, len), self.revisions.len())
     }
 
-    /// The part of that in the versions before the two newest, unless its own settings ask for them.
-    pub fn unasked_bytes(&self) -> u64 {
-        if (self.details.as_ref()).is_some_and(|it| it.settings.keep > 0) {
-            return 0;
-        }
-        let len = |it: &Revision| it.value.map_or(0, |value| value.secret_len() as u64);
+    /// The part of that in the versions before the two newest.
+    pub fn older_bytes(&self) -> u64 {
         let older = self.revisions.iter().rev().skip(2);
-        older.map(|it| len(it) + REVISION_BYTES).sum()
+        older.map(Revision::bytes_when_older).sum()
     }
 }
 
@@ -394,6 +402,11 @@ impl Revision {
             created_s: 0,
             deleted_s: None,
         }
+    }
+
+    /// What it takes of a quota once two newer ones have come.
+    pub fn bytes_when_older(&self) -> u64 {
+        self.value.map_or(0, |it| it.secret_len() as u64) + REVISION_BYTES
     }
 
     pub fn is_live(&self) -> bool {

@@ -150,8 +150,8 @@ fn disk_bytes(key: &[u8], value: ValueRef) -> u64 {
     u64::from(value.len) + (key.len() + VALUE_OVERHEAD) as u64
 }
 
-/// As [`Record::unasked_bytes`](kedge_core::log::Record::unasked_bytes).
-fn unasked_bytes(puts: Puts<'_>) -> u64 {
+/// As [`Record::older_bytes`](kedge_core::log::Record::older_bytes).
+fn older_bytes(puts: Puts<'_>) -> u64 {
     let newest = puts.newest().and_then(|it| it.value);
     puts.charged_bytes() - newest.map_or(0, |it| it.secret_len() as u64)
 }
@@ -161,7 +161,7 @@ impl Usage {
     pub fn count_put(&mut self, old: Puts<'_>, new: Puts<'_>) {
         self.secrets += u64::from(old.count() == 0);
         self.bytes = self.bytes + new.charged_bytes() - old.charged_bytes();
-        self.unasked_bytes = self.unasked_bytes + unasked_bytes(new) - unasked_bytes(old);
+        self.older_bytes = self.older_bytes + older_bytes(new) - older_bytes(old);
         self.stored_bytes = self.stored_bytes + new.stored_bytes() - old.stored_bytes();
     }
 
@@ -169,7 +169,9 @@ impl Usage {
         *self = Self {
             secrets: self.secrets + other.secrets,
             bytes: self.bytes + other.bytes,
-            unasked_bytes: self.unasked_bytes + other.unasked_bytes,
+            older_bytes: self.older_bytes + other.older_bytes,
+            reserved_bytes: self.reserved_bytes + other.reserved_bytes,
+            label_bytes: self.label_bytes + other.label_bytes,
             stored_bytes: self.stored_bytes + other.stored_bytes,
             idempotency_keys: self.idempotency_keys + other.idempotency_keys,
             expired: self.expired + other.expired,

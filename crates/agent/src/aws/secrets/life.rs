@@ -74,7 +74,9 @@ async fn hide(call: &Call<'_>, id: &SecretId) -> Result<u32, Failure> {
         store::edit(call, id, Values::None, move |secret| {
             let secret = secret.ok_or_else(no_secret)?;
             let time_s = secret.deleted_s().unwrap_or(now_s() as u32);
-            if may_hide && secret.has_live_value() {
+            // Vault's delete alone does not keep a later lifetime from erasing it.
+            let is_unnoted = secret.newest().is_some() && secret.deletion().is_none();
+            if may_hide && (secret.has_live_value() || is_unnoted) {
                 let delete = Action::Revise(Revise::Delete(Some(whole(&secret))));
                 return Ok((Some(delete), (time_s, secret.newest().is_some())));
             }

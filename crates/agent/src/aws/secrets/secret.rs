@@ -61,6 +61,8 @@ impl Secret {
             let is_binary = note.inherited_binaries.contains(&revision.number);
             note.push(&id, revision.number, is_binary);
             note.attach(CURRENT, &id);
+        }
+        if (history.revisions.last()).is_some_and(|it| it.number > note.newest || is_live(it)) {
             note.deleted_s = None;
         }
         note.newest = history.revisions.last().map_or(0, |it| it.number);

@@ -41,7 +41,7 @@ use crate::{
 /// Keeps thousands a second going over a 150 ms path.
 const AT_ONCE: usize = 512;
 const CERTIFICATE_LIFETIME: Duration = Duration::from_hours(6);
-/// A lifetime that is put back ends a few seconds later than it did.
+/// Below format 6, a lifetime that is put back ends a few seconds later than it did.
 const SAME_END_MS: u64 = 10_000;
 
 #[derive(Args)]
@@ -328,7 +328,7 @@ impl Selection {
         let as_text = (wanted.is_binary && binary.is_none()).then_some(Fate::AsText);
         let has_kind = kinds::is_binary(&all.labels, newest, created_s) == Some(wanted.is_binary);
         let has_end = match (wanted.expires_ms, all.expires_ms) {
-            (Some(then), Some(now)) => then.abs_diff(now) <= SAME_END_MS,
+            (Some(then), Some(now)) if format < Format::V6 => then.abs_diff(now) <= SAME_END_MS,
             (then, now) => then == now,
         };
         if has_value

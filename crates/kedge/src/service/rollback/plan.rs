@@ -226,12 +226,11 @@ impl Judge {
             return Past::default();
         };
         // After an erasure or an expiry, later revisions can have the same numbers.
-        if since.cut.is_some() {
-            let old = (history.revisions.iter()).rfind(|it| it.created_s <= self.time_s);
-            past.newest = past.newest.min(old.map_or(0, |it| it.number));
-            past.hidden.retain(|it| *it <= past.newest);
-            past.deletion.take_if(|_| old.is_none());
-        }
+        let old = (history.revisions.iter()).rfind(|it| it.created_s <= self.time_s);
+        past.newest = past.newest.min(old.map_or(0, |it| it.number));
+        past.hidden.retain(|it| *it <= past.newest);
+        past.deletion
+            .take_if(|_| since.cut.is_some() && old.is_none());
         past
     }
 

@@ -17,6 +17,9 @@ use super::{
 };
 use crate::message::ClientWrite;
 
+/// More than a version takes in a note, unless its stages have long names.
+const LISTED_VERSION_BYTES: usize = 512;
+
 /// What an amendment stores, in the order of their versions. An effect brings one.
 type Brought = Vec<(ValueRef, Bytes)>;
 
@@ -66,7 +69,13 @@ impl Draft {
         if !is_in_step {
             return mismatch;
         }
+        let is_free = old
+            .as_ref()
+            .is_some_and(|it| only_notes_a_delete(it, labels, amendment));
         let bytes = edit.completing(&amendment.labels, &start);
+        if facts.format >= Format::V6 {
+            edit.configure(Default::default()).reserved_bytes = edit.bytes_to_reserve();
+        }
         let labels = self.labels_at(version, &bytes);
         edit.configure(Default::default()).labels = labels;
         brought.splice(..0, labels.map(|it| (it, bytes)));
@@ -77,7 +86,10 @@ impl Draft {
         }
         edit.mark_change(old.as_ref());
         let steps = steps(start, brought, edit.record);
-        Some(self.store_all(quota, old, steps, facts))
+        Some(match is_free {
+            true => self.store_steps(old, steps, facts),
+            false => self.store_all(quota, old, steps, facts),
+        })
     }
 
     /// `None` if it must wait for the previous value.
@@ -95,20 +107,26 @@ impl Draft {
             .map(ValueRef::content);
         let is_current = |it: &Bytes| content == Some(self.hashed(0, it).content());
         let mut values = Vec::from_iter(amendment.values.iter().cloned().map(Some));
+        edit.spared.clone_from(&amendment.spared);
+        let (second, mut deleted_s) = (edit.newest_number() + 2, None);
         // † A value that is only pending changes neither the current one's lifetime, nor the previous one.
         if matches!(&amendment.values[..], [_, a, b] if a == b && is_current(b)) {
-            let previous = match edit.record.previous().and_then(|it| it.value) {
+            // A deleted one gets a deleted copy, which its undelete opens too.
+            let before = edit.record.before_current();
+            let before = before.filter(|it| it.is_live() || facts.format >= Format::V6);
+            deleted_s = before.and_then(|it| it.deleted_s);
+            let previous = match before.and_then(|it| it.value) {
                 Some(previous) => self.stored(&edit.record.key, previous, facts)?,
                 None => None,
             };
             // Across a gap, release 0.5.0 would give the pending value as the previous one.
             if previous.is_some() || facts.format >= Format::V6 {
                 values[1] = previous;
+                edit.spared.push(second);
             }
         } else if !values.is_empty() {
             edit.record.expires_ms = None;
         }
-        edit.spared.clone_from(&amendment.spared);
         let settings = self.settings(edit.record.key.app, facts);
         let mut brought = Brought::new();
         for (number, bytes) in (edit.newest_number() + 1..).zip(values) {
@@ -116,7 +134,8 @@ impl Draft {
             edit.record.version += 1;
             let (value, bytes) = self.brought(edit.record.version, &bytes, job);
             edit.add(value, settings);
-            edit.record.revisions.last_mut()?.number = number;
+            let added = edit.record.revisions.last_mut()?;
+            (added.number, added.deleted_s) = (number, deleted_s.filter(|_| number == second));
             brought.push((value, bytes));
         }
         Some(brought)
@@ -202,7 +221,7 @@ impl Draft {
     pub(super) fn store_all(
         &mut self,
         quota: Quota,
-        mut old: Option<Record>,
+        old: Option<Record>,
         steps: Vec<(Record, Bytes)>,
         facts: &Facts<'_>,
     ) -> Outcome {
@@ -216,6 +235,15 @@ impl Draft {
         {
             return Outcome::DisksFull;
         }
+        self.store_steps(old, steps, facts)
+    }
+
+    fn store_steps(
+        &mut self,
+        mut old: Option<Record>,
+        steps: Vec<(Record, Bytes)>,
+        facts: &Facts<'_>,
+    ) -> Outcome {
         for (record, value) in steps {
             // Versions have no gaps, so one that a revision took without a value erases a name that none can have.
             for version in self.header.version + 1..record.version {
@@ -233,6 +261,35 @@ impl Draft {
         let version = self.header.version;
         Outcome::Done { version }
     }
+}
+
+/// Whether it is AWS's delete of a secret with no value to hide. Like any delete, that needs no room.
+fn only_notes_a_delete(old: &Record, labels: &[u8], amendment: &Amendment) -> bool {
+    // Its writer also lists the versions that other interfaces have put.
+    let rest = |labels: &[u8]| {
+        let note = Note {
+            deleted_s: None,
+            newest: 0,
+            versions: Vec::new(),
+            ..Note::of(labels).unwrap_or_default()
+        };
+        note.within(labels)
+    };
+    let most = LISTED_VERSION_BYTES * (old.revisions.len() + 1);
+    !old.is_gone()
+        && old.current().is_none()
+        && amendment.values.is_empty()
+        && amendment.copied.is_none()
+        && Note::of(&amendment.labels).is_some_and(|it| it.deleted_s.is_some())
+        && rest(labels).is_some_and(|it| {
+            amendment.labels.len() <= it.len() + most && Some(it) == rest(&amendment.labels)
+        })
+}
+
+/// An import of release 0.5.0 leaves no note. A later one knows its copy by an effect after the newest version's, which stores these.
+pub(super) fn closing_labels(amendment: &Amendment) -> Option<Bytes> {
+    (amendment.copied.is_some() && Note::of(&amendment.labels).is_none())
+        .then(|| amendment.labels.clone())
 }
 
 /// The records that lead from this one to `end`, each with what it brings. Until the last, the former newest revision

@@ -75,6 +75,7 @@ pub(super) fn noting(bequest: Option<Note>, labels: &[u8]) -> Option<Bytes> {
     let note = Note {
         inherited_binaries: bequest.inherited_binaries,
         copies: bequest.copies,
+        unlisted: bequest.unlisted,
         ..Note::of(labels).unwrap_or_default()
     };
     note.within(labels).filter(|it| it.len() <= MAX_VALUE_BYTES)

@@ -18,11 +18,11 @@ use super::revisions::Edit;
 const MAX_DROPPED: usize = 256;
 
 impl Edit {
-    /// For the three writes that name versions. `None` if one would change the newest, and names only its copy.
+    /// For the writes that name versions. `None` if one would change the newest, and names only its copy.
     pub fn turn(&mut self, revise: &Revise) -> Option<()> {
         let newest = [self.newest_number()];
         let named = match revise {
-            Revise::Delete(None) => &newest,
+            Revise::Delete(None) | Revise::DeleteNewest => &newest,
             _ => revise.numbers(),
         };
         // † Or a deleted or destroyed password could be read under another number.
@@ -31,13 +31,19 @@ impl Edit {
         match (revise, revise.whole_since()) {
             (Revise::Delete(_), Some(_)) => self.delete_whole(),
             (Revise::Undelete(_), Some(_)) => self.reopen(newest[0]),
-            (Revise::Delete(_), None) => self.delete(&all),
+            (Revise::Delete(None), _) => self.delete(&all),
+            (Revise::Delete(_) | Revise::DeleteNewest, _) => self.delete_as_vault(&all),
             (Revise::Undelete(_), None) => {
                 // It ends AWS's delete, and is what an agent of 0.5.0 sends for that.
                 if named.contains(&newest[0]) && self.record.binned_s().is_none() {
                     self.reopen_whole(newest[0]);
                 }
                 if all.iter().any(|it| self.record.value(*it).is_some()) {
+                    // What comes out of the bin is no longer the secret that AWS's delete was for.
+                    if self.record.binned_s().is_some() || self.record.has_only_inherited() {
+                        self.take_deletion();
+                        self.note.deleted_s = None;
+                    }
                     self.unbin(0);
                     self.undelete(&all);
                 }
@@ -79,7 +85,7 @@ impl Edit {
         all.retain(|it| Some(*it) != shown);
         // † Or a rollback would leave, or even make, a value readable that was deleted at its time.
         if !all.is_empty() {
-            self.delete(&all);
+            self.delete_as_vault(&all);
         }
     }
 
@@ -174,6 +180,15 @@ impl Edit {
             deletion
                 .numbers
                 .retain(|it| numbers.binary_search(it).is_err());
+        }
+    }
+
+    /// The same for a request that can't stand for AWS's delete.
+    fn delete_as_vault(&mut self, numbers: &[u64]) {
+        let was_shown = self.record.current().is_some();
+        self.delete(numbers);
+        if was_shown && self.record.current().is_none() && self.note.is_awss() {
+            self.note.hidden_alone = Some(self.record.version);
         }
     }
 
@@ -301,7 +316,9 @@ impl Edit {
             pairs.insert(left.number, top);
             // A pending put stores the previous value below it, if there is one.
             if top - 1 > old_top && content(top - 1).is_some() && is_unnamed(&(top - 1)) {
-                let previous = old.previous().map_or(top, |it| it.number);
+                let is_hidden = self.record.previous().is_none();
+                let previous = old.before_current().filter(|it| it.is_live() || is_hidden);
+                let previous = previous.map_or(top, |it| it.number);
                 pairs.insert(top - 1, pairs.get(&previous).copied().unwrap_or(previous));
             }
         }
@@ -323,19 +340,13 @@ impl Edit {
         );
         let mut placed = BTreeSet::from_iter(copies.iter().map(|it| it.0));
         placed.extend(given.versions.iter().map(|it| it.number));
-        let inherited = old
-            .details
-            .as_ref()
-            .and_then(|it| it.inherited)
-            .map_or(0, |it| it.0);
         let mut numbers = self
             .record
             .revisions
             .iter()
             .filter_map(|it| it.value.and(Some(it.number)));
         self.note = Note {
-            unlisted: numbers
-                .rfind(|it| inherited < *it && *it <= given.newest && !placed.contains(it)),
+            unlisted: numbers.rfind(|it| *it <= given.newest && !placed.contains(it)),
             deletion: stored.deletion,
             inherited_binaries: stored.inherited_binaries,
             copies,

@@ -114,7 +114,10 @@ impl Draft {
             copies: binned.copies(),
             ..Note::default()
         };
-        Some(bequest).filter(|it| *it != Note::default())
+        (bequest != Note::default()).then(|| Note {
+            unlisted: Some(binned.newest_number()),
+            ..bequest
+        })
     }
 
     /// Gives a record that this write has just made any other labels, since an effect brings only one value.

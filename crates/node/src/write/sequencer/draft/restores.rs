@@ -54,14 +54,14 @@ impl Draft {
         let heir = bin::heir(kept, self.lifetimes.now_s()).filter(|_| restore.to == To::Given);
         let record = heir.or_else(|| kept.cloned());
         let mut edit = self.edit(record.unwrap_or(Record::empty(key)), version, labels, quota);
-        let deletion = edit.note.deletion.clone();
+        let deletes = edit.note.deletes();
         if restore.to == To::Given && restore.expires_ms.is_some() && edit.is_restorable() {
             return Err(Outcome::Restorable);
         }
         edit.go_back(restore.to, &restore.past);
         // As any delete, it goes on whatever the app has used up.
         if restore.to.only_hides() {
-            let is_noted = edit.note.deletion != deletion;
+            let is_noted = edit.note.deletes() != deletes;
             let noted = is_noted.then(|| self.store_note(&mut edit, labels));
             edit.mark_change(old);
             let (record, value) = (edit.record, noted.flatten().unwrap_or_default());
@@ -108,7 +108,11 @@ pub(super) fn past(old: Option<&Record>, labels: &[u8]) -> Past {
                 .clone(),
         )
     };
-    let mut past = old.map(Past::of).unwrap_or_default();
+    // The next secret of an expired one's name takes its numbers.
+    let remains = old.and_then(Record::remains);
+    let mut past = bin::kept(old, remains.as_ref())
+        .map(Past::of)
+        .unwrap_or_default();
     let numbers = old.and_then(deletion).map(Vec::into_iter);
     past.deletion = numbers.map(|all| all.filter(|it| past.hides(*it)).collect());
     past

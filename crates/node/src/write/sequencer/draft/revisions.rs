@@ -73,6 +73,18 @@ impl Edit {
         self.usual > 0 && own.unwrap_or(0).max(app.keep) == 0
     }
 
+    /// See [`Details::reserved_bytes`].
+    pub fn bytes_to_reserve(&self) -> u32 {
+        let newest = self
+            .record
+            .revisions
+            .iter()
+            .rev()
+            .take(KEPT_BY_PUT as usize);
+        let staged = newest.filter(|it| self.note.staying().any(|number| number == it.number));
+        staged.map(Revision::bytes_when_older).sum::<u64>() as u32
+    }
+
     pub fn newest_number(&self) -> u64 {
         self.record.revisions.last().map_or(0, |it| it.number)
     }
@@ -128,10 +140,12 @@ impl Edit {
 
     fn count(&mut self, value: ValueRef, kept: u32) {
         let revision = next_revision(self.record.revisions.last(), value, self.now_s);
+        self.push(revision, kept);
+        let needed = self.bytes_to_reserve();
         if let Some(details) = &mut self.record.details {
             details.updated_s = revision.created_s;
+            details.reserved_bytes = details.reserved_bytes.min(needed);
         }
-        self.push(revision, kept);
     }
 
     fn push(&mut self, revision: Revision, kept: u32) {

@@ -14,7 +14,7 @@ use kedge_core::{
 
 use kedge_store::Usage;
 
-use super::{Draft, Facts, bin, restores, revisions::Edit};
+use super::{Draft, Facts, amend, bin, restores, revisions::Edit};
 use crate::{HashedWrite, message::ClientWrite};
 
 pub(super) use super::revisions::REVISION_BYTES;
@@ -98,7 +98,8 @@ impl Draft {
                 self.amend((key.clone(), old, &labels), quota, amendment, job, facts)?;
             if let Outcome::Done { version } = &mut outcome {
                 self.note_past(first, past, facts);
-                self.relabel(&key, bin::noting(bequest, &amendment.labels), facts);
+                let labels = bin::noting(bequest, &amendment.labels);
+                self.relabel(&key, labels.or(amend::closing_labels(amendment)), facts);
                 *version = self.header.version;
             }
             return Some(outcome);
@@ -150,12 +151,15 @@ impl Draft {
         };
         let record = match (seen, &write.action) {
             (Some(seen), _) => seen.with_key(key),
-            (None, Action::Revise(Revise::Delete(_) | Revise::Undelete(_))) => Record::empty(key),
+            (
+                None,
+                Action::Revise(Revise::Delete(_) | Revise::DeleteNewest | Revise::Undelete(_)),
+            ) => Record::empty(key),
             (None, _) => bin::heir(bin::kept(old, remains.as_ref()), self.lifetimes.now_s())
                 .unwrap_or_else(|| Record::empty(key)),
         };
         let mut edit = self.edit(record, version, labels, quota);
-        let deletion = edit.note.deletion.clone();
+        let deletes = edit.note.deletes();
         let mut verdict = match &write.action {
             // It also erases a history whose newest value Vault's delete has hidden.
             Action::Delete if seen.is_none() => Verdict::Leave(Outcome::NotFound),
@@ -202,7 +206,7 @@ impl Draft {
         }
         // A deletion ends by itself when the newest revision comes back.
         let is_back = edit.record.current().is_some() && old.and_then(Record::current).is_none();
-        let is_noted = edit.note.deletion != deletion && !is_back;
+        let is_noted = edit.note.deletes() != deletes && !is_back;
         if is_noted && let Some(noted) = self.store_note(&mut edit, labels) {
             bytes = noted;
         }
@@ -271,7 +275,7 @@ impl Draft {
                 };
                 return Verdict::Store(Outcome::Added { version, added });
             }
-            Revise::Delete(_) | Revise::Undelete(_) | Revise::Destroy(_) => {
+            Revise::Delete(_) | Revise::DeleteNewest | Revise::Undelete(_) | Revise::Destroy(_) => {
                 let (since, deletion) = (revise.whole_since(), edit.note.deletion.clone());
                 let is_stale = since.is_some() && since != old.map(|it| it.version);
                 if is_stale || edit.turn(revise).is_none() {
@@ -375,7 +379,7 @@ impl Draft {
         allows(quota, before, after)
     }
 
-    /// Like [`Self::fits`], but versions that nobody has asked for don't count. They grow only within [`spare`].
+    /// Like [`Self::fits`], but older versions count only if this secret's settings ask for its own.
     pub(super) fn fits_beside_unasked(
         &mut self,
         quota: Quota,
@@ -386,13 +390,22 @@ impl Draft {
         let is_unasked = quota.versions > 0 && self.settings(new.key.app, facts).keep == 0;
         let usages = self.usages(old, new, facts);
         // Only a quota that was lowered leaves them above it.
-        let most = match usages[0].unasked_bytes > quota.bytes {
+        let most = match usages[0].aging_bytes() > quota.bytes {
             true => u64::MAX,
             false => spare(quota).bytes,
         };
-        let [before, after] = usages.map(|usage| Usage {
-            bytes: usage.bytes - usage.unasked_bytes.min(most),
-            ..usage
+        let [before, after] = [(usages[0], old), (usages[1], Some(new))].map(|(usage, record)| {
+            let asks = |it: &&Record| it.details.as_ref().is_some_and(|it| it.settings.keep > 0);
+            let asked = record
+                .filter(|it| !it.expired)
+                .filter(asks)
+                .map_or(0, Record::older_bytes);
+            // AWS's interface lists each kept version there.
+            let labels = usage.label_bytes.min(spare(quota).bytes);
+            Usage {
+                bytes: usage.bytes - (usage.older_bytes.saturating_sub(asked) + labels).min(most),
+                ..usage
+            }
         });
         (is_unasked && allows(quota, before, after)) || self.fits(quota, old, new, facts)
     }
@@ -469,5 +482,5 @@ pub(super) fn allows(quota: Quota, before: Usage, after: Usage) -> bool {
     after.secrets <= before.secrets.max(quota.secrets)
         && after.bytes <= before.bytes.max(quota.bytes)
         // Puts don't count these, so current values must not turn into them without end.
-        && after.unasked_bytes <= before.unasked_bytes.max(quota.bytes)
+        && after.aging_bytes() <= before.aging_bytes().max(quota.bytes)
 }
