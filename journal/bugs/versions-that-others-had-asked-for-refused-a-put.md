@@ -10,7 +10,7 @@
 
 **Rejected.** Letting staged versions pass that limit would allow any amount of them, one put at a time. It would also look like a lowered quota, which forgives all. Counting them as current values refuses other puts instead.
 
-**What stays.** An app must hold at most 1.75 times its quota, so a put is forgiven three quarters of it. Only writes through Vault's and AWS's interfaces can keep more, and that excess counts.
+**What stays.** An app must hold at most 1.75 times its quota, so a put is forgiven three quarters of it. Vault's and AWS's interfaces can keep up to the whole quota, and that excess counts. Both promises can't hold there, unless a put drops other secrets' versions. It is a known issue, also for a quota that is lowered to just above the old versions.
 
 **Cost.** A few bytes in a record with a stage on one of its two newest versions. Giving a stage can be refused that much sooner.
 

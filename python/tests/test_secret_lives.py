@@ -252,3 +252,15 @@ def test_another_secrets_max_versions_gets_no_put_refused(own_cluster):
             lambda: app.plain.ask("PUT", "/v1/secrets/a", "a" * 2000).status == 429
         )
         assert app.plain.ask("PUT", "/v1/secrets/b", "b" * 300).status == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_old_versions_that_nearly_fill_a_quota_get_a_put_refused(
+    own_cluster,
+):
+    with new_app(own_cluster, Settings()) as app:
+        own_cluster.order("app", "quota", app.name, "--max-bytes=1900")
+        wait_until(lambda: refuses_a_new_secret(app))
+        for _ in range(9):
+            app.plain.ask("POST", "/v1/secret/data/a", {"data": {"k": "v"}})
+        assert app.plain.ask("PUT", "/v1/secrets/b", "b" * 1700).status == 200
