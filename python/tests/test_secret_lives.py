@@ -132,6 +132,23 @@ def test_an_import_leaves_a_destroyed_secret_of_the_same_second(own_cluster):
         assert import_later_history(app, name) == 4
 
 
+def import_over_a_deleted_twin(cluster, tags):
+    with new_app(cluster, Settings()) as app:
+        name = write_to_both_in_one_second(app)
+        cluster.vault("POST", f"secret/metadata/{name}", {"custom_metadata": tags})
+        app.plain.aws("DeleteSecret", SecretId=name)
+        return import_later_history(app, name)
+
+
+def test_an_import_leaves_a_deleted_twin_with_other_tags(own_cluster):
+    assert import_over_a_deleted_twin(own_cluster, {"team": "pay"}) == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_an_import_takes_a_changed_twin_for_an_old_copy(own_cluster):
+    assert import_over_a_deleted_twin(own_cluster, {}) == 4
+
+
 def test_a_rollback_hides_just_the_versions_that_were_hidden(own_cluster):
     hide, restored = "kv_delete a 0", "aws_delete a; aws_restore a"
     before_and_since = [

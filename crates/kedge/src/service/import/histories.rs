@@ -61,14 +61,13 @@ impl Copier<'_> {
             return Ok(Fate::Conflict);
         };
         let newest = here.revisions.last().map_or(0, |it| it.number);
-        let tags = |labels: &[u8]| Note::default().within(labels.trim_ascii());
         let is_current = self
             .source
             .versions
             .keys()
             .all(|it| u64::from(*it) <= newest)
             && here.settings == Some(self.source.settings())
-            && tags(&here.labels) == tags(&self.source.labels())
+            && self.has_its_tags(&here)
             && !here.revisions.iter().any(is_unfinished)
             && to_hide.is_empty();
         // With no note and no value, a twin that was made here in the same second looks just like a copy.
@@ -153,8 +152,10 @@ impl Copier<'_> {
                     let there = self.source.versions.get(&number).map(Version::created_s);
                     let date = there.or((number == 1).then(|| self.source.created_s()));
                     // An import of 0.5.0 ended with a change of the settings, which a put does not.
-                    let may_be_copy =
-                        here.settings.is_some() && (kept.version < here.version || !is_live);
+                    // But a later delete or tag does, so more than a date must agree.
+                    let may_be_copy = here.settings.is_some()
+                        && (kept.version < here.version || !is_live)
+                        && (copied.is_some() || self.has_its_tags(here));
                     if noted.is_none() && may_be_copy && is_same && date == Some(kept.created_s) {
                         copied = Some(kept.number);
                     }
@@ -179,6 +180,11 @@ impl Copier<'_> {
         let is_copy = (here.revisions.iter())
             .all(|it| (it.is_destroyed && noted.is_none()) || Some(it.number) <= copied);
         Ok((is_copy && (is_same || gone.is_empty())).then_some(gone))
+    }
+
+    fn has_its_tags(&self, here: &History) -> bool {
+        let tags = |labels: &[u8]| Note::default().within(labels.trim_ascii());
+        tags(&here.labels) == tags(&self.source.labels())
     }
 
     async fn will_end(&self) -> Result<bool, Error> {
