@@ -19,12 +19,15 @@ use crate::{
     StartError,
     candidate::Lineage,
     message::{Hello, Pins, Timers},
+    time_vote::{DOUBT_FOR, LEAP},
 };
 
 /// Many clones of each slot. A link beyond this gets no greeting until it sends one.
 const MAX_LINKS: usize = 64;
 /// Or one host, by swinging its clock, could keep the others from ever counting.
 const LEAPS_APART: Duration = Duration::from_secs(30);
+/// Likewise, but a right clock's vote is withheld for longer than this, so none of its long pauses is passed over.
+const WITHHOLDINGS_APART: Duration = DOUBT_FOR.saturating_sub(Duration::from_secs(2));
 
 pub(crate) struct Fellows {
     /// This process's greeting, with the newest pins that it knows.
@@ -57,10 +60,12 @@ pub(crate) struct Fellow {
     pub lag_ms: u64,
     /// Its machine's [lag](kedge_core::lag), and when that was heard.
     pub measured: Option<(Duration, Duration)>,
-    /// Its last vote was well ahead of this replica's, or was withheld because its clock is.
-    is_ahead: bool,
-    /// When it last made the other votes lapse.
+    /// By how much its last vote passed the bar, if it did.
+    lead_ms: Option<u64>,
+    is_withholding: bool,
+    /// When each of those last made the other votes lapse.
     leapt_at: Option<Duration>,
+    withheld_at: Option<Duration>,
 }
 
 impl Fellow {
@@ -94,8 +99,10 @@ impl Fellow {
             timer_ms: 0,
             lag_ms: 0,
             measured: None,
-            is_ahead: false,
+            lead_ms: None,
+            is_withholding: false,
             leapt_at: None,
+            withheld_at: None,
         })
     }
 }
@@ -222,7 +229,7 @@ impl Fellows {
         self.links().filter_map(|id| Some((id, self.get(&id)?)))
     }
 
-    /// Returns whether the vote has newly passed `bar_ms`, or is newly withheld, as after a long pause. The other
+    /// Returns whether the vote has leapt past `bar_ms`, or is newly withheld, as after a long pause. The other
     /// votes may then be from before a pause that this replica did not notice, so they must be heard again.
     pub fn record_vote(
         &mut self,
@@ -233,13 +240,21 @@ impl Fellows {
         let Some(fellow) = self.attested.get_mut(id) else {
             return false;
         };
-        let is_ahead = clock_ms >= bar_ms || clock_ms == 0;
-        let was_ahead = std::mem::replace(&mut fellow.is_ahead, is_ahead);
-        let has_leapt = fellow.is_ahead
-            && !was_ahead
-            && fellow.leapt_at.is_none_or(|at| now >= at + LEAPS_APART);
+        let (lead_ms, is_withholding) = (clock_ms.checked_sub(bar_ms), clock_ms == 0);
+        let was_withholding = std::mem::replace(&mut fellow.is_withholding, is_withholding);
+        let former_ms = std::mem::replace(&mut fellow.lead_ms, lead_ms);
+        let has_gained = lead_ms > former_ms.map(|it| it.saturating_add(LEAP.as_millis() as u64));
+        let (is_new, last, apart) = match is_withholding {
+            true => (
+                !was_withholding,
+                &mut fellow.withheld_at,
+                WITHHOLDINGS_APART,
+            ),
+            false => (has_gained, &mut fellow.leapt_at, LEAPS_APART),
+        };
+        let has_leapt = is_new && last.is_none_or(|at| now >= at + apart);
         if has_leapt {
-            fellow.leapt_at = Some(now);
+            *last = Some(now);
             self.forget_votes();
         }
         (self.attested.entry(*id)).and_modify(|it| it.vote = Some((clock_ms, now)));

@@ -19,7 +19,7 @@ pub(crate) const OUTAGE: Duration = Duration::from_secs(8);
 pub(crate) const LEAP: Duration = Duration::from_secs(1);
 /// Both clocks jumping look like a pause. So a longer one counts only if they keep to it for a while.
 const PLAUSIBLE_PAUSE: Duration = Duration::from_secs(5 * 60);
-const DOUBT_FOR: Duration = Duration::from_secs(10);
+pub(crate) const DOUBT_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct TimeVote {

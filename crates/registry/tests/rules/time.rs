@@ -202,22 +202,45 @@ fn no_confirm_after_an_outage_gives_the_time_at_which_it_began() {
     }
 }
 
+/// One replica's clocks stand still during a pause, and another does not come back. Shortly before, their clocks and the
+/// third's had moved by `earlier`.
+fn miss_a_pause(earlier: [i64; 3], wait_ms: u64, pause: i64) {
+    for after_leader in [0, 1] {
+        let mut world = World::with_replicas(3).with_members(3);
+        let stood = world.leader().unwrap() + after_leader;
+        let shift = |world: &mut World, pause: i64| {
+            world.nodes_shift = pause;
+            for (place, earlier) in earlier.into_iter().enumerate() {
+                let shift = earlier + if place == 0 { 0 } else { pause };
+                world.replicas[(stood + place) % 3].shift = (shift as u64, shift);
+            }
+        };
+        shift(&mut world, 0);
+        world.run(wait_ms);
+        let back_ms = world.unix_ms() + pause as u64;
+        world.replicas[(stood + 1) % 3].is_cut_off = true;
+        world.run(100);
+        shift(&mut world, pause);
+        let times = latest_times(&mut world, 15_000);
+        let behind = back_ms.saturating_sub(times.into_iter().min().unwrap());
+        assert!(behind < 1500, "{behind} ms behind after {pause} ms");
+    }
+}
+
 #[test]
 fn a_replica_that_missed_a_pause_does_not_count_a_vote_from_before_it() {
     for pause in [MINUTE, MONTH] {
-        for [stood, away] in [[0, 1], [1, 2]] {
-            let mut world = World::with_replicas(3).with_members(3);
-            let leader = world.leader().unwrap();
-            let back_ms = world.unix_ms() + pause as u64;
-            world.replicas[(leader + away) % 3].is_cut_off = true;
-            world.run(100);
-            set_clocks(&mut world, pause, pause);
-            world.replicas[(leader + stood) % 3].shift = (0, 0);
-            let times = latest_times(&mut world, 15_000);
-            let behind = back_ms.saturating_sub(times.into_iter().min().unwrap());
-            assert!(behind < 1500, "{behind} ms behind after {pause} ms");
-        }
+        miss_a_pause([0; 3], 0, pause);
+        miss_a_pause([0, 0, 1300], 31_000, pause);
     }
+    miss_a_pause([0, 3000, 3000], 12_000, MONTH);
+}
+
+/// To that replica, this is a host that swings its clock to hold up every answer.
+#[test]
+#[should_panic(expected = "ms behind")]
+fn known_issue_a_second_missed_pause_within_30_s_leaves_the_old_votes() {
+    miss_a_pause([0, 3000, 3000], 12_000, MINUTE);
 }
 
 #[test]
