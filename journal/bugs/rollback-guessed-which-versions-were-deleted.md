@@ -19,9 +19,11 @@ Where a past is lacking, the command sets only the current value right. If an un
 
 A rollback opens no older version that was deleted by its number since. That is how a leaked password is put out of reach, and it may well follow a bad deploy.
 
+**What the fix broke.** The model's next long run showed that an expired secret's past hid the same numbers in its successor. And a model tester showed that 2,200 writes of one lock with 1,000 deleted versions pushed out all of a node's recent changes. Nodes now keep runs of numbers, and send only a secret's first past.
+
 **Rejected.** Dates of undeletes in each record would have cost memory on every node for good, and told only of the last one. A node could remember each change's result without a new format, but it lacks the change before the time for any secret that has been quiet for long.
 
-**Cost.** About 8 bytes in a block for each write but a plain put, and more for each deleted version. 16 bytes for each of a node's recent changes. Writes of tags and of older versions now take room among those. None of it was timed.
+**Cost.** About 8 bytes in a block for each write but a plain put, and more for each deleted version. 24 bytes for each of a node's recent changes. Writes of tags and of older versions now take room among those. None of it was timed.
 A delete of a hidden secret waits for its labels. Before format 6 the command exits with 3 more often, no longer puts `DeleteSecret` back, and calls a version lost that only a stage has kept.
 
 **Tests.** `test_a_rollback_hides_just_the_versions_that_were_hidden` in `python/tests/test_secret_lives.py`, whose model no longer allows a guess. Two in `test_putting_back.py`, which were the known issues'. `below_format_6_an_older_version_that_may_have_been_undeleted_is_named` in `kedge/tests/putting_back.rs`.

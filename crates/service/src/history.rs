@@ -3,9 +3,11 @@
 //! For each app, every change after its floor and through the newest version is here. Versions are
 //! positions in the one log, so a watch can go on at any node whose floor is low enough.
 
+mod recalled;
+
 use std::{
     cell::LazyCell,
-    collections::{HashMap, VecDeque},
+    collections::{HashMap, HashSet, VecDeque},
     ops::Range,
 };
 
@@ -16,10 +18,10 @@ use kedge_core::{
     ids::{AppId, Hash},
     log::{Block, ERA_SHIFT, Entry, Header, Space},
     query::{CLOCK_SLACK_S, Period, Shown, Timeline, Turn},
-    revise::Past,
     status::Refusal,
 };
 use parking_lot::RwLock;
+use recalled::Recalled;
 use tokio::sync::watch;
 
 /// About 200,000 changes. The app with the most loses its oldest first.
@@ -81,14 +83,6 @@ struct Noted {
     is_watched: bool,
     turn: Turn,
     past: Recalled,
-}
-
-/// An `Option<Past>` in little room.
-#[derive(Clone)]
-enum Recalled {
-    Unknown,
-    AllShown { newest: u64 },
-    Whole(Box<Past>),
 }
 
 pub struct Changes {
@@ -322,7 +316,7 @@ impl History {
         let after = period.after.unwrap_or(0).max(floor);
         let start = changes.partition_point(|change| change.version <= after);
         let is_early = |it: &&Noted| period.after.is_none() && it.turn.time_s <= period.after_s;
-        let mut bytes = 0;
+        let (mut bytes, mut told) = (0, HashSet::new());
         for (scanned, change) in changes.range(start..).skip_while(is_early).enumerate() {
             if app
                 .name(change)
@@ -330,9 +324,18 @@ impl History {
                 .eq(period.prefix.as_bytes())
             {
                 bytes += weight(change);
-                page.changes.push((app.change(change), change.turn));
-                let past = period.with_pasts.then(|| change.past.whole()).flatten();
-                page.pasts.extend(past.map(|it| (change.version, it)));
+                let listed = app.change(change);
+                // Only that of a secret's first change after the time matters.
+                if change.turn.time_s <= period.after_s {
+                    told.remove(&listed.name);
+                } else if period.with_pasts
+                    && told.insert(listed.name.clone())
+                    && let Some(past) = change.past.whole()
+                {
+                    bytes += past.weight();
+                    page.pasts.push((change.version, past));
+                }
+                page.changes.push((listed, change.turn));
             }
             if scanned == REPLIES_A_PAGE * MAX_SCAN || bytes >= REPLIES_A_PAGE * MAX_REPLY_BYTES {
                 page.next = Some(change.version);
@@ -454,39 +457,9 @@ impl Recent {
     }
 }
 
-impl Recalled {
-    fn of(noted: Option<&Past>, entry: &Entry<'_>) -> Self {
-        match (noted, entry) {
-            (Some(past), _) if past.count() > 0 || past.deletion.is_some() => {
-                Self::Whole(past.clone().into())
-            }
-            (Some(&Past { newest, .. }), _) => Self::AllShown { newest },
-            (None, Entry::Puts(record)) => Self::AllShown {
-                newest: (record.puts.newest()).map_or(0, |it| it.number.saturating_sub(1)),
-            },
-            (None, Entry::Whole(_)) => Self::Unknown,
-        }
-    }
-
-    fn whole(&self) -> Option<Past> {
-        match *self {
-            Self::Unknown => None,
-            Self::AllShown { newest } => Some(Past {
-                newest,
-                ..Past::default()
-            }),
-            Self::Whole(ref past) => Some(Past::clone(past)),
-        }
-    }
-}
-
 /// What it takes in a reply.
 fn weight(change: &Noted) -> usize {
-    let past = match &change.past {
-        Recalled::Whole(past) => size_of::<Past>() + past.weight(),
-        _ => 0,
-    };
-    size_of::<Change>() + usize::from(change.name_len) + past
+    size_of::<Change>() + usize::from(change.name_len) + change.past.heap_bytes()
 }
 
 #[cfg(test)]

@@ -30,7 +30,7 @@ pub struct Timeline {
     pub changes: Vec<(Change, Turn)>,
     /// The next page's `after`.
     pub next: Option<u64>,
-    /// By the versions of those changes of which it is known. Before format 6 only a plain put tells it.
+    /// By the version of each secret's first change here, if it is known. Before format 6 only a plain put tells it.
     #[serde(with = "since_6")]
     pub pasts: Vec<(u64, Past)>,
 }
