@@ -43,7 +43,18 @@ With the later fixes and corrections of the model, 16 of those still did: 13 for
 | `keep; put a; delete a; aws_create a empty; kv_undelete a 0; put a` | No `AWSPREVIOUS` | Fixed |
 | `kv_limit a 10`, ten puts, `quota 1500; put b` | 429, for another secret's old versions | Open. The manual now says so, and the model follows it, so its test is a direct one |
 
-`python/tests/test_secret_lives.py` has the open ones as expected failures.
+Those that were open then have since been fixed.
+
+## The later long runs
+
+| Seeds | Code | Differed |
+|---|---|---|
+| About 1,400 from 600000 | Before blocks [recorded the past](bugs/rollback-guessed-which-versions-were-deleted.md) | 5: three for `previous`, one rollback, one refused `DeleteSecret` |
+| 5,000 from 610000 | With that | 11, of eight kinds. One was that fix's own |
+| About 1,100 from 620000 | With those mended | 1, an import's [twin](bugs/an-import-took-a-twin-for-its-copy.md) |
+
+Each kind has its file in `bugs/`. Most came once in 5,000, so one clean run of that length does not show that none is left.
+The model only got stricter meanwhile. A rollback must hide just what was hidden, and give a value its own end. Neither Vault's delete nor another secret's `max_versions` may get a put refused.
 
 ## Where the model was widened
 
