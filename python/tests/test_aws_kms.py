@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.serialization import load_der_public_key
 from keys import import_as
+from test_whole_calls import admin
 
 pytest_plugins = ["aws"]
 
@@ -340,6 +341,19 @@ def test_a_key_under_a_new_name_opens_its_blobs(kms, cluster, folder):
         assert (opened["KeyId"], opened["Plaintext"]) == (moved["KeyId"], b"4242")
     with refused("IncorrectKey"):
         kms.re_encrypt(SourceKeyId=to, DestinationKeyId=to, **blob)
+
+
+def test_a_key_opens_the_blobs_of_its_restored_copy(
+    kms, direct, cluster, folder, tmp_path
+):
+    direct.keys.create(folder)
+    admin(cluster, f"backup --out {tmp_path}/b")
+    admin(cluster, f"restore {tmp_path}/b --app demo --key {folder} --as copy-{folder}")
+    blob = bytearray(seal(kms, f"copy-{folder}"))
+    assert kms.decrypt(KeyId=folder, CiphertextBlob=bytes(blob))["Plaintext"] == b"4242"
+    blob[7] ^= 1
+    with refused("IncorrectKey"):
+        kms.decrypt(KeyId=folder, CiphertextBlob=bytes(blob))
 
 
 def refuses_an_altered_name(kms, key):

@@ -112,6 +112,24 @@ def test_a_watch_outlasts_a_pause_in_which_its_certificate_ends(
         assert folder.encode() in watch.stdout.readline()
 
 
+def test_a_watch_outlasts_a_handshake_in_which_its_certificate_ends(
+    profile, direct, folder, monkeypatch
+):
+    def refuse_once(*arguments, **options):
+        if time.time() > ends_at:
+            return really_open(*arguments, **options)
+        time.sleep(ends_at + 0.1 - time.time())
+        raise kedge.Forbidden("the cluster refuses this certificate")
+
+    version = direct.list(folder).version
+    direct.put(folder, "value")
+    with kedge.Client.login(profile, executable=KEDGE) as client:
+        transport = client._transport
+        ends_at, really_open = transport._directory._ends_at, transport._open
+        monkeypatch.setattr(transport, "_open", refuse_once)
+        assert next(client.watch(folder, version)).name == folder
+
+
 def test_a_client_logs_in_after_its_seeds_have_gone(cluster, profile):
     login = Login(profile, KEDGE)
     first = login.current()

@@ -184,6 +184,22 @@ def test_a_watch_leaves_a_silent_node_as_soon_as_a_request_does(tmp_path):
         assert kedge.Client(transport)._now("", App()) == 4
 
 
+def test_a_long_write_is_not_sent_again_while_a_narrow_link_could_carry_it(tmp_path):
+    def after_two_seconds(request):
+        attempts.append(request)
+        time.sleep(2)
+        return 200, {}, {}
+
+    attempts = []
+    with client_of(after_two_seconds, tmp_path) as slow:
+        urls = [slow._transport._servers.all()[0].url] * 2
+        transport = Transport(
+            urls, lambda it: HTTPConnection(it.removeprefix("http://")), {}, 30
+        )
+        transport.request("POST", "/v1/write", bytes(1 << 20), {"Idempotency-Key": "1"})
+    assert len(attempts) == 1
+
+
 AFTER_MAIN = """
 import threading
 from kedge._pages import ahead

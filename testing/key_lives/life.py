@@ -118,13 +118,6 @@ class Life:
             fits = isinstance(verdict, str) or (
                 may_be_false and made.use != "encrypt" and not verdict
             )
-        # A blob names its key. The manual has a restored copy open its original's, and not the reverse.
-        if (
-            made.family == "kms"
-            and made.name != name
-            and made.number not in key.imported
-        ):
-            fits |= "IncorrectKeyException" in str(verdict)
         if not fits:
             raise Differs(
                 f"{check.__name__} gives {verdict!r} at {name}, {key}, for {made}"

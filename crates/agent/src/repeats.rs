@@ -1,48 +1,19 @@
 //! Keeps a call's repeats in the app of its first attempt, although its caller names none.
 
+mod id;
 mod notes;
 
 use std::{collections::HashMap, path::PathBuf, time::Duration};
 
-use hyper::{Method, http::request::Parts};
 use kedge_client::{Client, Error, surroundings::uptime};
-use kedge_core::{ids::Hash, limits::IDEMPOTENCY_WINDOW};
+use kedge_core::limits::IDEMPOTENCY_WINDOW;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
-use self::notes::{Note, Notes};
+pub(crate) use self::id::CallId;
+use self::notes::{CALLS, Note, Notes};
 
 /// Vault's library waits a minute for an answer, and then a few seconds more. After this one refusal frees the path.
 const UNNAMED_WINDOW: Duration = Duration::from_secs(120);
-/// It remembers at least so many calls, and at most twice as many.
-const CALLS: usize = 16_384;
-
-/// The same for each attempt at a call.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct CallId {
-    hash: [u8; 16],
-    /// Otherwise it is that of any call with the same method and path.
-    is_named: bool,
-}
-
-impl CallId {
-    pub fn of(head: &Parts) -> Option<Self> {
-        if matches!(head.method, Method::GET | Method::HEAD) {
-            return None;
-        }
-        let header = |name| head.headers.get(name).map(|it| it.as_bytes());
-        let name = header("idempotency-key").or(header("amz-sdk-invocation-id"));
-        let request = (
-            head.method.as_str(),
-            head.uri.path(),
-            header("x-amz-target"),
-        );
-        Some(Self {
-            hash: Hash::of("kedge call", &(name, request)).truncated(),
-            is_named: name.is_some(),
-        })
-    }
-}
 
 pub(crate) struct Repeats {
     /// The newer calls that have written, and the older ones.

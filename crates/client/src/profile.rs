@@ -156,7 +156,8 @@ impl Profile {
         let why = "its credential has no file of its own";
         let path =
             self.beside(file.ok_or_else(|| ProfileError::Invalid(self.source(), why.into()))?);
-        let old = pem::parse_many(&*files::tidy_pem(&files::read_text(&path)?)).unwrap_or_default();
+        let found = files::read_text(&path)?;
+        let old = pem::parse_many(&*files::tidy_pem(&found)).unwrap_or_default();
         let certificate = pem::Pem::new("CERTIFICATE", renewed.certificate());
         let keys = old.into_iter().filter(|it| it.tag() != certificate.tag());
         let blocks = Vec::from_iter([certificate.clone()].into_iter().chain(keys));
@@ -165,7 +166,8 @@ impl Profile {
         if !self.read_credential()?.is_same_issue(renewed.certificate()) {
             return Ok(());
         }
-        files::rewrite_or_overwrite(&path, text.as_bytes())
+        let is_unchanged = || files::read_text(&path).is_ok_and(|now| now == found);
+        files::rewrite_or_overwrite(&path, text.as_bytes(), &is_unchanged)
             .map_err(|error| ProfileError::Unwritable(path.clone(), error))
     }
 

@@ -10,12 +10,19 @@ use std::{
 };
 
 pub fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
-    put(path, contents, mode, None)
+    put(path, contents, mode, None, &|| true)
 }
 
 /// For a file that another user may read: it keeps its owner, its group and the bits of its mode that
 /// are in `most`. A link stays a link, and a new file is private.
 pub fn rewrite(path: &Path, contents: &[u8], most: u32) -> io::Result<()> {
+    rewrite_if(path, contents, most, &|| true)
+}
+
+/// It is asked at the last moment, since a sync can take seconds.
+type IsWanted<'a> = &'a dyn Fn() -> bool;
+
+fn rewrite_if(path: &Path, contents: &[u8], most: u32, is_wanted: IsWanted<'_>) -> io::Result<()> {
     match path.metadata() {
         Err(error) if error.kind() == io::ErrorKind::NotFound => replace(path, contents, 0o600),
         Err(error) => Err(error),
@@ -29,14 +36,22 @@ pub fn rewrite(path: &Path, contents: &[u8], most: u32) -> io::Result<()> {
             contents,
             old.mode() & most,
             Some(&old),
+            is_wanted,
         ),
     }
 }
 
-/// Like [`rewrite`], also for a user who may write the file, but not its folder.
-pub fn rewrite_or_overwrite(path: &Path, contents: &[u8]) -> io::Result<()> {
+/// Like [`rewrite`], also for a user who may write the file, but not its folder. It writes only while that `is_wanted`.
+pub fn rewrite_or_overwrite(
+    path: &Path,
+    contents: &[u8],
+    is_wanted: IsWanted<'_>,
+) -> io::Result<()> {
     use io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem, ResourceBusy};
-    rewrite(path, contents, 0o777).or_else(|error| match error.kind() {
+    if !is_wanted() {
+        return Ok(());
+    }
+    rewrite_if(path, contents, 0o777, is_wanted).or_else(|error| match error.kind() {
         // The last two are what a file gives that is mounted by itself.
         PermissionDenied | ReadOnlyFilesystem | ResourceBusy => {
             overwrite(path, contents, path.metadata()?.mode() & 0o777).map_err(|_| error)
@@ -84,7 +99,13 @@ fn overwrite(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
     file.sync_all()
 }
 
-fn put(path: &Path, contents: &[u8], mode: u32, old: Option<&Metadata>) -> io::Result<()> {
+fn put(
+    path: &Path,
+    contents: &[u8],
+    mode: u32,
+    old: Option<&Metadata>,
+    is_wanted: IsWanted<'_>,
+) -> io::Result<()> {
     let folder = path.parent().filter(|it| !it.as_os_str().is_empty());
     let folder = folder.unwrap_or(Path::new("."));
     let mut file = tempfile::NamedTempFile::new_in(folder)?;
@@ -97,6 +118,9 @@ fn put(path: &Path, contents: &[u8], mode: u32, old: Option<&Metadata>) -> io::R
     file.as_file()
         .set_permissions(Permissions::from_mode(mode))?;
     file.as_file().sync_all()?;
+    if !is_wanted() {
+        return Ok(());
+    }
     file.persist(path)?;
     File::open(folder)?.sync_all()
 }
@@ -131,4 +155,17 @@ fn no_file_is_overwritten_under_another_writer() {
     file.as_file().unlock().unwrap();
     overwrite(file.path(), b"new", 0o600).unwrap();
     assert_eq!(std::fs::read(file.path()).unwrap(), b"new");
+}
+
+#[test]
+fn a_file_that_is_installed_during_a_rewrite_stays() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let read = || std::fs::read(file.path()).unwrap();
+    let is_wanted = || {
+        let is_old = read().is_empty();
+        std::fs::write(file.path(), b"installed").unwrap();
+        is_old
+    };
+    rewrite_or_overwrite(file.path(), b"renewed", &is_wanted).unwrap();
+    assert_eq!(read(), b"installed");
 }

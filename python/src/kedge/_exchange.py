@@ -9,6 +9,9 @@ from functools import partial
 from http.client import HTTPConnection, HTTPResponse
 from typing import Any
 
+# The narrowest link that a long write is waited for on. Buffers hide whether it still moves.
+_NARROW_BYTES_A_SECOND = 250_000
+
 
 @dataclass
 class Limit:
@@ -43,6 +46,10 @@ def send(
     headers: Mapping[str, str],
 ) -> None:
     """The limit also holds while the caller reads the answer."""
+    if body:
+        limit = Limit(
+            limit.silence + len(body) / _NARROW_BYTES_A_SECOND, limit.deadline
+        )
     connection.sock.settimeout(limit.next_wait())
     connection.request(method, target, body, headers)
     connection.response_class = partial(_response, limit)  # type: ignore[assignment]

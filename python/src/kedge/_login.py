@@ -85,6 +85,9 @@ class Login:
         self._keep_here()
         return self._tls
 
+    def ends_at(self) -> float:
+        return self._ends_at
+
     def await_certificate(self, deadline: float) -> None:
         """If it has ended, as after an outage or when the machine wakes up."""
         if time.time() < self._ends_at:

@@ -61,6 +61,8 @@ _AWAY_UPKEEP = 1.0
 # Before all are asked again. It doubles each time.
 _PAUSE = 0.01
 _LONGEST_PAUSE = 0.5
+# A node's clock may end a certificate so much sooner.
+_EARLY_END = 2.0
 # Far more than any names take. A server hangs up on a head of over 16 KiB.
 _LONGEST_TARGET = 8192
 _REFUSED_CERTIFICATE = (
@@ -92,6 +94,9 @@ class Directory(Protocol):
 
     def current(self) -> ssl.SSLContext:
         """With its present certificate."""
+
+    def ends_at(self) -> float:
+        """That certificate's end, in Unix time."""
 
     def doubt(self) -> None:
         """Those nodes do not serve, or they refuse that certificate."""
@@ -268,7 +273,7 @@ class Transport:
             is_retry = len(tried) > 1 or pause > _PAUSE
             if server and (not is_retry or budget.spend()):
                 tried.append(server)
-                tls = self._files.current() if self._files else None
+                has_left = self._follow_certificate(deadline)
                 try:
                     limit = self._limit(patience, deadline)
                     if self._directory:
@@ -281,7 +286,7 @@ class Transport:
                     if too_old >= min(len(self._servers.all()), _MOST_TOO_OLD):
                         raise
                 except KedgeError as error:
-                    if not (may_pass(error) or self._has_left(tls, error, deadline)):
+                    if not (may_pass(error) or has_left(error)):
                         raise _last_word(error, in_doubt) from None
                     in_doubt |= kind == "write" and isinstance(error, OutcomeUnknown)
                     trouble = error
@@ -300,15 +305,20 @@ class Transport:
             time.sleep(asked + pause * random.uniform(0.5, 1.0))
             pause = min(2 * pause, _LONGEST_PAUSE)
 
-    def _has_left(
-        self, tls: ssl.SSLContext | None, error: KedgeError, deadline: float
-    ) -> bool:
-        """Whether that was the refusal of a certificate which it no longer uses."""
-        if not (self._files and isinstance(error, Forbidden)) or error.reason:
-            return False
-        self._files.doubt()
-        self._begin(deadline)
-        return self._files.current() is not tls
+    def _follow_certificate(self, deadline: float) -> Callable[[KedgeError], bool]:
+        """Gives whether an error is the refusal of the present certificate, and the next attempt has another."""
+        tls, began = self._certificate(), time.time()
+        ends_at = self._directory.ends_at() if self._directory else math.inf
+
+        def has_left(error: KedgeError) -> bool:
+            if not isinstance(error, Forbidden) or error.reason or began >= ends_at:
+                return False
+            if self._files:
+                self._files.doubt()
+                self._begin(deadline)
+            return self._certificate() is not tls or time.time() + _EARLY_END >= ends_at
+
+        return has_left
 
     def _limit(self, patience: float, deadline: float = math.inf) -> Limit:
         """Patience counts only if there is another server. A time-out of 0 allows one whole attempt."""

@@ -19,8 +19,10 @@ use tokio::{
     time::timeout,
 };
 
-use super::{CALLS, CallId};
+use super::id::CallId;
 
+/// An agent remembers at least so many calls, and at most twice as many.
+pub(super) const CALLS: usize = 16_384;
 /// A disk that hangs must not stop writes.
 const PATIENCE: Duration = Duration::from_secs(1);
 

@@ -3,6 +3,7 @@
 use crate::{
     crypto::Cipher,
     error::{Code, Error},
+    ids::Hash,
 };
 
 pub(super) const LAYOUT: u8 = 1;
@@ -76,6 +77,19 @@ pub fn split_context(associated: &[u8]) -> (&[u8], &[u8]) {
         rest.split_at_checked(u64::from_be_bytes(*length).try_into().ok()?)
     };
     split().unwrap_or((&[], associated))
+}
+
+/// Whether it shows that a restored seed made it under this name.
+pub fn is_of_copy(ciphertext: &[u8], name: &str) -> bool {
+    let header = ciphertext
+        .get(..HEADER_BYTES)
+        .and_then(<[u8]>::split_last_chunk);
+    header.is_some_and(|(start, mark)| *mark == copys_mark(start, name))
+}
+
+/// Ends such a ciphertext's header, of which `start` is the rest.
+pub(super) fn copys_mark(start: &[u8], name: &str) -> [u8; 4] {
+    Hash::of("kedge named key: copy", &(start, name)).truncated()
 }
 
 pub(super) fn imported_header(version: u32) -> [u8; 5] {

@@ -16,7 +16,7 @@ mod signer;
 
 use bytes::Bytes;
 pub use ciphertext::{
-    from_vaults, split_context, to_vaults, version_of, with_context, with_version,
+    from_vaults, is_of_copy, split_context, to_vaults, version_of, with_context, with_version,
 };
 pub use import::{ImportedVersion, KeyImport};
 pub use kind::{Algorithm, ContextUse, Kind, Scheme};

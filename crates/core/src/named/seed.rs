@@ -15,7 +15,8 @@ use sha2::Sha256;
 use super::{
     KeyOp, KeyUse, Kind, Used,
     ciphertext::{
-        HEADER_BYTES, LAYOUT, OVERHEAD, SALT_BYTES, invalid, lacks_context, split_context, unopened,
+        HEADER_BYTES, LAYOUT, OVERHEAD, SALT_BYTES, copys_mark, invalid, lacks_context,
+        split_context, unopened,
     },
     kind::{Algorithm, ContextUse, Scheme},
     material::{Material, SEED_BYTES},
@@ -35,6 +36,8 @@ use crate::{
 pub struct Seed {
     pub version: u32,
     secret: Secret,
+    /// A restore stores no bare seed.
+    may_be_a_copy: bool,
     parsed: Option<Arc<Parsed>>,
 }
 
@@ -120,12 +123,14 @@ impl Unlocked {
         let signed = || Signed::new(self.kind, *method, data, op.of_message() != *op);
         let mut plaintext = Bytes::new();
         let data = match op {
-            KeyOp::Encrypt => seed.encrypt(data, how, rng)?,
+            KeyOp::Encrypt => seed.encrypt(&asked.key, data, how, rng)?,
             KeyOp::Decrypt => open()?,
-            KeyOp::Rewrap => seed.encrypt(&zeroize::Zeroizing::new(open()?), how, rng)?,
+            KeyOp::Rewrap => {
+                seed.encrypt(&asked.key, &zeroize::Zeroizing::new(open()?), how, rng)?
+            }
             KeyOp::DataKey => {
                 plaintext = Bytes::copy_from_slice(SecretKey::random(rng).expose());
-                seed.encrypt(&plaintext, how, rng)?
+                seed.encrypt(&asked.key, &plaintext, how, rng)?
             }
             KeyOp::Hmac => hmac::sign(&seed.hmac_key(hash), data).as_ref().into(),
             KeyOp::CheckHmac => checked(hmac::verify(&seed.hmac_key(hash), data, extra).is_ok())?,
@@ -167,6 +172,7 @@ impl Seed {
         Some(Self {
             version,
             secret,
+            may_be_a_copy: stored.len() != SEED_BYTES,
             parsed: None,
         })
     }
@@ -197,12 +203,16 @@ impl Seed {
 
     fn encrypt(
         &self,
+        name: &str,
         plaintext: &[u8],
         how: (&[u8], Sha),
         rng: &mut impl CryptoRng,
     ) -> Result<Vec<u8>, Error> {
         match &self.secret {
-            Secret::Random(it) => Ok(it.encrypt(self.version, plaintext, it.bound(how.0)?, rng)),
+            Secret::Random(it) => {
+                let copy = self.may_be_a_copy.then_some(name);
+                Ok(it.encrypt(self.version, copy, plaintext, it.bound(how.0)?, rng))
+            }
             Secret::Whole(it) => it.encrypt(self.version, plaintext, how, rng),
         }
     }
@@ -254,6 +264,7 @@ impl RandomSeed {
     fn encrypt(
         &self,
         version: u32,
+        copy: Option<&str>,
         plaintext: &[u8],
         associated: &[u8],
         rng: &mut impl CryptoRng,
@@ -263,6 +274,9 @@ impl RandomSeed {
         sealed.extend(version.to_be_bytes());
         sealed.resize(HEADER_BYTES, 0);
         rng.fill_bytes(&mut sealed[HEADER_BYTES - SALT_BYTES..]);
+        if let Some((name, (start, mark))) = copy.zip(sealed.split_last_chunk_mut()) {
+            *mark = copys_mark(start, name);
+        }
         let cipher = self.cipher(&sealed);
         sealed.extend_from_slice(plaintext);
         cipher.seal(0, associated, &mut sealed, HEADER_BYTES);

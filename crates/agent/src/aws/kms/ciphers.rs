@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kedge_client::{Code, KeyOp, KeyUse, Kind, Used, with_version};
-use kedge_core::named::{to_vaults, version_of};
+use kedge_core::named::{is_of_copy, to_vaults, version_of};
 use rand::Rng as _;
 use serde_json::json;
 
@@ -208,14 +208,17 @@ async fn source<'a>(
         None => Key::named(call, name),
     };
     let doubt = Doubt((key.id.name != name).then_some(field));
-    if doubt.0.is_some() && !key.has_imported(version_of(sealed)?).await? {
+    if doubt.0.is_some()
+        && !is_of_copy(sealed, name)
+        && !key.has_imported(version_of(sealed)?).await?
+    {
         let why = format!("this blob was made with another key than {field} names");
         return Err(Failure::new("IncorrectKeyException", why));
     }
     Ok((key, sealed.into(), doubt))
 }
 
-/// The field that gives another name than the blob does. An imported version may have had that one, so it is tried.
+/// The field that gives another name than the blob does. Either key may be a copy of the other, so it is tried.
 struct Doubt(Option<&'static str>);
 
 impl Doubt {
