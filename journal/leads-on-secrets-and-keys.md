@@ -18,8 +18,8 @@ Models that tested or fixed 0.5.0 had suspected these. Unless a test is named, t
 | One lost value fails a whole `BatchGetSecretValue` | Ruled out. Each history is read first, and a name that fails there is left out of the joint read |
 | An SDK's retry of an alias call reports a failure after it applied | Ruled out for SDKs that mark their retries. The agent asks whether the call's idempotency key was used |
 | Vault's ciphertexts of over 1,000,000 bytes don't open | True, and refused with advice: `test_a_large_ciphertext_from_elsewhere_opens_also_after_a_rewrap`. A use is one message of at most 1 MiB, and no key leaves a node, so more needs a use that spans messages. That was not tried |
-| `RestoreSecret` through an agent of 0.5.0 races a forced delete | True, with no test. Its request is Vault's `undelete`, which must bring a kept delete back |
-| A first lifetime is refused after Vault's delete of a secret with a stage | Shown, and a known issue. To a sequencer that is `DeleteSecret` through an agent of 0.5.0 |
+| `RestoreSecret` through an agent of 0.5.0 races a forced delete | True, and [no fix exists](bugs/limits-of-old-agents.md). Its request is Vault's `undelete`, which must bring a kept delete back |
+| A first lifetime is refused after Vault's delete of a secret with a stage | [Fixed](bugs/vaults-delete-barred-a-lifetime.md) |
 | A restore into a key in use is interrupted, and its repeat applies the backup's settings | [Fixed](bugs/a-repeated-restore-disabled-a-live-key.md) |
 
 `the_cluster_of_0_5_0_opens_whole` and `the_backups_of_0_5_0_restore` already read that release's stages, and its keys' ciphertexts, signatures and HMACs.

@@ -11,6 +11,8 @@ Every call now counts for 15 minutes, as an idempotency key does. Vault's has no
 
 **Not chosen.** Refusing all of Vault's writes for a while after a change of app needs no note of each call, but stops everybody who tries two profiles on one socket.
 
-**Cost.** One or two appends for each such write, which waits up to a second for each. A new agent's first one waits for a lease. If the file can't be written, the agent logs that and goes on.
+**What failed.** The next model tester killed the agent between a write and its answer, when the note was already cleared. And after one hang-up, each answered write to that path started its two minutes anew. A call now ends after its answer, and counts from its last doubt.
+
+**Cost.** One or two appends for each such write, which waits up to a second for each. A new agent's first one waits for a lease. If the file can't be written, the agent logs that and goes on, which is a known issue. Refusing would stop every agent whose token is on a read-only mount.
 
 **Test.** `test_a_repeat_stays_out_of_the_app_of_a_restarted_agent`. The known issue's test repeated a call that had got 200, which is a new call and must pass. No test waits out the two minutes.

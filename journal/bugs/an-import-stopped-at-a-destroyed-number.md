@@ -10,6 +10,8 @@
 
 **Not chosen.** A new query would have needed the same rules a second time, at every node.
 
+**What failed.** The next model tester found each trial audited as an import, under another write's version. Now only a denied one has a record.
+
 **Cost.** Format 6, and twice the requests for over eight versions. A dry run needs the right to manage the key. Before the raise it says what it can't know. A trial does not look at the quota, since a repeat mends that.
 
 **Test.** `a_destroyed_keys_number_in_any_part_stops_an_import_before_it_writes_and_a_dry_run_too`.

@@ -124,3 +124,21 @@ def test_transits_restore_takes_the_way_of_all_writes(mover, folder, tmp_path, t
     move()
     client.put("up", "")
     assert " 403 " in calls.ask(tmp_path, *call)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_known_issue_a_repeat_enters_the_next_app_if_its_agent_cannot_note_it(
+    cluster, folder, tmp_path
+):
+    calls.admin(cluster, f"app create app-{folder}")
+    calls.admin(cluster, f"app issue app-{folder} --write --out {tmp_path}/new.toml")
+    (tmp_path / "s.calls").mkdir()
+    call = json.loads(json.dumps(calls.CALLS["aws"]).replace("NAME", folder))
+    for profile in (None, tmp_path / "new.toml"):
+        with (
+            agent_for(cluster, "--socket", tmp_path / "s", profile=profile) as url,
+            kedge.Client.agent(url, timeout=PATIENCE) as client,
+        ):
+            wait_until(lambda: calls.ask(tmp_path, *call).split()[1] in ("200", "400"))
+            if profile and client.list().secrets:
+                pytest.fail("it has applied in both apps")

@@ -2,7 +2,10 @@
 
 use std::{
     collections::HashMap,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -72,10 +75,11 @@ pub(crate) struct Backend {
     pub client: Client,
     /// The caller's own `Date`.
     date_ms: Option<u64>,
-    call: Option<CallId>,
+    /// With how many writes this request has begun.
+    pub call: Option<(CallId, Arc<AtomicUsize>)>,
     names_app: bool,
     caller: Option<Stream>,
-    repeats: Arc<Repeats>,
+    pub repeats: Arc<Repeats>,
     keys: Cached<Hash, Key>,
     secrets: Cached<String, Secret>,
     histories: Cached<String, Option<History>>,
@@ -128,10 +132,12 @@ impl Backend {
     /// All of its steps are for one app: the one that it names, or that of its first step or attempt.
     pub fn for_request(&self, head: &Parts, id: Option<RequestId>, caller: &Stream) -> Self {
         let (mut backend, app) = (self.clone(), kedge_api::app::meant(&head.headers));
-        (backend.call, backend.caller) = (CallId::of(head), Some(caller.clone()));
+        let call = CallId::of(head);
+        (backend.call, backend.caller) =
+            (call.map(|it| (it, Arc::default())), Some(caller.clone()));
         backend.names_app = app.is_some();
         // One write would otherwise apply in both apps.
-        let first = backend.call.and_then(|it| self.repeats.first(it));
+        let first = call.and_then(|it| self.repeats.first(it));
         backend.client = match (app, first) {
             (None, Some(first)) => self.client.for_app_of(&first),
             _ => self.client.for_one_app(app),
@@ -277,8 +283,12 @@ impl Backend {
         let client = self.client.awaited_while(self.is_awaited());
         let send = |write, nonce| client.write_under(write, Some(nonce));
         let written = async {
-            if let Some(call) = self.call {
-                (self.repeats.begin_write(call, &self.client, self.names_app)).await?;
+            if let Some((call, writes)) = &self.call {
+                (self
+                    .repeats
+                    .begin_write(*call, &self.client, self.names_app))
+                .await?;
+                writes.fetch_add(1, Relaxed);
             }
             (self
                 .doubts
@@ -296,9 +306,6 @@ impl Backend {
             written => written,
         };
         let may_yet_apply = (written.as_ref()).is_err_and(|it| it.code == Code::OutcomeUnknown);
-        if let Some(call) = self.call.filter(|_| !may_yet_apply && self.is_awaited()()) {
-            self.repeats.end_write(call).await;
-        }
         if let Some(alias) = alias {
             self.aliases.invalidate(&alias);
         }

@@ -169,9 +169,11 @@ impl Agent {
                 .as_ref()
                 .is_none_or(|it| it.uri.path().starts_with("/v1/derive"));
             let is_head = parts.as_ref().is_some_and(|it| it.method == Method::HEAD);
+            let mut call = None;
             let mut response = match parts {
                 Some(parts) => {
                     let backend = self.backend.for_request(&parts, head.id.clone(), stream);
+                    call.clone_from(&backend.call);
                     Box::pin(self.answer(&parts, backend, caller, token, place)).await
                 }
                 None => {
@@ -185,7 +187,20 @@ impl Agent {
             }
             answers::count(response.status().as_u16(), is_derive, began);
             head.keeps_alive &= !*self.stopped.borrow();
-            if !caller.answer(&head, response, is_head).await? {
+            let wrote = call
+                .map(|(id, writes)| (id, writes.load(Relaxed)))
+                .filter(|it| it.1 > 0);
+            let is_told = wrote.is_some() && response.status() != 504 && stream.is_open();
+            let goes_on = caller.answer(&head, response, is_head).await;
+            if let Some((id, writes)) = wrote {
+                Box::pin(
+                    self.backend
+                        .repeats
+                        .end(id, writes, is_told && goes_on.is_ok()),
+                )
+                .await;
+            }
+            if !goes_on? {
                 break;
             }
             steps.fetch_add(1, Relaxed);

@@ -24,10 +24,12 @@ pub(crate) struct Repeats {
 struct Call {
     /// It stays in one app.
     client: Client,
-    /// Its writes whose outcomes the caller may lack.
+    /// Its writes whose requests have not ended.
     open: usize,
-    /// The uptime of its last attempt in that app.
+    /// The uptime from which it counts.
     at: Duration,
+    /// When a caller was last left without its outcome.
+    doubted_at: Option<Duration>,
 }
 
 impl Repeats {
@@ -38,8 +40,16 @@ impl Repeats {
             notes::read(path).inspect_err(warn).unwrap_or_default()
         });
         let older = noted.filter_map(|Note { id, app, at }| {
-            let (client, open, at) = (client.for_one_app(Some(&app)), 1, at?);
-            Some((id, Call { client, open, at }))
+            let (client, open, at) = (client.for_one_app(Some(&app)), 0, at?);
+            Some((
+                id,
+                Call {
+                    client,
+                    open,
+                    at,
+                    doubted_at: Some(at),
+                },
+            ))
         });
         Self {
             calls: [HashMap::new(), older.collect()].into(),
@@ -79,7 +89,12 @@ impl Repeats {
             let [newer, older] = &mut *self.calls.lock();
             let earlier = newer.remove(&id).or_else(|| older.remove(&id));
             let (client, open) = (client.clone(), 0);
-            let mut call = earlier.unwrap_or(Call { client, open, at });
+            let mut call = earlier.unwrap_or(Call {
+                client,
+                open,
+                at,
+                doubted_at: None,
+            });
             call.open += 1;
             call.at = if is_current { at } else { call.at };
             if newer.len() >= CALLS {
@@ -96,19 +111,22 @@ impl Repeats {
         Ok(())
     }
 
-    /// Its caller is about to hear what became of it.
-    pub async fn end_write(&self, id: CallId) {
+    /// After the answer to a request that has begun so many writes.
+    pub async fn end(&self, id: CallId, writes: usize, knows_outcome: bool) {
         let mut noted = None;
         // That answer can still be lost, but only a name tells a repeat from a new call.
-        for calls in self.calls.lock().iter_mut().filter(|_| !id.is_named) {
-            match calls.get_mut(&id) {
-                Some(call) if call.open > 1 => call.open -= 1,
-                Some(_) => {
-                    noted = calls
-                        .remove(&id)
-                        .and_then(|it| self.note(id, &it.client, None))
+        for calls in (self.calls.lock().iter_mut()).filter(|_| !id.is_named && writes > 0) {
+            let Some(call) = calls.get_mut(&id) else {
+                continue;
+            };
+            call.open = call.open.saturating_sub(writes);
+            call.doubted_at = (!knows_outcome).then(uptime).or(call.doubted_at);
+            if call.open == 0 {
+                noted = self.note(id, &call.client, call.doubted_at);
+                match call.doubted_at {
+                    Some(at) => call.at = at,
+                    None => drop(calls.remove(&id)),
                 }
-                None => {}
             }
         }
         if let Some(noted) = noted {

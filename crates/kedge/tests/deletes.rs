@@ -86,10 +86,10 @@ fn one_destroyed_key_comes_back_from_a_backup_and_replaces_no_other() {
         cluster.admin(&[&["restore", backup, "--app", "demo", "--key"], more].concat())
     };
     restore(&["card"]).fails(3, "has no key");
-    let dry_run = || restore(&["cards", "--dry-run"]).ok();
-    assert!(!dry_run().contains("--as"));
+    let dry_run = || restore(&["cards", "--dry-run"]);
+    assert!(!dry_run().ok().contains("--as"));
     keys("create cards", "").ok();
-    assert!(dry_run().contains("--as"), "it overlooks the new key");
+    dry_run().fails(4, "replaces nothing");
     restore(&["cards"]).fails(4, "replaces nothing");
     for _ in 0..2 {
         restore(&["cards", "--as", "old"]).ok();

@@ -162,7 +162,7 @@ fn a_late_kms_change_undoes_nothing_that_followed_its_repeat_under_another_id() 
         let send = |id: String| client.write_under(disable(&id), Some(Default::default()));
         // Under one lease the last has the repeat's birth, like an attempt that was held.
         for turn in 0.. {
-            assert!(turn < 200, "each undid a later call");
+            assert!(turn < 3, "each undid a later call");
             client.renew_lease().await.unwrap();
             send(format!("repeat-{turn}")).await.unwrap();
             client.change_key("key", KeyChange::Enable).await.unwrap();

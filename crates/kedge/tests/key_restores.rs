@@ -296,6 +296,18 @@ fn a_destroyed_keys_number_in_any_part_stops_an_import_before_it_writes_and_a_dr
         restore(&cluster, &[name, "--dry-run"]).ok();
     }
     assert_eq!(keys(&cluster, "list", "").ok(), "k\n");
+    let trail = || cluster.admin(&["audit", "export"]).text();
+    // Reads are recorded only by the node that answers, after all that it has answered before.
+    for node in 0..3 {
+        cluster.curl("demo", node).get(&format!("after-{node}"));
+    }
+    let is_whole = |trail: String| (0..3).all(|it| trail.contains(&format!("after-{it}")));
+    common::wait_until("the trail", || is_whole(trail()));
+    assert!(
+        !trail()
+            .lines()
+            .any(|it| it.contains("key_import") && it.contains("free"))
+    );
 
     let import = |numbers| runtime.block_on(client.import_key("copy", &signing_key(numbers)));
     import(1..=3).unwrap();

@@ -141,6 +141,16 @@ fn at_format_5_an_import_adds_all_its_versions_in_one_write_or_none() {
         assert_eq!(scene.import("k", &vaults(taken)).unwrap(), taken);
         assert!(!has_retired(&scene.key("k")));
     }
+    scene.back_up();
+    let dry_run = [
+        "restore",
+        &scene.file(),
+        "--app=demo",
+        "--key=k",
+        "--as=copy",
+        "--dry-run",
+    ];
+    scene.cluster.admin(&dry_run).fails(1, "format raise");
 }
 
 #[test]

@@ -4,32 +4,37 @@ mod common;
 
 use std::fs;
 
-use common::{Cluster, Server, wait_until};
+use common::{Cluster, Run, Server, wait_until};
 use kedge_core::error::LOST_VALUE;
 
 const LENGTH: usize = 60_000;
 
-/// Every node has `db`, with `junk` after it. Then the last stops, and on the others a bit of `junk` turns.
+/// Every node has `db`, with `junk` after it, which gets the bad bit.
 fn with_a_bad_bit() -> (Cluster, Vec<Server>) {
+    with_a_bad_bit_in(LENGTH, |cluster| {
+        let curl = cluster.curl("demo", 0);
+        curl.put("db", "good").ok();
+        curl.put("junk", &"j".repeat(LENGTH)).ok();
+    })
+}
+
+/// `write` stores a value of this length. Then the last node stops, and on the others a bit of it turns.
+fn with_a_bad_bit_in(length: usize, write: impl FnOnce(&Cluster)) -> (Cluster, Vec<Server>) {
     let mut cluster = Cluster::start();
     let nodes = cluster.manifest.nodes.clone();
-    cluster.curl("demo", 0).put("db", "good").ok();
-    cluster
-        .curl("demo", 0)
-        .put("junk", &"j".repeat(LENGTH))
-        .ok();
+    write(&cluster);
     for node in 0..3 {
         cluster.curl("demo", node).put("later", "value").ok();
     }
     wait_until("the value to be on every disk", || {
-        (nodes.iter()).all(|it| fs::metadata(largest_log(it)).unwrap().len() > LENGTH as u64)
+        (nodes.iter()).all(|it| fs::metadata(largest_log(it)).unwrap().len() > length as u64)
     });
     let (damaged, gone) = nodes.split_at(2);
     gone.iter().for_each(|it| cluster.kill(it));
     for node in damaged {
         cluster.kill(node);
         let mut log = fs::read(largest_log(node)).unwrap();
-        log[LENGTH / 2] ^= 1;
+        log[length / 2] ^= 1;
         fs::write(largest_log(node), log).unwrap();
     }
     damaged.iter().for_each(|it| cluster.restart(it));
@@ -84,6 +89,26 @@ fn a_revoked_member_that_may_have_a_lost_value_keeps_its_slot() {
     let status = cluster.admin(&["status"]).text();
     assert!(status.contains("may be on no other disk"), "{status}");
     (cluster.admin(&["node", "remove", &nodes[2].id, "--accept-loss"])).ok();
+}
+
+/// A known issue. An import replaces no value, and a key with a lost one can't be described.
+#[test]
+#[should_panic(expected = "the version stays lost")]
+fn known_issue_a_keys_lost_version_is_restored_only_under_another_name() {
+    let backup = |cluster: &Cluster| cluster.path("b").to_str().unwrap().to_owned();
+    // It is stored twice, as the key and as its HMAC key.
+    let (cluster, _) = with_a_bad_bit_in(2 * 4096, |cluster| {
+        let import = ["keys", "import", "k", "--hmac=-", "--encoding=hex"];
+        (cluster.kedge("demo").args(import))
+            .feed("1f".repeat(4096).as_bytes())
+            .ok();
+        cluster.admin(&["backup", "--out", &backup(cluster)]).ok();
+    });
+    await_status(&cluster, "1 stored value");
+    let restore =
+        |name| cluster.admin(&["restore", &backup(&cluster), "--app=demo", "--key=k", name]);
+    restore("--as=copy").ok();
+    assert!(restore("--as=k").code == Some(0), "the version stays lost");
 }
 
 fn largest_log(node: &Server) -> std::path::PathBuf {

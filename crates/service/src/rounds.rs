@@ -363,7 +363,12 @@ impl Courier {
             .and_then(Outcome::into_result)
             .map_err(|error| error.code);
         let parts = result.as_ref().ok().and_then(|it| it.parts());
-        for (place, (verb, name)) in Verb::each(write.taken.write()).enumerate() {
+        let asked = write.taken.write();
+        // A trial changes nothing, and its version is another write's.
+        let is_trial =
+            matches!(&asked.action, kedge_core::write::Action::ImportKey(it) if it.is_trial);
+        let is_recorded = !is_trial || version == Err(Code::Forbidden);
+        for (place, (verb, name)) in Verb::each(asked).enumerate().filter(|_| is_recorded) {
             let version = parts.map_or(version, |it| it.of(place).ok_or(Code::NotFound));
             let event = Event::of_write(verb, name, version);
             self.audit

@@ -87,7 +87,8 @@ impl Client {
     }
 
     /// Refuses what the key's numbers alone rule out.
-    async fn parts_of(&self, name: &str, import: &KeyImport) -> Result<Vec<KeyImport>, Error> {
+    #[doc(hidden)]
+    pub async fn parts_of(&self, name: &str, import: &KeyImport) -> Result<Vec<KeyImport>, Error> {
         let held = (self.key_if_any(name).await?).map_or_else(Vec::new, |it| it.versions);
         let joint = held.last().map(|it| it.number);
         let numbers = || import.versions.iter().map(|it| Some(it.number));
@@ -105,7 +106,7 @@ impl Client {
         let what = match parts.iter().filter(adds).count() {
             _ if import.needs_format_6() => "this import",
             // † Nothing would mark the key as unfinished between those writes.
-            2.. => {
+            writes if writes > 1 => {
                 "an import or restore of over eight versions, or of over seven into a key that exists,"
             }
             _ => return Ok(parts),

@@ -189,30 +189,3 @@ fn known_issue_a_late_write_through_an_agent_of_0_5_0_undoes_what_followed_its_r
         "it undid a later write"
     );
 }
-
-/// A known issue. That release sends it as Vault's `undelete`, which must bring a kept secret back.
-#[test]
-#[should_panic(expected = "it undid a forced delete")]
-fn known_issue_aws_restore_through_an_agent_of_0_5_0_undoes_a_forced_delete() {
-    let mut scene = Scene::new();
-    let quota = Quota {
-        keep_deleted_s: 3600,
-        ..Quota::of_new_app()
-    };
-    (scene.script).change_policy(PolicyChange::App(caller().app, quota));
-    scene.run();
-    let revise = |it| always("db", Action::Revise(it));
-    for write in [
-        put("leaked"),
-        revise(Revise::Delete(None)),
-        revise(Revise::Purge),
-    ] {
-        scene.write(write).into_result().unwrap();
-    }
-    scene.write(revise(Revise::Undelete(vec![1])));
-    let if_free = Write::new("db", Action::put("new"), Condition::Absent);
-    assert!(
-        scene.write(if_free).into_result().is_ok(),
-        "it undid a forced delete"
-    );
-}

@@ -65,6 +65,11 @@ impl OneKey {
         let (is_tried, (is_taken, unretired)) =
             as_writer(app, profile, label.secret, async |client| {
                 if dry_run && !patiently(|| client.has_format(Format::V6)).await? {
+                    let import = KeyImport {
+                        is_trial: false,
+                        ..saved.import.clone()
+                    };
+                    patiently(|| client.parts_of(name, &import)).await?;
                     let found = patiently(|| client.key_if_any(name)).await?;
                     return Ok((false, (found.is_some(), None)));
                 }
