@@ -18,6 +18,7 @@ Blocks so keep the true digest, and nothing is decided for good. Nodes that have
 **The first fix missed deletes,** as a model found as a tester. The union of two disks' records has every key that either has missed the delete of, so no digest matched. The keys that only one side had are now noted, and the digest says which of them go, as in pooling.
 The same tester showed that pooling sought only the exact digest, so later damage to another app stopped all. It now also tries without the lost app.
 And a whole disk mended only its own region, since near peers are asked first and these answered without failing. Each comparison now keeps to one peer, drawn from all.
+In disaster seed 401577, a node with an old whole state copied over it, and `status` no longer named the way back to that. Now it does.
 
 **What was weighed.** A backup could have failed meanwhile, but then the other apps would have had no backups and no way out. It leaves the app out, and holds it as revoked, so that a restored cluster does not call its secrets absent.
 An order that accepts the loss in place would save the move to a new cluster. It is a new feature, and was left out.
