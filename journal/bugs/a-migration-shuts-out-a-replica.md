@@ -8,13 +8,14 @@
 
 **Tried, and failed.** Noting a migrated view in the folder only once a group has named it. The tester's script failed as before. By the code, `Fellows` also takes its pins from that view, and passes them on in each hello. A fix must cover both, and still keep out a replica whose replacement did pass.
 
-**Fix.** Until a group has taken up a migrated log, its replica notes nothing in its folder, and pins its fellows by the last state that it knew to be committed, as after any restart. If it restarts in between, that state is gone. It then yields to any fellow's pins.
+**A first fix was undone.** It pinned the fellows by the last state that was known to be committed. In 7 runs of 24, `a_replica_that_was_replaced_before_the_migration_is_no_replica_after_it` then refused the rightful successor for good.
+A follower that stops just after a replacement has it in its log, but does not know it to be committed. Its disk looks like that of a replacement that never passed.
 
-**What is left.** If every replica restarts in between, none has better pins to give, and that one refuses the healthy replica as before. Its folder is unharmed now, so an empty `data` should end that. This was not run.
+**Fix.** Until a group has taken up a migrated log, its replica notes nothing in its folder, and hears both platforms. Its greetings have the same pins as before, so a successor with an empty disk still learns its own.
 
-**Cost.** None.
+**What is left.** A replica that restarts between its migration and the cold start has lost its committed state, and refuses the healthy replica as before. Its folder is unharmed, so an empty `data` should end that. This was not run.
+Yielding to any fellow's pins would close the gap, but one old disk could then bring a long-replaced replica into the cold start.
 
-**Test.** `a_migrated_replica_pins_a_replacement_only_if_it_was_committed_and_notes_nothing` in `crates/legacy/src/tests.rs`.
+**Cost.** A replica whose replacement had just passed can take part in that one cold start, as it could under 0.3.0.
 
-**Undone, so this bug is open again.** With the fix, `a_replica_that_was_replaced_before_the_migration_is_no_replica_after_it` failed in one of four whole runs: the rightful successor was refused for good, as "pinned to another platform".
-The likely cause: a follower that stops just after a replacement has it in its log, but does not know it to be committed. Its disk then looks like that of a replacement that never passed. A fix must admit both platforms until the cold start has chosen a log.
+**Test.** `a_migrated_replica_hears_both_sides_of_a_replacement_unless_that_was_committed` in `crates/legacy/src/tests.rs`.

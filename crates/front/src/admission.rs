@@ -365,6 +365,10 @@ mod tests {
         let two = |tick| vec![2 * tick, 2 * tick + 1];
         let let_in = crowd_at(&mut Admission::new(1), shared, two);
         assert!(
+            5 * let_in.concat().len() > 4 * let_in.len(),
+            "it has got worse"
+        );
+        assert!(
             let_in.iter().all(|it| it.len() == 2),
             "new clients are ignored"
         );

@@ -117,5 +117,6 @@ fn known_issue_a_busy_neighbour_comes_before_client_threads() {
         times.unwrap()
     });
     let [own, neighbours] = race.join().unwrap();
+    assert!(neighbours < own * 6, "it has got worse");
     assert!(neighbours < own * 3 / 2, "the neighbour came first");
 }

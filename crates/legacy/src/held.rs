@@ -8,6 +8,7 @@ use kedge_core::{
     session::{ToNode, ToRegistry},
     status::Refusal,
     trust::{Endorsed, TrustRoot},
+    view::View,
 };
 use kedge_registry::admin::{Action, Answer, Call, NO_ADMIN, Order, Request, Session, Status};
 
@@ -30,6 +31,10 @@ pub struct Held(State);
 impl Held {
     pub(crate) fn new(committed: State) -> Self {
         Self(committed)
+    }
+
+    pub fn view(&self) -> &View {
+        &self.0.view
     }
 
     pub fn check_order(&self, order: &Endorsed<Order>, trust: &TrustRoot) -> Result<(), String> {

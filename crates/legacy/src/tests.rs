@@ -2,13 +2,20 @@ use std::sync::Arc;
 
 use kedge_consensus::StoredLog;
 use kedge_core::{
+    attest::{Enclave, Role},
     crypto::{SecretKey, SigningKey},
     format::Format,
-    ids::{Hash, Nonce},
+    ids::{Hash, IncarnationId, Nonce},
     trust::{Endorsed, TrustRoot},
     wire,
 };
-use kedge_registry::admin::{Action, Order};
+use kedge_registry::{
+    Config, Registry,
+    admin::{Action, Order},
+    edit_log,
+};
+use kedge_testkit::keys::{Keys, RELEASE, seed};
+use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
 use crate::{Held, open_log, state::State};
 
@@ -110,19 +117,58 @@ fn logs_of_one_rank_migrate_to_the_same_bytes_whatever_each_knows_to_be_committe
     }
 }
 
-/// A known issue: see docs/known-issues.md. A replica pins its fellows by this view, whichever log the cold start chooses.
-#[test]
-#[should_panic(expected = "it has lost its slot")]
-fn known_issue_a_replacement_that_never_committed_takes_a_slot_in_a_migrated_log() {
-    let order = named("ReplaceReplica/changed=true");
-    let replicas = |state: &[u8]| {
-        let (view, _): (kedge_core::view::View, _) = wire::decode_prefix(state).unwrap();
-        view.policy.replicas.clone()
+/// A replica that starts on these records, as the server starts it.
+fn replica_on(records: &mut Vec<Vec<u8>>) -> Registry {
+    let mut rng = ChaCha20Rng::seed_from_u64(0);
+    let (keys, id) = (Keys::new(3, &mut rng), IncarnationId([1; 32]));
+    let credential = keys.credential(seed("replica", 0), "a", Role::Replica { slot: 0 });
+    let enclave = keys.enclave(&credential, &keys.release(RELEASE));
+    let config = Config {
+        trust: keys.trust.clone(),
+        root: keys.root.clone(),
+        sealing_key: enclave.sealing_key(),
+        incarnation: id,
+        attestation: keys.attest(&enclave, id, Format::NEWEST.in_nonce()),
+        seed: seed("boot", 0),
     };
-    let mut records = log(BASE, &order.before, &[Some(&order.command)], 0);
-    open_log(&mut records).unwrap();
-    let migrated = replicas(&snapshot_of(&records));
-    assert_eq!(migrated, replicas(&order.before), "it has lost its slot");
+    let held = open_log(records).unwrap();
+    let (log, ()) = edit_log(&config, &[], &mut rng, |it| {
+        it.clone_from(records);
+        Ok(())
+    })
+    .unwrap();
+    (Registry::new(config, &log).unwrap()).migrated_from(held.as_ref().map(Held::view))
+}
+
+fn assert_hears_both_replicas(committed: usize, restarts: usize) {
+    let order = named("ReplaceReplica/changed=true");
+    let mut state = State::decode(&order.before).unwrap();
+    let before = state.view.policy.replicas.clone();
+    state.apply(&order.command).unwrap();
+    let mut records = log(BASE, &order.before, &[Some(&order.command)], committed as _);
+    (0..restarts).for_each(|_| drop(replica_on(&mut records)));
+    let replica = replica_on(&mut records).remembering(&[], &[], &Default::default());
+    let hears = |all: &[_]| {
+        (0..)
+            .zip(all)
+            .all(|(slot, it)| replica.admits_replica(slot, it))
+    };
+    assert!(replica.committed_view().is_none() && hears(&state.view.policy.replicas));
+    assert_eq!(hears(&before), committed == 0, "the slot's earlier replica");
+}
+
+#[test]
+fn a_migrated_replica_hears_both_sides_of_a_replacement_unless_that_was_committed() {
+    assert_hears_both_replicas(0, 0);
+    assert_hears_both_replicas(1, 0);
+    assert_hears_both_replicas(1, 1);
+}
+
+/// A known issue: see docs/known-issues.md. Its log no longer says what was committed.
+#[test]
+#[should_panic(expected = "the slot's earlier replica")]
+fn known_issue_a_restart_within_the_migration_pins_a_replacement_that_never_committed() {
+    assert_hears_both_replicas(0, 1);
 }
 
 #[test]

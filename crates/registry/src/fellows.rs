@@ -40,6 +40,8 @@ pub(crate) struct Fellows {
     shut_out: BTreeSet<Hash>,
     /// Each slot's platform as this replica's folder remembers it, and those that it remembers leaving.
     remembered: (Vec<NodeId>, BTreeSet<NodeId>),
+    /// Further platforms for each slot, until a group has taken up a migrated log.
+    pub unsettled: Vec<Vec<NodeId>>,
 }
 
 pub(crate) struct Fellow {
@@ -116,13 +118,22 @@ impl Fellows {
             links: BTreeSet::new(),
             attested: BTreeMap::new(),
             remembered: Default::default(),
+            unsettled: Vec::new(),
         }
     }
 
     /// An empty or old log pins platforms that have been replaced. This lets their successors form a group.
     pub fn remember(&mut self, platforms: Vec<NodeId>, former: BTreeSet<NodeId>, view: &View) {
         self.remembered = (platforms, former);
-        self.follow(view);
+        self.check_remembered(view);
+    }
+
+    fn check_remembered(&mut self, view: &View) {
+        // † The folder is the host's, so it brings back no platform that the log knows to have left.
+        let former = &view.policy.custody.roots.former_replicas;
+        if self.remembered.0.iter().any(|it| former.contains(it)) {
+            self.remembered = Default::default();
+        }
     }
 
     /// The platform of each slot.
@@ -198,11 +209,10 @@ impl Fellows {
 
     pub fn follow(&mut self, view: &View) {
         self.require(view.format);
-        // † The folder is the host's, so it brings back no platform that the log knows to have left.
-        let former = &view.policy.custody.roots.former_replicas;
-        if self.remembered.0.iter().any(|it| former.contains(it)) {
-            self.remembered = Default::default();
+        if view.epoch >= self.hello.pins.epoch {
+            self.unsettled.clear();
         }
+        self.check_remembered(view);
         if view.epoch > self.hello.pins.epoch {
             self.hello.pins = Pins::of(view);
         }
@@ -218,7 +228,13 @@ impl Fellows {
     }
 
     pub fn is_pinned(&self, fellow: &Fellow) -> bool {
-        self.pinned().nth(usize::from(fellow.slot)) == Some(&fellow.node)
+        self.admits(fellow.slot, &fellow.node)
+    }
+
+    pub fn admits(&self, slot: u8, node: &NodeId) -> bool {
+        let slot = usize::from(slot);
+        self.pinned().nth(slot) == Some(node)
+            || self.unsettled.iter().any(|it| it.get(slot) == Some(node))
     }
 
     pub fn get(&self, id: &IncarnationId) -> Option<&Fellow> {

@@ -1,8 +1,11 @@
-//! What a replica's folder remembers of the registry, for when its log is empty or old.
+//! What a replica's folder remembers of the registry, for when its log is empty, old or just migrated.
 
-use kedge_core::{ids::NodeId, roots::Roots, trust::Succession};
+use kedge_core::{ids::NodeId, roots::Roots, trust::Succession, view::View};
 
 use crate::Registry;
+
+/// The group that a migration names, and that no cold start forms.
+const MIGRATED_GROUP: Option<u64> = Some(0);
 
 impl Registry {
     /// Its host may have changed any of this. It adds only what the admins have signed, or a platform that holds the root.
@@ -17,6 +20,28 @@ impl Registry {
         }
         let (former, view) = (roots.former_replicas.clone(), &self.group.machine().view);
         self.fellows.remember(replicas.to_vec(), former, view);
+        self
+    }
+
+    /// The view, to note in the folder. `None` for a migrated log that no group has taken up, whose last orders may never have passed.
+    pub fn committed_view(&self) -> Option<&View> {
+        let state = self.state();
+        let is_just_migrated = state.is_open() && !state.needs_branch(MIGRATED_GROUP);
+        (!is_just_migrated).then_some(&state.view)
+    }
+
+    /// Whether it would hear this platform as that slot's replica.
+    pub fn admits_replica(&self, slot: u8, platform: &NodeId) -> bool {
+        self.fellows.admits(slot, platform)
+    }
+
+    /// Until the cold start has chosen a log, nobody knows whether a replacement at this one's end has passed. So it
+    /// hears the replicas of both that end and what it had `committed` before.
+    pub fn migrated_from(mut self, committed: Option<&View>) -> Self {
+        if self.committed_view().is_none() {
+            let views = committed.into_iter().chain([&*self.state().view]);
+            self.fellows.unsettled = views.map(|it| it.policy.replicas.clone()).collect();
+        }
         self
     }
 }

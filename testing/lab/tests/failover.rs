@@ -56,6 +56,7 @@ fn known_issue_a_far_new_client_is_late_just_after_the_registrys_leader_hangs() 
         anyhow::Ok(began.elapsed())
     };
     let wait = first_key().unwrap();
+    assert!(wait <= 8 * DERIVE_ON_TIME, "it has got worse: {wait:?}");
     assert!(wait <= DERIVE_ON_TIME, "its first key is late: {wait:?}");
 }
 

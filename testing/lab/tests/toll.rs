@@ -55,6 +55,17 @@ fn a_flood_of_plain_clients_stops_no_node() {
 
 #[test]
 #[ignore = "needs root, /dev/net/tun and six cores"]
+#[should_panic(expected = "a sequencer is replaced")]
+fn known_issue_a_flood_of_plain_clients_ends_a_term_in_most_runs() {
+    for _ in 0..3 {
+        let ended = figure_of_a_plain_flood("max_terms_ended");
+        assert!(ended <= 2.0, "it has got worse: {ended}");
+        assert!(ended == 0.0, "a sequencer is replaced");
+    }
+}
+
+#[test]
+#[ignore = "needs root, /dev/net/tun and six cores"]
 fn known_issue_a_flood_of_plain_clients_leaves_little_on_time() {
     // A third of them would be the capacity.
     let (share, _) = share_on_time("plain-3x", 10..20);

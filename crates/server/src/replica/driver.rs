@@ -116,8 +116,9 @@ impl Driver {
             }
             self.report();
             self.answer_vote_checks();
-            let view = self.registry.view();
-            if noted.replace(view.epoch) != Some(view.epoch) {
+            if let Some(view) = self.registry.committed_view()
+                && noted.replace(view.epoch) != Some(view.epoch)
+            {
                 memory.note(view);
                 vetting.note(&memory);
             }

@@ -50,7 +50,7 @@ pub(super) fn open(setup: Config, log: &[u8], folder: &Path) -> Result<(Registry
     let order_path = MigrationOrder::path(folder, &trust);
     let (log, held) =
         kedge_registry::edit_log(&setup, log, &mut rand::rng(), kedge_legacy::open_log)?;
-    let mut registry = Registry::new(setup, &log)?;
+    let mut registry = Registry::new(setup, &log)?.migrated_from(held.as_ref().map(Held::view));
     // Release 0.4.0 would take a migrated log and an old one of the same rank for the same state.
     if held.is_some() || order_path.exists() {
         registry = registry.bound_for(Format::V5);

@@ -101,6 +101,7 @@ fn known_issue_stragglers_stay_late_after_two_regions_return() {
     }
     for seed in 1..=10 {
         let after = on_time(seed);
+        assert!(after > 0.99, "it has got worse: {after}");
         assert!(after > 0.9999, "some stay late: {after}, with seed {seed}");
     }
 }
