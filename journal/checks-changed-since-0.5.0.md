@@ -77,3 +77,8 @@ Since mended, and read again: the script's 5 s, `has_run`, the heirs' excuse and
 Still looser: the scripts' `cluster`, the admins' uncapped excuses, the step on probation, the stalled sealer's test, and the missing rows for promises 102 and 225 and for the damaged disk.
 
 After that review, the missing rows were added, and only the 13 scripts that fail without the excuse sign it. Nobody else has read that change.
+
+## The bounds on lateness
+Each known issue of lateness now fails in earnest past a bound, or has a passing test beside it. The cut of 3 s has its 500 ms again.
+The flood of plain clients has an expected failure for its terms, which allows two, as [measured](how-clients-come-in.md). It was not run, and its share on time has no floor, since that is near zero.
+`leader-region-15.toml` has no published figure, for want of an idle machine. The page now says that its figure is for 9 nodes.

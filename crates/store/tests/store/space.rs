@@ -305,10 +305,45 @@ fn new_blocks_leave_a_copy_the_room_to_end_however_long_no_peer_answers() {
             assert!(node.disk.used_bytes() < size, "it is full");
         }
         node.assert_holds(&truth);
+        assert!(node.sync());
         node.crash();
-        node.follow(&truth);
         node.assert_holds(&truth);
     }
+}
+
+/// A known issue: see docs/known-issues.md. No file may go until the log is durable.
+#[test]
+#[should_panic(expected = "it stays full")]
+fn known_issue_a_copy_that_has_filled_its_disk_makes_no_room() {
+    let (mut node, mut source, mut truth, size) = jumped_on_a_small_disk(300, 2000);
+    // New blocks fill it before any answer comes, as 0.5.0 let them, and more wait in memory.
+    for n in 0.. {
+        truth.block(&[Write::Put(n * 7 % 300, 2000)]);
+        node.follow(&truth);
+        match node.disk.used_bytes() < size {
+            true => drop(node.sync()),
+            false if node.store.stats().unsynced_bytes > 50_000 => break,
+            false => {}
+        }
+    }
+    source.follow(&truth);
+    for _ in 0..3000 {
+        let waiting = node.store.stats().unsynced_bytes;
+        node.disk.set_full(node.disk.used_bytes() + waiting > size);
+        if let Some(request) = node.store.next_copy_request() {
+            let (reply, _) = source.answer(&request).unwrap();
+            node.store.merge(request, reply);
+        }
+        node.tick();
+    }
+    assert_eq!(node.store.space().unwrap().room, 0, "`status` goes by this");
+    assert!(
+        node.store.is_whole() && node.store.is_synced(),
+        "it stays full"
+    );
+    node.assert_holds(&truth);
+    node.crash();
+    node.assert_holds(&truth);
 }
 
 #[test]
