@@ -12,7 +12,7 @@ A model that wrote none of the fixes to keys wrote [both checks](../docs/evidenc
 - Transit encrypted with RSA and `associated_data`, which Vault refuses and can't open.
 - `datakey` bound `associated_data`, which Vault passes over.
 
-All three are fixed. The agent still takes `padding_scheme` for a cipher and a hash for Ed25519, where Vault refuses them.
+All three are fixed. So are [three more fields](bugs/transit-took-fields-that-vault-refuses.md), which the check at first allowed.
 
 ## What the checks got wrong first
 - A restored cluster is a drill, so its backups go into no other. The first lives took that refusal for a bug.
@@ -25,4 +25,14 @@ An agent may lag behind another client's change for 10 s. Waiting that out would
 After those fixes, 600 ran: seeds 200 to 399, and 100 each from 1000, 1200, 1400 and 1600. A thousand were planned, but the machine's load average was near 180. For that reason 15 ended early, at a write in doubt.
 
 Seeds 1269 and 1684 differed. A key had been restored `--as` another name, and KMS refused the copy's blob under the original's `KeyId`, with `IncorrectKeyException`.
-The manual promises only the reverse, and the blob opens under its own key's id. So the check now allows that one refusal. Those two seeds were not run again.
+The manual promises only the reverse, and the blob opens under its own key's id. So the check was told to allow that one refusal.
+
+## A thousand clean lives
+Of 450 more from seed 20000, seed 20012 met the same refusal in `ReEncrypt`. This time [the system was mended](bugs/a-key-refused-its-copys-blobs.md), and the allowance removed.
+
+Seeds 30000 to 30999 then ran, on a build with the changes to keys of d3a59315. None differed, and none ended in doubt. After 250 the machine's disk filled and ended the run, so the two unfinished clusters' seeds began anew.
+The fixes of 28f52844, to the audit trail, the agent's notes and the dry run, came later. Their build ran only the quick tests.
+
+## A lost version
+A model tester damaged one version of a key on every disk. `restore --key` then fails under that key's name, since the key can't be described, and an import replaces no value. It works `--as` another name.
+No fix was tried, for lack of time. It needs a sequencer that knows which of a record's values is lost, and an effect that stores an older version's bytes anew.
