@@ -38,7 +38,7 @@ Models that tested 0.5.0 left these as suspicions. A model took up those that wo
 | `audit export --since` hides older damage | audit.md says so, and what checks it |
 | A large `policy apply` makes other apps late | policy.md gives the figures, at 12,000 apps |
 | By default deletes erase at once, and dead members stay | Both are settings |
-| A listing of kept deletes has no audit record | Not mended: the service's `client/reads.rs` records `Query::Names`, but not `Query::Binned`. It gives names, and no values |
+| A listing of kept deletes has no audit record | Mended, with `a_list_of_kept_deletes_is_recorded` |
 
 ## Not settled
 These were run and passed, but may have missed their trigger.

@@ -22,6 +22,10 @@ It was left out because a derive is due in 250 ms also during elections and cuts
 
 ## What stays
 Up to 4,096 keys for each instance and frozen boot. The frozen view has only the rights and generations of its time, so the client gets no key that it could not have had before.
+A second model checked that by reading: a peer's message of a later epoch is parked until the node has that view, and so the revocation. No later generation or key's version gets past that.
+The one exception is a key whose decrypts the admins have leased. Its 16 decryptions can be of later ciphertexts.
+
+Under the brief's hosts nothing cheaper closes it. Key-node hosts may all be hostile, so no peer's word counts, and a quorum that the revocation must meet spans regions.
 
 ## Test
 `known_issue_a_node_that_hears_no_news_derives_for_a_client_that_claims_a_lease`.

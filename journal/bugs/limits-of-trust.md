@@ -35,6 +35,8 @@ time takes any state from them, and the guard admits it. It can't refuse: that r
 instead need a majority of the guard's replicas to agree on each view, which is a protocol for broken replicas. The model has none, and real hardware would have none. So destroy a former replica's key.
 
 ## Audit keys from a later root
+This was [fixed later](the-first-root-opened-later-records.md). What follows is the earlier view.
+
 This is the one limit here that has no proof, and no fix was built. It discloses names, in the trail and in the admin log, and loses or falsifies nothing. A fix needs all of these:
 
 - The keys come from the replica's driver, which alone opens later roots. They reach nodes and auditors in new fields.

@@ -21,3 +21,5 @@ Where `client-ca.key` or a user's own CA certifies, no record is complete, and a
 **Later.** With a key file too, the command exits with 3 if the name is unknown to the folder and one keystroke from a name that it has issued. The name is still revoked first, so nothing is refused on a guess.
 Names that differ only in their numbers don't count. Lists are checked too. Failing for every unknown name would break each script that revokes what another folder has issued.
 The test is `a_revocation_fails_if_it_misses_an_issued_name_by_a_keystroke`.
+
+At a terminal, any name that the folder has not issued now gives exit 3. For scripts no rule is left to try: a copy of the key file certifies on no record, so a typing error and a thief's name look the same.

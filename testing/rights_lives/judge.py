@@ -102,7 +102,9 @@ class Judge:
 
     def unplanned_losses(self, plan: Plan, before: Verdict, now: Verdict) -> list[str]:
         # An order whose whole point is a loss says so in its effect.
-        lines = plan.takes_away + [it for it in plan.effects if it.startswith("retire")]
+        lines = plan.takes_away + [
+            it for it in plan.effects if it.startswith(("retire", "cut off"))
+        ]
         lost = before.rights.keys() - now.rights.keys()
         return [it for it in lost if not self.names(lines, before.rights[it])]
 

@@ -125,8 +125,6 @@ class Model:
     listings: dict[str, Listing] = field(default_factory=lambda: {own_ca(0): Listing()})
     # With the seconds at which the admin log has its revocations.
     revoked: dict[Client, list[int]] = field(default_factory=dict)
-    # The apps that its revocations have named, and no restoration since.
-    revoked_in: dict[Client, set[str]] = field(default_factory=dict)
     second: int = 0
     admins: Texts = ADMINS[:3]
     # Each of these two has keys with apps.
@@ -146,9 +144,8 @@ class Model:
             if key in it.keys and it.is_revoked == revoked
         ]
 
-    def restore(self, client: Client, app: str) -> None:
+    def restore(self, client: Client) -> None:
         self.revoked.pop(client, None)
-        self.revoked_in.get(client, set()).discard(app)
 
     def replace_root(self) -> None:
         self.newest_root += 1

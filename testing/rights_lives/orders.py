@@ -282,9 +282,8 @@ class Clients(Order):
         for client in self.topics(model):
             if self.verb == "revoke":
                 model.revoked.setdefault(client, []).append(model.second)
-                model.revoked_in.setdefault(client, set()).add(self.app)
             else:
-                model.restore(client, self.app)
+                model.restore(client)
 
 
 @dataclass
@@ -320,7 +319,7 @@ class RestoreByTime(Order):
 
     def apply(self, model: Model) -> None:
         for client in self.topics(model):
-            model.restore(client, self.app)
+            model.restore(client)
 
 
 def revives(model: Model, name: str, keys: Texts) -> str | None:
@@ -534,6 +533,7 @@ class SetAdmins(Order):
         if left := {*model.admins} - {*self.admins}:
             model.replace_root()
         model.certifiers = {it for it in model.certifiers if it[0] not in left}
+        model.dismissed |= {(key, app) for key in left for app in model.apps}
         model.admins = self.admins
 
     def topics(self, model: Model) -> Topics:

@@ -46,9 +46,9 @@ def verdicts(model: Model, who: Credential) -> list[Verdict]:
     """There are several where the manual leaves the choice open."""
     match who:
         case Issued():
-            return [*of_issued(model, who), *half_restored(model, who)]
+            return [*of_issued(model, who)]
         case Foreign():
-            return [*of_foreign(model, who), *half_restored(model, who)]
+            return [*of_foreign(model, who)]
         case Token():
             return [*of_token(model, who)]
 
@@ -69,15 +69,11 @@ def bars_of(model: Model, *names: Client) -> list[str]:
     return [it[1] for it in names if it in model.revoked]
 
 
-def half_restored(model: Model, who: Issued | Foreign) -> Iterator[Verdict]:
-    """The manual restores a serial number only with the options that revoked it."""
-    if model.revoked_in.get(serial := serial_of(who)) and serial not in model.revoked:
-        yield Verdict(bars=[serial[1]])
-
-
 def of_issued(model: Model, who: Issued) -> Iterator[Verdict]:
     bars = bars_of(model, client_of(who), serial_of(who))
     grounds = [ROOTS]
+    if who.certifier:
+        grounds.append("the departing admins have certified")
     if model.listings[own_ca(who.root)].is_revoked:
         bars.append(f"<{own_ca(who.root)}>")
     if (who.certifier, who.app) in model.dismissed:

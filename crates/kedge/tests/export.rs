@@ -259,6 +259,15 @@ fn a_dropped_node_is_silent_until_it_returns_or_is_removed_and_unused_knows_of_i
 
 #[test]
 fn a_silent_node_has_not_caught_up_by_being_dropped() {
+    export_after_a_drop(true);
+}
+
+#[test]
+fn a_dropped_node_whose_records_were_all_exported_is_not_yet_taken_for_killed() {
+    export_after_a_drop(false);
+}
+
+fn export_after_a_drop(was_silent: bool) {
     let mut cluster = Cluster::with(&["--nodes", "4"]);
     let (node, export) = (
         cluster.manifest.nodes[3].clone(),
@@ -280,7 +289,9 @@ fn a_silent_node_has_not_caught_up_by_being_dropped() {
         cluster.admin(&verify).json()["anchored"] != 0
     });
     cluster.kill(&node);
-    cluster.admin(&export).fails(5, "gave no trail");
+    if was_silent {
+        cluster.admin(&export).fails(5, "gave no trail");
+    }
     cluster
         .admin(&["node", "minimum", "3", "--drop-silent"])
         .ok();

@@ -546,7 +546,8 @@ fn login_goes_on_from_a_renewal_that_the_profile_cannot_keep() {
     // What an admin issues for that key takes its place.
     admin(&cluster, &format!("{issue} --renew --lifetime 1h"));
     let issued = Credential::from_pem(&read("job.pem")).unwrap();
-    assert_eq!(login("job.toml"), issued);
+    // A first use renews it, which keeps its key and its serial number.
+    assert!(issued.is_same_issue(login("job.toml").certificate()));
 }
 
 fn a_second_between_writes(cluster: &Cluster) -> u64 {

@@ -279,6 +279,28 @@ fn every_kind_of_frame_is_recorded_by_name_when_it_is_denied() {
 }
 
 #[test]
+fn a_list_of_kept_deletes_is_recorded() {
+    let mut port = Port::start();
+    let (prefix, after) = (NAME.into(), None);
+    assert!(
+        port.ask_framed(Frame::Query(Query::Binned { prefix, after }))
+            .is_none()
+    );
+    let (gate, deadline) = (port.script.node.gate(), Instant::now() + PATIENCE);
+    let mut is_recorded = false;
+    while !is_recorded {
+        assert!(Instant::now() < deadline, "it has no record");
+        thread::sleep(Duration::from_millis(100));
+        let mut folder = Folder::default();
+        folder.add(port.audit.path()).unwrap();
+        let read = folder.read(gate.node, &gate.audit_keys(), &[], |it| {
+            is_recorded |= it.record.event == Audited::List { prefix: NAME }
+        });
+        read.unwrap();
+    }
+}
+
+#[test]
 fn every_operation_of_http_is_recorded_by_name_when_it_is_denied() {
     let (derive, encrypt) = (
         r#"{"path": "cards"}"#,

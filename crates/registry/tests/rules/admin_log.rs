@@ -132,15 +132,11 @@ fn a_new_replica_says_that_it_lacks_old_files_until_it_has_them_or_nobody_has() 
     }
 }
 
-#[test]
-fn the_first_root_opens_no_volume_from_after_the_next() {
+fn replace_root(world: &mut World) {
     use kedge_core::{
         roots::{Root, RootChange},
         trust::RegistryRoot,
     };
-    let mut world = with_app();
-    fill_log(&mut world, 30);
-    let earlier = world.replicas[2].shelf.clone().unwrap();
     let rng = &mut <rand_chacha::ChaCha20Rng as rand::SeedableRng>::seed_from_u64(99);
     let (later, keeper) = (RegistryRoot::random(rng), world.keys.root.petition_key());
     let sealed = later.seal_to(&keeper.public(), rng).unwrap();
@@ -159,6 +155,33 @@ fn the_first_root_opens_no_volume_from_after_the_next() {
         registry.change_roots(RootChange::Add(root.clone()));
     }
     world.until(1000, |it| it.view().policy.custody.roots.newest() == 1);
+}
+
+#[test]
+#[should_panic(expected = "no key opens those records")]
+fn known_issue_a_root_that_every_server_forgets_takes_its_audit_records_along() {
+    let mut world = World::serving(3);
+    let keys = |world: &mut World| {
+        let trails = world.call(Call::Audit(vec![world.nodes[0].id()])).trails();
+        trails.unwrap().remove(0).keys
+    };
+    let old = crate::branches::snapshot(&world);
+    replace_root(&mut world);
+    let used = keys(&mut world).pop().unwrap();
+    crate::branches::go_back(&mut world, &old, 0..3);
+    world.await_anchors(5000);
+    assert!(
+        keys(&mut world).contains(&used),
+        "no key opens those records"
+    );
+}
+
+#[test]
+fn the_first_root_opens_no_volume_from_after_the_next() {
+    let mut world = with_app();
+    fill_log(&mut world, 30);
+    let earlier = world.replicas[2].shelf.clone().unwrap();
+    replace_root(&mut world);
     fill_log(&mut world, 30);
 
     let (key, shelf) = (

@@ -167,6 +167,18 @@ fn audit_heads_only_grow_and_outlive_their_node() {
     assert_eq!(trails, [(node, &[head(1, 5), head(2, 1)][..], 1)]);
 }
 
+/// It may have answered reads, and no reader of the trail learns that it ran.
+#[test]
+#[should_panic(expected = "that boot leaves no trace")]
+fn known_issue_a_boot_that_dies_before_its_first_seal_leaves_no_trace() {
+    let mut world = World::serving(3);
+    world.reboot(1);
+    world.await_anchors(3000);
+    let node = world.nodes[1].id();
+    let trails = world.call(Call::Audit(vec![node])).trails().unwrap();
+    assert!(!trails[0].heads.is_empty(), "that boot leaves no trace");
+}
+
 /// The leader takes heads four times a second. Each leave comes at another moment of that beat.
 #[test]
 fn a_leavers_last_audit_head_outlasts_its_slot() {

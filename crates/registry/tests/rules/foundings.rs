@@ -497,13 +497,25 @@ fn a_plain_recovery_does_not_lower_the_founding_that_admin_sets_name() {
 
 #[test]
 fn an_heirs_revocation_outlasts_her_predecessors_recovery() {
+    an_heir_revokes_during_a_cold_start(true);
+}
+
+/// She sends just what one does whose `admin set` was never carried out.
+#[test]
+#[should_panic(expected = "does not know the `admin set`")]
+fn known_issue_a_forgotten_admin_without_a_receipt_cannot_revoke() {
+    an_heir_revokes_during_a_cold_start(false);
+}
+
+fn an_heir_revokes_during_a_cold_start(has_receipt: bool) {
     let mut world = with_app(3);
     world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let (old, former) = (snapshot(&world), world.keys.admins.clone());
     replace_admins(&mut world);
-    // It brings her the receipt.
-    world.ask_status();
+    if has_receipt {
+        world.ask_status();
+    }
     go_back(&mut world, &old, 0..0);
     world.must(Action::Revoke(instance("thief")));
     (world.keys.admins, world.keys.successions) = (former, Vec::new());

@@ -196,3 +196,15 @@ fn the_only_replica_is_not_replaced() {
     world.must_refuse(Action::ReplaceReplica { slot: 0, platform }, "only replica");
     world.await_anchors(3000);
 }
+
+#[test]
+fn only_a_first_share_says_that_it_hides_the_readers_own_secrets() {
+    let mut world = World::serving(3);
+    world.must(create(&["pay", "shop"]));
+    for (prefix, hides) in [("db/", true), ("", false)] {
+        let share = Action::Share(pay(), "shop".parse().unwrap(), [prefix.into()].into());
+        let lost = share.outlook(&world.view()).takes_away;
+        assert_eq!(lost.concat().contains("under @pay/"), hides, "{lost:?}");
+        world.must(share);
+    }
+}

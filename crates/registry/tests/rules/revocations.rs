@@ -257,3 +257,16 @@ fn restores_in_a_recovery(format: Format) {
     let names = ["restored", "revoked-again", "restored-meanwhile"];
     assert_eq!(names.map(|name| admits(&world, name)), [true, false, true]);
 }
+
+#[test]
+fn a_serial_number_is_restored_whichever_app_its_revocation_named() {
+    use kedge_core::policy::ClientId;
+    let (mut world, name) = (World::serving(3), ClientId::serial_name(&[7]));
+    let serial = |app: &str| Revocation::Instance(app.parse().unwrap(), name.clone());
+    world.must(crate::orders::create(&["old", "pay"]));
+    world.must(Action::Revoke(serial("old")));
+    world.must(Action::Restore(serial("pay")));
+    world.run(500);
+    let policy = world.view().policy.clone();
+    assert!((policy.revoked_clients.values()).all(|it| !it.contains(ClientId::of(&name))));
+}

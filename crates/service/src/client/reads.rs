@@ -244,7 +244,9 @@ impl Client {
                 (page.secrets.iter()).for_each(|it| self.record_get(&it.name, Ok(it.version)));
                 (page.missing.iter()).for_each(|name| self.record_get(name, Err(Code::NotFound)));
             }
-            (Query::Names { prefix, .. }, Ok(_)) => self.record(Event::List { prefix }),
+            (Query::Names { prefix, .. } | Query::Binned { prefix, .. }, Ok(_)) => {
+                self.record(Event::List { prefix })
+            }
             _ => {}
         }
         found

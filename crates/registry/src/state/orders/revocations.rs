@@ -55,7 +55,12 @@ impl Planner<'_> {
 
     pub(super) fn restore(&mut self, revocation: &Revocation) -> Planned {
         let (policy, name) = (self.policy, format!("{:.200}", revocation.to_string()));
-        let target = Target::of(revocation.clone(), self.view);
+        let mut target = Target::of(revocation.clone(), self.view);
+        if let Target::Clients(_, ids, _) = &mut target
+            && self.view.format >= Format::V6
+        {
+            self.add_serials_in_other_apps(revocation, ids);
+        }
         self.describe(&target, false);
         let (basis, changes) = (self.plan.outlook.basis, self.plan.outlook.changes);
         // † A registry that went back takes restorations, and has forgotten which were withdrawn or used.
@@ -100,6 +105,30 @@ impl Planner<'_> {
                 };
                 check(ids.iter().any(is_revoked))?;
                 Ok(self.pronounce_on_clients(ids, None))
+            }
+        }
+    }
+
+    /// A serial number is also listed under whichever app its revocation named.
+    fn add_serials_in_other_apps(&self, revocation: &Revocation, ids: &mut Clients) {
+        let names = match revocation {
+            Revocation::Instance(_, name) => std::slice::from_ref(name),
+            Revocation::Instances(_, Instances::Named(names), _) => names,
+            Revocation::App(_)
+            | Revocation::Node(_)
+            | Revocation::Issuer(_)
+            | Revocation::Release(_)
+            | Revocation::ClientCa(_)
+            | Revocation::Instances(..)
+            | Revocation::Between(..) => return,
+        };
+        let serials = names.iter().filter(|it| ClientId::is_serial_name(it));
+        for id in serials.map(|it| ClientId::of(it)) {
+            for (scope, _) in (self.policy.revoked_clients.iter()).filter(|it| it.1.contains(id)) {
+                let listed = ids.entry(*scope).or_default();
+                if !listed.contains(&id) {
+                    listed.push(id);
+                }
             }
         }
     }

@@ -60,6 +60,10 @@ impl Planner<'_> {
         self.about(format!("share {owner} {with}"));
         self.replaces(now, new);
         self.takes_away(lost.map(|it| format!("app {with}'s right to read {it:?}")));
+        let hides = now.is_none() && !new.is_empty();
+        self.takes_away(
+            hides.then(|| format!("app {with}'s own secrets under @{owner}/, if it has any")),
+        );
         self.app(with)?;
         require(owner != with, "an app shares with other apps only")?;
         let change = PolicyChange::Share(owner.clone(), with.clone(), new.clone());
