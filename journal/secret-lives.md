@@ -52,6 +52,7 @@ Those that were open then have since been fixed.
 | About 1,400 from 600000 | Before blocks [recorded the past](bugs/rollback-guessed-which-versions-were-deleted.md) | 5: three for `previous`, one rollback, one refused `DeleteSecret` |
 | 5,000 from 610000 | With that | 11, of eight kinds. One was that fix's own |
 | About 1,100 from 620000 | With those mended | 1, an import's [twin](bugs/an-import-took-a-twin-for-its-copy.md) |
+| About 2,000 from 640000 | With that mended | 1, a [refused lifetime](bugs/vaults-delete-barred-a-lifetime.md) |
 
 Each kind has its file in `bugs/`. Most came once in 5,000, so one clean run of that length does not show that none is left.
 The model only got stricter meanwhile. A rollback must hide just what was hidden, and give a value its own end. Neither Vault's delete nor another secret's `max_versions` may get a put refused.

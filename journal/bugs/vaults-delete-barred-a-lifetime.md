@@ -8,6 +8,7 @@
 
 **Fix.** The sequencer notes a delete that can't be one: any that names its versions, a rollback's, and from format 6 a new request for Vault's delete of the newest.
 That opened a gap, since `DeleteSecret` wrote nothing if every version was hidden already. It now always leaves its note.
+Seed 641984 then showed a newest version that a kept delete had hidden, after an older one was undeleted. That is noted too.
 
 **Cost.** Those deletes also write the labels. Before format 6, Vault's delete of the newest first asks for the cluster's format.
 

@@ -233,6 +233,8 @@ def test_only_delete_secret_bars_a_lifetime(own_cluster):
         "put a 9000; backup; put a; aws_put a blue; kv_delete a 0; restore",
         "aws_create a; kv_delete a; kv_tag a; put a 9000",
         "mark 1; aws_create a; rollback; put a 9000",
+        "keep; aws_create a; put a; delete a; kv_undelete a 1; put a 9000",
+        "keep; put a; put a; delete a; aws_create a empty; kv_undelete a 1; put a 9000",
         "aws_create a; kv_delete a; aws_delete a; put a 9000; aws_restore a",
     ]
     all_fit(own_cluster, sequences)

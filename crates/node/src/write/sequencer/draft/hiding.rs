@@ -43,6 +43,8 @@ impl Edit {
                     if self.record.binned_s().is_some() || self.record.has_only_inherited() {
                         self.take_deletion();
                         self.note.deleted_s = None;
+                        self.note.hidden_alone =
+                            before.filter(|_| self.note.is_awss()).map(|it| it.version);
                     }
                     self.unbin(0);
                     self.undelete(&all);
