@@ -42,6 +42,8 @@ struct Replica {
     ready: bool,
     /// Its last pong said that it could not confirm.
     is_excused: bool,
+    /// When it last said that it could again.
+    returned: Option<Duration>,
     is_starved: bool,
     failed: Option<Duration>,
 }
@@ -57,8 +59,15 @@ impl Replicas {
     }
 
     pub fn best(&self, now: Duration) -> u8 {
-        let usable = |replica: &&Replica| {
-            replica.ready && replica.failed.is_none_or(|at| now >= at + PENALTY)
+        let has_returned = |it: &Replica| it.returned.is_some_and(|at| now < at + PENALTY);
+        let was_out = |it: &Replica| it.is_excused || has_returned(it);
+        let went_on =
+            |it: &Replica| !was_out(it) && it.nonce.is_some() && now < it.answered + PENALTY;
+        // One that was out while others went on answers once, and then stalls on its backlog.
+        let have_others_gone_on = self.slots.iter().any(went_on);
+        let is_behind = |it: &Replica| have_others_gone_on && was_out(it);
+        let usable = |it: &&Replica| {
+            it.ready && !is_behind(it) && it.failed.is_none_or(|at| now >= at + PENALTY)
         };
         let nearest = self
             .slots
@@ -74,7 +83,8 @@ impl Replicas {
         let best = order.min_by_key(|&slot| {
             let replica = &self.slots[slot];
             let drawbacks = (replica.failed, replica.nonce.is_none(), replica.round_trip);
-            ((!is_near(replica)).then_some(drawbacks), replica.is_starved)
+            let drawbacks = (!is_near(replica)).then_some((is_behind(replica), drawbacks));
+            (drawbacks, replica.is_starved)
         });
         best.unwrap_or(0) as u8
     }
@@ -131,7 +141,7 @@ impl Replicas {
             }));
             // It failed only for want of a quorum, which it now has.
             if std::mem::replace(&mut replica.is_excused, !ready) && ready {
-                replica.failed = None;
+                (replica.failed, replica.returned) = (None, Some(now));
             }
             (replica.nonce, replica.ready) = (Some(nonce), ready);
         }
