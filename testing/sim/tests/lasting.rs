@@ -6,12 +6,14 @@ use kedge_sim::{lasting, run_many};
 
 #[test]
 fn enough_servers_serve_whatever_stays_wrong_with_the_rest() {
-    let mut seen = BTreeSet::new();
+    let (mut seen, mut mended) = (BTreeSet::new(), 0);
     run_many(lasting::run, 0..100, 4, |report| {
         assert_eq!(report.violation, None, "seed {}", report.seed);
+        mended += u32::from((report.counts).contains_key("mended since the members had changed"));
         seen.extend(report.counts.into_keys());
     });
     let kinds = |prefix| seen.iter().filter(|it| it.starts_with(prefix)).count();
     let all = [kinds("plot"), kinds("harm"), kinds("exit")];
     assert_eq!(all, [4, 15, 3], "{seen:#?}");
+    assert!(mended <= 15, "{mended} seeds needed one more member");
 }

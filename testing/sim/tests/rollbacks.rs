@@ -4,33 +4,41 @@ use std::{collections::BTreeMap, num::NonZeroUsize};
 
 use kedge_sim::{rollbacks, run_many};
 
+/// Rarer events have scripts.
+const KINDS: [&str; 8] = [
+    "partings",
+    "recoveries, plain",
+    "recoveries with a shown loss",
+    "admins replaced",
+    "nodes added",
+    "silent members dropped",
+    "views saved after a cold start",
+    "named keys' versions",
+];
+const BATCH: u64 = 20;
+
 #[test]
 fn no_rounds_of_rollbacks_break_a_promise() {
     let threads = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    let (mut reports, mut counts) = (Vec::new(), BTreeMap::<String, u64>::new());
-    run_many(rollbacks::run, 0..20, threads.min(8), |it| reports.push(it));
-    for report in &reports {
-        let seed = report.seed;
-        assert_eq!(
-            report.violation, None,
-            "see `kedge-sim --rollbacks replay {seed}`"
-        );
-        for (name, count) in &report.counts {
-            *counts.entry(name.clone()).or_default() += count;
+    let (mut last, mut counts) = (None, BTreeMap::<String, u64>::new());
+    // Only about one seed in 25 drops a member, so it may take several batches to see each kind.
+    for first in (0..).step_by(BATCH as usize) {
+        assert!(first < 10 * BATCH, "{counts:#?}");
+        run_many(rollbacks::run, first..first + BATCH, threads.min(8), |it| {
+            let seed = it.seed;
+            assert_eq!(
+                it.violation, None,
+                "see `kedge-sim --rollbacks replay {seed}`"
+            );
+            for (name, count) in &it.counts {
+                *counts.entry(name.clone()).or_default() += count;
+            }
+            last = Some(it);
+        });
+        if KINDS.iter().all(|it| counts.get(*it) > Some(&0)) {
+            break;
         }
     }
-    // Rarer events have scripts.
-    for kind in [
-        "partings",
-        "recoveries, plain",
-        "recoveries with a shown loss",
-        "admins replaced",
-        "nodes added",
-        "silent members dropped",
-        "views saved after a cold start",
-        "named keys' versions",
-    ] {
-        assert!(counts.get(kind) > Some(&0), "{counts:#?}");
-    }
-    assert_eq!(rollbacks::run(reports[0].seed), reports[0]);
+    let last = last.expect("some seeds ran");
+    assert_eq!(rollbacks::run(last.seed), last);
 }
