@@ -15,6 +15,14 @@ Models that tested 0.5.0 left leads on membership, disks and hangs. "By reading"
 | Survivors stay down if they have missed only an expiry. A tester showed this | They can't tell it from a client's write, since they have only the digest after it |
 
 ## Open
+**No recovery goes back to a state that was set aside.** Two hurried prototypes had a node move its half-made copy aside, and link `set-aside/copy-…` back, once peers had lacked the data for 3 s.
+Doing so only while a recovery fenced it left the known issue's test as it was. Doing so at any time was worse: the node stayed at "checking its disk", and the manual's steps were no longer advised. Neither failure was traced, so they do not show that the idea is wrong.
+A sound fix would report that state as a candidate, and go back only once the admins have accepted the loss.
+
+**One filled disk beside sound ones.** A model, as a tester of [the larger ballast](bugs/the-ballast-only-ever-shrank.md), got one node stuck in two ways. Neither has a test or an attempt yet, and the causes are by reading.
+- The others still admit puts. Scattered deletes and puts used up its ballast in 15 s. No segment is emptied until an eighth is garbage, which for a store above about 200 MiB is more than the ballast.
+- It had to copy, with no load. Copied values draw on the spare with no floor for a checkpoint and a segment, and no old segment was empty yet.
+
 **Untraced.** One hang in a run of batches, one `recover` that gave no answer, a pause of 55 s, and replicas out of reach in two runs. None was seen again, and none was looked for here.
 
 ## Three cases that could not finish their set-up
