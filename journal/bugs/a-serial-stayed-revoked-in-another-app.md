@@ -11,3 +11,5 @@
 **Cost.** Format 6. Before it, restore under the app that the revocation named.
 
 **Test.** `a_serial_number_is_restored_whichever_app_its_revocation_named`. The seeded check no longer takes either answer.
+
+**What stays.** `app restore --between` has only hashes, and still drops only its own app's entry and the common one. Seed 1246 of that check shows it when two revocations fall in one second.
