@@ -82,3 +82,70 @@ After that review, the missing rows were added, and only the 13 scripts that fai
 Each known issue of lateness now fails in earnest past a bound, or has a passing test beside it. The cut of 3 s has its 500 ms again.
 The flood of plain clients has an expected failure for its terms, which allows two, as [measured](how-clients-come-in.md). It was not run, and its share on time has no floor, since that is near zero.
 `leader-region-15.toml` has no published figure, for want of an idle machine. The page now says that its figure is for 9 nodes.
+
+## A third reading, from 8ff7a321 to 745c2b81
+A third model, which wrote none of these changes, read them. It ran nothing, so "fixed" means that the change and its test cover the case as it was listed.
+
+### Still looser
+| Check or promise | Why | Remedy |
+|---|---|---|
+| Cut-off members are a limit again, with no fix (6) | [The argument](bugs/what-no-roll-call-reaches.md) names a safe rule, which costs availability. That is a trade | Restore the known issue |
+| Strangers' later writes are a limit (222) | The proof fails as written. The old replicas start cold, so the second run's disks have a branch that the first's lack | Give the first run such a fork too, and rest it on promise 221 |
+| A restored node without its view is a limit (87) | That is shown only for a host that deletes every copy. The test loses one file | Restore the known issue for that |
+| The known issue of a stored write is gone (6, 43, 44) | [The fix](bugs/a-cold-start-dropped-a-stored-write.md) still loses it if its holder stops again, or needs over 15 s. A late tail can now renew an expired secret | A row and an expected failure for each |
+| So is that of former admins' nodes (87) | One without its view is still unheard, and so is any just after a founding. histories.md has the old rule | The same, and mend that page |
+| `needed`, in the check of lasting faults (95, 198, 201) | After six failing seeds, it excuses a sound majority of nodes that serves nothing because one was dropped. membership.md got a warning. Its use is now capped at 15 seeds in 100 | A row and an expected failure |
+| Its `due_to_serve` (191) | One harmed joiner excuses all sound ones, although the window may have room | Excuse only those that wait |
+| Unattended restarts (84), and recoveries that end by themselves (91) | The first is called "Narrowed". Neither the roll call's wait nor that after a refused `node remove` is a known issue | Write "Broken", and list both |
+| `no_rounds_of_rollbacks_break_a_promise` | As strict on every promise, and right about drops, which twenty seeds met by chance. But the other seven events may now get ten times rarer unnoticed | Demand those of the first batch |
+
+### Looser, and since mended or listed
+| Check or promise | Now |
+|---|---|
+| `a_late_kms_change_undoes_nothing…` passed if one try in 200 did | It has three |
+| The full copy's expected failure gave way to a test of prevention, which replayed blocks after its crash | The first is back with its row, and the second replays nothing |
+| `an_heirs_revocation_outlasts…` was given a receipt, and promise 225's row went | Its old form is a known issue |
+| The check of rights took either answer for a serial number restored under another app | Fixed, and the excuse is gone. `--between` is a known issue without a test |
+| Two promises on disks were "Held", with a condition | "Broken" |
+| An unwritable `….calls`, a lost root's audit records and a lost last block were only warnings | Known issues |
+| A list of kept deletes had no audit record, and no row | Fixed |
+
+### The rest
+| Check or promise | Verdict |
+|---|---|
+| Two recoveries' tests sign the standing excuse, and long imports are refused at format 5 (208) | Rightly changed, as recorded costs |
+| `MemDisk` counts its ballast, and a removal frees room | Rightly changed. The harsher filler is a known issue |
+| The audit's tests take exit 3, a dry run is refused, and a login renews at once | Rightly changed |
+| The tests of a restarted agent, a repeated create, a certificate's lifetime and the first root | Rightly replaced |
+| An agent is ready for 10 s after a failed first notice (125), and one of two proposals for an issuer lapses | Documented with reasons, and not wholly fixed |
+| The migrated replica's test | Rightly changed with an undone fix, and again with a new one. The remainder is listed |
+| Old agents' deletes, an import's twin, a second restore and heirs without receipts | The arguments hold, and each stays a known issue |
+| The other known issues that went | Fixed, most only at format 6, or replaced by their remainder |
+| The models of a secret and a key, the oracle's `note_block`, the scripts' `cluster`, the admins' caps, the step on probation and the bounds on lateness | Stricter |
+| The comparison with Vault | Stricter, though a `rewrap` with `associated_data` excuses any refusal by Vault |
+| The mutations, helpers and new fields | As strict |
+| The check of rights | It shows less than the manual promises. Each credential gets its own 10 s. Any order but a client's revocation may be refused, and a lasting 503 only ends a sequence as in doubt |
+
+### The twenty loosenings between 0.4.0 and 0.5.0
+| # | What | Now |
+|---|---|---|
+| 1 | Strangers' later writes | Restored, but for slow clocks |
+| 2 | Old values after drops | Fixed for `recover`. Open for cut-off members |
+| 3 | The excuse for a node told of its revocation | Gone. Narrower forms of both losses are expected failures |
+| 4 | A recovery's test got `--accept-loss` | Open. A new script has the early objector, but does not demand a plain recovery |
+| 5 | Admins who never took office revoke | Restored, but for a known issue during recoveries |
+| 6 | Recoveries that wait | Capped, and marked "Broken". A refused order still forces the flag |
+| 7 | A `--dead` recovery vanishes | Half: the slot must run, but its rank is not checked |
+| 8 | The README on frozen clocks | Restored |
+| 9 | "In the registry only" is guessed | Open in the oracle. `recover` lists what it drops |
+| 10 | Clients that lost nothing must restart | Listed, and not fixed |
+| 11 | A rival holds up `--keep` | Open |
+| 12 | The flood's terms | Half: bounded, but not run, and the share has no floor |
+| 13 | Members that vanish | Restored |
+| 14 | Two excuses at foundings | Open |
+| 15 | `previous` during a rotation | Fixed at format 6 |
+| 16 | Two relabelled known issues | Listed again |
+| 17 | Lateness | Restored or bounded |
+| 18 | 15 nodes became 9 | Disclosed, with no figure for 15 |
+| 19 | `export --since` | The page says what checks the rest |
+| 20 | Increments after a migration | Half: the second is checked again, but not one whose full backup is gone |
