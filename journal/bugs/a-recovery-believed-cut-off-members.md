@@ -8,7 +8,7 @@
 
 **Fix.** A recovery makes no such exception once it sees that the registry has lost state: it is empty, a node has objected, or a node shows a later view or block.
 
-**What stays.** If nothing shows that, the servers see a plain restart. That is a [limit](what-no-roll-call-reaches.md).
+**What stays.** If nothing shows that, the servers see a plain restart. That [stays open](what-no-roll-call-reaches.md).
 
 **Cost.** After a rollback of the registry, `recover` beside a dead member always needs `--accept-loss`, or the standing excuse. One older test of just that now signs the excuse.
 

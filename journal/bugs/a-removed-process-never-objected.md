@@ -17,6 +17,8 @@ It tells what it remembers at each denial, and ignores everything else. It answe
 
 The same mistake was in one more place: a process that was revoked, and got its slot back from old disks, passed for one that had run on. It now says that it was paused.
 
+**What failed.** In disaster seed 401026, strangers stopped the cluster once they were removed. They dated their memory by their last service, and the founding's admin had a slow clock. The registry now compares that with the replicas' clocks too, as a seated node does itself.
+
 **Cost.** A removed process that is left running sends a few small messages every 400 ms.
 
 **Tests.** `a_removed_node_that_still_runs_stops_the_cluster` and `a_removed_node_that_still_runs_holds_up_a_recovery` in the simulator's scripts, and the node's `a_process_that_has_left_takes_no_slot_again…`.

@@ -10,6 +10,8 @@
 
 **What failed.** In disaster seed 5900015 a stranger then stopped the cluster. It dated its memory by its last service, and the founding's admin had a slow clock. Such a node now goes by the replicas' clocks too.
 
+**What stays.** It is not heard without its view, or before the first cold start after a founding. Former admins could otherwise stop the cluster at will.
+
 **Cost.** Whoever breaks into a former member that is not revoked can stop a cluster that has started cold, as before the change of admins. Revoke it. A node that is turned away sends its view every 2 s.
 
 **Tests.** `a_former_member_is_heard_although_only_former_admins_have_certified_it` in the simulator's scripts, and the registry's `former_admins_node_is_heard_only_with_a_signed_view_that_seats_it`.

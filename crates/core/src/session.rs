@@ -15,7 +15,7 @@ use crate::{
     clock::Span,
     crypto::SecretKey,
     format::{since_2, since_3, since_4, since_6},
-    ids::{Hash, IncarnationId, Nonce},
+    ids::{Hash, IncarnationId, NodeId, Nonce},
     keying::Keying,
     lag::Starved,
     lease::Lease,
@@ -23,7 +23,7 @@ use crate::{
     login::{Petition, Ruling},
     seats::Seats,
     status::{Refusal, Report},
-    view::{SignedView, Storers, ViewUpdate},
+    view::{SignedView, Storers, View, ViewUpdate},
 };
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -323,6 +323,12 @@ impl Stamp {
             head: self.head,
             ..Mark::of_epoch(self.era, self.epoch)
         }
+    }
+
+    /// † Whether it is from the node's last boot in this view, or later. An older noted mark may lack what release 0.5.0 stored since.
+    pub fn is_of_last_boot(&self, node: &NodeId, view: &View) -> bool {
+        let boot = view.seat_of_node(node).and_then(|it| view.incarnation(it));
+        boot.is_some_and(|it| it.since_epoch <= self.epoch)
     }
 
     /// Whether a registry that says this now must have forgotten `seen`.

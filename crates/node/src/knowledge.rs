@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use kedge_core::{
-    branches::{Mark, are_near},
+    branches::{Branch, Mark, are_near},
     crypto::SecretKey,
     format::Format,
     foundings::MAX_FOUNDING_BY_CLOCK,
@@ -48,6 +48,8 @@ pub(crate) struct Knowledge {
     unkept: Option<SignedView>,
     /// How far an earlier boot noted that the log went, until a confirm has found the registry not behind that.
     noted: Option<KeptFile<Noted>>,
+    /// Whether it has, and that note tells of all that the log does.
+    pub is_last_mark_confirmed: bool,
     /// The registry's epoch and time when it last told this process that a majority had stored more.
     served: Option<(u64, u64)>,
     /// When the whole view may next be written, and shown.
@@ -65,8 +67,10 @@ pub(crate) struct Knowledge {
     rolled_back: Option<u32>,
     /// What this node remembers that the registry lacked then.
     objection: Option<Objection>,
-    /// The epochs of a probation that this process has left for a later era. They hold nothing of their own.
+    /// The epochs of a probation that this process has left. They hold nothing of their own.
     abandoned: Range<u64>,
+    /// Whether that probation took its counters above the registry's, which only a new boot can undo.
+    pub is_astray: bool,
     /// That of the last whole view that the registry has offered, whether or not this node took it.
     pub offered_format: Format,
     /// When this node's history last served, if that was after the foundings in that last whole view.
@@ -135,6 +139,7 @@ impl Knowledge {
             genesis,
             unkept: None,
             noted: Some(noted),
+            is_last_mark_confirmed: false,
             served: None,
             keep_at: Duration::ZERO,
             saved_epoch: 0,
@@ -146,6 +151,7 @@ impl Knowledge {
             rolled_back: None,
             objection: None,
             abandoned: 0..0,
+            is_astray: false,
             offered_format: Format::V4,
             served_since_ms: None,
             is_disputed: false,
@@ -457,9 +463,6 @@ impl Knowledge {
         }
         let seal = signed.seal.verify(&self.registry, &cx.cluster).ok()?;
         let is_sealed = *seal == signed.view.seal();
-        if is_sealed {
-            self.leave_probation_for(&signed.view);
-        }
         if is_sealed && !self.check_descent(&signed.view, known) {
             return None;
         }
@@ -483,18 +486,37 @@ impl Knowledge {
     }
 
     /// † A node that lags may have heard old disks, which no majority followed. Only what they began with, and any
-    /// revocation, is worth an objection. Its counters can go on only in a higher era.
-    fn leave_probation_for(&mut self, new: &View) {
-        let Some(SignedView { view: own, .. }) = &self.unkept else {
-            return;
-        };
-        if let Some(first) = own.branches.on_probation(self.stamp.stored)
-            && new.era > own.era
+    /// revocation, is worth an objection.
+    pub fn leave_probation_for(&mut self, stamp: &Stamp, new: &View) {
+        if let Some((own, first)) = self.probation()
+            && (new.era > own.era
+                || !(new.has_been_on(own.epoch) || stamp.mark().is_behind(&first.after)))
             && !new.has_dropped(&own.place(first.after))
             && new.keeps_revocations_of(own)
         {
             self.abandoned = first.epoch..own.epoch + 1;
+            if self.objects_with_a_probation() && self.genesis.admits(&new.secret) {
+                (self.rolled_back, self.objection) = (None, None);
+            }
         }
+    }
+
+    /// Its newest view, if no block is known to have followed the cold start that this names.
+    fn probation(&self) -> Option<(&View, &Branch)> {
+        let own = &self.unkept.as_ref()?.view;
+        Some((own, own.branches.on_probation(self.stamp.head.height)?))
+    }
+
+    /// Only a whole view can show whether that is worth telling.
+    pub fn objects_with_a_probation(&self) -> bool {
+        (self.probation().zip(self.objection.as_ref()))
+            .is_some_and(|((own, first), it)| (first.epoch..=own.epoch).contains(&it.seen.epoch))
+    }
+
+    /// Within an era, no process takes a lower epoch or term.
+    pub fn can_count_on(&mut self, stamp: &Stamp) -> bool {
+        self.is_astray = self.abandoned.contains(&self.stamp.epoch) && stamp.is_behind(&self.stamp);
+        !self.is_astray
     }
 
     /// Whether a view cannot follow from the last one seen, although its epoch is higher: it has
@@ -515,6 +537,10 @@ impl Knowledge {
 
     /// Takes the newer parts of a committed stamp of the view's era.
     pub fn merge(&mut self, news: &Stamp) {
+        // That probation may yet be borne out.
+        if are_near(news.epoch, self.abandoned.end) {
+            self.abandoned = 0..0;
+        }
         if self.first_height.is_none() || news.era > self.stamp.era {
             (self.stamp, self.first_height) = (*news, Some(news.head.height));
             self.stored = (news.term, news.stored);
@@ -569,6 +595,8 @@ impl Knowledge {
     pub fn on_confirmed(&mut self, known: &Known, round_started_at: Duration, now: Duration) {
         if known.noted == self.noted_log_end() {
             self.served = self.last_service();
+            self.is_last_mark_confirmed |= (known.noted.zip(self.file.get()))
+                .is_some_and(|(noted, saved)| noted.is_of_last_boot(&self.node, &saved.view));
             self.noted.take_if(|it| !it.is_unread());
         }
         let last = self.confirmed_at.replace(round_started_at);

@@ -2,8 +2,8 @@
 //!
 //! The log opens only with the registry's keys, and a registry that went back may refuse those, or have forgotten them.
 //!
-//! The file has three places, which are overwritten where they lie. One follows each sync of the log, and is not synced
-//! itself. The other two are synced in turn, so a power cut leaves one of them whole.
+//! The file has two places, which are overwritten and synced in turn, so a power cut leaves one of them whole.
+//! After them comes a copy of [what leads to the log's keys](Keying), so that a recovery can open any log that objects.
 
 use std::{
     io,
@@ -11,28 +11,28 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use kedge_core::{
     crypto::{Cipher, SecretKey},
     ids::Hash,
+    keying::Keying,
     log::{ERA_SHIFT, Header},
     view::View,
     wire,
 };
 use kedge_store::{Disk, DiskError, File};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::sealed_files::MARK_FILE;
 
-/// A sync for each mark would double the disk's work.
-const SYNC_PERIOD: Duration = Duration::from_secs(1);
 /// Begins each place, so that no other file is written through a link.
 const PREFIX: &[u8] = b"kedge mark\n";
 const PLACE_BYTES: usize = 512;
-const SYNCED_PLACES: [u64; 2] = [0, 4096];
-const PROMPT_PLACE: u64 = 8192;
+const PLACES: [u64; 2] = [0, 4096];
+const KEYING_PLACE: u64 = 8192;
+/// A host can make the file as long as it likes.
+const MAX_KEYING_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Noted {
@@ -85,10 +85,23 @@ pub(crate) fn read(
         file => file?,
     };
     let mut found = Vec::new();
-    for place in SYNCED_PLACES.into_iter().chain([PROMPT_PLACE]) {
+    for place in PLACES {
         found.extend(read_place(&*file, place, key)?);
     }
     Ok(found.into_iter().max_by_key(rank))
+}
+
+pub(crate) fn read_keying(disk: &dyn Disk, key: &SecretKey) -> io::Result<Option<Keying>> {
+    let file = disk.open(&file_name(MARK_FILE, key))?;
+    let size = file
+        .size()?
+        .saturating_sub(KEYING_PLACE)
+        .min(MAX_KEYING_BYTES);
+    let mut bytes = vec![0; size as usize];
+    if size > 0 {
+        file.read_at(KEYING_PLACE, &mut bytes)?;
+    }
+    Ok(open(&bytes, key))
 }
 
 /// A recovery can lower the height, but raises the era.
@@ -105,19 +118,17 @@ fn read_place(file: &dyn File, place: u64, key: &SecretKey) -> io::Result<Option
     Ok(open(&bytes, key))
 }
 
-fn open(bytes: &[u8], key: &SecretKey) -> Option<Noted> {
+fn open<T: DeserializeOwned>(bytes: &[u8], key: &SecretKey) -> Option<T> {
     let ((salt, sealed), _) = wire::decode_prefix(bytes.strip_prefix(PREFIX)?).ok()?;
     wire::decode(&cipher(key, &salt).open(0, &[], sealed)?).ok()
 }
 
-fn seal(noted: &Noted, key: &SecretKey) -> Vec<u8> {
-    let mut sealed = wire::encode(noted);
+fn seal(value: &impl Serialize, key: &SecretKey) -> Vec<u8> {
+    let mut sealed = wire::encode(value);
     // From the content, so that no clone or rollback uses one key for two headers.
     let salt = *key.subkey("salt", &sealed).expose();
     cipher(key, &salt).seal(0, &[], &mut sealed, 0);
-    let mut bytes = [PREFIX, &wire::encode(&(salt, sealed))].concat();
-    bytes.resize(PLACE_BYTES, 0);
-    bytes
+    [PREFIX, &wire::encode(&(salt, sealed))].concat()
 }
 
 fn cipher(key: &SecretKey, salt: &[u8; 32]) -> Cipher {
@@ -129,8 +140,7 @@ pub(crate) struct MarkWriter {
     target: Arc<Target>,
     /// The version and the floor of a block. One that changes neither has no write, and tells of no order.
     written: Option<(u64, u64)>,
-    synced: Option<(u64, u64)>,
-    next_sync: Duration,
+    keying: Option<Keying>,
 }
 
 struct Target {
@@ -143,7 +153,7 @@ struct Target {
 pub(crate) struct MarkNote {
     target: Arc<Target>,
     noted: Noted,
-    syncs: bool,
+    keying: Option<Keying>,
 }
 
 impl MarkWriter {
@@ -155,8 +165,7 @@ impl MarkWriter {
                 has_failed: AtomicBool::new(false),
             }),
             written: None,
-            synced: None,
-            next_sync: Duration::ZERO,
+            keying: None,
         }
     }
 
@@ -164,30 +173,30 @@ impl MarkWriter {
         &mut self,
         anchored: &Header,
         (view, time_ms): (&View, u64),
-        now: Duration,
     ) -> Option<Box<MarkNote>> {
-        let mut note = self.note(anchored, now)?;
+        let mut note = self.note(anchored)?;
         note.noted.origin = Origin::of(anchored, view, time_ms);
+        let keying = Keying::at(view, anchored.height);
+        let is_same = |it: &Keying| it.covers(&keying) && it.given_at.era == keying.given_at.era;
+        if !self.keying.as_ref().is_some_and(is_same) {
+            note.keying = Some(self.keying.insert(keying).clone());
+        }
         Some(note)
     }
 
-    fn note(&mut self, anchored: &Header, now: Duration) -> Option<Box<MarkNote>> {
+    fn note(&mut self, anchored: &Header) -> Option<Box<MarkNote>> {
         if self.target.has_failed.load(Relaxed) {
-            (self.written, self.synced) = (None, None);
+            (self.written, self.keying) = (None, None);
         }
         let news = Some((anchored.version, anchored.floor));
-        let syncs = self.synced != news && now >= self.next_sync;
-        if syncs {
-            (self.synced, self.next_sync) = (news, now + SYNC_PERIOD);
-        }
-        (std::mem::replace(&mut self.written, news) != news || syncs).then(|| {
+        (std::mem::replace(&mut self.written, news) != news).then(|| {
             Box::new(MarkNote {
                 target: self.target.clone(),
                 noted: Noted {
                     header: anchored.clone(),
                     origin: None,
                 },
-                syncs,
+                keying: None,
             })
         })
     }
@@ -207,19 +216,20 @@ impl MarkNote {
     fn write(&self) -> io::Result<()> {
         let Target { disk, key, .. } = &*self.target;
         let name = file_name(MARK_FILE, key);
-        let (file, is_new) = match disk.reopen(&name, PREFIX) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => (disk.create(&name)?, true),
-            file => (file?, false),
+        let file = match disk.reopen(&name, PREFIX) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create(&name)?,
+            file => file?,
         };
-        let bytes = seal(&self.noted, key);
-        if !self.syncs && !is_new {
-            return file.write_at(PROMPT_PLACE, &bytes);
-        }
-        let [first, second] = SYNCED_PLACES.map(|place| {
+        let mut bytes = seal(&self.noted, key);
+        bytes.resize(PLACE_BYTES, 0);
+        let [first, second] = PLACES.map(|place| {
             let held = read_place(&*file, place, key);
             held.ok().flatten().as_ref().map(rank)
         });
-        file.write_at(SYNCED_PLACES[usize::from(second < first)], &bytes)?;
+        file.write_at(PLACES[usize::from(second < first)], &bytes)?;
+        if let Some(keying) = &self.keying {
+            file.write_at(KEYING_PLACE, &seal(keying, key))?;
+        }
         file.sync()?;
         // Until both are in use, whoever made the file may have failed before this.
         match first.and(second) {
@@ -235,8 +245,6 @@ mod tests {
 
     use super::*;
 
-    const MS: Duration = Duration::from_millis(1);
-
     fn key(byte: u8) -> SecretKey {
         SecretKey::from_bytes([byte; 32])
     }
@@ -251,12 +259,11 @@ mod tests {
         }
     }
 
-    /// Each block comes at that many milliseconds.
-    fn disk_after(blocks: &[(u32, Header)]) -> Arc<MemDisk> {
+    fn disk_after(blocks: &[Header]) -> Arc<MemDisk> {
         let disk = MemDisk::new();
         let mut writer = MarkWriter::new(disk.clone(), &key(1));
-        for (at, block) in blocks {
-            (writer.note(block, *at * MS).into_iter()).for_each(|it| it.run());
+        for block in blocks {
+            (writer.note(block).into_iter()).for_each(|it| it.run());
         }
         disk
     }
@@ -268,36 +275,27 @@ mod tests {
 
     #[test]
     fn only_its_platform_reads_the_last_block_that_changed_anything() {
-        let disk = disk_after(&[(0, block(1, 1)), (1, block(2, 2)), (2, block(3, 2))]);
+        let disk = disk_after(&[block(1, 1), block(2, 2), block(3, 2)]);
         assert_eq!([1, 2].map(|it| height(&disk, it)), [Some(2), None]);
     }
 
     #[test]
     fn another_platform_leaves_it_alone() {
-        let disk = disk_after(&[(0, block(1, 1))]);
+        let disk = disk_after(&[block(1, 1)]);
         let mut other = MarkWriter::new(disk.clone(), &key(2));
-        other.note(&block(2, 2), MS).unwrap().run();
+        other.note(&block(2, 2)).unwrap().run();
         assert_eq!([1, 2].map(|it| height(&disk, it)), [Some(1), Some(2)]);
     }
 
     #[test]
-    fn an_empty_block_makes_the_last_mark_durable() {
-        let disk = disk_after(&[(0, block(1, 1)), (1, block(2, 2)), (1000, block(3, 2))]);
-        disk.crash();
-        assert_eq!(height(&disk, 1), Some(3));
-    }
-
-    #[test]
     fn a_later_era_counts_although_its_log_is_shorter() {
-        let disk = disk_after(&[(0, block(9, 1)), (1, block(2, 1 << ERA_SHIFT))]);
+        let disk = disk_after(&[block(9, 1), block(2, 1 << ERA_SHIFT)]);
         assert_eq!(height(&disk, 1), Some(2));
     }
 
-    /// See docs/known-issues.md.
     #[test]
-    #[should_panic(expected = "the last mark is gone")]
-    fn known_issue_a_power_cut_takes_the_last_second_of_noted_marks() {
-        let disk = disk_after(&[(0, block(1, 1)), (1, block(2, 2))]);
+    fn a_power_cut_takes_no_mark() {
+        let disk = disk_after(&[block(1, 1), block(2, 2)]);
         disk.crash();
         assert_eq!(height(&disk, 1), Some(2), "the last mark is gone");
     }

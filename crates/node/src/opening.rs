@@ -68,6 +68,11 @@ impl Opening {
         });
     }
 
+    /// Whether it would go on without what it can't read, if a majority stored blocks.
+    pub fn waits_for_a_majority(&self) -> bool {
+        (self.failure.as_ref()).is_some_and(|it| it.tries >= TRIES_WITH_MAJORITY)
+    }
+
     pub fn on_spread(&mut self, now: Duration) {
         self.sequenced_at = Some(now);
     }

@@ -32,7 +32,7 @@ use crate::{
     message::Errand,
     nonces::Nonces,
     rounds::{Ask, Question},
-    state::Carry,
+    state::{Carry, served_before_a_founding},
 };
 
 /// A node that confirmed here this recently is told of each epoch. The others have another replica.
@@ -319,6 +319,9 @@ impl Registry {
 
     fn hear_objection(&mut self, from: &IncarnationId, is_seated: bool, seen: Mark) {
         let (state, speaker) = (self.state(), self.speaker(from));
+        if speaker.is_some_and(|it| it.has_left) && served_before_a_founding(&state.view, &seen) {
+            return;
+        }
         let is_believed = is_seated
             || speaker.is_some_and(|it| state.believes(&it.candidate, it.has_had_a_slot, &seen));
         // † It answers no fence, so this is all that a recovery hears of it.

@@ -65,10 +65,12 @@ impl Roll {
             || are_most(members(view).filter(|it| !it.leaving), has_answered)
     }
 
-    /// Of those that have read their logs.
-    pub fn has_majority_run_on(&self, proven: &View) -> bool {
+    /// Whether most members have run on without storing this version, so that it was never acknowledged.
+    pub fn disproves(&self, proven: &View, version: u64) -> bool {
+        let lacks_it =
+            |log| matches!(log, Log::Read { tail_version } if tail_version < Some(version));
         has_majority_run_on(proven, |node| {
-            let known = self.answers.get(node).filter(|it| it.1 != Log::Unread);
+            let known = self.answers.get(node).filter(|it| lacks_it(it.1));
             known.map(|it| it.0)
         })
     }

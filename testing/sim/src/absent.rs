@@ -70,3 +70,33 @@ fn a_pause_of_long_ago_does_not_hold_up_a_restart_of_the_replicas() -> Checked {
     assert_eq!(world.serving(), (2, 2));
     Ok(())
 }
+
+#[test]
+fn a_member_that_cannot_read_its_log_answers_with_its_mark_unless_that_is_old() -> Checked {
+    for is_old in [false, true] {
+        let mut world = cluster(3, 0)?;
+        let disk = world.machines[5].disk.clone();
+        world.run_for(SECOND)?;
+        let old = disk
+            .contents()
+            .into_iter()
+            .find(|it| it.0.starts_with("mark-"));
+        world.cut_power([5]);
+        world.boot(5);
+        world.run_for(3 * SECOND)?;
+        world.cut_power(0..6);
+        for (name, bytes) in disk.contents() {
+            if name.starts_with("log-") && !bytes.is_empty() {
+                disk.wear_out(&name, bytes.len() - 1);
+            }
+        }
+        if let Some((name, bytes)) = old.filter(|_| is_old) {
+            disk.plant(&name, bytes);
+        }
+        world.machines[5].tampered_at = Some(world.now);
+        world.boot_all(0..6);
+        world.run_for(15 * SECOND)?;
+        assert_eq!(world.serving().1 >= 2, !is_old);
+    }
+    Ok(())
+}

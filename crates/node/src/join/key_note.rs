@@ -6,11 +6,13 @@ use kedge_core::{crypto::SecretKey, keying::Keying};
 use kedge_store::DiskError;
 
 use super::disk_keys::DiskKeys;
-use crate::{Setup, context::Context, kept_file::KeptFile, sealed_files::KEYS_FILE};
+use crate::{Setup, context::Context, kept_file::KeptFile, mark_note, sealed_files::KEYS_FILE};
 
 pub(crate) struct KeyNote {
     file: KeptFile<Keying>,
     file_key: SecretKey,
+    /// The copy beside the [noted mark](mark_note), in case the file is lost.
+    spare: Option<Keying>,
     /// Whether the file has changed, and is not yet on the disk.
     is_due: bool,
 }
@@ -18,7 +20,9 @@ pub(crate) struct KeyNote {
 impl KeyNote {
     pub fn new(setup: &Setup) -> Self {
         let file_key = setup.sealing_key.subkey("kedge key note", &[]);
+        let spare = mark_note::read_keying(&*setup.disk, &mark_note::file_key(&setup.sealing_key));
         Self {
+            spare: spare.ok().flatten().filter(|it| !it.is_first()),
             file: KeptFile::open(KEYS_FILE, &setup.disk, std::slice::from_ref(&file_key)),
             file_key,
             is_due: false,
@@ -26,7 +30,7 @@ impl KeyNote {
     }
 
     pub fn get(&self) -> Option<&Keying> {
-        self.file.get()
+        self.file.get().or(self.spare.as_ref())
     }
 
     /// Whether it may say something that could not be read yet.

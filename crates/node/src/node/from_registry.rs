@@ -154,9 +154,12 @@ impl Node {
         };
         self.replicas.forgive(slot);
         self.knowledge.is_disputed = false;
+        let is_whole = matches!(view, Some(ViewUpdate::Whole(_)));
         if !self.believes(&stamp, view, &round.known) {
             self.role.step_down();
-            if let Some(seen) = self.knowledge.objection() {
+            if let Some(seen) = self.knowledge.objection()
+                && (is_whole || !self.knowledge.objects_with_a_probation())
+            {
                 self.cx.tell_registry(slot, ToRegistry::Object(seen));
             }
             return;
@@ -209,7 +212,10 @@ impl Node {
     fn believes(&mut self, stamp: &Stamp, update: Option<ViewUpdate>, known: &Known) -> bool {
         self.knowledge.on_offered(update.as_ref());
         (self.knowledge).reconsider(stamp, update.as_ref(), &self.cx.view);
-        if !self.knowledge.check(stamp, known) {
+        if let Some(ViewUpdate::Whole(signed)) = &update {
+            self.knowledge.leave_probation_for(stamp, &signed.view);
+        }
+        if !self.knowledge.check(stamp, known) || !self.knowledge.can_count_on(stamp) {
             return false;
         }
         if let Some(view) = update.and_then(|it| self.knowledge.next_view(it, known, &self.cx)) {

@@ -12,7 +12,7 @@ use kedge_core::{
 };
 
 use super::Node;
-use crate::{Message, Spread};
+use crate::{Message, Spread, opening::Opening};
 
 /// Just over the longest round trip, at first.
 const EAGER_PERIOD: Duration = Duration::from_millis(160);
@@ -45,6 +45,7 @@ pub(super) struct Reaching {
     majority: Option<(Seats, Duration)>,
     /// When this node took up the registry's present branch.
     began_at: Duration,
+    next_answer: Duration,
 }
 
 impl Reaching {
@@ -84,7 +85,7 @@ impl Reaching {
 impl Node {
     pub(super) fn reach_out(&mut self) {
         if !self.is_company() {
-            return;
+            return self.answer_by_the_mark();
         }
         let (now, reaching, fostering) = (self.cx.now, &mut self.reaching, &self.relay.fostering);
         let is_stuck = self.cx.due(reaching.progress_at + TREE_QUIET_AFTER);
@@ -117,7 +118,8 @@ impl Node {
         let mut peers = match reaching.troubled_since {
             Some(since) => {
                 let explores = explores && now >= since + TREE_QUIET_AFTER;
-                if is_stuck && now > since {
+                // A tail takes one more anchor, so the registry should hear of it at once.
+                if is_stuck && (now > since || self.tail().version().is_some()) {
                     self.tell_of_links(since);
                 }
                 self.relay.contacts.call(explores, &self.cx)
@@ -167,6 +169,26 @@ impl Node {
                 .into_iter()
                 .flat_map(|it| it.heard_since(since)),
         );
+        self.send_links(answered);
+    }
+
+    /// A node whose log can't be read answers the roll call with no links, so that it makes no majority.
+    fn answer_by_the_mark(&mut self) {
+        let stored = self.knowledge.stamp.stored;
+        if self.may_vote()
+            && self.knowledge.is_last_mark_confirmed
+            && self
+                .disk
+                .opening()
+                .is_some_and(Opening::waits_for_a_majority)
+            && self.cx.view.branches.on_probation(stored).is_some()
+            && self.cx.every(&mut self.reaching.next_answer, PERIOD)
+        {
+            self.send_links(Seats::default());
+        }
+    }
+
+    fn send_links(&mut self, answered: Seats) {
         let links = Links {
             id: self.cx.now.as_micros() as u64,
             epoch: self.cx.view.epoch,

@@ -302,6 +302,10 @@ impl Node {
             !self.knowledge.is_rolled_back(),
             Refusal::RegistryRolledBack,
         )?;
+        if self.knowledge.is_astray {
+            let why = "it has heard replicas on old disks, and only a new boot can follow the present ones";
+            return Err(Refusal::Rejected(why.into()));
+        }
         require(!self.knowledge.is_disputed, Refusal::Disputed)?;
         self.reason_to_stay_out().map_or(enrolment, Err)?;
         require(

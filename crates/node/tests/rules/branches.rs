@@ -526,18 +526,31 @@ fn a_probation_with_a_revocation_or_a_block_of_its_own_does() {
     }
 }
 
-/// A known issue: see docs/known-issues.md. Within an era, a process can't take a lower epoch or term.
 #[test]
-#[should_panic(expected = "it objects to the true disks")]
-fn known_issue_a_node_that_has_heard_old_disks_objects_to_the_true_ones_of_that_era() {
-    let mut script = Script::serving();
-    let (view, stamp) = (script.view.clone(), script.stamp);
-    script.start_cold(LEAP);
-    script.confirm();
-    (script.view, script.stamp) = (view, stamp);
-    script.start_cold(2 * LEAP);
-    script.confirm();
-    assert!(!has_objected(&script), "it objects to the true disks");
+fn a_node_that_has_heard_old_disks_follows_the_true_ones_or_asks_for_a_restart() {
+    for (leap, must_restart) in [(3 * LEAP, false), (LEAP, true)] {
+        let mut script = Script::serving();
+        let (view, stamp) = (script.view.clone(), script.stamp);
+        script.start_cold(2 * LEAP);
+        script.confirm();
+        (script.view, script.stamp) = (view, stamp);
+        script.start_cold(leap);
+        script.confirm();
+        script.confirm();
+        assert!(!has_objected(&script), "it objects to the true disks");
+        assert_eq!(
+            matches!(script.refusal(), Some(Refusal::Rejected(_))),
+            must_restart
+        );
+        if must_restart {
+            script.reboot();
+            script.confirm();
+            script.confirm();
+        }
+        script.commit_in_term();
+        script.confirm();
+        assert_eq!(script.refusal(), None);
+    }
 }
 
 /// The node's history anchors an order at this time. A founding at 2000 has not heard it, but may know its branch.

@@ -9,7 +9,7 @@ use kedge_core::{format::Format, ids::NodeId, status::Refusal};
 use super::{Census, Seated};
 use crate::{roll::Log, state::State};
 
-/// For a member that runs to read its disk, and become fit to sequence. A restart must end without an admin.
+/// For a member that runs to read its disk, and to have a whole state. A restart must end without an admin.
 const PATIENCE: Duration = Duration::from_secs(15);
 
 pub(crate) enum Tails {
@@ -20,13 +20,13 @@ pub(crate) enum Tails {
 }
 
 impl Tails {
-    /// Whether no member that `counts` may have stored later writes than this one.
-    pub fn lets_lead(&self, node: &NodeId, counts: impl Fn(&NodeId) -> bool) -> bool {
+    /// Whether no member may have stored later writes than this one.
+    pub fn lets_lead(&self, node: &NodeId) -> bool {
         let Self::Known(all) = self else {
             return false;
         };
         let own = all.iter().find(|it| it.1 == *node).map(|it| it.0);
-        own >= all.iter().filter(|it| counts(&it.1)).map(|it| it.0).max()
+        own >= all.iter().map(|it| it.0).max()
     }
 }
 
@@ -54,25 +54,34 @@ impl Census {
     }
 
     pub fn tails(&self, state: &State, now: Duration) -> Tails {
-        let is_due = state.view.format >= Format::V6
-            && self.roll.ended_at.is_none_or(|at| now < at + PATIENCE);
-        let Some(proven) = state.proven_view().filter(|_| is_due) else {
+        let Some(proven) = state
+            .proven_view()
+            .filter(|_| state.view.format >= Format::V6)
+        else {
             return Tails::Known(Vec::new());
         };
-        let members = self.members().filter(|it| may_come_to_store(it.1, now));
-        let logs =
-            Vec::from_iter(members.map(|(_, it)| (self.roll.log_of(&it.slot.node), it.slot.node)));
-        // One of those has stored whatever was acknowledged.
-        let has_read_enough = self.roll.has_majority_run_on(proven);
-        if self.roll.ended_at.is_none()
-            || (!has_read_enough && logs.iter().any(|it| it.0 == Log::Unread))
-        {
+        let Some(is_patient) = self.roll.ended_at.map(|at| now < at + PATIENCE) else {
             return Tails::Unknown;
+        };
+        let mut all = Vec::new();
+        for (_, member) in self.members().filter(|it| may_come_to_store(it.1, now)) {
+            let is_whole = member
+                .live_report(now)
+                .is_some_and(|it| it.height.is_some());
+            match self.roll.log_of(&member.slot.node) {
+                Log::Unread if is_patient && !self.roll.disproves(proven, u64::MAX) => {
+                    return Tails::Unknown;
+                }
+                // One that is only cut off from its peers is waited for, however long that takes.
+                Log::Read {
+                    tail_version: Some(version),
+                } if (is_patient || is_whole) && !self.roll.disproves(proven, version) => {
+                    all.push((version, member.slot.node))
+                }
+                _ => {}
+            }
         }
-        Tails::Known(Vec::from_iter(logs.into_iter().filter_map(|it| match it {
-            (Log::Read { tail_version }, node) => Some((tail_version?, node)),
-            (Log::Unread, _) => None,
-        })))
+        Tails::Known(all)
     }
 }
 

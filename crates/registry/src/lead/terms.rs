@@ -315,9 +315,7 @@ impl Terms {
             (cx.census.anchored_at).is_some_and(|at| cx.since(at) < SEQUENCER_SILENT_FOR);
         let tails = cx.census.tails(cx.state(), cx.now);
         // † Any other's first block would take the place of writes that may have been acknowledged.
-        let has_longest_log = |it: &Seated| {
-            tails.lets_lead(&it.slot.node, |other| !self.failed_at.contains_key(other))
-        };
+        let has_longest_log = |it: &Seated| tails.lets_lead(&it.slot.node);
         let members = cx.census.members().filter(|it| has_longest_log(it.1));
         let ranked = members.filter_map(|(&id, node)| {
             let report = node.live_report(cx.now)?;

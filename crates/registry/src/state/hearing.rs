@@ -17,11 +17,9 @@ use crate::candidate::Candidate;
 impl State {
     /// † A cap, a deprecated release or another process in its slot says nothing about its honesty.
     pub fn believes(&self, candidate: &Candidate, has_had_a_slot: bool, seen: &Mark) -> bool {
-        // It dates its memory by its last service, which an admin's slow clock puts above a later founding's number.
-        let is_given_up = self.view.branches.foundings().any(|it| {
-            (seen.founding).is_some_and(|own| it.weighed.founding < own && own <= it.began_ms)
-        });
-        let was_trusted = has_had_a_slot && !is_given_up && self.may_have_gone_back_on(seen.epoch);
+        let was_trusted = has_had_a_slot
+            && !served_before_a_founding(&self.view, seen)
+            && self.may_have_gone_back_on(seen.epoch);
         (self.knows_papers_of(candidate) || was_trusted)
             && self.revoked(candidate.node, Some(candidate)).is_empty()
     }
@@ -75,4 +73,11 @@ impl State {
             .chain([Subject::Node(node)]);
         Vec::from_iter(subjects.filter(|it| self.view.policy.is_revoked(it)))
     }
+}
+
+/// A node that gets no view dates its memory by its last service, which an admin's slow clock puts above a later founding's number.
+pub(crate) fn served_before_a_founding(view: &View, seen: &Mark) -> bool {
+    view.branches.foundings().any(|it| {
+        (seen.founding).is_some_and(|own| it.weighed.founding < own && own <= it.began_ms)
+    })
 }

@@ -35,6 +35,7 @@ use std::{
 
 pub use custody::Beginning;
 pub(crate) use descent::Leap;
+pub(crate) use hearing::served_before_a_founding;
 use history::History;
 use kedge_consensus::{BadSnapshot, StateMachine};
 use kedge_core::{

@@ -233,3 +233,26 @@ fn former_admins_node_is_heard_only_with_a_signed_view_that_seats_it() {
         assert_eq!(is_heard(&mut world, objection()), starts_cold);
     }
 }
+
+#[test]
+fn a_removed_stranger_stops_nothing_although_the_admins_clock_was_slow() {
+    let mut world = World::serving(4);
+    world.must(Action::Remove(vec![world.nodes[3].id()]));
+    world.until(5000, |it| it.members() == 3);
+    world.script([3], |it| it.withholds_registration = true);
+    let served_ms = world.unix_ms();
+    let order = world.recovery(|it| (it.accept_loss, it.clock_ms) = (true, it.clock_ms - 300_000));
+    await_done(&mut world, &order);
+    let (node, keys) = (&world.nodes[3], &world.keys);
+    let enclave = keys.enclave(&node.credential, &node.release);
+    let attestation = keys.attest(&enclave, node.boot.id, kedge_core::session::NO_SLOT);
+    let registration = node.registration(attestation);
+    for (time_ms, counts) in [(served_ms, false), (served_ms + 300_000, true)] {
+        let seen = Mark::of_epoch(0, 1 << 35).dated(Some(time_ms));
+        let relation = world.view().relate(&world.nodes[3].id(), &seen);
+        assert_eq!(relation, kedge_core::foundings::Relation::Forked);
+        world.send(3, registration.clone());
+        world.run(1000);
+        assert_eq!(is_heard(&mut world, ToRegistry::Object(seen)), counts);
+    }
+}

@@ -249,3 +249,32 @@ fn nothing_is_read_before_a_stored_write_is_anchored_again() {
         assert_eq!(reads.max(), Some(tail_version.is_none()));
     }
 }
+
+#[test]
+fn a_member_with_a_stored_write_that_cannot_anchor_is_passed_over_only_if_the_rest_have_run_on() {
+    for have_run_on in [false, true] {
+        let mut world = World::serving(3);
+        world.script([2], |it| (it.tail_version, it.anchors) = (Some(7), false));
+        match have_run_on {
+            true => restart_replicas(&mut world),
+            false => power_cut(&mut world, 3),
+        }
+        world.run(30_000);
+        assert_eq!(world.sequencer() == Some(2), !have_run_on);
+    }
+}
+
+/// See docs/known-issues.md.
+#[test]
+#[should_panic(expected = "it goes on without")]
+fn known_issue_a_stored_write_is_dropped_if_its_member_stops_again() {
+    let mut world = World::serving(3);
+    world.script([2], |it| (it.tail_version, it.anchors) = (Some(7), false));
+    power_cut(&mut world, 3);
+    world.stop_nodes([2]);
+    world.run(20_000);
+    assert!(
+        !matches!(world.sequencer(), Some(0 | 1)),
+        "it goes on without"
+    );
+}

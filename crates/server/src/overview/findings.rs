@@ -86,7 +86,10 @@ pub fn removal(removal: &Removal, status: &Status) -> Finding {
     finding(
         Health::Degraded,
         format!("the removal of {leaving} waits: {state}"),
-        format!("bring back {missing}, or run `kedge node remove --cancel`"),
+        format!(
+            "bring back {missing}, or run `kedge node remove --cancel`{}",
+            super::roll::way_past_a_removal(status)
+        ),
     )
 }
 

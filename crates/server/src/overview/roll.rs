@@ -1,6 +1,9 @@
 //! The members that a restarted cluster waits for.
 
-use kedge_core::view::SlotState;
+use kedge_core::{
+    status::{Refusal, Report},
+    view::SlotState,
+};
 use kedge_registry::admin::Status;
 
 use super::finding::{Finding, Health, finding, some_of};
@@ -16,7 +19,31 @@ pub(super) fn of_awaited(status: &Status) -> Option<Finding> {
         let may_stay = it.state == SlotState::Member && !it.leaving && !status.view.is_banned(it);
         may_stay && !awaited.contains(&it.node)
     });
+    let step = format!("{step}{}", way_past_a_removal(status));
     would_one_stay.then(|| finding(Health::Down, problem, step))
+}
+
+/// More advice, if no node has caught up since a cold start. A removal then can't end, unless they lack only empty blocks.
+pub(super) fn way_past_a_removal(status: &Status) -> &'static str {
+    let live = status.nodes.iter().filter(|it| it.live);
+    let mut reports = live.filter_map(|it| it.report.as_ref()).peekable();
+    let lacks_the_head = |it: &Report| {
+        matches!(it.refusal, Some(Refusal::CatchingUp | Refusal::DataMissing))
+            && it.height < Some(status.stamp.head.height)
+    };
+    // Among a majority, one has it.
+    let are_few = 2 * reports.clone().count() <= status.margin.members as usize;
+    let is_cold = status
+        .view
+        .branches
+        .on_probation(status.stamp.stored)
+        .is_some();
+    match is_cold && are_few && reports.peek().is_some() && reports.all(lacks_the_head) {
+        true => {
+            "; a removal ends only once the running nodes have caught up, so if they don't, run `kedge recover --accept-loss` first"
+        }
+        false => "",
+    }
 }
 
 /// Only a note.

@@ -451,6 +451,18 @@ fn a_former_member_is_heard_although_only_former_admins_have_certified_it() {
     assert!(!status.objectors.is_empty(), "it stops nothing");
 }
 
+/// See docs/known-issues.md. Only its view could show that former admins have not just made it.
+#[test]
+#[should_panic(expected = "runs, and remembers it")]
+fn known_issue_a_node_that_is_turned_away_for_its_admins_is_not_heard_without_its_view() {
+    let mut stage = cluster(3, 0).unwrap();
+    turn_a_witness_away(&mut stage).unwrap();
+    stage.strike_as(0, "... ...o");
+    stage.lose_view(3);
+    stage.strike_as(0, "... ...r");
+    stage.pass(10 * SECOND).unwrap();
+}
+
 #[test]
 fn a_node_that_was_turned_away_is_heard_once_the_present_admins_certify_it() -> Checked {
     ends_in(SHOWN, 1, 3, |stage| {
@@ -488,6 +500,16 @@ fn a_plain_recovery_waits_for_a_node_that_the_admins_in_its_own_note_turn_away()
         stage.demand_recovery()?;
         stage.reads_back(write)
     })
+}
+
+/// With the copy of `keys` that follows its marks.
+fn lose_view_and_keys(disk: &kedge_testkit::MemDisk) {
+    disk.remove("view").and(disk.remove("keys")).unwrap();
+    let mark = disk
+        .contents()
+        .into_keys()
+        .find(|it| it.starts_with("mark-"));
+    disk.truncate(&mark.unwrap(), 8192);
 }
 
 /// Every machine is off afterwards.
@@ -551,10 +573,8 @@ fn a_recovery_opens_a_disk_whose_keys_every_server_has_forgotten() -> Checked {
     stage.reads_back(write)
 }
 
-/// See docs/known-issues.md. Its node stops the cluster, and the admins are shown the loss.
 #[test]
-#[should_panic(expected = "the last write is gone")]
-fn known_issue_no_recovery_opens_a_disk_that_has_lost_its_view_and_many_keys() {
+fn a_nodes_mark_leads_to_its_keys_too() {
     lose_what_leads_to_the_keys(&["view", "keys"], PAST_THE_TRIED_KEYS).unwrap();
 }
 

@@ -1,6 +1,6 @@
 //! A recovery's [roll call](crate::roll).
 
-use kedge_core::ids::NodeId;
+use kedge_core::{format::Format, ids::NodeId};
 
 use super::{
     Review,
@@ -54,8 +54,11 @@ impl Review<'_> {
         // A registry that was in dispute already seats new boots without any probation.
         let own = it.view.and_then(|hash| self.panel.view(&hash));
         let has_served = own.is_some_and(|view| view.seat_of(&it.id).is_some());
+        let has_shown_its_mark = (own.zip(it.stamp)).is_some_and(|(view, stamp)| {
+            view.format >= Format::V6 && stamp.is_of_last_boot(node, view)
+        });
         // † A view says nothing of the writes in its log.
-        (has_served || it.disk.is_some()).then(|| Answer {
+        (has_served || has_shown_its_mark || it.disk.is_some()).then(|| Answer {
             unbroken: (has_served && !it.was_paused).then_some(it.id),
         })
     }

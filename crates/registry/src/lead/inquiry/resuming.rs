@@ -24,7 +24,7 @@ use super::{
 use crate::{
     admin::Loss,
     lead::chains::{Chain, Chains, Member, era_of, granted_terms},
-    state::{Leap, NewBranch, Onset, Resumption},
+    state::{Leap, NewBranch, Onset, Resumption, served_before_a_founding},
 };
 
 /// Versions of later eras are no longer exact as JSON's numbers.
@@ -195,6 +195,7 @@ impl Review<'_> {
         let has_say = |(node, seen): &(NodeId, Mark)| {
             !is_revoked(&self.cx.state().view, node)
                 && self.panel.judge.relate(node, seen) != Relation::GivenUp
+                && !served_before_a_founding(self.panel.judge, seen)
         };
         self.inquiry
             .witnesses

@@ -7,7 +7,8 @@ use kedge_registry::admin::{Action, Recover, Revocation};
 use kedge_store::Disk;
 
 use super::{
-    ANY, LARGE, PAST_THE_TRIED_KEYS, SHOWN, cluster, excused, large_values, write_under_new_keys,
+    ANY, LARGE, PAST_THE_TRIED_KEYS, SHOWN, cluster, excused, large_values, lose_view_and_keys,
+    write_under_new_keys,
 };
 use crate::{
     clients::{Kind, PROBE_CLIENT},
@@ -78,7 +79,7 @@ fn a_node_without_view_and_keys_stops_the_cluster_and_its_loss_is_shown() -> Che
     stage.pass(3 * SECOND)?;
     write_under_new_keys(&mut stage, 0)?;
     let disk = stage.world.machines[machine].disk.clone();
-    disk.remove("view").and(disk.remove("keys")).unwrap();
+    lose_view_and_keys(&disk);
     disk.sync().unwrap();
     stage.world.forks().node_is_damaged(machine, true);
     stage.world.forks().node_forgets_its_writes(machine);

@@ -237,7 +237,7 @@ fn files_that_a_node_could_not_read_do_not_come_back_with_their_keys() -> Checke
     let machine = stage.world.nodes().end - 1;
     let disk = stage.world.machines[machine].disk.clone();
     let unread = disk.list().unwrap();
-    disk.remove("view").and(disk.remove("keys")).unwrap();
+    super::lose_view_and_keys(&disk);
     disk.sync().unwrap();
     stage.world.forks().node_is_damaged(machine, true);
     stage.strike_as(0, "bbb bbo");
