@@ -18,6 +18,7 @@ That one sends the same bodies again under headers of its own term, has them anc
 **What failed.** My first version let any sequencer send its own tail at any format, with no help from the registry. In ordinary seed 75, a read on probation found a lock expired, and the tail then renewed it.
 So it needs format 6, where reads wait. A branch now also notes the time at which the registry stopped, and a block that it would have refused by then is dropped.
 A model, as a tester, then lost the write by cutting its holder from its peers for 6 s: the leader passed over a holder that had failed as sequencer. It now waits, unless most members have run on without that block, which shows that it was never acknowledged.
+Ordinary seed 5008969 renewed an expired secret once more. Its block was made after the cold start, beside reads, by a sequencer that then failed. The registry saw that term end, so such a block is no tail.
 
 **What stays.** A restart must end without an admin. So the leader does without a member that stops again after its answer, or has no whole state within 15 s. That loses a write only if every other disk with it went back.
 If no block can be anchored for 15 s, reads begin without the members that have not answered. A tail that one brings after that could still renew a secret that was seen to expire.

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_core::{
     audit::WriteRecord,
+    branches::are_near,
     format::Format,
     log::{Block, ERA_SHIFT, Header, Key, Space},
     session::{MAX_LIFETIME_LAG_MS, Stamp},
@@ -27,9 +28,15 @@ impl Tail {
         let Some(first) = first.filter(|_| view.format >= Format::V6) else {
             return Self::default();
         };
+        // The cold start that ended a block's term, unless the registry saw that end.
+        let cut_short_by = |block: &Header| {
+            let mut starts = view.branches.0.iter().filter(|it| it.epoch >= first.epoch);
+            let start = starts.rfind(|it| it.after.term <= block.term)?;
+            (!are_near(start.term, block.term)).then_some(start)
+        };
         let mut stored = store.stored_headers();
         // † A term that the registry saw end anchored nothing more, and revocations have relied on that.
-        stored.retain(|it| it.term >= first.after.term);
+        stored.retain(|it| cut_short_by(it).is_some());
         stored.retain(|it| it.version >> ERA_SHIFT <= view.era.into());
         stored.sort_by_key(|it| it.height);
         let mut joined = BTreeMap::new();
@@ -46,8 +53,10 @@ impl Tail {
         let mut chain = Vec::from_iter(chain.cloned());
         chain.reverse();
         let mut changed = BTreeSet::new();
-        let late =
-            (chain.iter()).position(|it| was_too_late(it, first.stopped_ms, store, &mut changed));
+        let late = (chain.iter()).position(|it| {
+            let stopped_ms = cut_short_by(it.header()).unwrap_or(first).stopped_ms;
+            was_too_late(it, stopped_ms, store, &mut changed)
+        });
         chain.truncate(late.unwrap_or(chain.len()));
         while chain.pop_if(|it| it.entries().len() == 0).is_some() {}
         Self(chain)

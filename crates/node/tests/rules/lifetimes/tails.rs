@@ -69,6 +69,18 @@ fn it_drops_a_block_whose_term_the_registry_saw_end() {
 }
 
 #[test]
+fn it_drops_a_block_of_a_term_that_began_after_the_cold_start() {
+    let mut scene = Scene::new();
+    scene.run();
+    scene.lead_after_a_cold_start(START);
+    scene.clock_ms = Some(START + DAY);
+    let stored = scene.store(put("name", None));
+    scene.script.outputs.clear();
+    scene.script.begin_term(ME);
+    assert!(!scene.keeps(&stored));
+}
+
+#[test]
 fn it_drops_a_block_that_was_too_late_when_the_registry_stopped() {
     for (ttl_seconds, late_ms, is_kept) in [
         (60, 5000, true),
