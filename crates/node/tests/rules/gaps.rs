@@ -309,9 +309,7 @@ fn a_node_steps_over_a_recoverys_empty_blocks_unless_it_has_missed_a_write() {
     assert!(steps(0) && !steps(2));
 }
 
-#[test]
-fn a_node_that_has_only_stored_the_last_write_applies_it_and_steps_on_durably() {
-    let mut script = Script::serving();
+fn store_a_write(script: &mut Script) -> Block {
     let effects = store::history(1, 1).blocks[0].effects().to_vec();
     let header = Header {
         version: effects[0].version(),
@@ -320,6 +318,27 @@ fn a_node_that_has_only_stored_the_last_write_applies_it_and_steps_on_durably() 
     };
     let written = Block::new(header, effects, Vec::new());
     script.spread(&written);
+    written
+}
+
+#[test]
+fn a_stored_write_is_not_taken_for_anchored_by_a_later_terms_block_of_the_same_state() {
+    let mut script = Script::serving();
+    let written = store_a_write(&mut script);
+    let again = Header {
+        term: written.header().term + 1,
+        ..written.header().clone()
+    };
+    script.stamp.term = again.term;
+    let last = child_of(child_of(&again).header());
+    script.anchor(&last);
+    assert!(!steps_to(&mut script, &last) && !script.has_applied(&written));
+}
+
+#[test]
+fn a_node_that_has_only_stored_the_last_write_applies_it_and_steps_on_durably() {
+    let mut script = Script::serving();
+    let written = store_a_write(&mut script);
     let last = child_of(child_of(written.header()).header());
     script.anchor(&last);
     assert!(steps_to(&mut script, &last) && script.has_applied(&written));
