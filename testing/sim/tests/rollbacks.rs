@@ -5,13 +5,12 @@ use std::{collections::BTreeMap, num::NonZeroUsize};
 use kedge_sim::{rollbacks, run_many};
 
 /// Rarer events have scripts.
-const KINDS: [&str; 8] = [
+const KINDS: [&str; 7] = [
     "partings",
     "recoveries, plain",
     "recoveries with a shown loss",
     "admins replaced",
     "nodes added",
-    "silent members dropped",
     "views saved after a cold start",
     "named keys' versions",
 ];
@@ -21,7 +20,7 @@ const BATCH: u64 = 20;
 fn no_rounds_of_rollbacks_break_a_promise() {
     let threads = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let (mut last, mut counts) = (None, BTreeMap::<String, u64>::new());
-    // Only about one seed in 25 drops a member, so it may take several batches to see each kind.
+    // Only about one seed in 25 drops a member, so it may take several batches to see that.
     for first in (0..).step_by(BATCH as usize) {
         assert!(first < 10 * BATCH, "{counts:#?}");
         run_many(rollbacks::run, first..first + BATCH, threads.min(8), |it| {
@@ -35,7 +34,9 @@ fn no_rounds_of_rollbacks_break_a_promise() {
             }
             last = Some(it);
         });
-        if KINDS.iter().all(|it| counts.get(*it) > Some(&0)) {
+        let is_seen = |kind: &str| counts.get(kind) > Some(&0);
+        assert!(KINDS.into_iter().all(is_seen), "{counts:#?}");
+        if is_seen("silent members dropped") {
             break;
         }
     }

@@ -34,7 +34,12 @@ fn problems(cluster: &Cluster) -> Value {
         .iter()
         .flat_map(|chain| chain["problems"].as_array().unwrap());
     let problems: Vec<_> = problems.collect();
-    assert_eq!(ran.code, Some(i32::from(!problems.is_empty())));
+    let code = match (problems.is_empty(), report["killed"] == json!([])) {
+        (false, _) => 1,
+        (true, false) => 3,
+        (true, true) => 0,
+    };
+    assert_eq!(ran.code, Some(code));
     json!(problems)
 }
 
