@@ -171,7 +171,8 @@ impl Command {
                     &status.view.policy,
                     Action::Restore(Revocation::ClientCa(id)),
                 );
-                if let Err(why) = check_revives_none(policy, &policy.revoked_cas[&id])
+                if let Some(ca) = policy.revoked_cas.get(&id)
+                    && let Err(why) = check_revives_none(policy, ca)
                     && check_order(policy, &action).is_ok()
                     && !shared
                 {
