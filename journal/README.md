@@ -280,6 +280,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Watchers heard twice of a kept delete](bugs/a-kept-secret-was-deleted-twice.md)
 - [A key that was destroyed at format 4 did not keep its numbers](bugs/a-key-destroyed-at-format-4-left-nothing.md)
 - [A key did not match its own backup](bugs/a-key-did-not-match-its-own-backup.md)
+- [A key refused the KMS blobs of its restored copy](bugs/a-key-refused-its-copys-blobs.md)
 - [A killed node's trail passed for whole](bugs/a-killed-nodes-trail-passed-for-whole.md)
 - [A lab test failed now and then for a taken port](bugs/a-lab-test-took-the-other-labs-port.md)
 - [A late KMS change undid a later one](bugs/a-late-kms-change-undid-a-later-one.md)
@@ -513,6 +514,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A second import replaced a write that was made here](bugs/import-replaced-a-write-here.md)
 - [An imported version that was destroyed had the next one's version](bugs/imported-versions-shared-a-number.md)
 - [Backups that the present holders could not restore](bugs/increment-after-escrow-change.md)
+- [After a rollback, two old versions with equal bytes were taken for copies](bugs/inherited-versions-were-taken-for-copies.md)
 - [The install guide broke its own first sentence](bugs/install-guide-let-one-admin-in.md)
 - [An interrupted `restore --dev` became a cluster with another secret](bugs/interrupted-restore.md)
 - [Two subjects got one URI, and some listed keys logged nobody in](bugs/issuer-keys-misread.md)
@@ -662,18 +664,31 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [One app's lost record stopped every app](bugs/one-apps-lost-record-stopped-the-others.md)
 - [A recovery left a disk shut that it could have opened](bugs/a-recovery-left-a-disk-shut.md)
 - [A borrowed read was answered after a long pause](bugs/a-loan-outlasted-a-pause.md)
+- [Python's long write never ended on a narrow link](bugs/a-long-write-timed-out-in-python.md)
+- [A node's mark could not stand in for its log](bugs/a-mark-was-too-weak-to-answer.md)
 - [A clock that had been mended stayed outvoted](bugs/a-mended-clock-stayed-outvoted.md)
+- [A node applied its old copy of blocks that had been proposed again](bugs/a-node-applied-its-old-copy-of-a-tail.md)
+- [A node that had heard old disks objected to the true ones](bugs/a-node-objected-to-the-true-disks.md)
+- [After a cut, a node went back to replicas that were behind](bugs/a-node-went-back-to-a-replica-that-was-behind.md)
+- [A pending put lost the previous value](bugs/a-pending-put-lost-the-previous-value.md)
+- [A full quota refused `DeleteSecret`](bugs/a-quota-refused-delete-secret.md)
 - [After a raise, a returning node took the registry for rolled back](bugs/a-raise-looked-like-a-rollback.md)
 - [A recovery believed a majority that had been cut off](bugs/a-recovery-believed-cut-off-members.md)
 - [The state that a recovery went on from stayed set aside](bugs/a-recoverys-own-state-stayed-aside.md)
 - [A process that was removed or replaced never objected](bugs/a-removed-process-never-objected.md)
+- [A renewal could overwrite a new credential](bugs/a-renewal-overwrote-a-new-credential.md)
 - [A repeat entered the app of a restarted agent](bugs/a-repeat-entered-a-restarted-agents-app.md)
 - [Before format 6, a repeated create dropped its period](bugs/a-repeated-create-dropped-its-period.md)
 - [The repeat of an interrupted restore disabled a key in use](bugs/a-repeated-restore-disabled-a-live-key.md)
 - [A recovery that had been replaced waited for ever](bugs/a-replaced-recovery-waited-for-ever.md)
+- [`restore --app` took a lifetime that ended seconds later for the backup's](bugs/a-restore-took-a-near-end-for-the-same.md)
+- [A restored serial number stayed revoked](bugs/a-serial-stayed-revoked-in-another-app.md)
 - [The retry of a stage's removal reported a failure](bugs/a-stages-removal-failed-at-its-retry.md)
+- [Python's watch ended with its certificate](bugs/a-watch-ended-with-its-certificate.md)
 - [After a long pause, a replica that had missed it vouched for the old time](bugs/a-withheld-vote-left-old-votes-standing.md)
 - [An import stopped a live key at a destroyed key's number](bugs/an-import-stopped-at-a-destroyed-number.md)
+- [A history that 0.5.0's command had imported was called a conflict](bugs/an-old-commands-import-was-a-conflict.md)
+- [An older version's undelete ended `DeleteSecret`, or brought it back](bugs/an-undelete-ended-or-revived-delete-secret.md)
 - [`node restore` did not bring a node back after `admin set`](bugs/restored-node-stays-out.md)
 - [`restore --app` added its waits to lifetimes](bugs/restored-tokens-outlived-their-ends.md)
 - [Sixteen restores took versions past 2^53](bugs/restores-used-up-the-versions.md)
@@ -726,6 +741,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Sweeps of expiries slow other apps, and make none late](bugs/sweeps-of-expiries-slow-others.md)
 - [Four tests that a paused machine failed](bugs/tests-that-a-paused-machine-failed.md)
 - [The 66th restore of one backup began above 2^53](bugs/the-66th-restore-passed-2-to-the-53.md)
+- [The removal that `status` advised could not end](bugs/the-advised-removal-could-not-end.md)
 - [The agent dropped a write's date if that was ahead](bugs/the-agent-dropped-a-later-date.md)
 - [The shipped HAProxy file cut writes at a planned stop](bugs/the-balancer-cut-a-planned-stop.md)
 - [The shipped HAProxy file never failed over to another region](bugs/the-balancer-never-went-abroad.md)
@@ -733,6 +749,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A kept delete and its versions disagreed](bugs/the-bin-and-its-versions-disagreed.md)
 - [The tests' Kubernetes API server never came up](bugs/the-tests-api-server-never-came-up.md)
 - [Eleven mutations had stopped testing their rules](bugs/later-rules-masked-mutations.md)
+- [What an agent of 0.5.0 still gets wrong about deleted secrets](bugs/limits-of-old-agents.md)
 - [The tests' fake beacon died of a stray datagram](bugs/the-fake-beacon-died-of-a-stray-datagram.md)
 - [The first root opened later audit records](bugs/the-first-root-opened-later-records.md)
 - [A cut-off node lost its last refusal over HTTP/2](bugs/the-last-refusal-over-http2-was-lost.md)
@@ -772,9 +789,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Patches crowded each other out, and a refused encryption made a key](bugs/vault-small-faults.md)
 - [A token that was asked for with limits had every right, for ever](bugs/vault-token-limits.md)
 - [A change of metadata erased a secret that a wrong time had hidden](bugs/vault-write-erased-a-hidden-secret.md)
+- [Vault's delete barred a first lifetime](bugs/vaults-delete-barred-a-lifetime.md)
 - [Vault's larger ciphertexts never opened](bugs/vaults-large-ciphertexts-never-opened.md)
 - [Transit heeded fields that Vault passes over](bugs/vaults-signatures-were-called-false.md)
 - [A write of several secrets refused `X-Vault-Token`](bugs/vaults-token-could-not-write-several.md)
+- [Versions that a setting or a stage had kept got a put refused](bugs/versions-that-others-had-asked-for-refused-a-put.md)
 - [A volume that was mounted late lost the writes that followed](bugs/volume-mounted-late.md)
 - [A watch that resumed from before a share didn't tell of it](bugs/watch-from-before-a-share.md)
 - [A watch skipped its first changes after a lapsed lease](bugs/watch-skips.md)
