@@ -181,6 +181,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Checking what clients are told](true-answers.md)
 - [Rights' lives](rights-lives.md)
 - [Leads on recovery, upgrades, disks, rights and audit](leads-on-recovery-and-access.md)
+- [Leads on revocations and the audit trail](leads-on-access.md)
 
 ## Measuring
 - [An honest measure](an-honest-measure.md)

@@ -79,22 +79,49 @@ Nine cases restart everything with a member off, and expect service. Eight now s
   It passes here, and fails on 0.5.0, if the absent node joins the first restart, stops before the write, and gets its earlier disk back.
 - These pass with the standing excuse signed at boot, and nothing else changed: `node-without-view-and-keys-is-not-heard`, `recover-picks-a-fork-unasked`, `silent-loss-after-registry-rollback`, `era-given-out-twice`, `two-futures`, `given-up-nodes-win`, `given-up-admin-rules` and `admin-in-office-locked-out`.
 
+## The third batch of fixes
+It added the independent checks of [progress](progress-while-faults-last.md), [answers](true-answers.md) and [rights](rights-lives.md). Each fails on 0.5.0.
+Its authors saw `used-certificate-ends` and `migration-shuts-out-a-replica` pass. Nobody ran all 103 cases afterwards.
+
+| Tester of | Finds |
+|---|---:|
+| The core, after the second batch | 5 |
+| Clients, likewise | 3 |
+| The operator's tools, likewise | 5 |
+| Earlier leads | 0 |
+| Lost records, `rollback` and time votes | 5 |
+| Cold starts and removed nodes | 1 |
+| Keys, revocations and the audit trail | 6 |
+| Full disks | 3 |
+
+No tester has seen what followed d3a59315. Several authors did not see each new test fail without its fix.
+
+Long runs of the simulator found more regressions than the testers of the same changes did. Run 6,000 disasters and 20,000 ordinary seeds after any change to cold starts: the author's 165 and 500 were clean.
+
+| Run | Result |
+|---|---|
+| 8,000 disasters from 300,000, before this batch's changes to cold starts | Clean |
+| 6,000 ordinary seeds from 4,000,000, likewise | [One failed](bugs/a-raise-looked-like-a-rollback.md) |
+| 6,000 disasters from 400,000 at fe79e5bd | Seven failed. They pass at d15b356d, which has fixes for them, but also deals each seed anew |
+| About 17,000 ordinary seeds from 5,000,000, likewise | Two wrong answers, both from [proposing stored writes again](bugs/a-cold-start-dropped-a-stored-write.md), and mended. Three needed `--accept-loss`, which is over the cap, and are not traced |
+| 8,000 seeds of lasting faults at 1380ed01 | Clean |
+| 1,000 lives of keys, before 28f52844 | Clean |
+| 1,500 lives of secrets | Two differ: a needless version, and probably the known issue on quotas |
+| The 169 cases of earlier releases, at f6ce2d56 | 160 pass. Eight meet the roll call: the seven above and `fence-never-lifted`. `keeper-locks-out-others` found no name with a lower hash |
+| The 20 faults and 51 inputs, likewise | All pass |
+
 ## What to take first
-1. Lost writes: a running node that hears of its removal or replacement never objects, and a node drops a block whose anchor it never heard of. Then the other rows.
-2. The known issues without a test. Each needs a fix or an expected failure.
-3. Under the standing excuse, old disks that differ only by empty blocks now serve. The guard against that was removed for the roll call.
-4. New testers for the last mending of every group.
-5. The independent checks for reads, progress and rights, which nobody has written yet.
-6. One lost record still stops every app. The frozen node, the first root and the certificate that ends in use are open.
+1. Long runs of all three kinds on the newest commit. Proposing stored writes again has caused two wrong answers under ordinary faults, and left a third as a known issue. If it causes more, undo it: the loss that it prevents takes a rollback of most disks.
+2. Disaster seed 500790 at d15b356d: a node that was given up stops the cluster.
+3. The known issues without a test. Each needs a fix or an expected failure. For the needless version, try comparing whole seconds in `has_end` of `restore/app.rs`.
+4. A filled disk that must copy or repair, and [what the last reading found looser](checks-changed-since-0.5.0.md).
+5. The release's own checks: all cases, the mutations, the fuzzers, a soak, and the install from a fresh clone.
 
 ## Not traced
-- At a load average near 190, `a_frozen_node_behind_a_frozen_relay_is_revoked` and `a_frozen_node_beside_a_frozen_sequencer_is_revoked` each reported data sent to the revoked node 20 s after its revocation.
-  In both, the frozen relay was the sequencer. It may have released older writes at its thaw, which P3 allows, but that is a guess, and [a like report](a-write-sent-again.md) was once a real fault. Making the sequencer the relay on purpose would settle it.
-- `a_region_reads_about_a_second_after_a_cut…` failed whenever a change dealt its messages anew. [The fix](bugs/a-cut-made-a-node-too-patient.md) was the one of three that passed, by 40 ms.
-- At a like load, the witness's short run was not safe 90 s after its crowd grew to 24. Its logs are lost.
-- In disaster seed 101074 of a build since changed, a recovery never ended: the leader proposed without end after a second adoption. `has_new_revocations` may never settle.
-- Disaster seed 201677: a recovery on empty replicas never ends. Two nodes run, and `status` calls them silent. Perhaps they refuse a registry that has adopted the third node's former admins.
-- Disaster seed 200168: "follows no block", after a recovery went on from a damaged block. The oracle may never have seen that block whole.
+- At a load average near 190, the witness's short run was not safe 90 s after its crowd grew to 24. Its logs are lost. It failed again while the machine's disk was full.
+- In disaster seed 101074 of a build since changed, a recovery never ended: the leader proposed without end after a second adoption. `has_new_revocations` may never settle. The seed passes at 3397531a and 58218111.
+
+Seed 201677 was [a real bug](bugs/a-replaced-recovery-waited-for-ever.md). In 200168 the oracle had never seen a block that was sent only to nodes that were off. It now notes blocks when they are sent.
 
 ## Leads
 - A fast clock in a history that was given up can stop the cluster needlessly. A step over empty blocks ends live watches. `unread-…` folders pile up.
@@ -105,7 +132,7 @@ Nine cases restart everything with a member off, and expect service. Eight now s
 - An interrupted `restore --key` that adds over seven versions to a key in use may apply the backup's disabling and period when it is repeated.
 - A node that is dropped just before most members die returns only as a joiner.
 - `Query::Changed` checks its span and the format before the caller's right, so such a refusal leaves no audit record.
-- Nothing tests that reads wait for a stalled sealer. Nothing caps how often the simulated admins give up awaited members. The lab's model of when a majority must serve does not know the roll call, and no soak has run since.
+- Nothing tests that reads wait for a stalled sealer. The lab's model of when a majority must serve does not know the roll call, and no soak has run since.
 
 ## A fix that was left out
 This lets some clients that lost nothing go on after a plain recovery. It passed its scripts, but had no seeds and no review.
