@@ -112,7 +112,8 @@ Long runs of the simulator found more regressions than the testers of the same c
 
 ## What to take first
 1. Long runs of all three kinds on the newest commit. Proposing stored writes again has caused two wrong answers under ordinary faults, and left a third as a known issue. If it causes more, undo it: the loss that it prevents takes a rollback of most disks.
-2. Disaster seed 500790 at d15b356d: a node that was given up stops the cluster.
+2. Disaster seeds 500790 and 502781 at d15b356d: a node that was given up and then removed stops the cluster, under an admin's slow clock. It objects before it has attested again. A fix that has had no seeds: in `hear_objection`, also take `state.departure(from)` for having left.
+   Lasting seed 102171 at aaa9c73d: a sound joiner that was sent back still waits after 11 s, while the members serve.
 3. The known issues without a test. Each needs a fix or an expected failure. For the needless version, try comparing whole seconds in `has_end` of `restore/app.rs`.
 4. A filled disk that must copy or repair, and [what the last reading found looser](checks-changed-since-0.5.0.md).
 5. The release's own checks: all cases, the mutations, the fuzzers, a soak, and the install from a fresh clone.

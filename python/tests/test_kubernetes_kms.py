@@ -171,7 +171,7 @@ def test_one_agent_listens_in_three_places_and_refuses_bad_calls(
             status, said = call(kms, method, body)
             assert status == 3 and cause in said
         assert call(kms, "Version", message(), service="v1beta1")[0] == 12
-    assert not list(tmp_path.iterdir())
+    assert [it.name for it in tmp_path.iterdir()] == ["own.calls"]
 
 
 def test_a_role_that_cannot_decrypt_is_not_healthy(cluster, direct, tmp_path, folder):
