@@ -334,7 +334,15 @@ fn a_registry_that_went_back_before_the_migration_is_noticed_and_recovered() {
     start_all(&mut cluster, KEDGE);
     let begun = cluster.admin(&["format", "raise"]);
     assert!(begun.stderr.contains("`kedge recover`"), "{begun:?}");
-    assert_eq!(cluster.curl("demo", 0).get("kept").status, 503);
+    // A node that registered after the first objection may have no certificate, and so no status to give.
+    wait_until("a node to say that it does not serve", || {
+        let statuses = [0, 1, 2].map(|node| cluster.curl("demo", node).get("kept").status);
+        assert!(
+            statuses.iter().all(|it| [0, 503].contains(it)),
+            "{statuses:?}"
+        );
+        statuses.contains(&503)
+    });
     cluster.admin(&["recover"]).ok();
     raise(&cluster);
     facts.check(&cluster);
