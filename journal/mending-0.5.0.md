@@ -47,6 +47,16 @@ The same for 48319856, after the second batch. Every median is within 0.5.0's ra
 | `kedge5.put` | 39.8, 38.7, 44.7 | 41.4, 39.2, 41.5 | +4% |
 | `kedge5.put_one` | 0.400, 0.360, 0.404 | 0.404, 0.356, 0.410 | +1% |
 
+The same for c03f8451, after the third. Writes are now clearly slower. The likely cause, not traced, is the mark's sync with each write:
+
+| Row | 0.5.0 | Mended | Medians |
+|---|---|---|---|
+| `kedge3.http1` | 150, 156, 159 | 147, 158, 151 | −4% |
+| `kedge3.derive` | 4,540, 4,232, 4,475 | 4,452, 4,278, 4,385 | −2% |
+| `kedge5.get` | 543, 576, 493 | 517, 594, 530 | −2% |
+| `kedge5.put` | 36.4, 39.4, 39.5 | 30.7, 34.1, 36.6 | −13% |
+| `kedge5.put_one` | 0.363, 0.346, 0.332 | 0.292, 0.252, 0.280 | −19% |
+
 ## The second batch of fixes
 CI refused the first batch for [one test](bugs/a-pong-ended-the-back-off.md) that failed half of the time. The second added the roll call, retirements, the [new oracle](an-oracle-with-one-excuse.md) and the checks of keys.
 
@@ -105,6 +115,10 @@ Long runs of the simulator found more regressions than the testers of the same c
 | 6,000 disasters from 400,000 at fe79e5bd | Seven failed. They pass at d15b356d, which has fixes for them, but also deals each seed anew |
 | About 17,000 ordinary seeds from 5,000,000, likewise | Two wrong answers, both from [proposing stored writes again](bugs/a-cold-start-dropped-a-stored-write.md), and mended. Three needed `--accept-loss`, which is over the cap, and are not traced |
 | 8,000 seeds of lasting faults at 1380ed01 | Clean |
+| 4,000 disasters from 500,000 at d15b356d | Three failed, as in 2 below |
+| 10,000 ordinary seeds from 6,000,000, likewise | No wrong answer. One needed `--accept-loss` |
+| Over 6,000 seeds of lasting faults from 100,000 at aaa9c73d, cut short | 102171 and 106326 fail. In the second a node serves 9 s after its last anchor, which breaks P4, and is not traced |
+| Over 750 sequences of rights from 300,000, likewise | 300720 and 300753 are reported, and not traced. In one a keeper's certificate is shut out |
 | 1,000 lives of keys, before 28f52844 | Clean |
 | 1,500 lives of secrets | Two differ: a needless version, and probably the known issue on quotas |
 | The 169 cases of earlier releases, at f6ce2d56 | 160 pass. Eight meet the roll call: the seven above and `fence-never-lifted`. `keeper-locks-out-others` found no name with a lower hash |
@@ -119,6 +133,7 @@ Long runs of the simulator found more regressions than the testers of the same c
 5. The release's own checks: all cases, the mutations, the fuzzers, a soak, and the install from a fresh clone.
 
 ## Not traced
+- `a_registry_that_went_back_before_the_migration…` once got no answer from its node, where it wanted 503. That node had registered just after another's objection, and probably had no certificate. The test now asks all three: none may serve, and one must say 503.
 - At a load average near 190, the witness's short run was not safe 90 s after its crowd grew to 24. Its logs are lost. It failed again while the machine's disk was full.
 - In disaster seed 101074 of a build since changed, a recovery never ended: the leader proposed without end after a second adoption. `has_new_revocations` may never settle. The seed passes at 3397531a and 58218111.
 
