@@ -118,7 +118,7 @@ Long runs of the simulator found more regressions than the testers of the same c
 | 4,000 disasters from 500,000 at d15b356d | Three failed, as in 2 below |
 | 10,000 ordinary seeds from 6,000,000, likewise | No wrong answer. One needed `--accept-loss` |
 | Over 6,000 seeds of lasting faults from 100,000 at aaa9c73d, cut short | 102171 and 106326 fail. In the second a node serves 9 s after its last anchor, which breaks P4, and is not traced |
-| Over 750 sequences of rights from 300,000, likewise | 300720 and 300753 are reported, and not traced. In one a keeper's certificate is shut out |
+| 1,000 sequences of rights from 300,000, likewise | 300720 and 300753 differ, and are not traced. In one a keeper's certificate is shut out |
 | 1,000 lives of keys, before 28f52844 | Clean |
 | 1,500 lives of secrets | Two differ: a needless version, and probably the known issue on quotas |
 | The 169 cases of earlier releases, at f6ce2d56 | 160 pass. Eight meet the roll call: the seven above and `fence-never-lifted`. `keeper-locks-out-others` found no name with a lower hash |
@@ -133,7 +133,7 @@ Long runs of the simulator found more regressions than the testers of the same c
 5. The release's own checks: all cases, the mutations, the fuzzers, a soak, and the install from a fresh clone.
 
 ## Not traced
-- `a_registry_that_went_back_before_the_migration…` once got no answer from its node, where it wanted 503. That node had registered just after another's objection, and probably had no certificate. The test now asks all three: none may serve, and one must say 503.
+- `a_registry_that_went_back_before_the_migration…` once got no answer from its node, where it wanted 503. That node had registered just after another's objection, and probably had no certificate. The test now asks all three: none may serve, and one must say 503. A reviewing model calls that slightly looser, since two nodes may now never answer. It also notes that `http/audit.rs` takes its expected exit code from the report.
 - At a load average near 190, the witness's short run was not safe 90 s after its crowd grew to 24. Its logs are lost. It failed again while the machine's disk was full.
 - In disaster seed 101074 of a build since changed, a recovery never ended: the leader proposed without end after a second adoption. `has_new_revocations` may never settle. The seed passes at 3397531a and 58218111.
 
