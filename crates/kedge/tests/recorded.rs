@@ -82,6 +82,11 @@ fn the_cluster_of_0_5_0_opens_whole() {
 }
 
 #[test]
+fn the_cluster_of_0_6_0_opens_whole() {
+    opens_whole("0.6.0");
+}
+
+#[test]
 fn the_backups_of_0_3_0_restore() {
     backups_restore("0.3.0");
 }
@@ -97,10 +102,24 @@ fn the_backups_of_0_5_0_restore() {
 }
 
 #[test]
+fn the_backups_of_0_6_0_restore() {
+    backups_restore("0.6.0");
+}
+
+#[test]
 fn the_drill_of_0_5_0_opens_and_is_still_a_drill() {
+    is_still_a_drill("0.5.0");
+}
+
+#[test]
+fn the_drill_of_0_6_0_opens_and_is_still_a_drill() {
+    is_still_a_drill("0.6.0");
+}
+
+fn is_still_a_drill(release: &str) {
     let cluster = Cluster::start();
     let (unpack, files) = (["--no-same-owner", "-xzf"], ["known.json", "drill"]);
-    archive::tar(&cluster, &unpack, &archive_of("0.5.0"), &files);
+    archive::tar(&cluster, &unpack, &archive_of(release), &files);
     // Another run may have its address.
     let old = Known::read(&cluster).drill_ip.unwrap();
     let moved = format!("s/{old}/{}/g", common::own_ip());

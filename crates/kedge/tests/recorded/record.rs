@@ -220,6 +220,8 @@ impl Recorder {
 
     /// The third node is off while all others go back, and write something else.
     fn keep_one_of_two_histories(&mut self) {
+        // Or the others would wait for it.
+        self.admin("node excuse --accept-loss");
         let mut others = self.servers();
         let third = others.pop().unwrap();
         let folders = Vec::from_iter(others.iter().map(|it| it.data.parent().unwrap()));
