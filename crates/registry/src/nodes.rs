@@ -319,7 +319,9 @@ impl Registry {
 
     fn hear_objection(&mut self, from: &IncarnationId, is_seated: bool, seen: Mark) {
         let (state, speaker) = (self.state(), self.speaker(from));
-        if speaker.is_some_and(|it| it.has_left) && served_before_a_founding(&state.view, &seen) {
+        // It objects as soon as it hears of its removal, and attests again only afterwards.
+        let has_left = speaker.is_some_and(|it| it.has_left) || state.departure(from).is_some();
+        if has_left && served_before_a_founding(&state.view, &seen) {
             return;
         }
         let is_believed = is_seated

@@ -256,3 +256,20 @@ fn a_removed_stranger_stops_nothing_although_the_admins_clock_was_slow() {
         assert_eq!(is_heard(&mut world, ToRegistry::Object(seen)), counts);
     }
 }
+
+#[test]
+fn a_removed_stranger_stops_nothing_before_it_has_attested_again() {
+    let mut world = World::serving(4);
+    let (node, served_ms) = (world.nodes[3].id(), world.unix_ms());
+    world.stop_nodes([3]);
+    let order = world.recovery(|it| (it.accept_loss, it.clock_ms) = (true, it.clock_ms - 300_000));
+    await_done(&mut world, &order);
+    world.reboot(3);
+    world.run(2000);
+    world.must(Action::Remove(vec![node]));
+    world.until(5000, |it| it.members() == 3);
+    for (time_ms, counts) in [(served_ms, false), (served_ms + 300_000, true)] {
+        let seen = Mark::of_epoch(0, 1 << 35).dated(Some(time_ms));
+        assert_eq!(is_heard(&mut world, ToRegistry::Object(seen)), counts);
+    }
+}
