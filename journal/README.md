@@ -271,6 +271,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A term's end was counted twice](bugs/a-terms-end-was-counted-twice.md)
 - [A client went on behind what it had seen](bugs/a-client-went-on-behind-itself.md)
 - [A cold start dropped a write that members had stored](bugs/a-cold-start-dropped-a-stored-write.md)
+- [A late stored write renewed a secret that was seen to expire](bugs/a-late-stored-write-renewed-a-secret.md)
+- [A removed stranger stopped the cluster](bugs/a-removed-stranger-stopped-the-cluster.md)
 - [A joiner with a slow copy said that data was missing](bugs/a-copying-joiner-said-that-data-was-missing.md)
 - [A damaged index kept every damaged segment](bugs/a-damaged-index-pinned-every-segment.md)
 - [A failed first notice left an agent ready](bugs/a-failed-first-notice-left-an-agent-ready.md)

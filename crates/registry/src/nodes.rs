@@ -222,7 +222,7 @@ impl Registry {
         // † Nodes serve on this word, without any anchor.
         let are_all_heard = self.census.awaited(state).is_empty();
         // † Until those writes are anchored again, a read could miss one that was acknowledged.
-        let may_read = self.census.lets_read(state, self.now());
+        let may_read = self.census.lets_read(state);
         let (census, outputs) = (&self.census, &mut self.outputs);
         self.nodes.stuck.retain(|from, id| {
             let Some(seat) = census.seated.get(from).map(|it| it.seat) else {

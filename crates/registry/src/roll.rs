@@ -92,7 +92,7 @@ impl Roll {
     }
 }
 
-fn members(view: &View) -> impl Iterator<Item = &Slot> + Clone {
+pub(crate) fn members(view: &View) -> impl Iterator<Item = &Slot> + Clone {
     let slots = view.slots.values().map(|it| &**it);
     slots.filter(|it| it.state == SlotState::Member)
 }

@@ -2,12 +2,15 @@
 //!
 //! A registry that went back has forgotten that it anchored those, and a member that never heard of that can't object.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use kedge_core::{format::Format, ids::NodeId, status::Refusal};
+use kedge_core::{ids::NodeId, status::Refusal};
 
 use super::{Census, Seated};
-use crate::{roll::Log, state::State};
+use crate::{
+    roll::{Log, members},
+    state::State,
+};
 
 /// For a member that runs to read its disk, and to have a whole state. A restart must end without an admin.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -42,22 +45,41 @@ impl Census {
     }
 
     /// Whether nodes may read before a block is anchored. A member that is yet to answer may still bring a tail.
-    pub fn lets_read(&self, state: &State, now: Duration) -> bool {
-        let has_waited = self.roll.ended_at.is_some_and(|at| now >= at + PATIENCE);
-        let has_none = |it: &Seated| match self.roll.log_of(&it.slot.node) {
-            Log::Unread => has_waited,
-            Log::Read { tail_version } => tail_version.is_none(),
+    pub fn lets_read(&self, state: &State) -> bool {
+        !state.may_have_tails()
+            || self
+                .possible_holders(state)
+                .is_subset(&state.descent.passed_over)
+    }
+
+    /// The members that reads have waited for long enough, unless one is known to have a tail.
+    pub fn to_pass_over(&self, state: &State, now: Duration) -> Option<BTreeSet<NodeId>> {
+        if self.lets_read(state) || now < self.roll.ended_at? + PATIENCE {
+            return None;
+        }
+        let has_no_claim = |it: &NodeId| {
+            self.roll.log_of(it) == Log::Unread || state.descent.passed_over.contains(it)
         };
-        !state.is_on_probation()
-            || state.view.format < Format::V6
-            || self.members().all(|it| has_none(it.1))
+        Some(self.possible_holders(state)).filter(|all| all.iter().all(has_no_claim))
+    }
+
+    /// Whether it may have a tail that reads have gone on without.
+    pub fn comes_too_late(&self, state: &State, node: &NodeId) -> bool {
+        state.descent.passed_over.contains(node) && self.may_hold_a_tail(node)
+    }
+
+    fn may_hold_a_tail(&self, node: &NodeId) -> bool {
+        self.roll.log_of(node) != Log::Read { tail_version: None }
+    }
+
+    /// A revoked member too, since it can be restored.
+    fn possible_holders(&self, state: &State) -> BTreeSet<NodeId> {
+        let nodes = members(&state.view).map(|it| it.node);
+        nodes.filter(|it| self.may_hold_a_tail(it)).collect()
     }
 
     pub fn tails(&self, state: &State, now: Duration) -> Tails {
-        let Some(proven) = state
-            .proven_view()
-            .filter(|_| state.view.format >= Format::V6)
-        else {
+        let Some(proven) = state.proven_view().filter(|_| state.may_have_tails()) else {
             return Tails::Known(Vec::new());
         };
         let Some(is_patient) = self.roll.ended_at.map(|at| now < at + PATIENCE) else {
@@ -69,6 +91,7 @@ impl Census {
                 .live_report(now)
                 .is_some_and(|it| it.height.is_some());
             match self.roll.log_of(&member.slot.node) {
+                _ if self.comes_too_late(state, &member.slot.node) => {}
                 Log::Unread if is_patient && !self.roll.disproves(proven, u64::MAX) => {
                     return Tails::Unknown;
                 }

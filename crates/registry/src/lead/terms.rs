@@ -57,6 +57,10 @@ pub(super) struct Terms {
 /// last leader fell silent, or its link is gone. A mistake costs little: the sequencer would soon be moved here anyway.
 pub(super) fn after_lost_region(cx: &mut Context, is_linked: bool) -> Option<Command> {
     let (state, term) = (cx.state(), cx.state().term);
+    // † This choice knows nothing of stored writes.
+    if state.may_have_tails() {
+        return None;
+    }
     let region = &cx.census.seated.get(&state.sequencer?)?.slot.region;
     let is_heard =
         |node: &Seated| node.slot.region == *region && node.silence(cx.now) < UNLINKED_FOR;
@@ -317,6 +321,8 @@ impl Terms {
         // † Any other's first block would take the place of writes that may have been acknowledged.
         let has_longest_log = |it: &Seated| tails.lets_lead(&it.slot.node);
         let members = cx.census.members().filter(|it| has_longest_log(it.1));
+        // † Reads have shown that its writes did not apply.
+        let members = members.filter(|it| !cx.census.comes_too_late(cx.state(), &it.1.slot.node));
         let ranked = members.filter_map(|(&id, node)| {
             let report = node.live_report(cx.now)?;
             let height = report.height.filter(|_| node.is_storing(cx.now))?;

@@ -5,7 +5,7 @@
 //! could not undo.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -48,6 +48,9 @@ pub(crate) struct Descent {
     pub has_adopted: bool,
     /// What each remembers, and this history lacks. Only a recovery ends them.
     pub objections: BTreeMap<NodeId, Mark>,
+    /// On probation: the members without whose word reads have begun. What only they have stored must not apply.
+    #[serde(with = "kedge_core::format::since_6")]
+    pub passed_over: BTreeSet<NodeId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -88,6 +91,11 @@ impl State {
 
     pub fn is_on_probation(&self) -> bool {
         self.descent.proven.is_some()
+    }
+
+    /// Whether a sequencer would begin with the blocks that it has stored above the head.
+    pub fn may_have_tails(&self) -> bool {
+        self.is_on_probation() && self.view.format >= Format::V6
     }
 
     /// While on probation: the last view that the key nodes bore out.
@@ -169,6 +177,15 @@ impl State {
         if self.descent.proven.take_if(is_borne_out).is_some() {
             self.descent.words.clear();
             self.descent.heirs = None;
+            self.descent.passed_over.clear();
+        }
+    }
+
+    /// It ends the term, whose sequencer may be one of them.
+    pub(super) fn pass_over(&mut self, term: u64, members: BTreeSet<NodeId>) {
+        if term == self.term && self.is_on_probation() {
+            self.descent.passed_over = members;
+            self.begin_term(None);
         }
     }
 

@@ -163,6 +163,11 @@ pub(crate) enum Command {
     /// The first of each new group.
     Branch(Leap, Cause),
     Object(NodeId, Mark),
+    /// Ends this term, and lets reads begin without these members' stored writes.
+    PassOver(
+        u64,
+        #[serde(with = "kedge_core::format::since_6")] BTreeSet<NodeId>,
+    ),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -303,6 +308,7 @@ impl State {
             _ if !self.is_open() => {}
             Command::Branch(leap, cause) => self.with_new_numbers(|it| it.start_group(leap, cause)),
             Command::Term { after, sequencer } => self.grant(after, sequencer),
+            Command::PassOver(term, members) => self.pass_over(term, members),
             Command::Claim(from, hash) => self.claim(from, hash),
             Command::DropClaim(hash) => self.drop_claim(hash),
             Command::Generation(number, hash) => self.anchor_generation(number, hash),

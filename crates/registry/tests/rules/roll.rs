@@ -242,11 +242,61 @@ fn nothing_is_read_before_a_stored_write_is_anchored_again() {
         });
         world.script([2], |it| it.tail_version = tail_version);
         power_cut(&mut world, 3);
-        let reads = world.nodes[0].boot.heard.iter().filter_map(|it| match it {
-            ToNode::Reach(it) => Some(!it.is_for_keys_only),
-            _ => None,
+        assert_eq!(has_read(&world), Some(tail_version.is_none()));
+    }
+}
+
+/// `None` if node 0 may not even derive.
+fn has_read(world: &World) -> Option<bool> {
+    let reads = world.nodes[0].boot.heard.iter().filter_map(|it| match it {
+        ToNode::Reach(it) => Some(!it.is_for_keys_only),
+        _ => None,
+    });
+    reads.max()
+}
+
+#[test]
+fn a_member_that_reads_went_on_without_leads_only_if_it_has_no_stored_write() {
+    for (tail_version, restarts) in [(Some(7), false), (Some(7), true), (None, false)] {
+        let mut world = World::serving(3);
+        world.excuse_the_absent();
+        write_up_to(&mut world, 10);
+        world.script(0..3, |it| (it.reaches_all, it.anchors) = (true, false));
+        world.script(0..2, |it| it.disk_fails = true);
+        world.script([2], |it| it.tail_version = tail_version);
+        power_cut(&mut world, 2);
+        assert_eq!(has_read(&world), Some(false));
+        world.until(20_000, |it| has_read(it) == Some(true));
+        match restarts {
+            true => power_cut(&mut world, 3),
+            false => drop(world.reboot(2)),
+        }
+        world.run(5000);
+        assert_eq!(world.sequencer() == Some(2), tail_version.is_none());
+        world.script(0..3, |it| (it.disk_fails, it.anchors) = (false, true));
+        world.await_anchors(5000);
+        world.script(0..2, |it| it.anchors = false);
+        world.until(30_000, |it| it.sequencer() == Some(2));
+    }
+}
+
+#[test]
+fn a_new_leader_leaves_the_term_with_the_member_that_has_a_stored_write() {
+    for holder in 0..3 {
+        let mut world = World::serving(3);
+        world.script([holder], |it| {
+            (it.tail_version, it.anchors) = (Some(7), false)
         });
-        assert_eq!(reads.max(), Some(tail_version.is_none()));
+        power_cut(&mut world, 3);
+        let head = world.stamp().head;
+        for _ in 0..5 {
+            let leader = world.leader().unwrap();
+            world.kill_replica(leader);
+            world.run(3000);
+            world.start_replica(leader);
+            world.run(5000);
+            assert_eq!(world.stamp().head, head);
+        }
     }
 }
 

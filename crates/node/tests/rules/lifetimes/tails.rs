@@ -98,25 +98,3 @@ fn it_drops_a_block_that_was_too_late_when_the_registry_stopped() {
         assert_eq!(scene.keeps(&stored), is_kept, "{ttl_seconds} {late_ms}");
     }
 }
-
-/// See docs/known-issues.md. The node can't tell that others have read since the cold start.
-#[test]
-#[should_panic(expected = "the lock is renewed")]
-fn known_issue_a_late_stored_write_renews_a_secret_that_was_seen_to_expire() {
-    let mut scene = Scene::new();
-    scene.write(put("lock", Some(60)));
-    let stored = scene.store(put("lock", None));
-    scene.script.stamp.sequencer = None;
-    scene.lead_after_a_cold_start(START);
-    scene.script.pass(SECOND);
-    let (id, seats) = (scene.script.now.as_micros() as u64, Default::default());
-    let is_for_keys_only = false;
-    scene.script.tell(ToNode::Reach(kedge_core::session::Reach {
-        id,
-        seats,
-        is_for_keys_only,
-    }));
-    assert!(scene.names(&["lock"]).is_empty());
-    scene.script.begin_term(ME);
-    assert!(!scene.keeps(&stored), "the lock is renewed");
-}
