@@ -1,7 +1,7 @@
 //! Who must be heard after a cold start, and in a recovery.
 
 use kedge_core::{format::Format, ids::NodeId, session::ToNode};
-use kedge_registry::admin::{Action, Answer, Revocation};
+use kedge_registry::admin::{Action, Answer, Logbook, Revocation};
 
 use crate::{
     branches::write_up_to,
@@ -327,4 +327,39 @@ fn known_issue_a_stored_write_is_dropped_if_its_member_stops_again() {
         !matches!(world.sequencer(), Some(0 | 1)),
         "it goes on without"
     );
+}
+
+/// See docs/known-issues.md.
+#[test]
+#[should_panic(expected = "it waits for the admins")]
+fn known_issue_a_restart_waits_for_a_member_that_stays_off() {
+    let mut world = World::serving(3);
+    power_cut(&mut world, 2);
+    world.run(60_000);
+    assert!(world.sequencer().is_some(), "it waits for the admins");
+}
+
+/// Whether a plain recovery does without two dead members, once its signer has signed these nodes' removal in vain.
+fn recovers_after_abandoning_the_removal_of(nodes: &[usize]) -> bool {
+    let mut world = World::serving(5);
+    let nodes = nodes.iter().map(|&it| world.nodes[it].id()).collect();
+    let mut logbook = Logbook::default();
+    logbook.note(&world.ask_status());
+    logbook.note_order(&world.draft(Action::Remove(nodes)));
+    world.stop_nodes(3..5);
+    let order = world.recovery(|_| {});
+    (0..30).any(|_| {
+        world.run(1000);
+        let answer = world.call(logbook.call_to_recover(order.clone()));
+        matches!(answer, Answer::Done { .. })
+    })
+}
+
+/// See docs/known-issues.md.
+#[test]
+#[should_panic(expected = "it needs --accept-loss")]
+fn known_issue_an_abandoned_removal_holds_up_a_plain_recovery() {
+    assert!(recovers_after_abandoning_the_removal_of(&[]));
+    let is_done = recovers_after_abandoning_the_removal_of(&[0, 1]);
+    assert!(is_done, "it needs --accept-loss");
 }
