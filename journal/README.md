@@ -813,6 +813,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A writer's wrong clock decided a lifetime](bugs/writers-clock-decided-a-lifetime.md)
 - [Writes were dated after their answers, and `rollback` undid them](bugs/writes-dated-after-their-answers.md)
 - [Writes whose bodies had no clear end were carried out](bugs/writes-without-a-clear-end.md)
+- [A peer with a stopped clock vouched for an old anchor](bugs/a-stopped-clock-vouched-for-an-old-anchor.md)
+- [A joiner withheld its acks, and said that it stored blocks](bugs/a-joiner-hid-that-it-withheld-acks.md)
 - [Servers moved under the mount point of a detached volume](bugs/written-under-a-detached-volume.md)
 - [What a wrong time had dated outlived `time set`](bugs/wrong-time-outlived-its-correction.md)
 - [Before format 6, half an imported key was in use](bugs/half-a-key-before-format-6.md)

@@ -67,6 +67,11 @@ impl Join {
         self.acked = Some(height);
     }
 
+    /// While anchors wait for it the stored height stands still, so its pace alone would never show that.
+    pub fn on_ack_withheld(&mut self) {
+        (self.acked, self.pace) = (None, Pace::default());
+    }
+
     /// Whether it is a joiner on whose acks nobody should count.
     pub fn is_idle(&self) -> bool {
         matches!(self.stage, Stage::Idle | Stage::SentBack { .. })

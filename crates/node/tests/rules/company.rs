@@ -109,6 +109,7 @@ fn a_node_that_could_not_read_its_log_gives_no_keys_before_its_store_opens() {
     assert!(!answers_a_ping(&mut script));
 }
 
+/// Nor does one new proof count: a peer whose clock stands still may have made it of an old anchor.
 #[test]
 fn a_pong_that_comes_late_does_not_pass_an_old_anchor_off_as_new() {
     let mut script = Script::serving();
@@ -117,7 +118,12 @@ fn a_pong_that_comes_late_does_not_pass_an_old_anchor_off_as_new() {
         script.confirm();
     }
     let late = next_links(&mut script).id;
-    for (id, anchors, serves) in [(late, 0, false), (early, 5, false), (late + 1, 6, true)] {
+    for (id, anchors, serves) in [
+        (late, 0, false),
+        (late + 1, 4, false),
+        (early, 5, false),
+        (late + 2, 6, true),
+    ] {
         let detours = None;
         script.hear(
             script.process(OTHER),

@@ -27,6 +27,8 @@ pub(crate) struct Contacts {
     far_leaver_at: Option<Duration>,
     /// When the first ping that each still owes was sent. It outlasts a reset.
     owed: BTreeMap<IncarnationId, Duration>,
+    /// A time before the last proof that each has told of. It outlasts a reset too.
+    proven_after: BTreeMap<IncarnationId, Duration>,
 }
 
 #[derive(Default)]
@@ -88,6 +90,7 @@ impl Contacts {
             }
         }
         self.owed.retain(|id, _| cx.seat_of(id).is_some());
+        self.proven_after.retain(|id, _| cx.seat_of(id).is_some());
         for (id, contact) in &mut self.peers {
             self.owed.entry(*id).or_insert(cx.now);
             contact.owes_since.get_or_insert(cx.now);
@@ -95,7 +98,7 @@ impl Contacts {
         self.peers.keys().copied().collect()
     }
 
-    /// If the peer has seen a new anchor since its last answer, returns when that one was asked for.
+    /// If the peer has a new proof of a majority, returns a time before it heard any part of that.
     pub fn on_answer(
         &mut self,
         from: &IncarnationId,
@@ -110,7 +113,9 @@ impl Contacts {
             return None;
         }
         let (at, before) = contact.answered.replace((asked_at, anchors))?;
-        (anchors > before).then_some(at)
+        let at = (anchors > before).then_some(at)?;
+        // † Half of a proof may be old, and only the peer's clock would tell. Both halves came after its last proof.
+        self.proven_after.insert(*from, at)
     }
 
     /// Those who have answered a recent ping that was sent at or after `since`.
