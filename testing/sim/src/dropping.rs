@@ -589,3 +589,36 @@ fn a_leaver_that_the_majority_needs_stays_until_the_dead_are_dropped() -> Checke
     assert_eq!(scale_in_beside_the_dead(loaded(20, 3, 0)?)?, 0);
     Ok(())
 }
+
+/// Five of seven nodes are sound. Three of those were dropped in a brief silence, and then two disks failed.
+fn return_beside_failed_disks(are_those_removed: bool) -> Checked {
+    let mut world = loaded(7, 3, 0)?;
+    let all = Vec::from_iter(world.nodes());
+    let (failed, silent) = (&all[..2], &all[4..]);
+    world.befall(Fate::Paused, silent);
+    world.run_for(10 * SECOND)?;
+    assert_eq!(world.member_count(), 4);
+    for &machine in failed {
+        world.machines[machine].disk.set_syncs_fail(true);
+    }
+    world.revive(silent);
+    world.run_for(10 * SECOND)?;
+    if are_those_removed {
+        let nodes = failed.iter().map(|it| world.machines[*it].node).collect();
+        world.order(Action::Remove(nodes));
+        world.await_orders()?;
+    }
+    world.await_a_write(&all[2..4]).map(drop)
+}
+
+/// A known issue: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "no write is done")]
+fn known_issue_dropped_members_cannot_return_beside_failed_disks() {
+    return_beside_failed_disks(false).unwrap();
+}
+
+#[test]
+fn writes_resume_once_the_failed_disks_that_kept_dropped_members_out_are_removed() -> Checked {
+    return_beside_failed_disks(true)
+}
