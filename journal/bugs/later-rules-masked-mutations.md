@@ -18,3 +18,21 @@ The two that failed build an earlier release with `git archive`, which the mutat
 **A wrong first test.** The learner's test first asked the learner for its role. It says "learner" until it has stored its promotion, so the mutation survived that too. The test now asks whether the group can still commit.
 
 **The lesson.** A rule that overlaps an older one can take the older one's test away, and neither `check` nor the new rule's own mutation shows it. Only a run of all does.
+
+## Thirteen more
+
+A later run of all left these. None was a fault of the product. The reasons come from reading the code.
+
+| Mutation | Why it survived | Now |
+|---|---|---|
+| `rollback-minds-a-gap` | Its test had moved into a module `tests`. `check` does not notice a module that a path leaves out | The path is right |
+| `import-same-material` | A later rule refused the import's next version | The test also imports without that version |
+| `escrow-withdrawn` | The replica that takes the order refuses it too | A new test, whose withdrawal is still on its way to the log |
+| `login-registry-needs-leave` | From format 6, `ca renewals off` also changes the renewals' mark | A new test without a mark |
+| `twins-outlast-their-keys` | `ca add-issuer` presumes that listings with one `iss` are twins | A new test with `--separate`, whose keeper publishes the common key |
+| `loans-ready-joiners-are-few` | Probably the rule of two regions stops the roll first | A new test in one region |
+| `an-export-names-silent-nodes` | The test looked only at exit codes | It reads the lines too |
+| `hearing-passed-appeal-lapses` | Probably the test's node no longer appeals | A new test, which sees the appeal heard first |
+| `founding-note-dates-its-own-era` | Not found | A test of the rule alone |
+| `roll-holds-back-the-term` | Probably the wait for stored writes holds the term back too | Another test, which does catch it, is named |
+| `no-drop-on-probation`, `recovery-tries-later-keys`, `lost-app-spared` | Not found | The same |

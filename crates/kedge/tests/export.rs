@@ -238,6 +238,9 @@ fn a_dropped_node_is_silent_until_it_returns_or_is_removed_and_unused_knows_of_i
     };
     read_and_drop(&mut cluster);
     assert_eq!(codes(&cluster), [5, 1]);
+    let lines = fs::read_to_string(cluster.path("trail")).unwrap();
+    let names_it = |line: &str| line.contains(r#""event":"silent""#) && line.contains(&node.id);
+    assert!(lines.lines().any(names_it), "{lines}");
     cluster.restart(&node);
     wait_until("its return", || {
         cluster.curl("demo", 3).get("db").status == 200

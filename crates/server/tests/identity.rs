@@ -206,9 +206,8 @@ fn a_chain_with_many_certificates_of_one_name_is_not_searched() {
     );
 }
 
-#[test]
-fn the_newest_root_renews_for_a_ca_that_does_not_list_it() {
-    let newest = Ca::for_nodes(&RegistryRoot::random(&mut rand::rng()));
+/// For a client of the CA `own`, without a mark.
+fn renewed_by(root: &Ca) -> Vec<u8> {
     let online = Online {
         has_leeway: false,
         app: "pay".parse().unwrap(),
@@ -219,7 +218,13 @@ fn the_newest_root_renews_for_a_ca_that_does_not_list_it() {
         certifier: None,
         lifetime: std::time::Duration::from_secs(600),
     };
-    let chain = [newest.issue_online(&online, NOW_MS).unwrap().into()];
+    root.issue_online(&online, NOW_MS).unwrap()
+}
+
+#[test]
+fn the_newest_root_renews_for_a_ca_that_does_not_list_it() {
+    let newest = Ca::for_nodes(&RegistryRoot::random(&mut rand::rng()));
+    let chain = [renewed_by(&newest).into()];
     let served = [vec![b"an earlier root".to_vec()], Vec::new()].map(|renewers| {
         let mut own = ClientCa::new(b"own".into(), UriScheme::Native);
         own.renewers = renewers;
@@ -233,6 +238,23 @@ fn the_newest_root_renews_for_a_ca_that_does_not_list_it() {
             }),
         )));
         is_served(&policy, &chain)
+    });
+    assert_eq!(served, [true, false]);
+}
+
+#[test]
+fn the_first_root_renews_only_for_a_ca_that_lists_it() {
+    let registry = Ca::for_nodes(&RegistryRoot::random(&mut rand::rng()));
+    let (root, leaf) = (
+        registry.certificate().unwrap(),
+        renewed_by(&registry).into(),
+    );
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let algorithms = provider.signature_verification_algorithms.all;
+    let served = [vec![root.clone()], Vec::new()].map(|renewers| {
+        let mut own = ClientCa::new(b"own".into(), UriScheme::Native);
+        own.renewers = renewers;
+        identify((&policy([own]), &root), &leaf, &[], NOW_MS, algorithms).is_ok()
     });
     assert_eq!(served, [true, false]);
 }

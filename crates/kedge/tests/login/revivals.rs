@@ -77,6 +77,26 @@ fn a_revoked_client_stays_out_under_each_name_of_its_issuer() {
 }
 
 #[test]
+fn listings_that_have_shared_a_key_stay_one_issuer_though_called_separate() {
+    let (cluster, key) = with_issuer(MAP);
+    admin(
+        &cluster,
+        "app revoke demo --instance oidc://ci/team%2Fapi/7",
+    )
+    .ok();
+    let next = new_key();
+    write_keys(&cluster, &[&next]);
+    let terms = format!("--audience own --claim run --separate {KEEPER}");
+    add(&cluster, "new", &terms).ok();
+    log_in(&cluster, "new", &next, "own").ok();
+    for keys in [&[&next, &key][..], &[&next]] {
+        write_keys(&cluster, keys);
+        publish(&cluster, "new", "keys.json").ok();
+    }
+    log_in(&cluster, "new", &next, "own").fails(7, "revoked, as oidc://ci/");
+}
+
+#[test]
 fn an_issuer_with_the_same_url_and_other_keys_is_another_until_it_replaces_the_first() {
     let (cluster, _) = with_issuer(MAP);
     admin(

@@ -41,6 +41,7 @@ fn send(scene: &mut Scene, import: KeyImport) -> Result<u64, Outcome> {
 fn a_number_keeps_its_material_and_a_refused_import_adds_nothing() {
     let mut scene = Scene::new();
     assert_eq!(import(&mut scene, &[(3, 3), (4, 4)]), Ok(4));
+    assert_eq!(import(&mut scene, &[(3, 3), (4, 0)]), DIFFERS);
     assert_eq!(import(&mut scene, &[(3, 3), (4, 0), (5, 5)]), DIFFERS);
     assert_eq!(import(&mut scene, &[(3, 3)]), Ok(4));
 }

@@ -251,3 +251,14 @@ fn a_joiner_is_ready_early_only_if_any_stop_leaves_members_in_two_regions() {
     assert!(is_ready("aaaabbc", Some(7)));
     assert!(is_ready("aaaaaab", Some(7)));
 }
+
+#[test]
+fn a_joiner_is_ready_early_only_if_a_stop_leaves_a_majority() {
+    let is_ready = |unheard| {
+        let mut script = joiner();
+        seat_members(&mut script, "aaaa");
+        is_ready_without(&mut script, unheard)
+    };
+    assert!(is_ready(None));
+    assert!(!is_ready(Some(4)));
+}

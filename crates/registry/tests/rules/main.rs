@@ -2,6 +2,7 @@
 
 mod admin_log;
 mod anchors;
+mod appeals;
 mod beacon;
 mod branches;
 mod confirms;

@@ -156,16 +156,46 @@ fn no_root_goes_to_a_replica_before_its_order_has_passed() {
     );
 }
 
+fn first_escrow(world: &World) -> Escrow {
+    Escrow {
+        proposed: None,
+        number: 1,
+        holders: vec![world.keys.admins[1].public()],
+        threshold: 1,
+    }
+}
+
+#[test]
+fn an_escrow_that_follows_its_withdrawal_into_the_log_is_refused() {
+    for format in [Format::OLDEST, Format::NEWEST] {
+        let mut world = World::at_format(3, format);
+        let escrow = world
+            .keys
+            .sign(first_escrow(&world), &world.keys.admins[..2]);
+        let actions = [
+            Action::Withdraw(escrow.statement.hash()),
+            Action::Custody(CustodyChange::Escrow(escrow)),
+        ];
+        let orders = actions.map(|it| world.draft(it));
+        let [_, last] = orders.map(|order| {
+            let order = world.keys.sign(order, &world.keys.admins[..1]);
+            let session = world.session(&world.keys.admins[0]);
+            // A call's id is its time.
+            world.run(1);
+            world.begin_call(session, Call::Order(Box::new(order)))
+        });
+        let answer = world.answer_to(last);
+        let is_refused = matches!(&answer, Answer::Refused(why) if why.contains("has withdrawn"));
+        assert!(is_refused, "{answer:?}");
+        assert!(world.view().policy.custody.escrow.is_none());
+    }
+}
+
 #[test]
 fn a_withdrawn_escrow_is_refused() {
     for format in [Format::OLDEST, Format::NEWEST] {
         let mut world = World::at_format(3, format);
-        let escrow = Escrow {
-            proposed: None,
-            number: 1,
-            holders: vec![world.keys.admins[1].public()],
-            threshold: 1,
-        };
+        let escrow = first_escrow(&world);
         assert_eq!(alone(&mut world, 0, Action::Withdraw(escrow.hash())), None);
         let escrow = world.keys.sign(escrow, &world.keys.admins[..2]);
         let why = alone(
