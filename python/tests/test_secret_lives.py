@@ -273,6 +273,22 @@ def test_another_secrets_max_versions_gets_no_put_refused(own_cluster):
         assert app.plain.ask("PUT", "/v1/secrets/b", "b" * 300).status == 200
 
 
+def test_a_list_of_dropped_versions_gets_no_put_refused(own_cluster):
+    with new_app(own_cluster, Settings()) as app:
+        app.plain.ask("POST", "/v1/secret/metadata/a", {"max_versions": 40})
+        for _ in range(40):
+            app.plain.aws("PutSecretValue", SecretId="a", SecretString="a")
+        app.plain.ask("POST", "/v1/secret/metadata/a", {"max_versions": 2})
+        app.plain.ask("PUT", "/v1/secrets/a", "a")
+        own_cluster.order("app", "quota", app.name, "--max-bytes=1000")
+        wait_until(lambda: refuses_a_new_secret(app))
+        assert app.plain.ask("PUT", "/v1/secrets/b", "b" * 300).status == 200
+
+
+def test_a_restore_leaves_a_lifetime_that_a_rollback_has_put_back(own_cluster):
+    fits(own_cluster, "put a 5000; backup; mark 1; put a; rollback; restore")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_known_issue_old_versions_that_nearly_fill_a_quota_get_a_put_refused(
     own_cluster,

@@ -1,6 +1,6 @@
 //! What one app may make every node hold.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use kedge_core::{
     error::Code,
@@ -235,6 +235,33 @@ fn old_versions_get_no_put_refused_under_a_lowered_quota() {
         script.change_policy(PolicyChange::App(caller().app, quota));
         assert!(!decide(&mut script, caller(), puts).contains(&Outcome::QuotaExceeded));
     }
+}
+
+#[test]
+fn labels_and_old_versions_together_take_no_app_past_its_bound() {
+    let mut script = Script::sequencing();
+    let quota = Quota {
+        bytes: 10_000,
+        ..Quota::of_new_app()
+    };
+    script.change_policy(PolicyChange::App(caller().app, quota));
+    let write = |name, action| Write::new(name, action, Condition::Always);
+    let put = |name, len| write(name, Action::put(vec![0; len]));
+    let label = Revise::Configure {
+        change: SettingsChange::default(),
+        labels: Some(format!(r#"{{"k":"{}"}}"#, "v".repeat(7000)).into()),
+        unchanged_since: None,
+    };
+    let mut writes = vec![write("labelled", Action::Revise(label))];
+    writes.extend([put("a", 7000), put("a", 7500), put("a", 0), put("b", 4000)]);
+    assert!(!decide(&mut script, caller(), writes).contains(&Outcome::QuotaExceeded));
+    let blocks = script.outputs.iter().flat_map(|output| match output {
+        Output::Applied(block) => block.effects(),
+        _ => &[],
+    });
+    let records = blocks.filter_map(Effect::record);
+    let held = BTreeMap::from_iter(records.map(|it| (&it.key, it.charged_bytes())));
+    assert!(held.len() == 3 && held.values().sum::<u64>() <= 17_500);
 }
 
 #[test]

@@ -329,7 +329,8 @@ impl Selection {
         let has_kind = kinds::is_binary(&all.labels, newest, created_s) == Some(wanted.is_binary);
         let has_end = match (wanted.expires_ms, all.expires_ms) {
             (Some(then), Some(now)) if format < Format::V6 => then.abs_diff(now) <= SAME_END_MS,
-            (then, now) => then == now,
+            // A rollback puts an end back only to the whole second.
+            (then, now) => now == then || now == then.map(|it| it - it % 1000),
         };
         if has_value
             && has_end

@@ -21,6 +21,8 @@ pub(super) use super::revisions::REVISION_BYTES;
 
 /// Roughly what a record takes on disk, besides its values.
 pub(super) const RECORD_BYTES: u64 = 256;
+/// More than a restored version adds to its secret's labels.
+const KIND_NOTE_BYTES: u64 = 256;
 
 /// What counts against an app's share of the disks, with one more record.
 pub(super) fn disk_bytes(usage: &Usage) -> u64 {
@@ -389,10 +391,10 @@ impl Draft {
     ) -> bool {
         let is_unasked = quota.versions > 0 && self.settings(new.key.app, facts).keep == 0;
         let usages = self.usages(old, new, facts);
-        // Only a quota that was lowered leaves them above it.
+        // Only a quota that was lowered leaves them above their limits.
         let most = match usages[0].aging_bytes() > quota.bytes {
             true => u64::MAX,
-            false => spare(quota).bytes,
+            false => spare(quota).bytes + kept_bytes(usages[0]).saturating_sub(most_kept(quota)),
         };
         let [before, after] = [(usages[0], old), (usages[1], Some(new))].map(|(usage, record)| {
             let asks = |it: &&Record| it.details.as_ref().is_some_and(|it| it.settings.keep > 0);
@@ -401,7 +403,7 @@ impl Draft {
                 .filter(asks)
                 .map_or(0, Record::older_bytes);
             // AWS's interface lists each kept version there.
-            let labels = usage.label_bytes.min(spare(quota).bytes);
+            let labels = usage.label_bytes;
             Usage {
                 bytes: usage.bytes - (usage.older_bytes.saturating_sub(asked) + labels).min(most),
                 ..usage
@@ -477,10 +479,22 @@ pub(super) fn spare(quota: Quota) -> Quota {
     }
 }
 
+/// Of the older versions and the labels.
+fn kept_bytes(usage: Usage) -> u64 {
+    usage.aging_bytes() + usage.label_bytes
+}
+
+/// Where Vault's or AWS's writes have filled the quota, a rollback can still note a version's kind.
+fn most_kept(quota: Quota) -> u64 {
+    quota.bytes.saturating_add(KIND_NOTE_BYTES)
+}
+
 /// An app over its quota may still shrink or replace what it has.
 pub(super) fn allows(quota: Quota, before: Usage, after: Usage) -> bool {
     after.secrets <= before.secrets.max(quota.secrets)
         && after.bytes <= before.bytes.max(quota.bytes)
         // Puts don't count these, so current values must not turn into them without end.
         && after.aging_bytes() <= before.aging_bytes().max(quota.bytes)
+        && (kept_bytes(after) <= kept_bytes(before).max(most_kept(quota))
+            || (before.aging_bytes() > quota.bytes && after.label_bytes <= quota.bytes))
 }
