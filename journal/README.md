@@ -351,6 +351,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A restart forgets which clock was outvoted (open)](bugs/a-restart-forgot-an-outvoted-clock.md)
 - [`app restore --between` freed a client that was revoked at another time](bugs/a-restoration-by-time-freed-a-thief.md)
 - [A whole restore served clients that were revoked after its backup](bugs/a-restore-revived-revoked-clients.md)
+- [A whole restore missed three ways of cutting a client off](bugs/a-restore-missed-three-cut-offs.md)
 - [A restored cluster could not dismiss the old one's certifiers](bugs/a-restored-certifier-stayed.md)
 - [A restored cluster could not recover at its first start](bugs/a-restored-cluster-could-not-recover.md)
 - [A restored key gave a lost version's number to another seed](bugs/a-restored-key-reused-a-number.md)
@@ -529,6 +530,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [One keeper locked out another CA's clients](bugs/keeper-locks-out-others.md)
 - [Keeping a stranger never ended, if a release had been revoked](bugs/keeping-a-stranger-never-ended.md)
 - [Kept versions got a put refused under a lowered quota](bugs/kept-versions-refused-a-put-under-a-lowered-quota.md)
+- [Labels got a put refused under a lowered quota](bugs/labels-refused-a-put-under-a-lowered-quota.md)
 - [A key's change ignored `If-Match`](bugs/key-change-ignores-its-condition.md)
 - [Key nodes' clocks, or one replica's, held time back](bugs/key-nodes-held-time-back.md)
 - [Keyed deletes ran out on short disks](bugs/keyed-deletes-ran-out-on-short-disks.md)
@@ -685,6 +687,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [The repeat of an interrupted restore disabled a key in use](bugs/a-repeated-restore-disabled-a-live-key.md)
 - [A recovery that had been replaced waited for ever](bugs/a-replaced-recovery-waited-for-ever.md)
 - [`restore --app` took a lifetime that ended seconds later for the backup's](bugs/a-restore-took-a-near-end-for-the-same.md)
+- [`restore --app` after a `rollback` wrote a needless version](bugs/a-restore-undid-a-rollbacks-rounding.md)
 - [A restored serial number stayed revoked](bugs/a-serial-stayed-revoked-in-another-app.md)
 - [The retry of a stage's removal reported a failure](bugs/a-stages-removal-failed-at-its-retry.md)
 - [Python's watch ended with its certificate](bugs/a-watch-ended-with-its-certificate.md)

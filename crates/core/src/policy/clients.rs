@@ -149,6 +149,13 @@ impl RevokedClients {
         entries.map(|it| it.id).collect()
     }
 
+    /// Bars what the lapsed entries of `other` did, and says whether that is more.
+    pub(super) fn take_lapses(&mut self, other: &Self) -> bool {
+        let is_more = other.lapsed > self.lapsed;
+        self.lapsed = self.lapsed.max(other.lapsed);
+        is_more
+    }
+
     pub fn is_outline(&self) -> bool {
         self.leaves.is_empty() && self.count > 0
     }

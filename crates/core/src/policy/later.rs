@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use super::{ClientCa, Expiry, Fate, Moment, Policy, PolicyChange, Scope, Standing, Subject};
+use super::{
+    ClientCa, Expiry, Fate, Moment, Policy, PolicyChange, Quota, Scope, Standing, Subject,
+};
 use crate::custody::CustodyChange;
 
 impl Policy {
@@ -13,6 +15,12 @@ impl Policy {
     pub fn cut_off_as(&mut self, later: &Self, at: Moment) -> Vec<String> {
         let mut taken = self.narrow_cas_as(later);
         taken.extend(self.bar_newer_cas(later, at));
+        // An app that is made again under its name has the same keys and clients.
+        for (name, _) in later.apps.iter().filter(|it| it.1.revoked) {
+            if !self.apps.contains_key(name) {
+                self.apply(PolicyChange::App(name.clone(), Quota::of_new_app()));
+            }
+        }
         let apps = self.apps.iter().filter(|(name, app)| {
             !app.revoked && later.apps.get(*name).is_some_and(|it| it.revoked)
         });
@@ -46,6 +54,9 @@ impl Policy {
                     Some(Expiry::NEVER),
                     None,
                 ));
+            }
+            if (self.revoked_clients.entry(scope).or_default()).take_lapses(theirs) {
+                taken.push(format!("the pruned ones of {}", later.clients_in(scope)));
             }
         }
         // Or `ca restore` would bring back the keys that were withdrawn.
@@ -81,7 +92,7 @@ impl Policy {
                 && self
                     .apps
                     .get(*name)
-                    .is_some_and(|it| it.fate != Fate::Destroyed)
+                    .is_none_or(|it| it.fate != Fate::Destroyed)
         });
         let scopes = differing
             .map(|it| *it.0)
@@ -155,7 +166,8 @@ impl Policy {
             let mut duties = own.delegates.get(&key).cloned().unwrap_or_default();
             let had = duties.len();
             duties.retain(|duty| theirs.has(&key, duty));
-            if own.graces.get(&key) != Some(ends) || duties.len() < had {
+            let was_upheld = own.upheld.difference(&theirs.upheld).any(|it| it.0 == key);
+            if own.graces.get(&key) != Some(ends) || duties.len() < had || was_upheld {
                 taken.push(format!("key {key}, as a certifier"));
                 own.apply(CustodyChange::Dismiss(key));
                 own.apply(CustodyChange::Grant(key, duties));
@@ -207,4 +219,57 @@ fn it_takes_newer_revoked_cas_and_ended_certificates_but_no_destruction() {
     assert!(own.custody.has_ended(&key, &pay, 0));
     assert_eq!(own.custody.renewal_mark, later.custody.renewal_mark);
     assert!(own.apps[&pay].revoked && own.apps[&pay].fate == Fate::Kept);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        format::Format,
+        ids::{AppName, PublicKey},
+        policy::ClientId,
+        trust::TrustRoot,
+    };
+
+    fn first() -> (Policy, AppName, Moment) {
+        let policy = Policy::first(&TrustRoot::empty(Format::NEWEST));
+        (policy, "pay".parse().unwrap(), Moment::default())
+    }
+
+    #[test]
+    fn an_app_that_is_newer_than_the_backup_stays_revoked() {
+        for fate in [Fate::Kept, Fate::Destroyed] {
+            let (mut own, pay, at) = first();
+            let mut later = own.clone();
+            later.apply(PolicyChange::App("ops".parse().unwrap(), Quota::default()));
+            later.apply(PolicyChange::RevokeApp(pay.clone()));
+            later.apply(PolicyChange::Fate(pay.clone(), fate));
+            assert_eq!(own.clients_in_doubt(&later).is_empty(), fate == Fate::Kept);
+            assert_eq!(own.cut_off_as(&later, at), ["app pay"]);
+            assert!(own.apps[&pay].revoked && own.apps.len() == 1);
+        }
+    }
+
+    #[test]
+    fn an_upheld_certifier_that_was_dismissed_again_stays_so() {
+        let ((mut own, pay, at), key) = (first(), PublicKey([1; 32]));
+        own.custody.edit().apply(CustodyChange::Disown(key));
+        own.custody.edit().upheld.insert((key, pay.clone()));
+        let mut later = own.clone();
+        assert!(own.cut_off_as(&later, at).is_empty() && own.custody.stands_by(&key, &pay));
+        later.custody.edit().apply(CustodyChange::Disown(key));
+        assert_eq!(own.cut_off_as(&later, at).len(), 1);
+        assert!(own.custody.has_ended(&key, &pay, 0));
+    }
+
+    #[test]
+    fn a_client_that_was_pruned_since_the_backup_stays_out() {
+        let (mut own, pay, at) = first();
+        let (mut later, scope, end_ms) = (own.clone(), Scope::App(pay.id()), 1_800_000_000_000);
+        let (ids, expiry) = (vec![ClientId([2; 8])], Expiry::after(end_ms));
+        later.apply(PolicyChange::Clients(scope, ids, at, Some(expiry), None));
+        later.apply(PolicyChange::Lapse(expiry));
+        assert_eq!(own.cut_off_as(&later, at).len(), 1);
+        assert!(own.revoked_clients[&scope].has_outlived(end_ms));
+    }
 }
