@@ -53,6 +53,8 @@ Those that were open then have since been fixed.
 | 5,000 from 610000 | With that | 11, of eight kinds. One was that fix's own |
 | About 1,100 from 620000 | With those mended | 1, an import's [twin](bugs/an-import-took-a-twin-for-its-copy.md) |
 | About 2,000 from 640000 | With that mended | 1, a [refused lifetime](bugs/vaults-delete-barred-a-lifetime.md) |
+| 3,000 from 700000 | With that mended | 1, a [needless version](bugs/a-restore-undid-a-rollbacks-rounding.md) |
+| 750 from 710000, picked for a tight quota and AWS's puts | With that and [the labels](bugs/labels-refused-a-put-under-a-lowered-quota.md) mended | 1, where the model was wrong: after an heir's expiry it forgot which kept version was the previous one. It now demands that one |
 
 Each kind has its file in `bugs/`. Most came once in 5,000, so one clean run of that length does not show that none is left.
 The model only got stricter meanwhile. A rollback must hide just what was hidden, and give a value its own end. Neither Vault's delete nor another secret's `max_versions` may get a put refused.

@@ -17,4 +17,4 @@ The same tester finished an import under a sequencer of 0.5.0, which does not op
 
 **Cost.** A live secret with more than that to add is a conflict, and must be deleted here first.
 
-**Tests.** `crates/kedge/tests/old_imports.rs`; `test_a_later_import_never_hides_a_secret`, `test_a_failed_import_shows_nothing_until_it_is_repeated` and `test_a_rollback_goes_by_an_imported_history` in `python/tests/test_mounts.py`.
+**Tests.** `crates/kedge/tests/old_imports.rs`; `test_a_later_import_never_hides_a_secret`, `test_a_failed_import_shows_nothing_until_it_is_repeated` and `test_a_rollback_hides_an_import_only_if_vault_did_not_have_it_then` in `python/tests/test_mounts.py`.

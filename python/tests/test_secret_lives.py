@@ -285,6 +285,10 @@ def test_a_list_of_dropped_versions_gets_no_put_refused(own_cluster):
         assert app.plain.ask("PUT", "/v1/secrets/b", "b" * 300).status == 200
 
 
+def test_kept_versions_follow_each_other_after_their_heir_has_expired(own_cluster):
+    fits(own_cluster, "keep; put a; put a; delete a; expire a; kv_undelete a 0 1")
+
+
 def test_a_restore_leaves_a_lifetime_that_a_rollback_has_put_back(own_cluster):
     fits(own_cluster, "put a 5000; backup; mark 1; put a; rollback; restore")
 
