@@ -822,3 +822,5 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [What a wrong time had dated outlived `time set`](bugs/wrong-time-outlived-its-correction.md)
 - [Before format 6, half an imported key was in use](bugs/half-a-key-before-format-6.md)
 - [Admins had no proof that they had taken office](bugs/heirs-had-no-receipt.md)
+- [A late Vault write undid what followed a repeat that looked different](bugs/a-repeat-was-built-from-another-read.md)
+- [A late `cancel` undid transit's delete](bugs/a-late-cancel-undid-a-transit-delete.md)

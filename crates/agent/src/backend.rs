@@ -255,6 +255,13 @@ impl Backend {
         }
     }
 
+    /// For writes that are built from a read. The sequencer knows their repeats by `call`, which is what was asked for.
+    pub fn known_by(&self, call: &impl serde::Serialize) -> Self {
+        let mut clone = self.clone();
+        clone.client = (clone.client).for_call(Hash::of("kedge agent call", call).truncated());
+        clone
+    }
+
     /// See [`Doubts::settle`].
     pub async fn settle(&self, name: &str) -> Result<(), Error> {
         self.doubts.settle(&self.client, name).await

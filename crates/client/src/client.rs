@@ -188,6 +188,13 @@ impl Client {
         self
     }
 
+    /// For writes that carry out another program's call with this hash, whose repeat may take other writes.
+    #[doc(hidden)]
+    pub fn for_call(mut self, call: [u8; 16]) -> Self {
+        self.asker.call = Some(call);
+        self
+    }
+
     /// A clone whose requests have this id in the audit trail. Derives carry none.
     pub fn with_request_id(&self, id: RequestId) -> Self {
         let mut clone = self.clone();

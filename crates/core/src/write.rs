@@ -211,6 +211,9 @@ pub struct WriteId {
     /// Its caller may repeat it under another id, so it can get [`Outcome::Overtaken`].
     #[serde(with = "crate::format::since_6")]
     pub may_be_repeated: bool,
+    /// A hash of what that caller asked for, if the write is built from a read and so differs between repeats.
+    #[serde(with = "crate::format::since_6")]
+    pub call: Option<[u8; 16]>,
 }
 
 impl WriteId {
@@ -232,6 +235,7 @@ impl WriteId {
             birth,
             nonce,
             may_be_repeated: false,
+            call: None,
         }
     }
 

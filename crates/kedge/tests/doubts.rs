@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::cell::Cell;
+use std::{cell::Cell, collections::BTreeMap};
 
 use common::{Cluster, Curl, Running, wait_until};
 use futures_util::{StreamExt as _, stream};
@@ -10,6 +10,8 @@ use kedge_agent::doubts::Doubts;
 use kedge_client::{
     Action, Algorithm, Client, Code, Condition, Error, KeyChange, Material, Profile, Revise, Write,
 };
+use kedge_core::ids::Hash;
+use rustix::process::Signal;
 
 /// Sends `late` and then `next`, but holds the former back until the latter is done. Says whether it still applies.
 fn applies_late(cluster: &Cluster, agents: [&Doubts; 2], late: Write, next: Action) -> bool {
@@ -175,14 +177,109 @@ fn a_late_kms_change_undoes_nothing_that_followed_its_repeat_under_another_id() 
     });
 }
 
+/// The hashes are spelled out, since agents of different releases must agree on them.
+#[test]
+fn a_late_vault_write_undoes_nothing_although_its_repeat_was_built_from_another_read() {
+    let cluster = Cluster::start();
+    let (_running, agent) = agent(&cluster);
+    let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::from_profile(&profile).unwrap() });
+    let (label, document) = ("kedge agent call", r#"{"value":"first"}"#);
+    let (change, tags) = (Default::default(), Some(BTreeMap::from([("a", "b")])));
+    let configure = Revise::Configure {
+        change,
+        labels: None,
+        unchanged_since: None,
+    };
+    for (path, body, call, late) in [
+        (
+            "data",
+            format!(r#"{{"data":{document}}}"#),
+            Hash::of(label, &("put", document, None::<u64>)),
+            Action::put("first"),
+        ),
+        (
+            "metadata",
+            r#"{"custom_metadata":{"a":"b"}}"#.into(),
+            Hash::of(label, &("metadata", change, tags)),
+            Action::Revise(configure),
+        ),
+    ] {
+        let client = client.clone().for_call(call.truncated());
+        // Under one lease the late one is born before the repeat, like an attempt that was held.
+        for turn in 0.. {
+            assert!(turn < 10, "each undid a later write");
+            let name = format!("{path}-{turn}");
+            runtime.block_on(client.renew_lease()).unwrap();
+            let repeat = agent.request(
+                "POST",
+                &format!("/v1/secret/{path}/{name}"),
+                &[],
+                body.as_bytes(),
+            );
+            assert!(repeat.status < 300);
+            runtime
+                .block_on(client.write(always(&name, Action::put("later"))))
+                .unwrap();
+            let sent = client.write_under(always(&name, late.clone()), Some(Default::default()));
+            if let Err(error) = runtime.block_on(sent) {
+                assert!(error.message.contains("overtaken"), "{error}");
+                assert_eq!(agent.get(&name).ok(), "later");
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn deleting_a_doomed_transit_key_ends_the_changes_in_doubt() {
+    let cluster = Cluster::start();
+    let (_running, agent) = agent(&cluster);
+    let call = |method, path, body: &str| agent.request(method, path, &[], body.as_bytes()).status;
+    let key = "/v1/transit/keys/k";
+    assert!(call("POST", key, "{}") < 300);
+    assert!(
+        call(
+            "POST",
+            "/v1/transit/keys/k/config",
+            r#"{"deletion_allowed":true}"#
+        ) < 300
+    );
+    assert_eq!(call("DELETE", key, ""), 204);
+    let signal_nodes = |which| {
+        cluster
+            .manifest
+            .nodes
+            .iter()
+            .for_each(|it| common::signal(it.pid, which))
+    };
+    signal_nodes(Signal::STOP);
+    let status = call("POST", "/v1/keys/k", r#"{"action":"disable"}"#);
+    signal_nodes(Signal::CONT);
+    assert_eq!(status, 504);
+    wait_until("the delete", || call("DELETE", key, "") == 204);
+    // A change is sent only if no earlier one is in doubt. Otherwise it gets 503.
+    signal_nodes(Signal::STOP);
+    let status = call("POST", "/v1/keys/k", r#"{"action":"disable"}"#);
+    signal_nodes(Signal::CONT);
+    assert_eq!(status, 504);
+}
+
+fn agent(cluster: &Cluster) -> (Running, Curl) {
+    let (mut command, socket) = (cluster.kedge("demo"), cluster.path("socket"));
+    command.args(["agent", "--socket"]).arg(&socket);
+    let running = Running::start(&mut command, &cluster.path("agent.log"));
+    let agent = Curl::through(&socket);
+    wait_until("the agent", || agent.get("db").status == 404);
+    (running, agent)
+}
+
 #[test]
 fn a_forced_delete_needs_no_spare_idempotency_key() {
     let cluster = Cluster::start();
     (cluster.admin(&["app", "quota", "demo", "--max-secrets", "10"])).ok();
-    let (mut command, socket) = (cluster.kedge("demo"), cluster.path("socket"));
-    command.args(["agent", "--socket"]).arg(&socket);
-    let _running = Running::start(&mut command, &cluster.path("agent.log"));
-    let agent = Curl::through(&socket);
+    let (_running, agent) = agent(&cluster);
     wait_until("the agent", || agent.put("db", "leaked").status == 200);
     let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {

@@ -67,6 +67,7 @@ pub(super) async fn write(backend: &Backend, name: &str, fields: Fields) -> Answ
         cas,
         ignored,
     } = Put::parse(fields)?;
+    let backend = &backend.known_by(&("put", document::to_value(&document), cas));
     let write = |value, condition| store(backend, name, value, cas, condition);
     let stored = plain::store(backend, name, (&document, cas > Some(0)), write).await?;
     Ok(stored.answer(backend, name, &ignored).await)

@@ -22,7 +22,6 @@ pub(super) async fn answer(
     fields: Fields,
 ) -> Answer {
     let [list] = decode_query(head.uri.query(), ["list"])?;
-    let write = |action, condition| backend.write(Write::new(name, action, condition));
     match method {
         "LIST" | "GET" if method == "LIST" || asks_to_list(list.as_deref()) => {
             return metadata::list(backend, name, false).await;
@@ -31,10 +30,16 @@ pub(super) async fn answer(
         "GET" => return read(backend, name).await,
         "POST" if fields.rest().is_empty() => return Err(invalid("missing data fields")),
         "POST" => {
-            let put = |value, condition| write(Action::put(value), condition);
-            plain::store(backend, name, (&fields.into(), false), put).await?;
+            let document = fields.into();
+            let backend = &backend.known_by(&("put", document::to_value(&document)));
+            let put =
+                |value, condition| backend.write(Write::new(name, Action::put(value), condition));
+            plain::store(backend, name, (&document, false), put).await?;
         }
-        "DELETE" => match write(Action::Delete, Condition::Always).await {
+        "DELETE" => match backend
+            .write(Write::new(name, Action::Delete, Condition::Always))
+            .await
+        {
             Err(error) if error.code != Code::NotFound => return Err(error.into()),
             _ => {}
         },

@@ -59,6 +59,7 @@ pub(super) async fn write(backend: &Backend, name: &str, mut fields: Fields) -> 
     if labels.is_none() && change == SettingsChange::default() {
         return Ok(answer::done());
     }
+    let backend = &backend.known_by(&("metadata", change, &labels));
     // Only labels need a read first.
     let mut turn = match labels {
         Some(_) => Some(backend.turn_to_patch(name).await?),

@@ -13,6 +13,8 @@ pub(crate) struct Asker {
     pub is_awaited: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
     /// Whether that program chooses its own idempotency keys, and so gives each repeat the same.
     pub chooses_keys: bool,
+    /// A hash of what that program asked for.
+    pub call: Option<[u8; 16]>,
     /// For requests that must all be one app's. The first answer sets it.
     pub app: Option<Arc<OnceLock<Arc<str>>>>,
 }

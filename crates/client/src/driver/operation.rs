@@ -64,6 +64,7 @@ pub(crate) struct Identified {
     pub id: Option<WriteId>,
     nonce: Option<SharedNonce>,
     may_be_repeated: bool,
+    call: Option<[u8; 16]>,
     write: Write,
 }
 
@@ -120,6 +121,7 @@ impl Operation {
         Self::Write(Box::new(Identified {
             id: None,
             may_be_repeated: nonce.is_some() && !is_tied,
+            call: asker.call,
             nonce,
             write,
         }))
@@ -233,6 +235,7 @@ impl Operation {
                     WriteId {
                         nonce,
                         may_be_repeated,
+                        call: write.call.filter(|_| may_be_repeated),
                         ..id
                     }
                 }),

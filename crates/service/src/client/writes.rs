@@ -101,6 +101,7 @@ impl Client {
         // A sequencer of release 0.5.0 could read none of the writes that travel with it.
         let id = id.map(|id| WriteId {
             may_be_repeated: id.may_be_repeated && format() >= Some(Format::V6),
+            call: id.call.filter(|_| format() >= Some(Format::V6)),
             ..id
         });
         let caller = self.caller.clone();

@@ -158,6 +158,8 @@ pub(super) async fn configure(keys: Keys<'_>, name: &str, mut fields: Fields) ->
 
 /// It only announces the destruction. From then on Vault's clients don't find the key.
 pub(super) async fn delete(keys: Keys<'_>, name: &str) -> Answer {
+    // An answer that needs no write must not be undone by an earlier one either.
+    keys.backend.settle(name).await?;
     let state = keys.client.key(name).await.map_err(refused)?.state;
     if !state.allows_deletion {
         return Err(invalid(

@@ -184,7 +184,7 @@ impl Draft {
                 .ok();
             let app_id = app.map_or_else(|| job.caller.app.id(), |app| app.id);
             receipt.write = write_key(app_id, job.id.nonce);
-            receipt.request = repeats::request_of(job, app_id);
+            receipt.request = repeats::request_of(job, app_id, &self.digest_key);
             let earlier = self.decided.get(&receipt.write).copied();
             receipt.outcome = match earlier {
                 Some((request, outcome))

@@ -12,7 +12,7 @@ use kedge_core::{
     write::{Action, Outcome, Receipt, Write},
 };
 
-use super::{Draft, Facts};
+use super::{DigestKey, Draft, Facts};
 use crate::{message::ClientWrite, write::receipts::binds};
 
 /// Starts the [`Receipt::request`] of such a write. Another that has it by chance only takes some memory.
@@ -54,7 +54,7 @@ impl Repeats {
 }
 
 /// For [`Receipt::request`]. It covers the app, or one app could test what another has written.
-pub(super) fn request_of(job: &ClientWrite, app: AppId) -> [u8; 16] {
+pub(super) fn request_of(job: &ClientWrite, app: AppId, key: &DigestKey) -> [u8; 16] {
     const DOMAIN: &str = "kedge repeated request";
     if !job.id.may_be_repeated {
         return job.hashed.request_hash;
@@ -70,9 +70,13 @@ pub(super) fn request_of(job: &ClientWrite, app: AppId) -> [u8; 16] {
         Action::Key(_) | Action::Revise(Revise::Purge) => true,
         _ => false,
     };
-    let mut request: [u8; 16] = match repeat_may_differ {
-        true => Hash::of(DOMAIN, &(app, None::<()>, name, Verb::of(action))).truncated(),
-        false => Hash::of(DOMAIN, &(app, Some(job.hashed.request_hash))).truncated(),
+    let mut request: [u8; 16] = match job.id.call {
+        // Keyed, since a receipt must not confirm a guess at a value.
+        Some(call) => Hash::of(DOMAIN, &(app, Some(key.value_hash(&call)), name)).truncated(),
+        None if repeat_may_differ => {
+            Hash::of(DOMAIN, &(app, None::<()>, name, Verb::of(action))).truncated()
+        }
+        None => Hash::of(DOMAIN, &(app, Some(job.hashed.request_hash))).truncated(),
     };
     request[..MARK.len()].copy_from_slice(&MARK);
     request
@@ -81,7 +85,8 @@ pub(super) fn request_of(job: &ClientWrite, app: AppId) -> [u8; 16] {
 impl Draft {
     /// Whether its repeat may have been decided already, and it could undo what has come since.
     pub(super) fn is_overtaken(&self, job: &ClientWrite, app: AppId, facts: &Facts<'_>) -> bool {
-        let last = (job.id.may_be_repeated).then(|| self.repeats.0.get(&request_of(job, app)));
+        let last = (job.id.may_be_repeated)
+            .then(|| self.repeats.0.get(&request_of(job, app, &self.digest_key)));
         let Some(last) = last.flatten().filter(|it| it.height > job.id.birth) else {
             return false;
         };
