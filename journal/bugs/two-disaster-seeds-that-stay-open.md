@@ -14,7 +14,7 @@ Neither is fixed. Time ran out before any change to the registry was tried, and 
 
 The likely cause, from reading alone: `Evidence::new` files blocks from before the last recovery under `earlier`. They never count as lost, so `require_no_rival` sees no rival in the nodes that have them. Why the shorter chain won is not known.
 
-Two scripts passed, so they don't show it. In one, all three nodes went back to the first branch's end. In the other, one did, and two went back to before the parting.
+`known_issue_an_accepted_loss_drops_writes_that_whole_nodes_have` shows it. Two other scripts passed, so they don't show it. In one, all three nodes went back to the first branch's end. In the other, one did, and two went back to before the parting.
 
 ## 612168: a recovery does not end
 An accepted loss and a removal leave one member of six. Its disk is emptied while the others join again. Later the replicas' disks are emptied too, and that member is off.

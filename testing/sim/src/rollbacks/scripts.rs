@@ -3,6 +3,7 @@
 mod clients;
 mod foundings;
 mod hearing;
+mod losses;
 mod rivals;
 
 use kedge_core::status::Refusal;
