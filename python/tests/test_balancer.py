@@ -50,7 +50,7 @@ def balanced(tmp_path):
         config.write_text(
             re.sub(r"(?m)^( +bind \S*:)7443(.*)", rf"\g<1>{port}\2 interface lo", text)
         )
-        with running(HAPROXY, "-q", "-f", config):
+        with running(HAPROXY, "-f", config):
             wait_until(lambda: takes_calls(socket.AF_INET, ("127.0.0.1", port)))
             yield cluster, port
 
