@@ -7,7 +7,7 @@
 **Cause.** Each replica let reads begin by its own timer, and nothing remembered that it had.
 
 **Fix.** The leader first commits the members that reads go on without, which ends the term. Until the probation ends, such a member leads only if it says that it has no tail. The list outlasts further cold starts.
-Reading the code again showed two more holes. Reads did not wait for a revoked member, which can be restored. And a new leader could move the term to its own region, away from the tail's holder, which dropped that write.
+Reading the code again showed three more holes. A member that lagged judged its tail by an older state, and could deny it until it had caught up. Reads did not wait for a revoked member, which can be restored. And a new leader could move the term to its own region, away from the tail's holder, which dropped that write.
 
 | Other option | Why not |
 |---|---|
@@ -17,4 +17,5 @@ Reading the code again showed two more holes. Reads did not wait for a revoked m
 **Cost.** One command and one field in format 6. If nothing can be anchored, a revoked member now holds up reads for 15 s too.
 
 **Tests.** In the registry's `roll.rs`: `a_member_that_reads_went_on_without_leads_only_if_it_has_no_stored_write` and `a_new_leader_leaves_the_term_with_the_member_that_has_a_stored_write`.
+The node has `it_tells_of_a_block_that_only_its_older_state_makes_seem_too_late`. Nothing tests the wait for a revoked member.
 The known issue's test scripted a registry that gave such a member the term, so the first took its place.

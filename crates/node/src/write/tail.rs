@@ -53,7 +53,9 @@ impl Tail {
         let mut chain = Vec::from_iter(chain.cloned());
         chain.reverse();
         let mut changed = BTreeSet::new();
-        let late = (chain.iter()).position(|it| {
+        // † An older state may lack a renewal. A tail that it denied would come back after reads have begun.
+        let can_judge = store.applied().head() == stamp.head;
+        let late = (chain.iter().filter(|_| can_judge)).position(|it| {
             let stopped_ms = cut_short_by(it.header()).unwrap_or(first).stopped_ms;
             was_too_late(it, stopped_ms, store, &mut changed)
         });

@@ -98,3 +98,36 @@ fn it_drops_a_block_that_was_too_late_when_the_registry_stopped() {
         assert_eq!(scene.keeps(&stored), is_kept, "{ttl_seconds} {late_ms}");
     }
 }
+
+#[test]
+fn it_tells_of_a_block_that_only_its_older_state_makes_seem_too_late() {
+    let mut scene = Scene::new();
+    scene.write(put("lock", Some(8)));
+    scene.clock_ms = Some(START + 10_000);
+    scene.set_time(START + 10_000);
+    scene.run();
+    let write = scene.store(put("lock", None));
+    scene.script.begin_term(SEQUENCER);
+    // For all that the node knows, this one has renewed the lock.
+    let missed = child_of(write.header());
+    let header = kedge_core::log::Header {
+        height: missed.head().height + 1,
+        parent: missed.head().hash,
+        term: scene.script.stamp.term,
+        ..write.header().clone()
+    };
+    let body = &write.bytes()[write.listing()[0].len()..];
+    let bytes = [&kedge_core::wire::encode(&header)[..], body].concat();
+    scene.script.spread(&Block::decode(bytes.into()).unwrap());
+    scene.script.anchor(&missed);
+    scene.script.stamp.sequencer = None;
+    scene.lead_after_a_cold_start(START + 15_000);
+    let told = scene.script.await_new(|it| match it {
+        Output::Registry {
+            message: ToRegistry::Links(it),
+            ..
+        } => Some(it.tail_version),
+        _ => None,
+    });
+    assert_eq!(told, Some(header.version), "it denies its tail");
+}
