@@ -12,4 +12,4 @@
 
 **Cost.** If such a service takes over 10 s to start, its agent is not ready until the next notice works. One that probes more rarely can miss its time if something else probes too.
 
-**Test.** `test_an_agent_does_not_stay_ready_while_its_first_notice_of_a_change_fails`.
+**Test.** `test_an_agent_does_not_stay_ready_while_its_first_notice_of_a_change_fails`. The first 10 s are `test_known_issue_an_agent_is_ready_after_a_failed_first_notice`.

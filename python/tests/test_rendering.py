@@ -167,6 +167,22 @@ def test_an_agent_does_not_stay_ready_while_its_first_notice_of_a_change_fails(
         wait_until(is_ready)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_known_issue_an_agent_is_ready_after_a_failed_first_notice(
+    cluster, direct, folder, tmp_path
+):
+    options = ["--render", f"{folder}/=db", "--on-change", "echo >>tries; false"]
+    subprocess.run(command(cluster, *options[:2], "--once"), cwd=tmp_path, check=True)
+    direct.put(f"{folder}/password", "new")
+    with agent_in(tmp_path, cluster, *options) as is_ready:
+        wait_until(lambda: len(text(tmp_path / "tries") or "") > 1)
+        end = time.monotonic() + PATIENCE
+        while time.monotonic() < end:
+            if is_ready():
+                pytest.fail("it is ready, and its service has not been told")
+            time.sleep(0.1)
+
+
 def test_a_secret_gets_its_file_once_the_one_in_its_way_has_gone(
     cluster, direct, folder, tmp_path
 ):
