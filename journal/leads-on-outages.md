@@ -17,11 +17,21 @@ Models that tested 0.5.0 left leads on membership, disks and hangs. "By reading"
 ## Open
 **No recovery goes back to a state that was set aside.** Two hurried prototypes had a node move its half-made copy aside, and link `set-aside/copy-…` back, once peers had lacked the data for 3 s.
 Doing so only while a recovery fenced it left the known issue's test as it was. Doing so at any time was worse: the node stayed at "checking its disk", and the manual's steps were no longer advised. Neither failure was traced, so they do not show that the idea is wrong.
+A third closed the store while a recovery fenced it, set the half-made copy aside, and copied the old files back. With it the known issue's recovery ended with no folder put back, and the 112 other tests of rollbacks, disk faults and regressions passed.
+So the idea works, and was left out unfinished. It went back 29 times in those tests, without asking whether a peer was whole or the admins agreed. It knew the files' names only until a restart, did not allow for a crash half way, and had no seeds.
 A sound fix would report that state as a candidate, and go back only once the admins have accepted the loss.
 
-**One filled disk beside sound ones.** A model, as a tester of [the larger ballast](bugs/the-ballast-only-ever-shrank.md), got one node stuck in two ways. Neither has a test or an attempt yet, and the causes are by reading.
+**One filled disk beside sound ones.** A model, as a tester of [the larger ballast](bugs/the-ballast-only-ever-shrank.md), got one node stuck in two ways. The causes are by reading.
 - The others still admit puts. Scattered deletes and puts used up its ballast in 15 s. No segment is emptied until an eighth is garbage, which for a store above about 200 MiB is more than the ballast.
 - It had to copy, with no load. Copied values draw on the spare with no floor for a checkpoint and a segment, and no old segment was empty yet.
+
+The store's two `known_issue_one_filled_disk_uses_up_its_ballast…` show both. At their small size, puts did it only when they added more than the deletes freed.
+Emptying a segment once a 64th is garbage was tried. The copy still never ended, and a load that had lasted 600 blocks used up the ballast in 100.
+
+**A stranger that has lost `view`, `keys` and its mark.** Two rules were tried in `View::relate`. Comparing epochs within one era left the known issue as it was.
+Taking a node of the founding's own era for a stranger ended it. But in the mirrored accident, where that node is of the later founding, the cluster then served without a write that the node remembered, which breaks P2. The present rule passes that script.
+
+**Dropped members beside failed disks.** `known_issue_dropped_members_cannot_return_beside_failed_disks` shows it, and the test after it that removing the failed ones ends it. No fix was tried.
 
 **Untraced.** One hang in a run of batches, one `recover` that gave no answer, a pause of 55 s, and replicas out of reach in two runs. None was seen again, and none was looked for here.
 

@@ -503,3 +503,40 @@ fn deletes_give_room_back_on_a_disk_that_something_else_keeps_full() {
     node.follow(&truth);
     node.assert_holds(&truth);
 }
+
+/// A known issue: see docs/known-issues.md. The others have room, so they admit puts. These add more than the deletes free.
+#[test]
+#[should_panic(expected = "the ballast is used up")]
+fn known_issue_one_filled_disk_uses_up_its_ballast_under_scattered_puts() {
+    let (mut node, mut truth) = on_a_filled_disk();
+    for n in 0..3000 {
+        truth.block(&[Write::Delete(n * 1151 % 3000), Write::Put(3000 + n, 2000)]);
+        node.follow(&truth);
+        let is_stored = (0..20).any(|_| {
+            node.tick();
+            node.sync()
+        });
+        assert!(is_stored || n > 0, "it had no ballast");
+        assert!(is_stored, "the ballast is used up after {n}");
+    }
+    node.assert_holds(&truth);
+}
+
+/// The same issue. The node has missed an overwrite of every tenth value.
+#[test]
+#[should_panic(expected = "the copy never ends")]
+fn known_issue_one_filled_disk_uses_up_its_ballast_in_a_copy() {
+    let (mut node, mut truth) = on_a_filled_disk();
+    (0..300).for_each(|n| drop(truth.block(&[Write::Put(n * 10, 1000)])));
+    let source = Node::with(2, &truth);
+    node.store.begin_copy(&truth.header);
+    for _ in 0..1000 {
+        if let Some(request) = node.store.next_copy_request() {
+            let (reply, _) = source.answer(&request).unwrap();
+            node.store.merge(request, reply);
+        }
+        node.tick();
+    }
+    assert!(node.store.is_whole() && node.sync(), "the copy never ends");
+    node.assert_holds(&truth);
+}
