@@ -124,15 +124,34 @@ Long runs of the simulator found more regressions than the testers of the same c
 | The 169 cases of earlier releases, at f6ce2d56 | 160 pass. Eight meet the roll call: the seven above and `fence-never-lifted`. `keeper-locks-out-others` found no name with a lower hash |
 | The 20 faults and 51 inputs, likewise | All pass |
 
+## The fourth batch of fixes
+A tester of the tools found three bugs, and one of the clients two. All five are mended. The testers of the core and of this batch ran no faults, so neither counts as tested.
+
+| Run | Result |
+|---|---|
+| The 103 cases, at ecc33782 | 98 pass. The frozen node fails, and the same four stop in their set-up |
+| The 169 cases of earlier releases, likewise | 160 pass, and seven meet the roll call. `padded-admin-set` and `ended-issuer-revived` can no longer splice their files |
+| The real 0.5.0 forward, back, forward and raised, with kills, likewise | 65,319 requests, none wrong. With 96 power cuts, 38,219 more |
+| Backups of each earlier release, likewise | They restore. After 0.2.0's migration one secret's `max_versions` showed 0, and not 2 |
+| The large models, and 34 fuzz targets for 60 s each, likewise | Clean |
+| The mutations, likewise | [13 survived](bugs/later-rules-masked-mutations.md), and are now caught |
+| The soak for six minutes, not an hour, likewise | No promise broken |
+| 20,000 ordinary seeds from 7,000,000, and 12,000 of lasting faults from 200,000, likewise | Clean |
+| 11,000 disasters from 600,000 and 610,000, likewise | Eleven fail. Eight were one bug, since mended. [612997 and 612168](bugs/two-disaster-seeds-that-stay-open.md) stay open. 603580 asks for `--accept-loss` needlessly |
+| 4,000 disasters from 620,000 at b40af2b8 | In 620967 and 623329 a recovery does not end. In 621589 a held order accepts a loss, which may be the oracle's mistake |
+| 20,000 seeds of lasting faults from 300,000, likewise | In six a node does not write: 304566, 306859, 307483, 314714, 318878 and 319221. None did before, so suspect 08061a15 or ae5fc594. Those stay, since they end wrong answers |
+| 1,000 lives of keys from 800,000 at cb49dd6f | Clean |
+| 5,000 lives of secrets from 800,000, likewise | Six differ, and are not traced: 801325, 801336, 801834, 803283, 804317 and 804428 |
+
 ## What to take first
-1. Long runs of all three kinds on the newest commit. Proposing stored writes again has caused two wrong answers under ordinary faults, and left a third as a known issue. If it causes more, undo it: the loss that it prevents takes a rollback of most disks.
-2. Disaster seeds 500790 and 502781 at d15b356d: a node that was given up and then removed stops the cluster, under an admin's slow clock. It objects before it has attested again. A fix that has had no seeds: in `hear_objection`, also take `state.departure(from)` for having left.
-   Lasting seed 102171 at aaa9c73d: a sound joiner that was sent back still waits after 11 s, while the members serve.
-3. The known issues without a test. Each needs a fix or an expected failure. For the needless version, try comparing whole seconds in `has_end` of `restore/app.rs`.
-4. A filled disk that must copy or repair, and [what the last reading found looser](checks-changed-since-0.5.0.md).
-5. The release's own checks: all cases, the mutations, the fuzzers, a soak, and the install from a fresh clone.
+1. The failures above, and the two of [the independent check](../docs/evidence/witness.md). In its disaster 64, lost writes returned after every disk went back. That may be the judge's mistake: `_settle` sets `self.end` before `_read`.
+2. Wrong answers and losses that have had no real attempt: seed 612997, `a_stored_write_is_dropped…`, `a_node_that_is_turned_away…`, and the late write through an agent of 0.5.0. For the last, a client's hello states its format, so nodes could mark its writes.
+3. Real faults on the fourth batch. If all members read their disks late and hold a stored write, there may be no sequencer. A node that needs a peer's second proof may refuse more often in a partial cut.
+4. The known issues without a test, and promises 171, 179, 182, 195 and 230, which have no row in the evidence.
+5. The release's checks at full length on its own commit, the cost of the fourth batch, and the installs from the archive and from a git URL.
 
 ## Not traced
+- At a load average near 60, `test_a_planned_stop_cuts_no_write…` once lost a connection. HAProxy's check has only 50 ms. It passed 36 of 36 afterwards, and now shows HAProxy's reasons.
 - `a_registry_that_went_back_before_the_migration…` once got no answer from its node, where it wanted 503. That node had registered just after another's objection, and probably had no certificate. The test now asks all three: none may serve, and one must say 503. A reviewing model calls that slightly looser, since two nodes may now never answer. It also notes that `http/audit.rs` takes its expected exit code from the report.
 - At a load average near 190, the witness's short run was not safe 90 s after its crowd grew to 24. Its logs are lost. It failed again while the machine's disk was full.
 - In disaster seed 101074 of a build since changed, a recovery never ended: the leader proposed without end after a second adoption. `has_new_revocations` may never settle. The seed passes at 3397531a and 58218111.
