@@ -25,7 +25,7 @@ A sound fix would report that state as a candidate, and go back only once the ad
 - The others still admit puts. Scattered deletes and puts used up its ballast in 15 s. No segment is emptied until an eighth is garbage, which for a store above about 200 MiB is more than the ballast.
 - It had to copy, with no load. Copied values draw on the spare with no floor for a checkpoint and a segment, and no old segment was empty yet.
 
-The store's two `known_issue_one_filled_disk_uses_up_its_ballast…` show both. At their small size, puts did it only when they added more than the deletes freed.
+The store's `known_issue_one_filled_disk_uses_up_its_ballast_in_a_copy` shows the second. Four loads of scattered deletes and puts did not show the first in a store of 3 MB, and why not was not traced.
 Emptying a segment once a 64th is garbage was tried. The copy still never ended, and a load that had lasted 600 blocks used up the ballast in 100.
 
 **A stranger that has lost `view`, `keys` and its mark.** Two rules were tried in `View::relate`. Comparing epochs within one era left the known issue as it was.

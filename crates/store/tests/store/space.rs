@@ -504,25 +504,7 @@ fn deletes_give_room_back_on_a_disk_that_something_else_keeps_full() {
     node.assert_holds(&truth);
 }
 
-/// A known issue: see docs/known-issues.md. The others have room, so they admit puts. These add more than the deletes free.
-#[test]
-#[should_panic(expected = "the ballast is used up")]
-fn known_issue_one_filled_disk_uses_up_its_ballast_under_scattered_puts() {
-    let (mut node, mut truth) = on_a_filled_disk();
-    for n in 0..3000 {
-        truth.block(&[Write::Delete(n * 1151 % 3000), Write::Put(3000 + n, 2000)]);
-        node.follow(&truth);
-        let is_stored = (0..20).any(|_| {
-            node.tick();
-            node.sync()
-        });
-        assert!(is_stored || n > 0, "it had no ballast");
-        assert!(is_stored, "the ballast is used up after {n}");
-    }
-    node.assert_holds(&truth);
-}
-
-/// The same issue. The node has missed an overwrite of every tenth value.
+/// A known issue: see docs/known-issues.md. The node has missed an overwrite of every tenth value.
 #[test]
 #[should_panic(expected = "the copy never ends")]
 fn known_issue_one_filled_disk_uses_up_its_ballast_in_a_copy() {
