@@ -123,7 +123,7 @@ impl Review<'_> {
             self.accept_loss(risk)?;
             self.require_disks()?;
         }
-        self.require_no_rival(choice, &chains, tip, &verdict)?;
+        self.require_no_rival((choice, &evidence), &chains, way.chain, &verdict)?;
 
         // † Those who are missing may have given the versions of later blocks to other writes, and other seeds.
         let is_cut = verdict.loses.is_some() || !is_vouched;
@@ -232,14 +232,18 @@ impl Review<'_> {
     /// one that the recovery would not pick by itself, until the admins have named a node.
     fn require_no_rival(
         &self,
-        choice: &Choice,
+        (choice, evidence): (&Choice, &Evidence),
         chains: &Chains,
-        tip: &Header,
+        chain: Chain,
         verdict: &Verdict,
     ) -> Result<(), String> {
-        // † A state that a founding gave up has this history's writes too, up to where the two parted.
-        let has_more =
-            |it: &Header| choice.view.has_given_up_block(it) && it.version > verdict.reach;
+        // † Once anything is lost, the chain must be shown to have each whole state's writes, of whatever era.
+        let has_more = |disk: &DiskReport| match &disk.applied {
+            // † A state that a founding gave up has this history's writes too, up to where the two parted.
+            Some(it) if choice.view.has_given_up_block(it) => it.version > verdict.reach,
+            Some(it) => it.version > verdict.version && !evidence.has_all_of(chain, disk),
+            None => false,
+        };
         let is_rival = |disk: &DiskReport| match self.inquiry.keep {
             Some(_) => {
                 verdict.loses_writes_of(disk)
@@ -248,10 +252,7 @@ impl Review<'_> {
                         .iter()
                         .any(|it| it.disk.anchored == disk.anchored)
             }
-            None => {
-                verdict.loses_writes_of(disk)
-                    || (verdict.loses.is_some() && disk.applied.as_ref().is_some_and(has_more))
-            }
+            None => verdict.loses_writes_of(disk) || (verdict.loses.is_some() && has_more(disk)),
         };
         let whole = || {
             self.panel
@@ -265,7 +266,7 @@ impl Review<'_> {
         if rivals.is_empty() {
             return Ok(());
         }
-        let picked = whole().filter(|it| it.tip() == Some(tip)).collect();
+        let picked = whole().filter(|it| it.tip() == Some(chain.tip)).collect();
         Err(self.histories().ask_among([picked, rivals].iter()))
     }
 

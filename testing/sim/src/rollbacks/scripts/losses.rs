@@ -3,10 +3,8 @@
 use super::cluster;
 use crate::rollbacks::stage::SECOND;
 
-/// A known issue: see journal/bugs/two-disaster-seeds-that-stay-open.md.
 #[test]
-#[should_panic(expected = "and the registry has not lost it")]
-fn known_issue_an_accepted_loss_drops_writes_that_whole_nodes_have() {
+fn an_accepted_loss_drops_no_write_of_a_whole_node_unasked() {
     let play = |seed| {
         let mut stage = cluster(3, seed)?;
         let shared = stage.mark();
