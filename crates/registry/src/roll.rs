@@ -106,10 +106,15 @@ fn are_most<'a>(
 
 fn has_majority_run_on(proven: &View, answer: impl Fn(&NodeId) -> Option<Answer>) -> bool {
     // † A process that had its slot in that view remembers all that it has stored since, whatever its disk says.
-    are_most(members(proven), |slot| {
+    let has_run_on = |slot: &Slot| {
         let process = answer(&slot.node).and_then(|it| it.unbroken);
         process.is_some() && process == slot.incarnation.as_ref().map(|it| it.id)
-    })
+    };
+    // † Members can lose their slots unawares, down to the minimum. The others must be no majority of so many.
+    let staying = members(proven).filter(|it| !it.leaving).count();
+    let fewest = staying.min(proven.policy.min_nodes.into());
+    let others = members(proven).filter(|it| !has_run_on(it) && !it.is_removed());
+    are_most(members(proven), has_run_on) && 2 * others.count() <= fewest
 }
 
 /// The members of `proven` that must still be heard, unless the standing excuse covers them. `view` is that one, with

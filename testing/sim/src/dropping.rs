@@ -415,11 +415,11 @@ fn a_majority_that_was_paused_has_not_run_on() -> Checked {
     Ok(())
 }
 
-/// A limit: see docs/trust-model.md. The six would see the same if the replicas had restarted beside three dead nodes.
 #[test]
-#[should_panic(expected = "P2")]
-fn known_issue_members_that_were_cut_off_serve_under_replicas_from_that_moment() {
-    return_of_the_dropped(&[Fate::CutOff]).map(drop).unwrap();
+fn members_that_were_cut_off_wait_for_those_that_could_have_gone_on() -> Checked {
+    let world = return_of_the_dropped(&[Fate::CutOff])?;
+    assert_eq!(world.ready_leader().unwrap().status().awaited().len(), 3);
+    Ok(())
 }
 
 /// An issuer's nodes would make a recovery wait in any case.
