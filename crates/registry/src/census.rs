@@ -136,6 +136,12 @@ impl Census {
         state.view.policy.excuses_absent && !self.unheard(state).is_empty()
     }
 
+    /// For a status: those, or else the ones whose stored writes it waits for.
+    pub fn holding_up(&self, state: &State, now: Duration) -> Vec<NodeId> {
+        let awaited = Some(self.awaited(state)).filter(|it| !it.is_empty());
+        awaited.unwrap_or_else(|| self.overdue(state, now))
+    }
+
     fn unheard(&self, state: &State) -> Vec<NodeId> {
         self.roll.unheard(state, |node, proven| {
             // One that is off may have come back with another release, in a history that the disks have lost.

@@ -54,6 +54,10 @@ impl Roll {
         }
     }
 
+    pub fn has_answered(&self, node: &NodeId) -> bool {
+        self.answers.contains_key(node)
+    }
+
     pub fn log_of(&self, node: &NodeId) -> Log {
         self.answers.get(node).map_or(Log::Unread, |it| it.1)
     }

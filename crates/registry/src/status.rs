@@ -51,7 +51,7 @@ impl Registry {
             leader: self.group.leader().map(|peer| peer.slot),
             replicas: self.replicas(),
             blocked: match confirmed {
-                true => Status::blocked_by(&self.census.awaited(state)),
+                true => Status::blocked_by(&self.census.holding_up(state, self.now())),
                 false => self.blocked(),
             },
             nodes: (state.view.slots.values())

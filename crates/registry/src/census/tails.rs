@@ -12,7 +12,7 @@ use crate::{
     state::State,
 };
 
-/// For a member that runs to read its disk, and to have a whole state. A restart must end without an admin.
+/// For an excused member to read its disk, and to have a whole state. `status` names any other after this long.
 const PATIENCE: Duration = Duration::from_secs(15);
 
 pub(crate) enum Tails {
@@ -54,13 +54,48 @@ impl Census {
 
     /// The members that reads have waited for long enough, unless one is known to have a tail.
     pub fn to_pass_over(&self, state: &State, now: Duration) -> Option<BTreeSet<NodeId>> {
-        if self.lets_read(state) || now < self.roll.ended_at? + PATIENCE {
+        if self.lets_read(state)
+            || now < self.roll.ended_at? + PATIENCE
+            || self.owed(state).next().is_some()
+        {
             return None;
         }
         let has_no_claim = |it: &NodeId| {
             self.roll.log_of(it) == Log::Unread || state.descent.passed_over.contains(it)
         };
         Some(self.possible_holders(state)).filter(|all| all.iter().all(has_no_claim))
+    }
+
+    /// † The members that have answered, and may have an acknowledged write above the head. Only admins give one up.
+    fn owed<'a>(&'a self, state: &'a State) -> impl Iterator<Item = (u64, NodeId)> + 'a {
+        let is_due = state.may_have_tails() && !state.view.policy.excuses_absent;
+        let slots = members(&state.view).filter(move |it| is_due && !it.accepts_loss);
+        slots.map(|it| it.node).filter_map(|node| {
+            let version = match self.roll.log_of(&node) {
+                // A log that its disk can't give back is as lost as an emptied one.
+                Log::Unread if self.has_failed_disk(&node) => return None,
+                Log::Unread => u64::MAX,
+                Log::Read { tail_version } => tail_version?,
+            };
+            let is_moot = self.roll.disproves(state.proven_view()?, version)
+                || self.strangers.contains_key(&node)
+                || self.comes_too_late(state, &node);
+            (self.roll.has_answered(&node) && !is_moot).then_some((version, node))
+        })
+    }
+
+    fn has_failed_disk(&self, node: &NodeId) -> bool {
+        let own = self.members().find(|it| it.1.slot.node == *node);
+        let report = own.and_then(|it| it.1.report.as_ref());
+        report.is_some_and(|it| matches!(it.0.refusal, Some(Refusal::Disk(_))))
+    }
+
+    /// Those of them that hold everything up.
+    pub fn overdue(&self, state: &State, now: Duration) -> Vec<NodeId> {
+        let is_late = (self.roll.ended_at).is_some_and(|at| now >= at + PATIENCE);
+        let last = self.owed(state).map(|it| it.0).max().filter(|_| is_late);
+        let owed = self.owed(state).filter(|it| Some(it.0) == last);
+        owed.map(|it| it.1).collect()
     }
 
     /// Whether it may have a tail that reads have gone on without.
@@ -85,7 +120,10 @@ impl Census {
         let Some(is_patient) = self.roll.ended_at.map(|at| now < at + PATIENCE) else {
             return Tails::Unknown;
         };
-        let mut all = Vec::new();
+        let mut all = Vec::from_iter(self.owed(state));
+        if all.iter().any(|it| it.0 == u64::MAX) {
+            return Tails::Unknown;
+        }
         for (_, member) in self.members().filter(|it| may_come_to_store(it.1, now)) {
             let is_whole = member
                 .live_report(now)

@@ -225,10 +225,13 @@ fn the_first_sequencer_after_a_cold_start_has_the_latest_stored_write() {
 }
 
 #[test]
-fn a_store_that_never_opens_holds_up_a_cold_start_only_for_a_while() {
+fn a_store_that_never_opens_holds_up_a_cold_start_until_it_is_excused() {
     let mut world = World::serving(3);
     world.script([2], |it| it.opens = false);
     power_cut(&mut world, 3);
+    world.run(15_000);
+    waits_for(&mut world, 2);
+    world.excuse_the_absent();
     world.await_anchors(15_000);
 }
 
@@ -314,10 +317,8 @@ fn a_member_with_a_stored_write_that_cannot_anchor_is_passed_over_only_if_the_re
     }
 }
 
-/// See docs/known-issues.md.
 #[test]
-#[should_panic(expected = "it goes on without")]
-fn known_issue_a_stored_write_is_dropped_if_its_member_stops_again() {
+fn a_stored_write_is_waited_for_if_its_member_stops_again() {
     let mut world = World::serving(3);
     world.script([2], |it| (it.tail_version, it.anchors) = (Some(7), false));
     power_cut(&mut world, 3);
@@ -327,6 +328,10 @@ fn known_issue_a_stored_write_is_dropped_if_its_member_stops_again() {
         !matches!(world.sequencer(), Some(0 | 1)),
         "it goes on without"
     );
+    let node = world.nodes[2].id();
+    assert_eq!(world.ask_status().awaited(), [node]);
+    world.must(Action::RemoveWithLoss(vec![node]));
+    world.await_anchors(5000);
 }
 
 /// See docs/known-issues.md.
