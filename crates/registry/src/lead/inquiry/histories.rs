@@ -59,7 +59,7 @@ impl<'a> Histories<'a> {
             }
         };
         let settled = settled.or_else(|| self.fullest(&eligible));
-        let settled = settled.or_else(|| self.only_whole_side(&all));
+        let settled = settled.or_else(|| self.own_side(&all));
         let is_adopted = |it: &&Sealed| self.recovery.adopted.as_ref() == Some(it.0);
         let (seal, view) = (settled.or(eligible.iter().max_by_key(is_adopted).copied()))
             .ok_or("no key node has shown a view: start the key nodes")?;
@@ -82,19 +82,13 @@ impl<'a> Histories<'a> {
         full.max_by_key(|it| (it.1.founding(), it.1.epoch))
     }
 
-    /// The named node may be from before two histories parted. If no node on another branch could be named in its
-    /// place, this is the last view of its own.
-    fn only_whole_side(&self, all: &[Sealed<'a>]) -> Option<Sealed<'a>> {
+    /// The named node may be from before two histories parted. This is the last view of its own branch.
+    fn own_side(&self, all: &[Sealed<'a>]) -> Option<Sealed<'a>> {
         let branch = |view: &View| view.branches.id_at(view.epoch);
         let side = |it: &Witness| self.panel.view(&it.view?).map(branch);
         let own = side(self.panel.witnesses.get(&self.keep?)?)?;
-        let mut witnesses = self.panel.witnesses.values();
-        let is_ruled_out = |it: &&Witness| {
-            side(it).is_none_or(|side| it.disk.is_some() && (side == own || !it.may_be_whole()))
-        };
         let fit = self.with_state_of(self.keep?, all).ok()?.into_iter();
-        let last = (fit.filter(|it| branch(it.1) == own)).max_by_key(|it| it.1.epoch);
-        last.filter(|_| witnesses.all(is_ruled_out))
+        (fit.filter(|it| branch(it.1) == own)).max_by_key(|it| it.1.epoch)
     }
 
     /// The node's own view, and each that goes on from both that and its data. If it has lost its view, and no
