@@ -134,7 +134,7 @@ impl Inquiry {
                 && (state.view.seat_of_node(&it.node))
                     .is_none_or(|it| state.view.slots[&it].state != SlotState::Member)
         };
-        let witnesses = self.witnesses.panel(state, &state.view, None).witnesses;
+        let witnesses = (self.witnesses.panel(state, &state.view, self.keep)).witnesses;
         witnesses
             .into_values()
             .filter(is_holder)
