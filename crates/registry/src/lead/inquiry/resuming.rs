@@ -185,8 +185,9 @@ impl Review<'_> {
         let all = state.descent.objections.iter();
         let has_say = |(node, seen): &(NodeId, Mark)| {
             let is_stranger = self.panel.judge.relate(node, seen) == Relation::GivenUp;
-            !is_revoked(&state.view, node)
-                && (!is_stranger || self.panel.witnesses.contains_key(node))
+            // Its node may be back with another disk. What a founding gave up counts again only by name.
+            let is_named = self.inquiry.keep.is_some() && self.panel.witnesses.contains_key(node);
+            !is_revoked(&state.view, node) && (!is_stranger || is_named)
         };
         (all.map(|(&node, &seen)| (node, seen))).filter(has_say)
     }
