@@ -194,7 +194,7 @@ impl Stage {
             }
             self.office.incident.last_status.clone_from(&text);
             self.no_node_refuses_without_ground(&status)?;
-            if status.confirmed && status.recovery.is_none() {
+            if (status.confirmed && status.recovery.is_none()) || text.contains("bring one back") {
                 for machine in std::mem::take(&mut self.office.incident.sidelined) {
                     self.start(machine);
                 }
