@@ -79,6 +79,8 @@ pub enum ToRegistry {
     /// At format 4: the node remembers this, and the registry does not. Repeated for each confirm.
     /// A node that has no slot sends all that it remembers, and the registry decides.
     Object(Mark),
+    /// The seal of a view that the registry may have forgotten. It counts whoever brings it.
+    Prove(crate::crypto::Signed<crate::view::ViewSeal>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

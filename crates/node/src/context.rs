@@ -42,6 +42,8 @@ pub(crate) struct Context {
     pub gate: Arc<Gate>,
     /// At epoch 0, and empty, until the first confirm.
     pub view: Arc<View>,
+    /// The registry's, of that view.
+    pub seal: Option<kedge_core::crypto::Signed<kedge_core::view::ViewSeal>>,
     /// This process's own, while it is in the view.
     pub seat: Option<Seat>,
     seats: HashMap<IncarnationId, Seat>,
@@ -73,6 +75,7 @@ impl Context {
                 epoch: 0,
                 ..View::first(&setup.root)
             }),
+            seal: None,
             seat: None,
             seats: HashMap::new(),
             starved: Starved::default(),

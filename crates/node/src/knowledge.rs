@@ -255,7 +255,12 @@ impl Knowledge {
         })
     }
 
-    fn newest_view(&self) -> Option<&SignedView> {
+    /// For a node that has no view to show.
+    pub fn noted_proof(&self) -> Option<kedge_core::crypto::Signed<kedge_core::view::ViewSeal>> {
+        (self.note()?.proof.clone()).filter(|_| self.newest_view().is_none())
+    }
+
+    pub fn newest_view(&self) -> Option<&SignedView> {
         self.unkept.as_ref().or(self.file.get())
     }
 

@@ -14,11 +14,11 @@ use std::{
 };
 
 use kedge_core::{
-    crypto::{Cipher, SecretKey},
+    crypto::{Cipher, SecretKey, Signed},
     ids::Hash,
     keying::Keying,
     log::{ERA_SHIFT, Header},
-    view::View,
+    view::{View, ViewSeal},
     wire,
 };
 use kedge_store::{Disk, DiskError, File};
@@ -38,6 +38,8 @@ const MAX_KEYING_BYTES: u64 = 1 << 20;
 pub(crate) struct Noted {
     pub header: Header,
     pub origin: Option<Origin>,
+    /// The registry's own word that it got so far. It shares the mark's seal, so no host can take one without the other.
+    pub proof: Option<Signed<ViewSeal>>,
 }
 
 /// Where a block stands among the [foundings](kedge_core::foundings), which its header does not say.
@@ -105,7 +107,7 @@ pub(crate) fn read_keying(disk: &dyn Disk, key: &SecretKey) -> io::Result<Option
 }
 
 /// A recovery can lower the height, but raises the era.
-fn rank(Noted { header, origin }: &Noted) -> (u64, u64, Option<Origin>) {
+fn rank(Noted { header, origin, .. }: &Noted) -> (u64, u64, Option<Origin>) {
     (header.version >> ERA_SHIFT, header.height, *origin)
 }
 
@@ -173,8 +175,12 @@ impl MarkWriter {
         &mut self,
         anchored: &Header,
         (view, time_ms): (&View, u64),
+        proof: Option<&Signed<ViewSeal>>,
     ) -> Option<Box<MarkNote>> {
         let mut note = self.note(anchored)?;
+        // A probation that no block has followed proves nothing.
+        note.noted.proof =
+            (proof.cloned()).filter(|_| anchored.floor >= view.branches.since_epoch());
         note.noted.origin = Origin::of(anchored, view, time_ms);
         let keying = Keying::at(view, anchored.height);
         let is_same = |it: &Keying| it.covers(&keying) && it.given_at.era == keying.given_at.era;
@@ -195,6 +201,7 @@ impl MarkWriter {
                 noted: Noted {
                     header: anchored.clone(),
                     origin: None,
+                    proof: None,
                 },
                 keying: None,
             })

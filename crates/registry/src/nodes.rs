@@ -10,7 +10,7 @@ use std::{
 use kedge_core::{
     branches::Mark,
     clock::Span,
-    crypto::SecretKey,
+    crypto::{SecretKey, Signed},
     format::Format,
     ids::{IncarnationId, NodeId, Nonce},
     log::ERA_SHIFT,
@@ -19,7 +19,7 @@ use kedge_core::{
         ToRegistry,
     },
     status::Refusal,
-    view::SignedView,
+    view::{SignedView, ViewSeal},
 };
 
 use self::updates::{Updates, drop_overtaken};
@@ -138,6 +138,7 @@ impl Registry {
             ToRegistry::Register(registration) => self.register(from, is_seated, registration),
             ToRegistry::Fenced(fenced) => self.fenced(from, is_seated, fenced),
             ToRegistry::Object(seen) => self.hear_objection(&from, is_seated, seen),
+            ToRegistry::Prove(proof) => self.hear_proof(&from, &proof),
             _ if !is_seated => self.ask(from, false, Ask::Standing),
             ToRegistry::Petition(id, petition) => self.petition(from, id, petition),
             ToRegistry::Claim { hash } => self.tell_leader(Errand::Claim(from, hash)),
@@ -332,6 +333,19 @@ impl Registry {
             && !seen.is_of_view();
         if let Some(node) = self.platform_of(from).filter(|_| is_believed)
             && (is_testimony || state.heeds(&node, &seen))
+        {
+            self.tell_leader(Errand::Object(node, seen));
+        }
+    }
+
+    /// † Only the registry's own signature counts, so it does not matter who the node is.
+    fn hear_proof(&mut self, from: &IncarnationId, proof: &Signed<ViewSeal>) {
+        let (state, epoch) = (self.state(), proof.unverified().epoch);
+        let seen = Mark::of_epoch((epoch >> ERA_SHIFT) as u32, epoch);
+        if let Some(node) = self.platform_of(from)
+            && state.may_have_gone_back_on(epoch)
+            && state.heeds(&node, &seen)
+            && (proof.verify(&self.trust.registry, &self.trust.cluster())).is_ok()
         {
             self.tell_leader(Errand::Object(node, seen));
         }

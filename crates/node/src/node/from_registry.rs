@@ -130,6 +130,11 @@ impl Node {
             self.cx.tell_registry(slot, ToRegistry::Fenced(appeal));
         }
         if !refusal.is_stranger() {
+            if let Some(proof) = self.knowledge.noted_proof()
+                && matches!(refusal, Refusal::Revoked | Refusal::Rejected(_))
+            {
+                self.cx.tell_registry(slot, ToRegistry::Prove(proof));
+            }
             let stays_out = matches!(refusal, Refusal::Rejected(_)) || self.enrolment.has_left();
             for seen in self.knowledge.marks_to_tell(&self.known(), stays_out) {
                 self.cx.tell_registry(slot, ToRegistry::Object(seen));
@@ -219,6 +224,7 @@ impl Node {
             return false;
         }
         if let Some(view) = update.and_then(|it| self.knowledge.next_view(it, known, &self.cx)) {
+            self.cx.seal = self.knowledge.newest_view().map(|it| it.seal.clone());
             self.on_view(view);
         }
         let view = &self.cx.view;

@@ -452,10 +452,8 @@ fn a_former_member_is_heard_although_only_former_admins_have_certified_it() {
     assert!(!status.objectors.is_empty(), "it stops nothing");
 }
 
-/// See docs/known-issues.md. Only its view could show that former admins have not just made it.
 #[test]
-#[should_panic(expected = "runs, and remembers it")]
-fn known_issue_a_node_that_is_turned_away_for_its_admins_is_not_heard_without_its_view() {
+fn a_node_that_is_turned_away_for_its_admins_is_heard_by_its_mark() {
     let mut stage = cluster(3, 0).unwrap();
     turn_a_witness_away(&mut stage).unwrap();
     stage.strike_as(0, "... ...o");

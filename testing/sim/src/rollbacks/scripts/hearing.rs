@@ -125,17 +125,18 @@ fn a_node_that_alone_remembers_its_restoration_stops_the_cluster() -> Checked {
     Ok(())
 }
 
-/// See docs/known-issues.md. Only its view could show the restoration.
 #[test]
-#[should_panic(expected = "the last write is gone")]
-fn known_issue_a_restored_node_that_has_lost_its_view_is_not_heard() {
+fn a_restored_node_that_has_lost_its_view_is_heard_by_its_mark() {
     let play = || {
         let mut stage = cluster(4, 0)?;
         let (revoked, write) = write_after_a_restoration(&mut stage)?;
         stage.strike_as(0, "ooo oooo");
         stage.lose_view(3);
         stage.strike_as(revoked, "bbb bbbr");
-        stage.pass(5 * SECOND)?;
+        the_last_node_objects(&mut stage)?;
+        a_plain_recovery_waits(&mut stage, "undo that revocation")?;
+        assert!(stage.order(0, Action::Restore(the_last_node(&stage)))?);
+        stage.demand_recovery()?;
         stage.reads_back(write)
     };
     play().unwrap();
