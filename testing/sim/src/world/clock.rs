@@ -5,6 +5,7 @@ use std::time::Duration;
 const START_MS: i64 = 1_800_000_000_000;
 const TRUE_RATE: u32 = 100;
 
+#[derive(Clone)]
 pub(crate) struct HostClock {
     /// The true time and the reading at the last change.
     changed: (Duration, Duration),
