@@ -153,7 +153,9 @@ impl State {
         let Action::Recover(terms) = &order.action else {
             return false;
         };
-        let is_unseen = |it: &Recovery| match self.view.format >= Format::V5 {
+        // † An emptied registry has the format that its cluster was born with, whatever the signers saw.
+        let is_named = self.view.format >= Format::V5 || terms.replaces.is_some();
+        let is_unseen = |it: &Recovery| match is_named {
             true => terms.replaces != Some(it.attempt()),
             // The order has only a count of admin actions, which may be another log's.
             false => self
