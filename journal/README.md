@@ -293,6 +293,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A later backup of a key retired nothing](bugs/a-later-backup-retired-nothing.md)
 - [A later backup put its retired versions in use](bugs/a-later-backup-revived-retired-versions.md)
 - [A leaver's last reads vanished, or its old ones failed every export](bugs/a-leavers-last-reads-vanished.md)
+- [A leftover bundle brought back a withdrawn key](bugs/a-leftover-bundle-revived-a-key.md)
+- [A leftover grant undid a repeated removal](bugs/a-leftover-grant-undid-a-repeated-removal.md)
 - [A leftover proposal undid a destruction, or its calling off](bugs/a-leftover-proposal-undid-a-destruction.md)
 - [A long read tore among many deletes, or never ended](bugs/a-long-read-tore-or-never-ended.md)
 - [A recovery asked leave to drop writes that were never anchored](bugs/a-loss-was-asked-for-unanchored-writes.md)
@@ -394,6 +396,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A recovery that only waited let another history's admins rule](bugs/a-waiting-recovery-gave-another-history-the-rule.md)
 - [A write was dated before its sequencer's machine slept](bugs/a-write-dated-before-a-suspension.md)
 - [Nodes signed for callers who had gone](bugs/abandoned-batches.md)
+- [`admin set` did not say that clients stay in](bugs/admin-set-hid-that-clients-stay.md)
 - [`admin set` said that the registry refused, although it was carried out](bugs/admin-set-refused-but-applied.md)
 - [Admins who never took office could revoke in a healthy cluster](bugs/admins-who-never-took-office-revoked.md)
 - [A recovery adopted two views in turn for ever](bugs/adoptions-without-end.md)

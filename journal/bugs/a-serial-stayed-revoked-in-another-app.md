@@ -12,4 +12,6 @@
 
 **Test.** `a_serial_number_is_restored_whichever_app_its_revocation_named`. The seeded check no longer takes either answer.
 
-**What stays.** `app restore --between` has only hashes, and still drops only its own app's entry and the common one. Seed 1246 of that check shows it when two revocations fall in one second.
+**The same by time, and in long lists.** The first fix knew a serial number by its name. `app restore --between` and lists of over 48 KiB have only hashes, so they still restored it in part. Seeds 300753, 400436 and 400681 of that check showed it, where two revocations fell in one second.
+The rule now goes by hashes, since no other name is listed both with the URIs and under an app. By time, it drops only entries from within that time. The plan names the other apps.
+Each restoration now looks into every app's list. Its test is `a_restoration_by_time_or_by_a_long_list_ends_a_serial_numbers_revocation_in_every_app`.

@@ -180,10 +180,22 @@ impl RevokedClients {
 
     /// † Those that were revoked then and at no other time.
     pub fn revoked_within(&self, time: &RangeInclusive<Moment>) -> impl Iterator<Item = ClientId> {
-        let entries = self
-            .entries()
-            .filter(|it| it.logged.iter().all(|at| time.contains(at)));
+        let entries = self.entries().filter(|it| it.is_within(time));
         entries.map(|it| it.id)
+    }
+
+    /// Those of `ids` that are listed, and with a `time`, were revoked only then. It walks the shorter list.
+    pub fn among(
+        &self,
+        ids: &BTreeSet<ClientId>,
+        time: Option<&RangeInclusive<Moment>>,
+    ) -> Vec<ClientId> {
+        let mut found = match ids.len() < self.count() {
+            true => Vec::from_iter(ids.iter().filter_map(|&id| self.get(id))),
+            false => Vec::from_iter(self.entries().filter(|it| ids.contains(&it.id))),
+        };
+        found.retain(|it| time.is_none_or(|time| it.is_within(time)));
+        found.iter().map(|it| it.id).collect()
     }
 
     /// Only the count remains.
@@ -332,6 +344,10 @@ impl RevokedClients {
 }
 
 impl Entry {
+    fn is_within(&self, time: &RangeInclusive<Moment>) -> bool {
+        self.logged.iter().all(|at| time.contains(at))
+    }
+
     fn pack(self) -> [u8; 16] {
         let id = u128::from(u64::from_be_bytes(self.id.0));
         (id << 64 | u128::from(self.at.0) << 32 | u128::from(self.expiry.0)).to_be_bytes()

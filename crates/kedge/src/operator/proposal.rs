@@ -338,12 +338,18 @@ impl Proposal {
         if let Change::First(_) = self.change {
             effects.insert(0, charter::terms(operator.trust()));
         }
-        let text = format!(
+        let mut text = format!(
             "This proposal needs {}. It would:\n  {}\n",
             count(missing, "more signature"),
             effects.join("\n  ")
         );
-        let json = json!({"effects": effects, "missing_signatures": missing});
+        let mut json = json!({"effects": effects, "missing_signatures": missing});
+        if let Change::Admins(admins) = &self.change
+            && let Some(note) = clients_that_stay(operator, admins)
+        {
+            text += &format!("{note}\n");
+            json["clients_stay"] = true.into();
+        }
         origin::describe(
             operator,
             self.change.order_to_come().as_ref(),
@@ -572,4 +578,17 @@ pub(super) fn change(
 
 pub(super) fn escrow_action(escrow: &Endorsed<Escrow>) -> Action {
     Action::Custody(CustodyChange::Escrow(escrow.clone()))
+}
+
+/// For a set that was made with `--keep-clients`, or before format 6.
+fn clients_that_stay(operator: &Operator, next: &Endorsed<AdminSet>) -> Option<String> {
+    let present = operator.admins(&next.successions).keys.iter();
+    let leavers = present.filter(|it| !next.statement.keys.contains(it));
+    let leavers = Vec::from_iter(leavers.map(ToString::to_string)).join(" ");
+    (!leavers.is_empty() && !next.statement.disowns).then(|| {
+        format!(
+            "Any clients that the departing admins have certified stay in for up to 90 days. \
+             To end them, revoke them, or from format 6 on run `kedge delegate remove KEY` for each of: {leavers}"
+        )
+    })
 }

@@ -34,6 +34,22 @@ impl State {
         PolicyChange::AddClientCa(ca)
     }
 
+    /// For the keys that `new` withdraws, and unless `only_lost`, for those that it has.
+    /// A key can come and go under another name while a proposal waits, which no view shows.
+    pub(super) fn topics_of_keys(&self, new: &ClientCa, only_lost: bool) -> Vec<Hash> {
+        let Some(own) = (new.named.as_ref()).filter(|_| self.view.format >= Format::V6) else {
+            return Vec::new();
+        };
+        let hash = Hash::of_bytes(&new.der);
+        let old = self.view.policy.listings().filter(|it| it.0 == hash);
+        let lost =
+            (old.flat_map(|it| it.1.anchors.keys())).filter(|it| !own.anchors.contains_key(it));
+        // Two bytes bound what a keeper can make the registry note. A collision only ends a proposal.
+        lost.chain(own.anchors.keys().filter(|_| !only_lost))
+            .map(|id| Hash::of("kedge topic of keys", &[id.0[0], id.0[1]]))
+            .collect()
+    }
+
     /// The CA as it would then be, unless the publication is not to be taken.
     pub fn published(&self, publication: &Publication) -> Option<ClientCa> {
         let Publication { keeper, ca, .. } = publication;
@@ -63,6 +79,7 @@ impl State {
             return;
         };
         let description = format!("keeper {:?}: trust {ca}", publication.keeper.uri());
+        self.note_topics(&self.topics_of_keys(&ca, true));
         self.set(self.listing(ca));
         self.close_batch();
         self.cut_off = self.view.epoch;

@@ -217,41 +217,47 @@ fn a_full_list_refuses_only_growth() {
     world.must(share("ops", 1));
 }
 
+fn one_key(key: u8) -> Anchors {
+    Anchors::from([(ClientId([key; 8]), vec![key])])
+}
+
+/// All have one URL, and any client is a keeper.
+fn add_issuer(name: &str, key: u8) -> Action {
+    use kedge_core::policy::{Tokens, UriMapping};
+    let pattern = format!("oidc://{name}/*");
+    let tokens = Tokens {
+        issuer: "https://ci".into(),
+        audience: name.into(),
+        claims: vec!["sub".into()],
+        lifetime_seconds: 60,
+    };
+    let named = Named {
+        twins: Default::default(),
+        presumed_twins: Default::default(),
+        name: name.parse().unwrap(),
+        anchors: one_key(key),
+        as_of_ms: 0,
+        keeper: Some(pattern.clone()),
+        tokens: Some(tokens),
+    };
+    let mapping = UriMapping {
+        pattern,
+        app: Some(pay()),
+        may_write: false,
+        role: None,
+    };
+    Action::AddClientCa(ClientCa::named(named, vec![mapping]))
+}
+
 /// Replicas of release 0.5.0 take it, and must stay in step.
 #[test]
 fn the_log_bars_a_keeper_under_its_issuers_other_name_only_from_format_6() {
-    use kedge_core::{
-        format::Format,
-        policy::{Tokens, UriMapping},
-    };
+    use kedge_core::format::Format;
     for (format, is_taken) in [(Format::V5, true), (Format::V6, false)] {
         let mut world = World::at_format(3, format).with_members(3);
         world.must(crate::orders::create(&["pay"]));
-        let anchors = |key: u8| Anchors::from([(ClientId([key; 8]), vec![key])]);
         for name in ["old", "new"] {
-            let pattern = format!("oidc://{name}/*");
-            let tokens = Tokens {
-                issuer: "https://ci".into(),
-                audience: name.into(),
-                claims: vec!["sub".into()],
-                lifetime_seconds: 60,
-            };
-            let named = Named {
-                twins: Default::default(),
-                presumed_twins: Default::default(),
-                name: name.parse().unwrap(),
-                anchors: anchors(0),
-                as_of_ms: 0,
-                keeper: Some(pattern.clone()),
-                tokens: Some(tokens),
-            };
-            let mapping = UriMapping {
-                pattern,
-                app: Some(pay()),
-                may_write: false,
-                role: None,
-            };
-            world.must(Action::AddClientCa(ClientCa::named(named, vec![mapping])));
+            world.must(add_issuer(name, 0));
         }
         world.must(Action::Revoke(Revocation::Instance(
             pay(),
@@ -260,7 +266,7 @@ fn the_log_bars_a_keeper_under_its_issuers_other_name_only_from_format_6() {
         let uri = ClientUri::parse("oidc://new/keeper").unwrap();
         let mut keeper = world.view().policy.callers_with(uri).next().unwrap();
         keeper.chain.anchor = Some(ClientId([0; 8]));
-        let (ca, anchors, as_of_ms) = (keeper.ca, anchors(1), 1);
+        let (ca, anchors, as_of_ms) = (keeper.ca, one_key(1), 1);
         world.process(0).unwrap().publish(Box::new(Publication {
             keeper,
             ca,
@@ -298,6 +304,51 @@ fn a_proposed_bundle_expires_only_with_a_listing_that_has_one_of_its_roots() {
 }
 
 #[test]
+fn a_proposal_brings_back_no_key_that_was_listed_and_withdrawn_while_it_waited() {
+    for is_by_keeper in [true, false] {
+        let mut world = with_app();
+        world.must(add_issuer("old", 1));
+        let [stale, other] = [("new", 2), ("other", 3)].map(|(name, key)| {
+            let Action::AddClientCa(ca) = add_issuer(name, key) else {
+                unreachable!()
+            };
+            let mut bundle = *ca.named.unwrap();
+            bundle.tokens = None;
+            propose(
+                &mut world,
+                Action::AddClientCa(ClientCa::named(bundle, Vec::new())),
+            )
+        });
+        for (as_of_ms, from, to) in [(1, 1, 2), (2, 2, 1)] {
+            if is_by_keeper {
+                let uri = ClientUri::parse("oidc://old/keeper").unwrap();
+                let mut keeper = world.view().policy.callers_with(uri).next().unwrap();
+                keeper.chain.anchor = Some(ClientId([from; 8]));
+                let file = Publication {
+                    ca: keeper.ca,
+                    keeper,
+                    anchors: one_key(to),
+                    as_of_ms,
+                };
+                world.process(0).unwrap().publish(file.into());
+            } else {
+                world.must(add_issuer("old", to));
+            }
+            world.run(3000);
+            assert!(
+                world
+                    .view()
+                    .policy
+                    .listings()
+                    .any(|it| it.1.anchors == one_key(to))
+            );
+        }
+        assert_eq!(refusal(&mut world, &stale).as_deref(), Some(CHANGED_SINCE));
+        assert_eq!(refusal(&mut world, &other), None);
+    }
+}
+
+#[test]
 fn a_leftover_grant_brings_back_no_clients_that_were_cut_off_since() {
     let (mut world, key) = (with_app(), crate::papers::CERTIFIER);
     let grant = || Action::Custody(CustodyChange::Grant(key, [Duty::Certify(pay())].into()));
@@ -306,6 +357,37 @@ fn a_leftover_grant_brings_back_no_clients_that_were_cut_off_since() {
     let stale = propose(&mut world, grant());
     world.must(Action::Custody(CustodyChange::Disown(key)));
     assert_eq!(refusal(&mut world, &stale).unwrap(), CHANGED_SINCE);
+}
+
+#[test]
+fn a_repeated_removal_ends_a_leftover_grant_of_that_key_and_no_other() {
+    let mut world = with_app();
+    let keys = [crate::papers::CERTIFIER, world.keys.admins[2].public()];
+    let grant = |key| Action::Custody(CustodyChange::Grant(key, [Duty::Certify(pay())].into()));
+    let disown = |key| Action::Custody(CustodyChange::Disown(key));
+    for (key, other) in [(keys[0], keys[1]), (keys[1], keys[0])] {
+        world.must(grant(key));
+        world.must(disown(key));
+        let [stale, bystander] = [key, other].map(|it| propose(&mut world, grant(it)));
+        world.must(disown(key));
+        assert_eq!(refusal(&mut world, &stale).as_deref(), Some(CHANGED_SINCE));
+        assert_eq!(refusal(&mut world, &bystander), None);
+        let fresh = propose(&mut world, grant(key));
+        assert_eq!(refusal(&mut world, &fresh), None);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the first has ended the second")]
+fn known_issue_a_new_issuer_ends_the_proposal_of_another_with_its_url() {
+    let mut world = with_app();
+    let [first, second] =
+        [("east", 1), ("west", 2)].map(|(name, key)| propose(&mut world, add_issuer(name, key)));
+    assert_eq!(refusal(&mut world, &first), None);
+    if let Some(why) = refusal(&mut world, &second) {
+        assert_eq!(why, CHANGED_SINCE);
+        panic!("the first has ended the second");
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use kedge_core::{
     format::Format,
     ids::{AppName, Hash},
-    policy::{Caller, Expiry, Fate},
+    policy::{Caller, ClientId, Expiry, Fate, Moment},
     session::{Confirm, ToNode, ToRegistry},
     status::Refusal,
 };
@@ -260,7 +260,6 @@ fn restores_in_a_recovery(format: Format) {
 
 #[test]
 fn a_serial_number_is_restored_whichever_app_its_revocation_named() {
-    use kedge_core::policy::ClientId;
     let (mut world, name) = (World::serving(3), ClientId::serial_name(&[7]));
     let serial = |app: &str| Revocation::Instance(app.parse().unwrap(), name.clone());
     world.must(crate::orders::create(&["old", "pay"]));
@@ -269,4 +268,34 @@ fn a_serial_number_is_restored_whichever_app_its_revocation_named() {
     world.run(500);
     let policy = world.view().policy.clone();
     assert!((policy.revoked_clients.values()).all(|it| !it.contains(ClientId::of(&name))));
+}
+
+#[test]
+fn a_restoration_by_time_or_by_a_long_list_ends_a_serial_numbers_revocation_in_every_app() {
+    let serial = ClientId::serial_name(&[7]);
+    let mut names = Vec::from_iter((0..10_000).map(|it| format!("client-{it}")));
+    names.push(serial.clone());
+    let list = Instances::new(&pay(), names);
+    assert!(matches!(list, Instances::Hashed(_)));
+    for restoration in [
+        Revocation::Between(pay(), Moment::of(0)..=Moment::of(1 << 41)),
+        Revocation::Instances(pay(), list, Expiry::NEVER),
+    ] {
+        let mut world = World::serving(3);
+        world.must(create(&["old", "pay"]));
+        for name in [&serial, "client-0"] {
+            let client = Revocation::Instance("old".parse().unwrap(), name.into());
+            world.must(Action::Revoke(client));
+        }
+        let restore = Action::Restore(restoration);
+        let Answer::Foreseen(plan) = world.call(Call::Foresee(restore.clone().into())) else {
+            panic!("no outlook");
+        };
+        world.must(restore);
+        world.run(500);
+        let policy = world.view().policy.clone();
+        let left = Vec::from_iter(policy.revoked_clients.values().flat_map(|it| it.ids()));
+        assert_eq!(left, [ClientId::of("client-0")]);
+        assert!(plan.takes_away[1].contains("serial numbers under app old"));
+    }
 }

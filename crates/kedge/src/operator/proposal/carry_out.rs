@@ -14,7 +14,7 @@ use kedge_server::files::{self, IssuerCredential, SealedRoot, Stored};
 use serde_json::json;
 
 use super::{
-    Change, Proposal, draft, escrow_action, order,
+    Change, Proposal, clients_that_stay, draft, escrow_action, order,
     submit::{submit, submit_recovery},
     takes_accounts,
 };
@@ -144,6 +144,10 @@ fn finish_admins(operator: &mut Operator, admins: &Endorsed<AdminSet>) -> Result
         .signed_by(&operator.key()?.signer(), &operator.trust().cluster());
     let mut report = submit(operator, &order)?;
     report.text += "\nThe nodes in the cluster stay. Issuers, and folders of nodes that have not yet joined, must be made again.";
+    if let Some(note) = clients_that_stay(operator, admins) {
+        report.text += &format!("\n{note}");
+        report.json["clients_stay"] = true.into();
+    }
     let line = [&admins.successions[..], &[succession]].concat();
     operator.note(|it| it.note_line(&line, status.view.founding()))?;
     Ok(report)

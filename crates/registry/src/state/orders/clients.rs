@@ -28,6 +28,7 @@ impl Planner<'_> {
         self.about(format!("ca {hash}"));
         self.rests_on((now, policy.standings.get(&subject)), changes);
         self.rests_on_kin(new);
+        (self.plan.topics).extend(self.state.topics_of_keys(new, false));
         self.takes_away(now.into_iter().flat_map(|now| losses(now, new)));
         self.takes_away(is_revoked.then(|| format!("the revocation of {subject}")));
         self.note_shadows(new);

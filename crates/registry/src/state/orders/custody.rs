@@ -23,6 +23,12 @@ const MAX_DISMISSED: usize = 4096;
 
 impl Planner<'_> {
     pub(super) fn change_custody(&mut self, change: &CustodyChange) -> Planned {
+        // A repeated removal changes nothing that a leftover grant rests on.
+        if let CustodyChange::Dismiss(key) | CustodyChange::Disown(key) = change
+            && self.view.format >= Format::V6
+        {
+            self.overtakes(&topic_of(key));
+        }
         let (mut change, mut steps) = (change.clone(), Vec::new());
         match &mut change {
             CustodyChange::Disown(key) if self.policy.admins.keys.contains(key) => {
@@ -78,7 +84,7 @@ impl Planner<'_> {
     fn check_grant(&mut self, key: &PublicKey, duties: &BTreeSet<Duty>) -> Result<(), String> {
         let delegates = &self.policy.custody.delegates;
         let now = delegates.get(key);
-        self.about(format!("delegate {key}"));
+        self.about(topic_of(key));
         self.rests_on(now, now.is_none_or(|it| !it.is_superset(duties)));
         // It would bring back the clients that have been cut off since.
         if let Some(ends) = self.policy.custody.graces.get(key)
@@ -158,4 +164,8 @@ impl Planner<'_> {
         let revoke = |ca| self.pronounce(Subject::ClientCa(ca), true);
         Ok(cas.into_iter().map(revoke).collect())
     }
+}
+
+fn topic_of(delegate: &PublicKey) -> String {
+    format!("delegate {delegate}")
 }

@@ -31,9 +31,18 @@ pub(super) fn unfit_unless(holds: bool, why: &str) -> Result<(), Refusal> {
         .ok_or_else(|| Refusal::Unfit(why.into()))
 }
 
+fn hash_of_topic(topic: &str) -> Hash {
+    Hash::of("kedge topic", topic)
+}
+
 impl<'a> Planner<'a> {
     pub fn about(&mut self, topic: impl AsRef<str>) {
-        self.plan.topic = Some(Hash::of("kedge topic", topic.as_ref()));
+        self.plan.topic = Some(hash_of_topic(topic.as_ref()));
+    }
+
+    /// Ends the waiting proposals about `topic`. Unlike [`Self::about`], it also works for one admin's order.
+    pub fn overtakes(&mut self, topic: &str) {
+        self.plan.topics.push(hash_of_topic(topic));
     }
 
     /// `part` is what the order would replace.

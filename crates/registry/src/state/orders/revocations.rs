@@ -1,6 +1,9 @@
 //! Orders that cut off and restore. One admin may cut anything off, so nothing here loses what a restoration needs.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use kedge_core::{
     branches::LEAPS,
@@ -56,16 +59,18 @@ impl Planner<'_> {
     pub(super) fn restore(&mut self, revocation: &Revocation) -> Planned {
         let (policy, name) = (self.policy, format!("{:.200}", revocation.to_string()));
         let mut target = Target::of(revocation.clone(), self.view);
+        let mut in_other_apps = Vec::new();
         if let Target::Clients(_, ids, _) = &mut target
             && self.view.format >= Format::V6
         {
-            self.add_serials_in_other_apps(revocation, ids);
+            in_other_apps = self.add_serials_in_other_apps(revocation, ids);
         }
         self.describe(&target, false);
         let (basis, changes) = (self.plan.outlook.basis, self.plan.outlook.changes);
         // † A registry that went back takes restorations, and has forgotten which were withdrawn or used.
         self.rests_on((basis, self.view.epoch / LEAPS.start), changes);
         self.takes_away([format!("the revocation of {name}")]);
+        self.takes_away(in_other_apps);
         // While a recovery is due, the revocation may be known only to the key nodes.
         let is_due = !self.state.is_open();
         let check = |is_revoked| require(is_revoked || is_due, format!("{name} is not revoked"));
@@ -109,28 +114,30 @@ impl Planner<'_> {
         }
     }
 
-    /// A serial number is also listed under whichever app its revocation named.
-    fn add_serials_in_other_apps(&self, revocation: &Revocation, ids: &mut Clients) {
-        let names = match revocation {
-            Revocation::Instance(_, name) => std::slice::from_ref(name),
-            Revocation::Instances(_, Instances::Named(names), _) => names,
-            Revocation::App(_)
-            | Revocation::Node(_)
-            | Revocation::Issuer(_)
-            | Revocation::Release(_)
-            | Revocation::ClientCa(_)
-            | Revocation::Instances(..)
-            | Revocation::Between(..) => return,
+    /// A serial number is also listed under whichever app its revocation named. Returns the plan's lines on those.
+    fn add_serials_in_other_apps(&self, revocation: &Revocation, ids: &mut Clients) -> Vec<String> {
+        // No other name is listed both there and with the URIs.
+        let common = BTreeSet::from_iter(ids.get(&Scope::Uris).into_iter().flatten().copied());
+        let time = if let Revocation::Between(_, time) = revocation {
+            Some(time)
+        } else {
+            None
         };
-        let serials = names.iter().filter(|it| ClientId::is_serial_name(it));
-        for id in serials.map(|it| ClientId::of(it)) {
-            for (scope, _) in (self.policy.revoked_clients.iter()).filter(|it| it.1.contains(id)) {
-                let listed = ids.entry(*scope).or_default();
-                if !listed.contains(&id) {
-                    listed.push(id);
-                }
+        let (policy, mut added) = (self.policy, BTreeSet::new());
+        for (scope, table) in (policy.revoked_clients.iter()).filter(|it| *it.0 != Scope::Uris) {
+            let mut serials = BTreeSet::from_iter(table.among(&common, time));
+            for id in ids.get(scope).into_iter().flatten() {
+                serials.remove(id);
+            }
+            if !serials.is_empty() {
+                ids.entry(*scope).or_default().extend(serials);
+                added.insert(*scope);
             }
         }
+        let apps = (policy.apps.iter()).filter(|it| added.contains(&Scope::App(it.1.id)));
+        apps.take(added.len())
+            .map(|it| format!("the revocation of such serial numbers under app {}", it.0))
+            .collect()
     }
 
     /// Drops the revoked clients whose certificates have all expired, by cluster time and by `clock_ms`.
