@@ -18,9 +18,11 @@ fn agent(cluster: &Cluster, mut command: Command) -> (Running, Curl) {
     command.args(["agent", "--socket"]).arg(&socket);
     let running = Running::start(&mut command, &cluster.path("agent.log"));
     let curl = Curl::through(&socket);
-    wait_until("the agent", || curl.put("other", "").status == 200);
+    let direct = cluster.curl("demo", 0);
+    wait_until("writes", || direct.put("other", "").status == 200);
+    wait_until("the agent", || curl.get("other").status == 200);
     for value in ["one", "two"] {
-        curl.put("db", value).ok();
+        direct.put("db", value).ok();
     }
     (running, curl)
 }
@@ -106,6 +108,23 @@ fn an_old_sequencer_restores_all_that_a_new_one_has_deleted() {
     });
     aws(&agent, "RestoreSecret", json!({}));
     assert_eq!(previous(&agent), "one");
+}
+
+#[test]
+fn at_format_6_an_old_agent_reads_and_is_told_why_it_cannot_write() {
+    for format in [4, 5] {
+        let cluster = Cluster::start();
+        let old = Old::of_format(format).command(&cluster.manifest.apps["demo"].profile);
+        let (_running, agent) = agent(&cluster, old);
+        for refused in [
+            agent.put("db", "three"),
+            agent.request("DELETE", "/v1/secret/data/db", &[], b""),
+        ] {
+            assert_eq!(refused.status, 400);
+            assert!(String::from_utf8_lossy(&refused.body).contains("upgrade this agent"));
+        }
+        assert_eq!(agent.get("db").ok(), "two");
+    }
 }
 
 #[test]

@@ -45,6 +45,7 @@ impl Client {
             write.check()?;
         }
         self.check_branch(call)?;
+        self.check_release()?;
         let allow = || self.allow_write(write);
         // † Confirmed before the value is read, so that it never enters a revoked node.
         let mut floor = match self.stamped_floor(call) {
@@ -114,6 +115,17 @@ impl Client {
             request_id: trace::request_id(),
         };
         self.lane.rounds.write(forward, call.deadline()).await
+    }
+
+    /// † Earlier agents mark no repeats, and send AWS's delete and restore as Vault's.
+    fn check_release(&self) -> Result<(), Error> {
+        let is_raised =
+            || (self.gate().standing().view.as_ref()).is_some_and(|it| it.format >= Format::V6);
+        if self.format < Format::V6 && is_raised() {
+            let why = "nothing was changed: this cluster has format 6, and takes writes only from release 0.6.0 on; upgrade this agent, library or command";
+            return Err(Error::new(Code::Invalid, why));
+        }
+        Ok(())
     }
 
     fn allow_write(&self, write: &Write) -> Result<(), Error> {
