@@ -5,7 +5,7 @@ use std::{
     mem,
     sync::{
         OnceLock,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     thread::Thread,
 };
@@ -30,6 +30,8 @@ pub struct Log {
     pub(crate) sealer: OnceLock<Thread>,
     /// The time of the oldest record that no reported head covers, or 0.
     unsealed_since_ms: AtomicU64,
+    /// Whether this boot has reported a head.
+    pub(crate) has_begun: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -89,6 +91,8 @@ impl Log {
         let since_ms = self.unsealed_since_ms.load(Relaxed);
         // † Or a host could stall the sealer, and hide any length of reads by a kill.
         let is_late = since_ms > 0 && time_ms.abs_diff(since_ms) > SEALED_WITHIN_MS;
+        // † Or a host could boot a node, read and kill it, and leave no trace of that boot.
+        let is_late = is_late || (time_ms > 0 && !self.has_begun.load(Relaxed));
         is_late && self.sealer.get().inspect(|it| it.unpark()).is_some()
     }
 

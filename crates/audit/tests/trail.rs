@@ -411,8 +411,6 @@ fn no_recent_record_is_passed_over_whatever_the_order_of_times_or_the_node_sends
 fn a_stalled_sealer_leaves_its_records_overdue() {
     let (folder, node) = (TempDir::new().unwrap(), Node::default());
     let head = node.head.clone();
-    // The sealer waits for this lock before it reports or writes a batch.
-    let stall = head.lock().unwrap();
     let trail = start(&folder, node);
     let record = |time_ms| Record {
         time_ms,
@@ -425,6 +423,9 @@ fn a_stalled_sealer_leaves_its_records_overdue() {
         },
     };
     let log = trail.log(0);
+    until(|| !log.is_overdue(1));
+    // The sealer waits for this lock before it reports or writes a batch.
+    let stall = head.lock().unwrap();
     [1000, 4000]
         .into_iter()
         .for_each(|it| log.record(&record(it)));

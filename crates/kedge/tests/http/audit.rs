@@ -155,8 +155,8 @@ fn a_cut_tail_and_a_deleted_boot_show_and_a_failing_disk_loses_nothing() {
     // The heads outlive the node's process, and the registry's too.
     drop(client);
     cluster.run_again(crate::common::KEDGE);
-    // The new chain begins with a record that names the old one.
-    await_anchored(&cluster, 3);
+    // Each node's new chain begins with a record that names the old one.
+    await_anchored(&cluster, 5);
     wait_until("that record's file", || problems(&cluster) == json!([]));
     fs::write(&file, early).unwrap();
     assert_eq!(
@@ -173,7 +173,7 @@ fn a_cut_tail_and_a_deleted_boot_show_and_a_failing_disk_loses_nothing() {
     fs::write(folder, "not a folder").unwrap();
     let mut client = Plain::new(&cluster, "demo", 0);
     client.get("a").fails(404, "not_found");
-    await_anchored(&cluster, 4);
+    await_anchored(&cluster, 6);
     assert_eq!(
         problems(&cluster)[1],
         json!({"cut": {"first": 1, "last": 2}})
