@@ -144,8 +144,7 @@ def test_an_import_leaves_a_deleted_twin_with_other_tags(own_cluster):
     assert import_over_a_deleted_twin(own_cluster, {"team": "pay"}) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_an_import_takes_a_changed_twin_for_an_old_copy(own_cluster):
+def test_an_import_leaves_a_deleted_twin_with_the_same_tags(own_cluster):
     assert import_over_a_deleted_twin(own_cluster, {}) == 4
 
 

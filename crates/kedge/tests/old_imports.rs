@@ -69,11 +69,10 @@ fn import(cluster: &Cluster, are_destroyed: &'static [bool]) -> Ran {
 }
 
 #[test]
-fn a_copy_without_a_note_is_known_by_its_dates() {
-    let cluster = Cluster::of_release(&Old::of_format(5).executable);
+fn a_copy_without_a_note_or_a_value_to_compare_is_a_conflict() {
+    let cluster = Cluster::start();
     copy_first(&cluster, TIME_S, None);
-    import(&cluster, &[true]).ok();
-    cluster.kedge("demo").args(["get", "db"]).run().fails(3, "");
+    assert_eq!(import(&cluster, &[true]).code, Some(4));
 }
 
 #[test]
@@ -86,13 +85,4 @@ fn an_import_that_an_old_sequencer_finishes_has_all_its_versions() {
         .args(["get", "db", "--version", "previous"])
         .run()
         .ok();
-}
-
-#[test]
-fn a_copy_by_the_old_command_at_a_new_sequencer_is_known_as_one() {
-    let cluster = Cluster::start();
-    copy_first(&cluster, TIME_S, None);
-    import(&cluster, &[true]).ok();
-    let status = cluster.curl("demo", 0).get("db").status;
-    assert_eq!(status, 404, "the destroyed value is still served");
 }

@@ -3,7 +3,7 @@
 use futures_util::{StreamExt, stream};
 use kedge_client::{Action, Client, Code, Condition, Error, History, Kept, Revise, Values, Write};
 use kedge_core::{revise::Copied, stages::Note};
-use kedge_import::vault_history::{Secret, Version};
+use kedge_import::vault_history::Secret;
 
 use super::load::{Fate, Policy, Report, tally};
 use crate::service::patience::{MAX_RACES, Patience};
@@ -148,17 +148,8 @@ impl Copier<'_> {
             let is_live = is_unfinished || (kept.deleted_s.is_none() && !kept.is_destroyed);
             let agrees = match self.source.versions.get(&number).map(|it| &it.value) {
                 None if Some(&number) >= oldest => false,
+                // † Dates and tags can't tell a copy from a twin that was made here.
                 None | Some(None) => {
-                    let there = self.source.versions.get(&number).map(Version::created_s);
-                    let date = there.or((number == 1).then(|| self.source.created_s()));
-                    // An import of 0.5.0 ended with a change of the settings, which a put does not.
-                    // But a later delete or tag does, so more than a date must agree.
-                    let may_be_copy = here.settings.is_some()
-                        && (kept.version < here.version || !is_live)
-                        && (copied.is_some() || self.has_its_tags(here));
-                    if noted.is_none() && may_be_copy && is_same && date == Some(kept.created_s) {
-                        copied = Some(kept.number);
-                    }
                     gone.extend(is_live.then_some(kept.number));
                     continue;
                 }
