@@ -106,13 +106,16 @@ fn a_revocation_fails_if_it_misses_an_issued_name_by_a_keystroke() {
         let mistyped = admin(&cluster, &format!("app revoke demo {target}"));
         assert_eq!(mistyped.code, Some(3), "{}", mistyped.text());
     }
-    admin(&cluster, "app revoke demo --instance apl --instance api").ok();
+    admin(
+        &cluster,
+        "app revoke demo --instance apl --instance api --issued-elsewhere",
+    )
+    .ok();
 }
 
 /// A copy of `client-ca.key` may have certified any name, on no record.
 #[test]
-#[should_panic(expected = "it exits with 0")]
-fn known_issue_a_mistyped_revocation_only_warns_where_a_key_file_certifies() {
+fn a_mistyped_revocation_fails_in_a_script_too() {
     let cluster = Cluster::start();
     let mistyped = cluster.admin(&["app", "revoke", "demo", "--instance", "apl"]);
     assert!(mistyped.code != Some(0), "it exits with 0");

@@ -58,6 +58,9 @@ pub struct Revoke {
     /// Their last certificate expires within this time, such as 90d, and they get no new one. `app prune` then drops the entries [default: they stay]
     #[arg(long, requires = "clients", value_name = "TIME", value_parser = humantime::parse_duration)]
     expires_within: Option<Duration>,
+    /// Exit with 0 although this profile's folder has not issued these names, so that nothing checks their spelling
+    #[arg(long, requires = "clients")]
+    issued_elsewhere: bool,
 }
 
 #[derive(Args)]
@@ -114,7 +117,14 @@ impl Revoke {
         if is_mapped && given.iter().any(|it| !it.contains("://")) {
             report.text += "\nA bare name is that of a client of `app issue`. Any other goes by its whole URI.";
         }
-        typos::check(operator, view, app, &given, &mut report);
+        typos::check(
+            operator,
+            view,
+            app,
+            &given,
+            self.issued_elsewhere,
+            &mut report,
+        );
         Ok(report)
     }
 }

@@ -1,9 +1,6 @@
 //! Whether a name that was just revoked is that of any client.
 
-use std::{
-    collections::BTreeSet,
-    io::{IsTerminal, stderr, stdin},
-};
+use std::collections::BTreeSet;
 
 use kedge_core::{
     ids::AppName,
@@ -28,6 +25,7 @@ pub fn check(
     view: &View,
     app: &AppName,
     given: &[String],
+    is_issued_elsewhere: bool,
     report: &mut Report,
 ) {
     let mut known = naming::all_issued(operator, app);
@@ -59,13 +57,12 @@ pub fn check(
              {name:?} is revoked all the same, so if that name is right, nothing more is needed."
         );
     } else {
-        // A script may revoke what another folder has issued, and does not mistype.
-        if stdin().is_terminal() && stderr().is_terminal() {
+        if !is_issued_elsewhere {
             report.exit = exit::NOT_FOUND;
         }
         report.json["unknown_here"] = json!(names);
         report.text += &format!(
-            "\nThis profile's folder has issued no instance {name:?}. If that name is mistyped, its client is still served: --certificate reads the right one."
+            "\nThis profile's folder has issued no instance {name:?}. If that name is mistyped, its client is still served: --certificate reads the right one. It is revoked all the same. If it is right, --issued-elsewhere makes this exit with 0."
         );
     }
 }
