@@ -46,7 +46,7 @@ spec:
             - {name: kedge-metrics, containerPort: 9464}
           # There is no readiness probe, so that an outage of Kedge does not take out a service that has its files.
           startupProbe:
-            httpGet: {path: /readyz, port: 9464}
+            httpGet: {path: /servingz, port: 9464}
             periodSeconds: 1
             failureThreshold: 300
           livenessProbe:

@@ -22,10 +22,10 @@ def agent_in(directory, cluster, *options):
     """Gives whether it is ready."""
     address = f"127.0.0.1:{reserved_port()}"
 
-    def is_ready():
+    def is_ready(page="/readyz"):
         connection = HTTPConnection(address)
         with suppress(ConnectionError):
-            connection.request("GET", "/readyz")
+            connection.request("GET", page)
             with connection.getresponse() as answer:
                 return answer.status == 200
 
@@ -134,7 +134,7 @@ def test_a_folder_follows_a_new_prefix_that_had_the_same_files(
             )
 
 
-def test_a_restarted_agent_is_ready_before_its_service_runs(
+def test_a_restarted_agent_serves_before_its_service_runs(
     cluster, direct, folder, tmp_path
 ):
     options = ["--render", f"{folder}/=db", "--on-change", "echo >>tries; rm runs"]
@@ -143,7 +143,7 @@ def test_a_restarted_agent_is_ready_before_its_service_runs(
         wait_until(lambda: any(tmp_path.glob("db/..told-*")))
     direct.put(f"{folder}/password", "new")
     with agent_in(tmp_path, cluster, *options) as is_ready:
-        wait_until(lambda: len(text(tmp_path / "tries")) > 2 and is_ready())
+        wait_until(lambda: len(text(tmp_path / "tries")) > 2 and is_ready("/servingz"))
 
 
 @pytest.mark.parametrize("was_told", [False, True])
@@ -161,14 +161,13 @@ def test_an_agent_does_not_stay_ready_while_its_first_notice_of_a_change_fails(
         )
     direct.put(f"{folder}/password", "new")
     with agent_in(tmp_path, cluster, *options) as is_ready:
-        wait_until(is_ready)
+        wait_until(lambda: is_ready("/servingz"))
         wait_until(lambda: not is_ready())
         (tmp_path / "listens").touch()
         wait_until(is_ready)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
-def test_known_issue_an_agent_is_ready_after_a_failed_first_notice(
+def test_an_agent_is_not_ready_after_a_failed_first_notice(
     cluster, direct, folder, tmp_path
 ):
     options = ["--render", f"{folder}/=db", "--on-change", "echo >>tries; false"]
@@ -176,11 +175,8 @@ def test_known_issue_an_agent_is_ready_after_a_failed_first_notice(
     direct.put(f"{folder}/password", "new")
     with agent_in(tmp_path, cluster, *options) as is_ready:
         wait_until(lambda: len(text(tmp_path / "tries") or "") > 1)
-        end = time.monotonic() + PATIENCE
-        while time.monotonic() < end:
-            if is_ready():
-                pytest.fail("it is ready, and its service has not been told")
-            time.sleep(0.1)
+        wait_until(lambda: is_ready("/servingz"))
+        assert not is_ready()
 
 
 def test_a_secret_gets_its_file_once_the_one_in_its_way_has_gone(

@@ -4,7 +4,7 @@ use std::{
     path::PathBuf,
     pin::pin,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -23,7 +23,7 @@ use tokio::{
     net::TcpListener,
     sync::mpsc,
     task::JoinSet,
-    time::{Instant, sleep, timeout},
+    time::{sleep, timeout},
 };
 
 use crate::{
@@ -39,8 +39,6 @@ const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How long a single render waits for another agent's turn to end.
 const TURN_PATIENCE: Duration = Duration::from_secs(20);
-/// How long the agent is ready for the sake of a service that may be waiting for it. Kubernetes probes so often.
-const START_WINDOW: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Duties {
@@ -57,8 +55,6 @@ struct Health {
     /// Why the cluster does not serve the agent, and then why each folder is not current.
     troubles: Mutex<Vec<Option<String>>>,
     is_service_behind: Mutex<Behind>,
-    /// When a probe first found it ready although the service may be behind.
-    excused_at: OnceLock<Instant>,
     served: Gauge,
     stale_folders: Gauge,
     renders: Counter,
@@ -162,11 +158,14 @@ impl Health {
             .set(troubles[1..].iter().flatten().count() as i64);
     }
 
-    fn owes_notice(&self) -> bool {
-        match *self.is_service_behind.lock() {
-            Behind::No => false,
-            Behind::IfItRuns => self.excused_at.get_or_init(Instant::now).elapsed() > START_WINDOW,
-            Behind::Yes => true,
+    /// The port asks for no credential, and a cause may quote a prefix or a URI.
+    fn serves(&self) -> Result<(), String> {
+        match &self.troubles.lock()[..] {
+            [Some(_), ..] => Err("the cluster does not serve this agent; its log says why".into()),
+            all if all.iter().any(Option::is_some) => {
+                Err("a folder is not current; its log says why".into())
+            }
+            _ => Ok(()),
         }
     }
 
@@ -224,17 +223,17 @@ impl Health {
             "Signals and commands that failed",
             self.untold.clone(),
         );
-        let health = self.clone();
-        // The port asks for no credential, and a cause may quote a prefix or a URI.
-        Monitor::new(metrics, move || match &health.troubles.lock()[..] {
-            [Some(_), ..] => Err("the cluster does not serve this agent; its log says why".into()),
-            all if all.iter().any(Option::is_some) => {
-                Err("a folder is not current; its log says why".into())
+        let (health, serving) = (self.clone(), self.clone());
+        let is_ready = move || {
+            health.serves()?;
+            match *health.is_service_behind.lock() {
+                Behind::No => Ok(()),
+                Behind::Yes => {
+                    Err("the service has not been told of a change; its log says why".into())
+                }
             }
-            _ if health.owes_notice() => {
-                Err("the service has not been told of a change; its log says why".into())
-            }
-            _ => Ok(()),
-        })
+        };
+        // A service that waits for its agent can't have been told yet, so it asks `/servingz`.
+        Monitor::new(metrics, is_ready).serving_while(move || serving.serves())
     }
 }

@@ -51,8 +51,6 @@ pub(crate) enum Novelty {
 pub(crate) enum Behind {
     #[default]
     No,
-    /// Unless it has yet to start, which only a pid file would show.
-    IfItRuns,
     Yes,
 }
 
@@ -160,8 +158,7 @@ impl Service {
         };
         let runs = |pid| test_kill_process(pid) != Err(Errno::SRCH);
         match &self.signal {
-            None if files.has_failed(&self.name()) => Behind::Yes,
-            None if could_have => Behind::IfItRuns,
+            None if could_have || files.has_failed(&self.name()) => Behind::Yes,
             Some((_, file)) if could_have && process_in(file).is_ok_and(runs) => Behind::Yes,
             _ => Behind::No,
         }
