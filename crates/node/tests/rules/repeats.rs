@@ -164,6 +164,27 @@ fn the_same_writes_at_once_all_apply_and_each_only_once() {
 }
 
 #[test]
+fn a_refused_third_call_does_not_let_the_first_attempt_in() {
+    let mut scene = Scene::new();
+    let of_call = |scene: &Scene, condition| {
+        let mut job = scene.attempt(caller(), &Write::new("db", Action::put("old"), condition));
+        job.id.call = Some([7; 16]);
+        job
+    };
+    let held = of_call(&scene, Condition::Always);
+    scene
+        .deliver(of_call(&scene, Condition::Always))
+        .into_result()
+        .unwrap();
+    scene.write(put("new"));
+    scene
+        .deliver(of_call(&scene, Condition::Absent))
+        .into_result()
+        .unwrap_err();
+    assert_eq!(scene.deliver(held), Outcome::Overtaken);
+}
+
+#[test]
 fn another_apps_same_write_is_no_repeat() {
     let (mut scene, mut other) = (Scene::new(), caller());
     other.app = "other".parse().unwrap();

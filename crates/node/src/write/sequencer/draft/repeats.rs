@@ -39,7 +39,15 @@ impl Repeats {
     pub fn note(&mut self, receipt: &Receipt, height: u64, version: u64) {
         let counts = binds(receipt) && receipt.outcome != Outcome::Overtaken;
         if counts && receipt.request.starts_with(&MARK) {
-            self.0.insert(receipt.request, Last { height, version });
+            let last = self
+                .0
+                .entry(receipt.request)
+                .or_insert(Last { height, version });
+            last.height = height;
+            // † A refused one has not put the value back, so what came before it can still be undone.
+            if receipt.outcome.into_result().is_ok() {
+                last.version = version;
+            }
         }
     }
 
