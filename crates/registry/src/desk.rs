@@ -408,7 +408,10 @@ impl Registry {
         let is_in_doubt = !state.is_open()
             || !self.genesis.admits(&state.view.secret)
             || (state.is_on_probation() && state.view.format < Format::V6);
-        needs_office && !is_in_doubt && !self.has_taken_office(&call.session)
+        // † A revocation can't wait, and can be undone. The audit trail's keys can't be taken back.
+        let is_excused =
+            is_in_doubt && (matches!(call.wish, Wish::Order(_)) || state.view.format < Format::V6);
+        needs_office && !is_excused && !self.has_taken_office(&call.session)
     }
 
     /// By an `admin set` that the log has forgotten.

@@ -625,6 +625,23 @@ fn admins_whose_set_was_only_signed_revoke_nobody_during_a_cold_start() {
     assert!(banned.is_empty(), "one who never took office revokes");
 }
 
+#[test]
+fn admins_whose_set_was_only_signed_get_no_audit_keys_during_a_recovery() {
+    let mut world = World::serving(3);
+    let heirs = vec![key("heir", 0), key("heir", 1)];
+    let next = succession(&world, heirs.iter().map(SigningKey::public).collect());
+    let node = world.nodes[0].id();
+    world.stop_nodes(0..3);
+    let recovery = world.recovery(|_| {});
+    world.submit(&recovery, 3);
+    (world.keys.admins, world.keys.successions) = (heirs, vec![next]);
+    let trails = world.call(Call::Audit(vec![node])).trails();
+    assert!(
+        trails.is_none_or(|it| it.iter().all(|it| it.keys.is_empty())),
+        "it has the keys"
+    );
+}
+
 /// A true admin who has not used their profile since `admin set` has no receipt either.
 #[test]
 #[should_panic(expected = "one who never took office revokes")]
