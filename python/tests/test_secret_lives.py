@@ -288,6 +288,11 @@ def test_kept_versions_follow_each_other_after_their_heir_has_expired(own_cluste
     fits(own_cluster, "keep; put a; put a; delete a; expire a; kv_undelete a 0 1")
 
 
+def test_a_description_gives_no_inherited_version_a_stage(own_cluster):
+    steps = "aws_erase a; aws_create a; kv_undelete a 3; kv_destroy a 0; aws_describe a"
+    fits(own_cluster, f"keep; aws_create a binary; {steps}")
+
+
 def test_a_restore_leaves_a_lifetime_that_a_rollback_has_put_back(own_cluster):
     fits(own_cluster, "put a 5000; backup; mark 1; put a; rollback; restore")
 

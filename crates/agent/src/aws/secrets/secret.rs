@@ -46,6 +46,9 @@ impl Secret {
         }
         if let Some(first) = history.revisions.iter().find(|it| is_live(it))
             && note.versions.is_empty()
+            && note
+                .unlisted
+                .is_none_or(|inherited| note.newest <= inherited)
         {
             known = known.min(first.number.saturating_sub(1));
         }

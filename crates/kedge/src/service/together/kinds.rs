@@ -65,7 +65,7 @@ pub fn noting_put_back(history: &History, labels: Option<&Bytes>, time_s: u32) -
         put_back: Some((history.revisions.last()?.number + 1, time_s)),
         ..Note::of(labels).unwrap_or_default()
     };
-    let is_needed = note.newest > 0 || (history.settings.is_some() && history.created_s > time_s);
+    let is_needed = note.newest > 0 || history.created_s > time_s;
     note.within(labels)
         .filter(|it| is_needed && it.len() <= MAX_VALUE_BYTES)
 }
