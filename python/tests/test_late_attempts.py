@@ -126,8 +126,7 @@ def test_transits_restore_takes_the_way_of_all_writes(mover, folder, tmp_path, t
     assert " 403 " in calls.ask(tmp_path, *call)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
-def test_known_issue_a_repeat_enters_the_next_app_if_its_agent_cannot_note_it(
+def test_an_agent_sends_no_write_that_it_cannot_note(
     cluster, folder, tmp_path
 ):
     calls.admin(cluster, f"app create app-{folder}")
@@ -139,6 +138,6 @@ def test_known_issue_a_repeat_enters_the_next_app_if_its_agent_cannot_note_it(
             agent_for(cluster, "--socket", tmp_path / "s", profile=profile) as url,
             kedge.Client.agent(url, timeout=PATIENCE) as client,
         ):
-            wait_until(lambda: calls.ask(tmp_path, *call).split()[1] in ("200", "400"))
-            if profile and client.list().secrets:
-                pytest.fail("it has applied in both apps")
+            client.list()
+            assert " 503 " in calls.ask(tmp_path, *call)
+            assert not client.list(folder).secrets

@@ -5,7 +5,7 @@ mod notes;
 
 use std::{collections::HashMap, path::PathBuf, time::Duration};
 
-use kedge_client::{Client, Error, surroundings::uptime};
+use kedge_client::{Client, Code, Error, surroundings::uptime};
 use kedge_core::limits::IDEMPOTENCY_WINDOW;
 use parking_lot::Mutex;
 
@@ -105,8 +105,13 @@ impl Repeats {
         if is_current
             && !is_tied
             && let Some(noted) = self.note(id, client, Some(at))
+            && !noted.await
         {
-            noted.await;
+            // † Or its repeat could enter the app of the next agent in this place.
+            self.end(id, 1, true).await;
+            let why =
+                "this agent can't write its file `….calls`, so it sent nothing; its log says why";
+            return Err(Error::new(Code::Unavailable, why));
         }
         Ok(())
     }
@@ -139,7 +144,7 @@ impl Repeats {
         id: CallId,
         client: &Client,
         at: Option<Duration>,
-    ) -> Option<impl Future<Output = ()> + use<>> {
+    ) -> Option<impl Future<Output = bool> + use<>> {
         let app = client.only_app()?.into();
         Some(self.notes.as_ref()?.add(Note { id, app, at }))
     }

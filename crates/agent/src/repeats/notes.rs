@@ -23,7 +23,6 @@ use super::id::CallId;
 
 /// An agent remembers at least so many calls, and at most twice as many.
 pub(super) const CALLS: usize = 16_384;
-/// A disk that hangs must not stop writes.
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// One line of JSON. A call's last one counts.
@@ -40,19 +39,19 @@ pub(super) struct Notes(mpsc::Sender<(Note, oneshot::Sender<()>)>);
 impl Notes {
     /// The first note makes the file.
     pub fn at(path: PathBuf) -> Self {
-        let (notes, mut queue) = mpsc::channel::<(Note, _)>(CALLS);
+        let (notes, mut queue) = mpsc::channel::<(Note, oneshot::Sender<()>)>(CALLS);
         thread::spawn(move || {
             let (mut open, mut count, mut has_warned) = (None, 0_usize, false);
-            while let Some((note, _done)) = queue.blocking_recv() {
+            while let Some((note, done)) = queue.blocking_recv() {
                 count += 1;
                 let kept = open.take().filter(|_| !count.is_multiple_of(2 * CALLS));
                 let written = (kept.map_or_else(|| start_anew(&path), Ok))
                     .and_then(|mut file| file.write_all(note.line().as_bytes()).map(|()| file));
                 match written {
-                    Ok(file) => open = Some(file),
+                    Ok(file) => (open, _) = (Some(file), done.send(())),
                     Err(_) if std::mem::replace(&mut has_warned, true) => {}
                     Err(error) => tracing::warn!(
-                        "cannot write {path:?}, so if this agent is restarted as another app, restart its callers too: {error}"
+                        "cannot write {path:?}, so it refuses writes that name no app: {error}"
                     ),
                 }
             }
@@ -61,10 +60,11 @@ impl Notes {
     }
 
     /// The note is written whether or not the result is awaited.
-    pub fn add(&self, note: Note) -> impl Future<Output = ()> + use<> {
+    /// It says whether the next agent would find it.
+    pub fn add(&self, note: Note) -> impl Future<Output = bool> + use<> {
         let (done, written) = oneshot::channel();
         _ = self.0.try_send((note, done));
-        async { _ = timeout(PATIENCE, written).await }
+        async { matches!(timeout(PATIENCE, written).await, Ok(Ok(()))) }
     }
 }
 
