@@ -97,6 +97,7 @@ def expire(step: Step, secret: Secret, branch: Branch) -> None:
         secret.cut_to = now.inherited - oldest
         now.versions, now.newest = old, now.inherited
     secret.now = Record(versions=now.versions, newest=now.newest, made_here=True)
+    secret.now.serials = now.serials
     # The labels are lost, but the kept versions still follow each other.
     if previous := now.versions.get(now.newest - 1):
         secret.now.previous = secret.now.stages[PREVIOUS] = previous

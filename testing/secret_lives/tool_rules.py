@@ -89,6 +89,9 @@ def rollback(step: Step, secret: Secret, branch: Branch) -> None:
         now.bring_back()
     else:
         now.exists = now.exists or branch.either()
+        # Labels alone make no new secret, so the kept one can come back under them.
+        if now.exists and now.unborn and branch.either():
+            now.inherited = 0
         put_back(step, secret, branch, wanted, end)
     delete(now, secret.hidden_at_mark)
     secret.may_open = readable_serials(then)
