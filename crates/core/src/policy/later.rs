@@ -3,18 +3,33 @@
 //! That cluster may have been given up because it was broken into. So this takes nothing that lets
 //! a client in, or that the new admins could not undo.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use super::{
-    ClientCa, Expiry, Fate, Moment, Policy, PolicyChange, Quota, Scope, Standing, Subject,
+    App, ClientCa, Expiry, Fate, Grant, Moment, Policy, PolicyChange, Quota, Role, Scope, Standing,
+    Subject,
 };
 use crate::custody::CustodyChange;
+
+/// The prefix that covers just what both cover.
+fn narrower(one: &str, other: &str) -> Option<String> {
+    let mut orders = [(one, other), (other, one)].into_iter();
+    orders
+        .find(|(long, short)| long.starts_with(short))
+        .map(|it| it.0.into())
+}
+
+fn common(own: &BTreeSet<String>, theirs: &BTreeSet<String>) -> BTreeSet<String> {
+    let with = |own| theirs.iter().filter_map(move |it| narrower(own, it));
+    own.iter().map(String::as_str).flat_map(with).collect()
+}
 
 impl Policy {
     /// † Cuts off the clients that `later` has cut off, and says which. An outline has no revoked instances to take.
     pub fn cut_off_as(&mut self, later: &Self, at: Moment) -> Vec<String> {
         let mut taken = self.narrow_cas_as(later);
         taken.extend(self.bar_newer_cas(later, at));
+        taken.extend(self.narrow_apps_as(later));
         // An app that is made again under its name has the same keys and clients.
         for (name, _) in later.apps.iter().filter(|it| it.1.revoked) {
             if !self.apps.contains_key(name) {
@@ -97,7 +112,19 @@ impl Policy {
         let scopes = differing
             .map(|it| *it.0)
             .chain(destroyed.map(|it| Scope::App(it.1.id)));
-        scopes.map(|it| outline.clients_in(it)).collect()
+        // The first match decides, so two lists of mappings have no common part.
+        let remapped = (self.client_cas.iter())
+            .filter(|(hash, own)| {
+                outline
+                    .client_cas
+                    .get(hash)
+                    .is_some_and(|it| it.uris != own.uris)
+            })
+            .map(|it| format!("the mappings of client CA {}", it.0));
+        scopes
+            .map(|it| outline.clients_in(it))
+            .chain(remapped)
+            .collect()
     }
 
     fn clients_in(&self, scope: Scope) -> String {
@@ -122,6 +149,48 @@ impl Policy {
                     subject,
                     Standing { at, revoked: true },
                 ));
+            }
+        }
+        taken
+    }
+
+    /// Leaves of each role, share and list of leased keys what `later` allows too.
+    fn narrow_apps_as(&mut self, later: &Self) -> Vec<String> {
+        let mut taken = Vec::new();
+        for (name, theirs) in later.apps.iter().filter(|it| it.1.fate != Fate::Destroyed) {
+            let Some(own) = self.apps.get(name) else {
+                continue;
+            };
+            let mut app = App::clone(own);
+            app.roles.retain(|role, _| theirs.roles.contains_key(role));
+            for (role, Role(grants)) in &mut app.roles {
+                let pairs = grants.iter().flat_map(|own| {
+                    let same = theirs.roles[role]
+                        .0
+                        .iter()
+                        .filter(|it| it.right == own.right);
+                    let prefixes = same.filter_map(|it| narrower(&own.prefix, &it.prefix));
+                    prefixes.map(|prefix| Grant {
+                        right: own.right,
+                        prefix,
+                    })
+                });
+                if *grants != theirs.roles[role].0 {
+                    *grants = BTreeSet::from_iter(pairs).into_iter().collect();
+                }
+            }
+            for (reader, prefixes) in &mut app.shares {
+                *prefixes = common(
+                    prefixes,
+                    theirs.shares.get(reader).unwrap_or(&BTreeSet::new()),
+                );
+            }
+            app.leased_decrypts = common(&app.leased_decrypts, &theirs.leased_decrypts);
+            if app != *own {
+                taken.push(format!(
+                    "what app {name}'s roles, shares and leased keys have lost"
+                ));
+                *self.app_mut(name.clone()) = app;
             }
         }
         taken
