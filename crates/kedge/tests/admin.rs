@@ -1,10 +1,8 @@
 //! What admins do to a running cluster.
 
-mod common;
-
 use std::{fs, path::Path, process::Command};
 
-use common::{Cluster, Curl, Ran, Run, Running, kedge, wait_until};
+use crate::common::{Cluster, Curl, Ran, Run, Running, kedge, wait_until};
 use kedge_core::attest::PlatformCredential;
 use kedge_server::files::Stored;
 use rustix::process::Signal;
@@ -71,7 +69,7 @@ fn new_admins_need_two_signatures_but_revoke_with_one() {
     run_as(&cluster, "c", "app revoke other").ok();
     assert_eq!(cluster.curl("other", 0).derive("db/main").status, 403);
 
-    let address = common::own_address();
+    let address = crate::common::own_address();
     let sign = propose(&format!(
         "platform issue --region a --address {address} --out unused"
     ));
@@ -114,7 +112,7 @@ fn new_admins_need_two_signatures_but_revoke_with_one() {
         cluster.curl("demo", 0).derive("db/main").status == 200
     });
     wait_until("the old replica to be ready", || {
-        common::metric(&cluster.manifest.registry[0], "kedge_registry_ready") == Some(1.0)
+        crate::common::metric(&cluster.manifest.registry[0], "kedge_registry_ready") == Some(1.0)
     });
 }
 
@@ -181,7 +179,7 @@ fn an_issuer_adds_nodes_up_to_its_cap_until_it_is_revoked() {
     cluster.curl("demo", 0).put("kept", "value").ok();
     let issuer = admin(&cluster, "platform delegate --cap 1 --out issuer --json").json();
     let scale_up = |name: &str| {
-        let address = common::own_address();
+        let address = crate::common::own_address();
         let line = format!(
             "platform issue --region a --address {address} --leave-on-stop --out {name} --json"
         );
@@ -224,7 +222,7 @@ fn an_issuers_dead_nodes_go_without_an_admin() {
     admin(&cluster, "platform delegate --cap 1 --out issuer").ok();
     let as_issuer = |line: &str| run_as(&cluster, "issuer/issuer.toml", line);
     let scale_up = |name: &str| {
-        let address = common::own_address();
+        let address = crate::common::own_address();
         let line = format!("platform issue --region a --address {address} --out {name} --json");
         let id = as_issuer(&line).json()["id"].take();
         let process = Running::serve("node", &cluster.path(name));
@@ -256,7 +254,7 @@ fn an_issuers_dead_nodes_go_without_an_admin() {
 fn an_issuer_whose_nodes_were_all_dropped_can_be_revoked() {
     let cluster = Cluster::start();
     let made = admin(&cluster, "platform delegate --cap 1 --out issuer --json").json();
-    let address = common::own_address();
+    let address = crate::common::own_address();
     let line = format!("platform issue --region a --address {address} --out only --json");
     let id = run_as(&cluster, "issuer/issuer.toml", &line).json()["id"].take();
     let mut process = Running::serve("node", &cluster.path("only"));

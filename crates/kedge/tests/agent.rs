@@ -1,10 +1,8 @@
 //! The agent keeps a secret's kind, and passes on its callers' time.
 
-mod common;
-
 use std::time::{Duration, SystemTime};
 
-use common::{Cluster, Curl, Running, archive, wait_for, wait_until};
+use crate::common::{Cluster, Curl, Running, archive, wait_for, wait_until};
 use kedge_client::{Client, Profile, Values};
 use serde_json::{Value, json};
 
@@ -68,7 +66,7 @@ fn a_destroyed_secret_keeps_its_kind_by_a_mark_at_format_4_and_without_one_after
     drop(running);
 
     cluster.dev.stop(rustix::process::Signal::TERM);
-    cluster.run_again(common::KEDGE);
+    cluster.run_again(crate::common::KEDGE);
     let (_running, agent) = agent(&cluster, &[]);
     let json = r#"{"value":"new"}"#;
     for (name, stored) in [("marked", "new"), ("noted", "new"), ("json-since", json)] {
@@ -173,7 +171,7 @@ fn aws_clients_store_nothing_new_at_format_4_and_what_they_store_after_outlasts_
     }
     drop(running);
     cluster.dev.stop(rustix::process::Signal::TERM);
-    cluster.run_again(common::KEDGE);
+    cluster.run_again(crate::common::KEDGE);
     let (_running, curl) = agent(&cluster, &[]);
     let described = ask(
         &curl,

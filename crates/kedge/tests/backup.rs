@@ -1,10 +1,10 @@
 //! Backups of running clusters, and restores on new machines and in place.
 
-mod common;
-
 use std::{fs, path::Path, process::Command};
 
-use common::{Cluster, Curl, KEDGE, Load, Ran, Run, Running, kedge, own_ip, wait_for, wait_until};
+use crate::common::{
+    Cluster, Curl, KEDGE, Load, Ran, Run, Running, kedge, own_ip, wait_for, wait_until,
+};
 use rustix::process::Signal;
 
 /// `kedge` in `folder`, with this profile if any.
@@ -268,7 +268,7 @@ fn a_script_cannot_declare_a_cluster_dead_until_it_is_stopped() {
     let restore = || admin(&old, &format!("restore b --out new --old-is-dead {shape}"));
     restore().fails(1, "the old cluster still serves");
     assert!(!old.path("new").exists());
-    old.admin(&["release", "revoke", common::KEDGE]).ok();
+    old.admin(&["release", "revoke", crate::common::KEDGE]).ok();
     restore().ok();
     let written = old.kedge("demo").args(["put", "late"]).feed(b"lost");
     assert_ne!(written.code, Some(0));

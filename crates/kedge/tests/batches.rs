@@ -1,10 +1,8 @@
 //! Writes of several secrets, on real processes.
 
-mod common;
-
 use std::collections::BTreeSet;
 
-use common::{Cluster, Run};
+use crate::common::{Cluster, Run};
 use kedge_client::{Client, Code, Part, Profile, Selection};
 use kedge_core::query::Query;
 use serde_json::{Value, json};
@@ -183,7 +181,7 @@ async fn a_read_ends_although_over_a_page_of_it_is_rewritten_after_each_answer()
                 tokio::runtime::Handle::current()
                     .block_on(writer.write_all((0..10).map(put).collect()))
             };
-            common::wait_until("the write", || tokio::task::block_in_place(write).is_ok());
+            crate::common::wait_until("the write", || tokio::task::block_in_place(write).is_ok());
         }
     };
     rewrite();
@@ -237,11 +235,11 @@ async fn no_reader_sees_half_of_a_pair_that_a_rollback_or_a_restore_puts_back() 
     let (time, backup) = (now(), cluster.path("backup"));
     let backup = backup.to_str().unwrap();
     cluster.admin(&["backup", "--out", backup]).ok();
-    common::wait_until("a later second", || now() > time + 1);
+    crate::common::wait_until("a later second", || now() > time + 1);
 
     let (mut rollback, mut restore) = (
         cluster.kedge("demo"),
-        common::kedge(&cluster.manifest.admin),
+        crate::common::kedge(&cluster.manifest.admin),
     );
     rollback.args(["rollback", "tls/", "--yes", "--to", &time.to_string()]);
     restore.args(["restore", backup, "--app", "demo", "--prefix", "tls/"]);

@@ -1,10 +1,8 @@
 //! The beacon of a replica that has several addresses.
 
-mod common;
-
 use std::{fs, net::UdpSocket, time::Duration};
 
-use common::{Cluster, own_ip, wait_for};
+use crate::common::{Cluster, own_ip, wait_for};
 use kedge_client::Profile;
 use kedge_core::{beacon::Query, ids::Nonce};
 

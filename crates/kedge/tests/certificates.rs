@@ -1,10 +1,8 @@
 //! Issuing and renewing clients' certificates, and using them as they are mounted.
 
-mod common;
-
 use std::{fs, path::Path, process::Command};
 
-use common::{Cluster, Ran, Run};
+use crate::common::{Cluster, Ran, Run};
 use kedge_server::x509::Certified;
 
 fn issue(cluster: &Cluster, line: &str) -> Ran {
@@ -13,7 +11,7 @@ fn issue(cluster: &Cluster, line: &str) -> Ran {
 }
 
 fn derive(profile: &Path) -> Ran {
-    let mut command = Command::new(common::KEDGE);
+    let mut command = Command::new(crate::common::KEDGE);
     command
         .arg("--profile")
         .arg(profile)

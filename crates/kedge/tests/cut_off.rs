@@ -1,12 +1,10 @@
 //! What a plain client and a load balancer learn of a cut, and of an election.
 
-mod common;
-
 use std::{process::Command, time::Instant};
 
 use rustix::process::Signal;
 
-use common::{Cluster, Run as _, page, signal, wait_until};
+use crate::common::{Cluster, Run as _, page, signal, wait_until};
 
 /// The answer with its head.
 fn derive(cluster: &Cluster, version: &str) -> String {

@@ -1,8 +1,6 @@
 //! Undoing a delete or a destruction, on real processes.
 
-mod common;
-
-use common::{Cluster, Run, archive, wait_until};
+use crate::common::{Cluster, Run, archive, wait_until};
 
 #[test]
 fn a_rollback_undoes_deletes_that_the_app_keeps_also_after_every_node_has_restarted() {
@@ -10,7 +8,7 @@ fn a_rollback_undoes_deletes_that_the_app_keeps_also_after_every_node_has_restar
     (cluster.admin(&["app", "quota", "demo", "--keep-deleted", "7d"])).ok();
     let profile = cluster.manifest.apps["demo"].profile.clone();
     let kedge = |line: &str, input: &str| {
-        common::kedge(&profile)
+        crate::common::kedge(&profile)
             .args(line.split(' '))
             .feed(input.as_bytes())
     };

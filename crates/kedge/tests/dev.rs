@@ -1,10 +1,8 @@
 //! `kedge dev`: what it prints, how it stops, and what it brings back.
 
-mod common;
-
 use std::{fs, path::Path, process::Command};
 
-use common::{Cluster, KEDGE, Run, another_build, wait_for, wait_until};
+use crate::common::{Cluster, KEDGE, Run, another_build, wait_for, wait_until};
 use rustix::process::Signal;
 
 const NAME: &str = "a-telling-name";
@@ -79,7 +77,7 @@ fn keys_and_secrets_survive_kill_9_and_an_upgrade_and_are_nowhere_readable() {
     cluster.curl("demo", 1).put(NAME, VALUE).ok();
     let before = cluster.manifest.clone();
     for pid in pids(&cluster) {
-        common::signal(pid, Signal::KILL);
+        crate::common::signal(pid, Signal::KILL);
     }
     cluster.run_again(KEDGE);
     assert_every_node_has(&cluster, &key);

@@ -1,10 +1,8 @@
 //! A write that the agent has answered with 504 reaches the cluster after later ones.
 
-mod common;
-
 use std::{cell::Cell, collections::BTreeMap};
 
-use common::{Cluster, Curl, Running, wait_until};
+use crate::common::{Cluster, Curl, Running, wait_until};
 use futures_util::{StreamExt as _, stream};
 use kedge_agent::doubts::Doubts;
 use kedge_client::{
@@ -252,7 +250,7 @@ fn deleting_a_doomed_transit_key_ends_the_changes_in_doubt() {
             .manifest
             .nodes
             .iter()
-            .for_each(|it| common::signal(it.pid, which))
+            .for_each(|it| crate::common::signal(it.pid, which))
     };
     signal_nodes(Signal::STOP);
     let status = call("POST", "/v1/keys/k", r#"{"action":"disable"}"#);

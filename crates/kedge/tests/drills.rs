@@ -1,10 +1,8 @@
 //! A copy of a cluster takes nothing away from the real one.
 
-mod common;
-
 use std::fs;
 
-use common::{Cluster, KEDGE, Ran, Run};
+use crate::common::{Cluster, KEDGE, Ran, Run};
 use rustix::process::Signal;
 
 fn admin(cluster: &Cluster, line: &str) -> Ran {
@@ -28,7 +26,7 @@ fn a_development_copy_takes_no_real_profile_or_certificate_and_replaces_no_clust
     copy.admin(&["repoint", twin]).fails(1, "is a drill");
     copy.admin(&["repoint", "--to-drill", twin]).ok();
     fs::remove_file(&app.pem).unwrap();
-    common::kedge(twin).args(["derive", "k"]).run().ok();
+    crate::common::kedge(twin).args(["derive", "k"]).run().ok();
 
     admin(&copy, "backup --out tuesday").ok();
     let places = "--authority 127.0.0.1:7000 --registry a=127.0.0.1:7010 --node a=127.0.0.1:7100";

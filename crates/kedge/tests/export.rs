@@ -1,10 +1,8 @@
 //! An auditor follows the whole cluster's trail, with a key that can do nothing else.
 
-mod common;
-
 use std::{collections::BTreeSet, fs};
 
-use common::{Cluster, Ran, Run, kedge, wait_until};
+use crate::common::{Cluster, Ran, Run, kedge, wait_until};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -117,7 +115,9 @@ fn a_member_whose_release_is_revoked_has_given_no_trail_and_lost_none() {
     cluster.curl("demo", 0).put("name", "value").ok();
     let export = || cluster.admin(&["audit", "export"]);
     wait_until("its record", || export().text().contains(r#""put""#));
-    cluster.admin(&["release", "revoke", common::KEDGE]).ok();
+    cluster
+        .admin(&["release", "revoke", crate::common::KEDGE])
+        .ok();
     let exported = export();
     assert!(!exported.text().contains(r#""gap""#));
     assert!(
@@ -170,7 +170,7 @@ fn a_removed_chain_shows_although_the_registry_has_no_head_for_it() {
     };
     let anchor_more_than = |cluster: &Cluster, before: u64| {
         cluster.curl("demo", 0).get("name");
-        common::wait_for("an anchored record", || {
+        crate::common::wait_for("an anchored record", || {
             let verdict: Value = serde_json::from_slice(&verify(cluster).stdout).ok()?;
             let anchored = verdict["anchored"].as_u64();
             anchored.filter(|&it| it > before && verdict["records"] == it)
@@ -181,7 +181,9 @@ fn a_removed_chain_shows_although_the_registry_has_no_head_for_it() {
     let files = Vec::from_iter(files.map(|it| it.unwrap().path()));
     cluster.kill(&node);
     cluster.restart(&node);
-    wait_until("it serves", || common::page(&node, "/readyz") == "ready\n");
+    wait_until("it serves", || {
+        crate::common::page(&node, "/readyz") == "ready\n"
+    });
     anchor_more_than(&cluster, first_boot);
 
     let replicas = cluster.manifest.registry.clone();
@@ -328,7 +330,7 @@ fn find_shows_a_repeated_write_once() {
     }
     let mut find = vec!["audit", "find", "--json", "--name", "db"];
     find.extend((cluster.manifest.nodes.iter()).map(|it| it.data.to_str().unwrap()));
-    let found = common::wait_for("each node's records", || {
+    let found = crate::common::wait_for("each node's records", || {
         let found = cluster.admin(&find).json()["found"].as_array().cloned();
         found.filter(|it| of(it, "get").len() == 3)
     });

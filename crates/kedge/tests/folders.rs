@@ -1,7 +1,5 @@
 //! A server refuses a data folder from another cluster, and changes nothing in it.
 
-mod common;
-
 use std::{
     collections::BTreeMap,
     fs,
@@ -9,7 +7,7 @@ use std::{
     process::Command,
 };
 
-use common::{Cluster, Running, Server, wait_for};
+use crate::common::{Cluster, Running, Server, wait_for};
 use rustix::process::Signal;
 
 fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {

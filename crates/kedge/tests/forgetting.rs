@@ -1,14 +1,12 @@
 //! What must outlast the loss of the registry's disks, and what waits for a master secret.
 
-mod common;
-
 use std::{
     fs,
     path::{Path, PathBuf},
     process::Command,
 };
 
-use common::{Cluster, Curl, Ran, Run, Running, archive, kedge, wait_for, wait_until};
+use crate::common::{Cluster, Curl, Ran, Run, Running, archive, kedge, wait_for, wait_until};
 use kedge_client::{Client, Code, Profile};
 use kedge_server::{
     files::{ClientCaKey, Stored},
@@ -174,13 +172,18 @@ fn a_replacement_that_a_recovery_has_lost_is_named_until_it_is_repeated() {
 }
 
 fn lay_out(home: &Path) {
-    let mut init = Command::new(common::KEDGE);
+    let mut init = Command::new(crate::common::KEDGE);
     init.arg("init").arg(home);
-    init.args(["--authority", &common::own_address()]);
+    init.args(["--authority", &crate::common::own_address()]);
     for region in ["a", "b", "c"] {
-        init.args(["--registry", &format!("{region}={}", common::own_address())]);
+        init.args([
+            "--registry",
+            &format!("{region}={}", crate::common::own_address()),
+        ]);
     }
-    init.args(["--seed", &common::own_address()]).run().ok();
+    init.args(["--seed", &crate::common::own_address()])
+        .run()
+        .ok();
 }
 
 fn issue(home: &Path, out: &Path) -> Ran {
@@ -223,7 +226,7 @@ fn begin(home: &Path, copy: &Path) -> Vec<Running> {
 
 /// A cluster that has never run, with two clients' profiles. Returns those, and the first node's URL.
 fn with_early_clients(home: &Path) -> ([PathBuf; 2], String) {
-    let addresses = [(); 3].map(|()| common::own_address());
+    let addresses = [(); 3].map(|()| crate::common::own_address());
     lay_out(home);
     for (number, address) in addresses.iter().enumerate() {
         let mut issue = kedge(home.join("admin.toml"));
@@ -342,7 +345,7 @@ fn a_client_that_starts_before_its_cluster_is_never_forbidden_a_key() {
     derive(&runtime.block_on(async { Client::new(config) })).unwrap();
 }
 
-fn settled(client: &Curl) -> common::Answer {
+fn settled(client: &Curl) -> crate::common::Answer {
     wait_for("an answer", || {
         Some(client.derive("k")).filter(|it| [200, 403].contains(&it.status))
     })

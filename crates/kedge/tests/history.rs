@@ -1,10 +1,8 @@
 //! Kept versions, their quota, and undoing a bad deploy.
 
-mod common;
-
 use std::thread;
 
-use common::{Cluster, Ran, Run, kedge, wait_until};
+use crate::common::{Cluster, Ran, Run, kedge, wait_until};
 use serde_json::{Value, json};
 
 fn run(cluster: &Cluster, profile: &str, line: &str, input: &str) -> Ran {
@@ -118,7 +116,7 @@ fn a_rollback_leaves_alone_what_changes_after_its_plan() {
     let (log, answer) = (cluster.path("terminal.txt"), cluster.path("answer"));
     let line = format!(
         r#"'{}' --profile ops.toml rollback db/ --to {good}"#,
-        common::KEDGE
+        crate::common::KEDGE
     );
     let shell = r#"(until [ -e answer ]; do sleep 0.1; done; echo yes) | timeout 120 script -qefc "$0" terminal.txt"#;
     let mut command = std::process::Command::new("sh");
@@ -173,7 +171,7 @@ fn a_plan_reads_only_the_histories_of_what_has_changed() {
         (plan.code, actions(&plan)),
         (Some(0), json!({"many/999": "restore"}))
     );
-    let trail = common::wait_for("the read's record", || {
+    let trail = crate::common::wait_for("the read's record", || {
         let trail = cluster.admin(&["audit", "export"]).ok();
         let is_read = |it: &str| it.contains(r#""event":"get""#) && it.contains("many/999");
         trail.lines().any(is_read).then_some(trail)

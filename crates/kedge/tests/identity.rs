@@ -1,10 +1,8 @@
 //! What a revocation reports, what `app can` says and what the client gets must agree.
 
-mod common;
-
 use std::{fs, process::Command};
 
-use common::{Cluster, Curl, Ran, Run, kedge};
+use crate::common::{Cluster, Curl, Ran, Run, kedge};
 use kedge_server::{files::Stored, genesis::Memo};
 
 const MAP: &str = "--map spiffe://corp/{app}/*,write";

@@ -1,10 +1,8 @@
 //! Follows docs/install.md, with a loopback address for each machine and no ssh or systemd.
 
-mod common;
-
 use std::{collections::BTreeMap, fs, path::Path, process::Command};
 
-use common::{KEDGE, Run, Running, kedge, wait_for, wait_until};
+use crate::common::{KEDGE, Run, Running, kedge, wait_for, wait_until};
 use rustix::process::Signal;
 
 const GUIDE: &str = include_str!("../../../docs/install.md");
@@ -40,7 +38,9 @@ fn the_guide_makes_a_cluster_that_survives_the_loss_of_a_region() {
     let hosts = script
         .split([' ', '\n', '=', ':', '/', ')'])
         .filter(|it| it.ends_with(DOMAIN));
-    let hosts: BTreeMap<_, _> = hosts.map(|it| (it.to_owned(), common::own_ip())).collect();
+    let hosts: BTreeMap<_, _> = hosts
+        .map(|it| (it.to_owned(), crate::common::own_ip()))
+        .collect();
     script = script.replace("/etc/kedge/", "machines/r1.east.example.com/");
     for (host, ip) in &hosts {
         script = script.replace(host, ip);
@@ -112,7 +112,7 @@ fn the_guide_makes_a_cluster_that_survives_the_loss_of_a_region() {
     for (_, ip) in hosts.iter().filter(|(host, _)| host.contains(".east.")) {
         let pids = fs::read_to_string(folder.path().join(format!("machines/{ip}.pids"))).unwrap();
         pids.lines()
-            .for_each(|pid| common::signal(pid.parse().unwrap(), Signal::KILL));
+            .for_each(|pid| crate::common::signal(pid.parse().unwrap(), Signal::KILL));
     }
     let service = |line: &str, input: &[u8]| {
         let mut command = kedge(folder.path().join("api-1.toml"));

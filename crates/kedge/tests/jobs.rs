@@ -1,7 +1,5 @@
 //! An operator's job that exits with 0 has done all of its work.
 
-mod common;
-
 use std::{
     fs,
     process::Command,
@@ -9,7 +7,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use common::{Cluster, Curl, KEDGE, Ran, Run, Running, metric, signal, wait_until};
+use crate::common::{Cluster, Curl, KEDGE, Ran, Run, Running, metric, signal, wait_until};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 

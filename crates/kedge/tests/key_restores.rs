@@ -1,15 +1,13 @@
 //! A named key's import and restore, when they are interrupted, raced or repeated.
 
-mod common;
-
 use std::{
     ops::RangeInclusive,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
 };
 
+use crate::common::{Cluster, Ran, Run};
 use base64::{Engine, prelude::BASE64_STANDARD};
-use common::{Cluster, Ran, Run};
 use kedge_client::{
     Action, Algorithm, Client, Condition, ImportedVersion, KeyImport, Kind, Material, Profile,
     Write,
@@ -190,7 +188,7 @@ fn destroy(cluster: &Cluster, name: &str) {
     (cluster.admin(&["app", "quota", "demo", "--min-destroy-wait", "0s"])).ok();
     keys(cluster, &format!("destroy {name} --wait 0s"), "").ok();
     let confirm = || keys(cluster, &format!("destroy {name} --confirm"), "").text();
-    common::wait_until("the wait's end", || confirm().contains("Destroyed"));
+    crate::common::wait_until("the wait's end", || confirm().contains("Destroyed"));
 }
 
 #[test]
@@ -302,7 +300,7 @@ fn a_destroyed_keys_number_in_any_part_stops_an_import_before_it_writes_and_a_dr
         cluster.curl("demo", node).get(&format!("after-{node}"));
     }
     let is_whole = |trail: String| (0..3).all(|it| trail.contains(&format!("after-{it}")));
-    common::wait_until("the trail", || is_whole(trail()));
+    crate::common::wait_until("the trail", || is_whole(trail()));
     assert!(
         !trail()
             .lines()

@@ -1,10 +1,8 @@
 //! A named key's import and restore beside release 0.5.0, and across the raise to format 6.
 
-mod common;
-
 use std::path::Path;
 
-use common::{
+use crate::common::{
     Cluster, Curl, KEDGE, Ran, Run, Running,
     old::{Old, hand_out, servers, start_as},
     wait_until,

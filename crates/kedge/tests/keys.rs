@@ -1,10 +1,8 @@
 //! Named keys on real processes.
 
-mod common;
-
 use std::{fs, path::Path, process::Command, thread, time::Duration};
 
-use common::{Cluster, Ran, Run, Server, kedge, signal, wait_until};
+use crate::common::{Cluster, Ran, Run, Server, kedge, signal, wait_until};
 use futures_util::future::try_join_all;
 use kedge_client::{Client, Code, Error, KeyChange, KeyOp, KeyUse, Kind, Profile};
 use rustix::process::Signal;
@@ -27,7 +25,7 @@ fn allow_short_waits(cluster: &Cluster) {
 
 /// Through the outages that the test makes.
 async fn persist<T>(ask: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
-    let deadline = tokio::time::Instant::now() + common::PATIENCE;
+    let deadline = tokio::time::Instant::now() + crate::common::PATIENCE;
     loop {
         match ask().await {
             Err(error)

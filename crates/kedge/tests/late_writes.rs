@@ -1,13 +1,11 @@
 //! What the agent does about writes that outlast its patience, or its life.
 
-mod common;
-
 use std::{
     io::{Read as _, Write as _},
     os::unix::net::UnixStream,
 };
 
-use common::{Cluster, Curl, Running, signal, wait_until};
+use crate::common::{Cluster, Curl, Running, signal, wait_until};
 use rustix::process::Signal;
 
 fn agent(cluster: &Cluster) -> (Running, Curl) {

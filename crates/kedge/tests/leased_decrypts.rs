@@ -1,8 +1,6 @@
 //! Decrypts under a lease, through each interface. The audit trail tells which waited for no confirm.
 
-mod common;
-
-use common::{Cluster, Curl, Run, Running, wait_for, wait_until};
+use crate::common::{Cluster, Curl, Run, Running, wait_for, wait_until};
 use serde_json::{Value, json};
 
 /// For each decrypt with this key, in order.

@@ -1,7 +1,5 @@
 //! Clients that log in with a token or renew themselves, and CAs whose keys change.
 
-mod common;
-#[path = "login/revivals.rs"]
 mod revivals;
 
 use std::{
@@ -10,7 +8,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use common::{Cluster, Ran, Run, Running, kedge, wait_until};
+use crate::common::{Cluster, Ran, Run, Running, kedge, wait_until};
 use jsonwebtoken::{Algorithm, EncodingKey, Header, jwk::Jwk};
 use kedge_client::{Client, Code, Profile};
 use serde_json::{Value, json};
@@ -373,7 +371,7 @@ fn a_restored_cluster_takes_logins_and_renewed_certificates() {
     let key = run(&cluster, "a.toml", "derive k").ok();
     admin(&cluster, "backup --out all").ok();
     admin(&cluster, "restore all --dev copy").ok();
-    let mut dev = Command::new(common::KEDGE);
+    let mut dev = Command::new(crate::common::KEDGE);
     let _dev = Running::start(
         dev.args(["dev", "--dir"]).arg(cluster.path("copy")),
         &cluster.path("copy.log"),
@@ -428,7 +426,7 @@ fn logins_follow_the_root_and_a_retired_ones_certificates_end() {
     let statuses = || {
         ["old.pem", "new.pem"].map(|pem| {
             let url = &cluster.manifest.nodes[0].url;
-            common::Curl::new(&cluster.path("both.pem"), &cluster.path(pem), url)
+            crate::common::Curl::new(&cluster.path("both.pem"), &cluster.path(pem), url)
                 .derive("k")
                 .status
         })
@@ -509,7 +507,7 @@ fn a_login_hardly_waits_for_a_paused_node() {
 /// The connections that its nodes have taken, however they ended.
 fn callers(cluster: &Cluster) -> f64 {
     let names = ["kedge_handshakes_total", "kedge_handshakes_failed_total"];
-    let counts = |node| names.map(|name| common::metric(node, name).unwrap());
+    let counts = |node| names.map(|name| crate::common::metric(node, name).unwrap());
     cluster.manifest.nodes.iter().flat_map(counts).sum()
 }
 

@@ -1,10 +1,8 @@
 //! What apps and admins can do once a record is on no node's disk.
 
-mod common;
-
 use std::{fs, process::Command};
 
-use common::{Cluster, KEDGE, Run, Running, Server, kedge, wait_until};
+use crate::common::{Cluster, KEDGE, Run, Running, Server, kedge, wait_until};
 use kedge_core::error::LOST_RECORD;
 
 /// Only the frames that have its record are so long.

@@ -1,10 +1,8 @@
 //! What admins can do once a value is on no running node's disk.
 
-mod common;
-
 use std::fs;
 
-use common::{Cluster, Run, Server, wait_until};
+use crate::common::{Cluster, Run, Server, wait_until};
 use kedge_core::error::LOST_VALUE;
 
 const LENGTH: usize = 60_000;

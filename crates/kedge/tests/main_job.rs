@@ -1,10 +1,8 @@
 //! A service gets its keys and secrets from any node, or a refusal, while servers die and are revoked.
 
-mod common;
-
 use std::fs;
 
-use common::{Cluster, KEDGE, Load, Run, Server, another_build, wait_for, wait_until};
+use crate::common::{Cluster, KEDGE, Load, Run, Server, another_build, wait_for, wait_until};
 use rustix::process::Signal;
 
 fn sequencer(cluster: &Cluster) -> Server {
@@ -156,7 +154,8 @@ fn a_revoked_node_serves_nothing_and_gets_nothing() {
     assert_ne!(shunned.derive("db/main").status, 200);
 
     let large = "x".repeat(64 * 1024);
-    let received = || common::metric(&revoked, "kedge_link_received_bytes_total").unwrap_or(0.0);
+    let received =
+        || crate::common::metric(&revoked, "kedge_link_received_bytes_total").unwrap_or(0.0);
     let before = received();
     for index in 0..16 {
         let put = || {

@@ -1,7 +1,5 @@
 //! Clusters that the real releases 0.1.0 to 0.3.0 made and ran, migrated by the steps in docs/install.md.
 
-mod common;
-
 use std::{
     collections::BTreeMap,
     fs,
@@ -11,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use common::{
+use crate::common::{
     Cluster, Curl, KEDGE, Run, Running, Server, kedge,
     old::{Facts, Old, await_log, hand_out, servers, start_as},
     page, wait_until,
@@ -256,7 +254,7 @@ fn it_takes_the_admins_threshold_and_no_file_that_a_host_can_write() {
     let allow = cluster.admin(&["release", "allow", KEDGE, "--offline", "--json"]);
     hand_out(&cluster, &sign(allow.json()));
     for replica in &cluster.manifest.registry {
-        let config = ReplicaConfig::load(&common::settings::config_of(replica)).unwrap();
+        let config = ReplicaConfig::load(&crate::common::settings::config_of(replica)).unwrap();
         let trust = TrustRoot::read(&config.trust_root).unwrap();
         let order = Order {
             nonce: Nonce::default(),
@@ -299,7 +297,7 @@ fn it_is_refused_while_a_replica_is_old_or_silent_unless_that_is_dead() {
     let begun = cluster.admin(&["format", "raise", "--dead", "2"]);
     assert!(begun.stderr.contains("`kedge recover`"), "{begun:?}");
     cluster.admin(&["recover", "--dead", "2"]).ok();
-    (cluster.manifest.nodes.iter()).for_each(common::settings::await_ready);
+    (cluster.manifest.nodes.iter()).for_each(crate::common::settings::await_ready);
     facts.check(&cluster);
 }
 

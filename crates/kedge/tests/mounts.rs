@@ -1,7 +1,5 @@
 //! Volumes that come and go while their servers run. Moving a folder into `data`'s place is the same to them as a mount.
 
-mod common;
-
 use std::{
     fs,
     os::unix::fs::symlink,
@@ -9,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use common::{Answer, Cluster, Curl, Run, Server, signal, wait_for, wait_until};
+use crate::common::{Answer, Cluster, Curl, Run, Server, signal, wait_for, wait_until};
 use kedge_core::status::Refusal;
 use rustix::process::Signal;
 
@@ -77,7 +75,9 @@ fn await_record(cluster: &Cluster, name: &str) {
 }
 
 fn await_ready(server: &Server) {
-    wait_until("readiness", || common::page(server, "/readyz") == "ready\n");
+    wait_until("readiness", || {
+        crate::common::page(server, "/readyz") == "ready\n"
+    });
 }
 
 fn new_starts(server: &Server) -> usize {
@@ -97,7 +97,12 @@ fn change(servers: &[Server], how: impl Fn(&Server)) {
 /// Only a boot that has not yet been given its slot, and so has no certificate, may hang up in place of a 503.
 #[track_caller]
 fn assert_unavailable(cluster: &Cluster, node: usize, ask: impl Fn(&Curl) -> Answer) {
-    let readiness = || Some(common::page(&cluster.manifest.nodes[node], "/readyz"));
+    let readiness = || {
+        Some(crate::common::page(
+            &cluster.manifest.nodes[node],
+            "/readyz",
+        ))
+    };
     let why = wait_for("its start", || readiness().filter(|it| !it.is_empty()));
     let (curl, asked_at) = (cluster.curl("demo", node), Instant::now());
     let status = ask(&curl).status;
@@ -354,7 +359,7 @@ mod in_a_mount_namespace {
                 .ok();
             let order = |verb| {
                 let arguments = ["node", verb, &cluster.manifest.nodes[2].id];
-                common::kedge(folder.join("admin.toml"))
+                crate::common::kedge(folder.join("admin.toml"))
                     .args(arguments)
                     .run()
             };

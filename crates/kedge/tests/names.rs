@@ -1,10 +1,8 @@
 //! Where shares, batches, histories and the audit trail meet. The `model` test mixes them at random.
 
-mod common;
-
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use common::{Cluster, Curl, Run, Running, wait_until};
+use crate::common::{Cluster, Curl, Run, Running, wait_until};
 use kedge_client::{Client, Profile, Selection};
 use serde_json::json;
 

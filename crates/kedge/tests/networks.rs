@@ -1,7 +1,5 @@
 //! Ordinary trouble with names and addresses: dead name servers, moved servers, and IPv6.
 
-mod common;
-#[path = "networks/site.rs"]
 mod site;
 
 /// These fail on a machine that allows no namespaces, or has no `ip`.
@@ -14,10 +12,8 @@ mod in_a_mount_namespace {
 
     use kedge_client::{Client, Profile};
 
-    use crate::{
-        common::{Run, wait_until},
-        site::{Site, name_server},
-    };
+    use super::site::{Site, name_server};
+    use crate::common::{Run, wait_until};
 
     #[test]
     fn a_dead_name_server_stops_no_agent_command_or_revocation() {

@@ -1,8 +1,6 @@
 //! `admin set` in a cluster of release 0.5.0, beside one of this release.
 
-mod common;
-
-use common::{Cluster, Run, kedge, old::Old};
+use crate::common::{Cluster, Run, kedge, old::Old};
 
 /// Whether the proposer, and the last signer, are told that a departing admin's clients stay in.
 fn are_told(cluster: &Cluster, options: &str) -> [bool; 2] {

@@ -1,10 +1,6 @@
 //! Imports of histories that meet release 0.5.0, or what it has left.
 
-mod common;
-#[path = "common/vault.rs"]
-mod vault;
-
-use common::{Cluster, Ran, Run, old::Old};
+use crate::common::{Cluster, Ran, Run, old::Old};
 use kedge_client::{Action, Client, Condition, Profile, Revise, Write};
 use kedge_core::revise::{Amendment, Copied, CopiedRevision};
 use serde_json::{Value, json};
@@ -40,7 +36,7 @@ fn copy_first(cluster: &Cluster, updated_s: u32, deleted_s: Option<u32>) {
         .unwrap()
         .config()
         .unwrap();
-    config.timeout = common::PATIENCE;
+    config.timeout = crate::common::PATIENCE;
     let written = async { Client::new(config).write(write).await };
     tokio::runtime::Runtime::new()
         .unwrap()
@@ -55,7 +51,7 @@ fn import(cluster: &Cluster, are_destroyed: &'static [bool]) -> Ran {
             json!({"created_time": TIME, "deletion_time": "", "destroyed": it}),
         )
     };
-    vault::from_vault(cluster, "old --history --overwrite", move |target| {
+    crate::common::vault::from_vault(cluster, "old --history --overwrite", move |target| {
         let data = match target {
             "metadata/?list=true" => json!({"keys": ["db"]}),
             "config" | "metadata/db" => json!({

@@ -1,10 +1,8 @@
 //! AWS's delete and restore, and the note in a secret's labels, beside earlier releases.
 
-mod common;
-
 use std::process::Command;
 
-use common::{Cluster, Curl, Running, archive, old::Old, wait_until};
+use crate::common::{Cluster, Curl, Running, archive, old::Old, wait_until};
 use kedge_client::{Action, Client, Condition, Profile, Revise, Values, Write};
 use kedge_core::{
     revise::Amendment,

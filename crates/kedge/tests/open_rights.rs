@@ -1,10 +1,8 @@
 //! No client gains or loses access against the admins' wish.
 
-mod common;
-
 use std::fs;
 
-use common::{Cluster, Ran, Run, Running, kedge, own_ip, wait_for, wait_until};
+use crate::common::{Cluster, Ran, Run, Running, kedge, own_ip, wait_for, wait_until};
 
 const ADMIN: &str = "dev/cluster/admin.toml";
 

@@ -1,10 +1,8 @@
 //! The audit trail around an orderly stop.
 
-mod common;
-
 use std::{fs, process::Command};
 
-use common::{Cluster, Ran, Run, settings::config_of, wait_for, wait_until};
+use crate::common::{Cluster, Ran, Run, settings::config_of, wait_for, wait_until};
 use kedge_server::config::{ConfigFile as _, NodeConfig};
 use rustix::process::Signal;
 

@@ -1,10 +1,8 @@
 //! `kedge policy`, on real processes.
 
-mod common;
-
 use std::fs;
 
-use common::{Cluster, Ran, Run, kedge};
+use crate::common::{Cluster, Ran, Run, kedge};
 
 const SHOP: &str = r#"[apps.shop]
 max_secrets = 500

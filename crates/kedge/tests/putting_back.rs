@@ -1,8 +1,6 @@
 //! `rollback` and `restore --app` change each secret in one write, or leave it alone.
 
-mod common;
-
-use common::{
+use crate::common::{
     Cluster, Ran, Run,
     old::{self, Old},
 };
@@ -41,7 +39,7 @@ fn rollback_to_now(cluster: &Cluster) -> String {
         demo(cluster, "history clock --json").json()["versions"][0]["written"].as_u64()
     };
     let time = now().unwrap();
-    common::wait_until("a later second", || now() > Some(time));
+    crate::common::wait_until("a later second", || now() > Some(time));
     format!("rollback db/ --to {time} --yes")
 }
 
@@ -52,7 +50,7 @@ fn a_deleted_token_comes_back_with_its_end_after_its_name_has_expired() {
     let (then, rollback) = (end(&cluster, "db/token"), rollback_to_now(&cluster));
     demo(&cluster, "delete db/token").ok();
     put(&cluster, "db/token --ttl 1", "brief");
-    common::wait_until("its end", || demo(&cluster, "get db/token").code == Some(3));
+    crate::common::wait_until("its end", || demo(&cluster, "get db/token").code == Some(3));
     demo(&cluster, &rollback).ok();
     assert_eq!(demo(&cluster, "get db/token").ok(), "good");
     assert_eq!(end(&cluster, "db/token"), then);
@@ -121,11 +119,11 @@ fn below_format_6_a_deleted_secret_comes_back_with_its_older_versions() {
     let mut cluster = keeping_deletes(Cluster::of_release(&Old::of_format(5).executable));
     old::hand_out(
         &cluster,
-        &cluster.admin(&["--json", "release", "allow", common::KEDGE]),
+        &cluster.admin(&["--json", "release", "allow", crate::common::KEDGE]),
     );
     for server in old::servers(&cluster) {
         cluster.kill(&server);
-        old::start_as(&mut cluster, &server, common::KEDGE);
+        old::start_as(&mut cluster, &server, crate::common::KEDGE);
         cluster.await_safe();
     }
     put(&cluster, "db/a", "former");

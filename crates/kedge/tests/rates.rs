@@ -1,17 +1,13 @@
 //! Long jobs under a rate: the app's own, and that of a Vault from which it imports.
 
-mod common;
-#[path = "common/vault.rs"]
-mod vault;
-
 use std::{
     fs,
     time::{Duration, Instant},
 };
 
-use common::{Cluster, Run, wait_until};
+use crate::common::vault::from_vault;
+use crate::common::{Cluster, Run, wait_until};
 use serde_json::{Value, json};
-use vault::from_vault;
 
 fn import(cluster: &Cluster, count: usize) -> Value {
     let lines: String = (0..count).map(|it| format!("N{it}=v{it}\n")).collect();

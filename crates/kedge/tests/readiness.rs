@@ -1,10 +1,8 @@
 //! What those who go by `/readyz` rely on: a rolling restart of the replicas, and a balancer at a planned stop.
 
-mod common;
-
 use std::{thread, time::Duration};
 
-use common::{Cluster, Server, page, settings::await_ready, signal, wait_until};
+use crate::common::{Cluster, Server, page, settings::await_ready, signal, wait_until};
 use rustix::process::Signal;
 
 #[test]

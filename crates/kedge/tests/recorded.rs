@@ -3,19 +3,14 @@
 //! `recorded/` has an archive for each: a `kedge dev` folder after a power cut, a chain of backups,
 //! from 0.5.0 a drill, and the release's own answers to some questions. Their keys protect nothing.
 
-mod common;
-#[path = "recorded/features.rs"]
 mod features;
-#[path = "recorded/questions.rs"]
 mod questions;
-#[path = "recorded/record.rs"]
 mod record;
-#[path = "recorded/recorder.rs"]
 mod recorder;
 
 use std::{fs, process::Command};
 
-use common::{Cluster, KEDGE, Run, archive, wait_until};
+use crate::common::{Cluster, KEDGE, Run, archive, wait_until};
 use questions::{Asker, Known, archive_of, run_the_drill};
 use rustix::process::Signal;
 use serde_json::json;
@@ -122,7 +117,7 @@ fn is_still_a_drill(release: &str) {
     archive::tar(&cluster, &unpack, &archive_of(release), &files);
     // Another run may have its address.
     let old = Known::read(&cluster).drill_ip.unwrap();
-    let moved = format!("s/{old}/{}/g", common::own_ip());
+    let moved = format!("s/{old}/{}/g", crate::common::own_ip());
     let edit = ["-name", "*.toml", "-exec", "sed", "-i", &moved, "{}", "+"];
     Command::new("find")
         .arg(cluster.path("drill"))
@@ -131,7 +126,7 @@ fn is_still_a_drill(release: &str) {
         .ok();
     // It allows only the executable that recorded it.
     let allow = ["release", "allow", KEDGE, "--offline", "--json"];
-    let allowed = common::kedge(cluster.path("drill/admin.toml"))
+    let allowed = crate::common::kedge(cluster.path("drill/admin.toml"))
         .args(allow)
         .run()
         .json();
@@ -140,7 +135,7 @@ fn is_still_a_drill(release: &str) {
         fs::copy(file, cluster.path(releases).join(file.file_name().unwrap())).unwrap();
     }
     let _servers = run_the_drill(&cluster);
-    let status = common::kedge(cluster.path("drill/admin.toml"))
+    let status = crate::common::kedge(cluster.path("drill/admin.toml"))
         .arg("status")
         .run();
     assert!(status.text().contains("restored as a drill"));

@@ -2,11 +2,9 @@
 //!
 //! `releases/` has one archive of a `kedge dev` folder for each. Their keys protect nothing.
 
-mod common;
-
 use std::{collections::BTreeMap, fs};
 
-use common::{
+use crate::common::{
     Cluster, Run,
     archive::{archives, open, tar},
     kedge, wait_until,

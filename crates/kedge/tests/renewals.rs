@@ -1,13 +1,11 @@
 //! How long a renewable certificate lasts.
 
-mod common;
-
 use std::{
     fs,
     time::{Duration, SystemTime},
 };
 
-use common::{Cluster, Run, kedge};
+use crate::common::{Cluster, Run, kedge};
 use kedge_client::Credential;
 
 #[test]

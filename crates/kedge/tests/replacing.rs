@@ -1,10 +1,8 @@
 //! A replica's replacement that is interrupted.
 
-mod common;
-
 use std::fs;
 
-use common::{Cluster, Running, wait_until};
+use crate::common::{Cluster, Running, wait_until};
 
 #[test]
 fn a_second_run_finishes_the_folder_without_a_quorum() {

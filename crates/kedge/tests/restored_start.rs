@@ -1,8 +1,6 @@
 //! The first start of a cluster that was restored from a backup.
 
-mod common;
-
-use common::{Cluster, Run, Running, own_ip, wait_until};
+use crate::common::{Cluster, Run, Running, own_ip, wait_until};
 
 #[test]
 fn a_restored_cluster_does_without_a_replica_that_never_starts() {
@@ -30,7 +28,7 @@ fn a_restored_cluster_does_without_a_replica_that_never_starts() {
     ]
     .map(serve);
     let run = |profile: &str, line: &str| {
-        let mut command = common::kedge(old.path(profile));
+        let mut command = crate::common::kedge(old.path(profile));
         command
             .current_dir(old.path(""))
             .args(line.split(' '))

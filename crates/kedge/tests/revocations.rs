@@ -1,10 +1,8 @@
 //! Revoking, restoring and destroying on a running cluster.
 
-mod common;
-
 use std::fs;
 
-use common::{Cluster, Ran, wait_until};
+use crate::common::{Cluster, Ran, wait_until};
 
 fn admin(cluster: &Cluster, line: &str) -> Ran {
     cluster.admin(&line.split(' ').collect::<Vec<_>>())

@@ -1,10 +1,8 @@
 //! Roles and shared prefixes, as real clients meet them.
 
-mod common;
-
 use std::fs;
 
-use common::{Cluster, Ran, Run, Running, kedge, wait_until};
+use crate::common::{Cluster, Ran, Run, Running, kedge, wait_until};
 use kedge_client::{Client, Code, Error, Profile};
 use kedge_core::query::Selection;
 
@@ -188,7 +186,7 @@ fn a_watch_from_before_a_share_ends_if_its_names_have_changed_their_meaning() {
                 }
             }
         };
-        let first = runtime.block_on(tokio::time::timeout(common::PATIENCE, first));
+        let first = runtime.block_on(tokio::time::timeout(crate::common::PATIENCE, first));
         first.expect("it stays silent").map_err(|it: Error| it.code)
     };
 

@@ -1,13 +1,11 @@
 //! `kedge rollback` against what reads gave at that time, under random changes and earlier rollbacks.
 
-mod common;
-
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use common::{Cluster, Run};
+use crate::common::{Cluster, Run};
 use kedge_client::{Action, Client, Code, Condition, Profile, Revise, Selection, Values, Write};
 use rand::{RngExt as _, SeedableRng as _, rngs::StdRng};
 use serde_json::Value;
@@ -137,7 +135,7 @@ async fn each_secret_is_as_it_was_or_is_named_as_lost_for_a_reason() {
         .unwrap()
         .config()
         .unwrap();
-    config.timeout = common::PATIENCE;
+    config.timeout = crate::common::PATIENCE;
     let (client, mut moments) = (Client::new(config), Vec::<Moment>::new());
     let mut seen = BTreeSet::new();
     for round in 0..8 {
@@ -209,7 +207,7 @@ fn a_rollback_that_cannot_see_erasures_does_not_succeed() {
     ] {
         cluster.admin(&Vec::from_iter(line.split(' '))).ok();
     }
-    let mut command = common::kedge(cluster.path("ops.toml"));
+    let mut command = crate::common::kedge(cluster.path("ops.toml"));
     let ran = command.args("rollback db/ --to 1m --yes".split(' ')).run();
     assert!(
         ran.code == Some(3) && ran.text().contains("may be missing"),
@@ -228,7 +226,7 @@ fn a_lifetime_that_was_cut_short_is_put_back() {
         (written, history["expires"].as_u64().unwrap())
     };
     let (time, end) = put(90_000);
-    common::wait_until("a later second", || {
+    crate::common::wait_until("a later second", || {
         demo("put clock").ok();
         demo("history clock --json").json()["versions"][0]["written"].as_u64() > Some(time)
     });

@@ -1,10 +1,8 @@
 //! New generations of the master secret, on a running cluster.
 
-mod common;
-
 use std::{fs, process::Command};
 
-use common::{Cluster, Curl, KEDGE, Load, Ran, Run, Running, kedge, wait_for, wait_until};
+use crate::common::{Cluster, Curl, KEDGE, Load, Ran, Run, Running, kedge, wait_for, wait_until};
 use kedge_core::generations::{CHOICES, PER_ERA};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -13,7 +11,7 @@ fn admin(cluster: &Cluster, line: &str) -> Ran {
     cluster.admin(&Vec::from_iter(line.split(' ')))
 }
 
-fn derive(curl: &Curl, generation: Value) -> common::Answer {
+fn derive(curl: &Curl, generation: Value) -> crate::common::Answer {
     let body = json!({"path": "db", "generation": generation}).to_string();
     curl.request("POST", "/v1/derive", &[], body.as_bytes())
 }

@@ -1,10 +1,8 @@
 //! What the runbook relies on: the advice of `kedge status`, the map and the alerts.
 
-mod common;
-
 use std::fs;
 
-use common::{Cluster, page, wait_until};
+use crate::common::{Cluster, page, wait_until};
 use serde_json::Value;
 
 /// Waits until the worst finding's remedy has `words`.
@@ -45,7 +43,7 @@ fn the_metrics_port_has_the_map_and_all_that_the_alerts_need_but_no_app() {
     cluster.admin(&["app", "create", "telling-app"]).ok();
     let (replica, node) = (&cluster.manifest.registry[0], &cluster.manifest.nodes[0]);
     wait_until("a safe cluster", || {
-        common::metric(replica, "kedge_cluster_health") == Some(3.0)
+        crate::common::metric(replica, "kedge_cluster_health") == Some(3.0)
     });
     assert!(page(replica, "/").contains("map.js"));
     assert!(page(replica, "/map.js").contains("status.json"));

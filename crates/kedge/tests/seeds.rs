@@ -1,10 +1,8 @@
 //! A profile outlives the nodes that it names.
 
-mod common;
-
 use std::{fs, net::TcpListener, process::Command};
 
-use common::{Cluster, KEDGE, Run};
+use crate::common::{Cluster, KEDGE, Run};
 
 #[test]
 fn a_client_whose_seeds_are_all_gone_asks_the_registry() {

@@ -1,10 +1,8 @@
 //! `kedge serve` on a machine that is less than tidy: shared folders, taken ports, bad disks and planned stops.
 
-mod common;
-
 use std::{fs, net::TcpListener, path::Path, process::Command};
 
-use common::{
+use crate::common::{
     Cluster, KEDGE, Run, Running,
     settings::{await_ready, config_of, reconfigure},
     signal, wait_until,

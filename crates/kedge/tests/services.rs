@@ -1,7 +1,5 @@
 //! The services' commands, the agent and the library, on a real cluster.
 
-mod common;
-
 use std::{
     fs,
     io::{BufRead as _, BufReader, Write as _},
@@ -11,7 +9,7 @@ use std::{
     process::Command,
 };
 
-use common::{Cluster, Curl, Ran, Run, Running, kedge, signal, wait_until};
+use crate::common::{Cluster, Curl, Ran, Run, Running, kedge, signal, wait_until};
 use kedge_client::{Client, Profile};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -356,7 +354,7 @@ fn writes_apply_once_and_a_watch_sees_each_while_nodes_pause_and_die() {
         .unwrap()
         .config()
         .unwrap();
-    config.timeout = common::PATIENCE;
+    config.timeout = crate::common::PATIENCE;
     let client = Client::new(config);
 
     let mut written = Vec::new();
@@ -409,11 +407,11 @@ fn writes_apply_once_and_a_watch_sees_each_while_nodes_pause_and_die() {
 #[test]
 fn connections_without_the_token_cannot_keep_a_service_from_the_agent() {
     let cluster = Cluster::start();
-    let (address, token) = (common::own_address(), cluster.path("token"));
+    let (address, token) = (crate::common::own_address(), cluster.path("token"));
     let mut command = Command::new("sh");
     let script = r#"ulimit -n 128 && exec "$0" agent --listen "$1" --token-file "$2""#;
     command
-        .args(["-c", script, common::KEDGE, &address])
+        .args(["-c", script, crate::common::KEDGE, &address])
         .arg(&token);
     command.env("KEDGE_PROFILE", &cluster.manifest.apps["demo"].profile);
     let _agent = background(&mut command, &cluster.path("agent.log"));

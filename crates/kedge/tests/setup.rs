@@ -1,7 +1,5 @@
 //! The operators' commands that need no running cluster.
 
-mod common;
-
 use std::{
     fs,
     os::unix::fs::PermissionsExt,
@@ -9,7 +7,7 @@ use std::{
     process::Command,
 };
 
-use common::{KEDGE, Ran, Run};
+use crate::common::{KEDGE, Ran, Run};
 use tempfile::TempDir;
 
 const INIT: &str = "init c --authority a.test:7000 --registry east=r.test:7010 --seed n.test:7020";

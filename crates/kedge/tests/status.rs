@@ -1,10 +1,8 @@
 //! `kedge status` follows what clients see.
 
-mod common;
-
 use std::process::Command;
 
-use common::{Cluster, Ran, Run, signal, wait_until};
+use crate::common::{Cluster, Ran, Run, signal, wait_until};
 use rustix::process::Signal;
 
 fn admin(cluster: &Cluster, line: &str) -> Ran {

@@ -1,7 +1,5 @@
 //! The command says what it has done, and the agent's folders and their service keep up.
 
-mod common;
-
 use std::{
     fs,
     io::{BufRead as _, BufReader, Write as _},
@@ -12,7 +10,7 @@ use std::{
     thread,
 };
 
-use common::{
+use crate::common::{
     Cluster, Curl, KEDGE, Ran, Run, Running, kedge, own_ip, signal, wait_for, wait_until,
 };
 use futures_util::FutureExt as _;

@@ -1,8 +1,6 @@
 //! `kedge audit unused`, on real processes.
 
-mod common;
-
-use common::{Cluster, Run, wait_for};
+use crate::common::{Cluster, Run, wait_for};
 use serde_json::{Value, json};
 
 #[test]
@@ -33,7 +31,7 @@ fn a_secret_is_unused_unless_someone_got_its_value_and_a_doubtful_trail_says_so(
     });
     run("demo", "put later").ok();
     let unused = |more: &str, since: &str| {
-        let mut command = common::kedge(&cluster.manifest.admin);
+        let mut command = crate::common::kedge(&cluster.manifest.admin);
         command.args([
             "--json", "audit", "unused", "--app", "demo", "--since", since, "-",
         ]);
@@ -113,7 +111,7 @@ fn a_killed_nodes_last_reads_raise_a_doubt() {
         }
     }
     let first = json!({"time": "2020-01-01T00:00:00Z", "event": "list", "from_block": false});
-    let unused = common::kedge(&cluster.manifest.admin)
+    let unused = crate::common::kedge(&cluster.manifest.admin)
         .args("--json audit unused --app demo --since 30d -".split(' '))
         .feed(format!("{first}\n{trail}").as_bytes())
         .text();

@@ -1,7 +1,5 @@
 //! The rolling upgrade from the real releases 0.4.0 and 0.5.0, under load from their own clients.
 
-mod common;
-
 use std::{
     fs,
     path::Path,
@@ -10,7 +8,7 @@ use std::{
     thread,
 };
 
-use common::{
+use crate::common::{
     Cluster, Curl, KEDGE, Run, Running, Server,
     old::{Facts, Old, await_log, hand_out, servers, start_as},
     wait_for, wait_until,

@@ -1,5 +1,4 @@
 //! What the tests on real processes share: a development cluster, the command and curl.
-#![allow(dead_code, unused_imports, reason = "each test program uses a part")]
 
 pub mod archive;
 mod cluster;
@@ -8,6 +7,7 @@ mod load;
 pub mod old;
 mod process;
 pub mod settings;
+pub mod vault;
 
 use std::{
     thread,
@@ -15,7 +15,7 @@ use std::{
 };
 
 pub use self::{
-    cluster::{App, Cluster, Manifest, Server},
+    cluster::{Cluster, Server},
     http::{Answer, Curl, metric, page},
     load::Load,
     process::{KEDGE, Ran, Run, Running, another_build, kedge, signal, unshared},

@@ -9,7 +9,7 @@ use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 
 use crate::{
     common::{Cluster, page, wait_for, wait_until},
-    plain::{self, HTTP_1, HTTP_2, Plain, block_on},
+    http::plain::{self, HTTP_1, HTTP_2, Plain, block_on},
 };
 
 pub fn issue(cluster: &Cluster, instance: &str, more: &[&str]) -> PathBuf {

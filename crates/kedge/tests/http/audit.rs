@@ -6,9 +6,11 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::{
-    access::issue,
     common::{Cluster, Ran, Server, wait_for, wait_until},
-    plain::{HTTP_1, Plain, metric},
+    http::{
+        access::issue,
+        plain::{HTTP_1, Plain, metric},
+    },
 };
 
 pub fn audit(cluster: &Cluster, arguments: &[&str]) -> Ran {

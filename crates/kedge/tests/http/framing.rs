@@ -20,7 +20,7 @@ use tokio_rustls::client::TlsStream;
 
 use crate::{
     common::{Cluster, Run as _, settings::reconfigure, wait_until},
-    plain::{self, HTTP_1, HTTP_2, Plain, block_on, metric},
+    http::plain::{self, HTTP_1, HTTP_2, Plain, block_on, metric},
 };
 
 /// A body that never ends.

@@ -17,7 +17,7 @@ use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 
 use crate::{
     common::{Cluster, PATIENCE, signal, wait_for, wait_until},
-    plain::{self, FRAMES, HTTP_1, Plain, block_on, metric},
+    http::plain::{self, FRAMES, HTTP_1, Plain, block_on, metric},
 };
 
 #[test]

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use crate::{
     common::Cluster,
-    plain::{Answer, Plain},
+    http::plain::{Answer, Plain},
 };
 
 static DOCUMENT: LazyLock<Value> = LazyLock::new(|| {

@@ -31,7 +31,7 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::{
     common::{self, Cluster, PATIENCE},
-    openapi,
+    http::openapi,
 };
 
 pub const HTTP_1: &str = "http/1.1";

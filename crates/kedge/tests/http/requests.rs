@@ -8,7 +8,7 @@ use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 
 use crate::{
     common::{Cluster, wait_until},
-    plain::{self, HTTP_1, HTTP_2, Headers, Plain, block_on},
+    http::plain::{self, HTTP_1, HTTP_2, Headers, Plain, block_on},
 };
 
 #[test]

@@ -14,9 +14,11 @@ use tokio::task::JoinSet;
 
 use super::framing::over_http_2;
 use crate::{
-    audit::audit,
     common::{Cluster, Run, Running, archive, old::Old, wait_for, wait_until},
-    plain::{self, Answer, HTTP_1, HTTP_2, Plain},
+    http::{
+        audit::audit,
+        plain::{self, Answer, HTTP_1, HTTP_2, Plain},
+    },
 };
 
 const TRACE_ID: &str = "4bf92f3577b34da6a3ce929d0e0e4736";

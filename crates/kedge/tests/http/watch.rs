@@ -16,7 +16,7 @@ use tokio_rustls::client::TlsStream;
 
 use crate::{
     common::{Cluster, wait_for, wait_until},
-    plain::{self, FRAMES, HTTP_2, Plain, block_on},
+    http::plain::{self, FRAMES, HTTP_2, Plain, block_on},
 };
 
 #[test]

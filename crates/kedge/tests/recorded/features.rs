@@ -5,11 +5,11 @@ use std::{fs, net::TcpListener};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use serde_json::{Value, json};
 
-use crate::{
-    common::{Run, Running, own_address, own_ip, wait_until},
+use super::{
     questions::{Question, run_the_drill},
     recorder::{ADMIN, OTHER, Recorder},
 };
+use crate::common::{Run, Running, own_address, own_ip, wait_until};
 
 impl Recorder {
     pub fn set_newer_policy(&mut self) {

@@ -9,11 +9,11 @@ use std::{
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::{
-    common::{Cluster, KEDGE, Run, Server, archive::tar, wait_until},
+use super::{
     questions::{Asker, DEMO, Known, Question, archive_of},
     recorder::{ADMIN, OTHER, Recorder, command},
 };
+use crate::common::{Cluster, KEDGE, Run, Server, archive::tar, wait_until};
 
 fn keep_a_copy(folder: &Path) {
     let folders = [folder, &folder.with_extension("old")];

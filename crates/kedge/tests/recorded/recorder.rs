@@ -2,10 +2,8 @@
 
 use serde_json::Value;
 
-use crate::{
-    common::Cluster,
-    questions::{Asker, DEMO, Question},
-};
+use super::questions::{Asker, DEMO, Question};
+use crate::common::Cluster;
 
 pub const ADMIN: &str = "dev/cluster/admin.toml";
 pub const OTHER: &str = "dev/apps/other.toml";

@@ -31,7 +31,7 @@ use self::{
     rights::{Rights, Standing},
     ways::{Way, Ways},
 };
-use crate::{common::Cluster, plain::Plain};
+use crate::{common::Cluster, http::plain::Plain};
 
 /// How long a client that has been let in again may still be refused. Never the other way round.
 const READMISSION: Duration = Duration::from_secs(30);

@@ -7,7 +7,7 @@ use kedge_core::ids::Hash;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, SanType};
 
 use super::rights::{APPS, Access, Label, ROLE};
-use crate::{common::Cluster, plain::Plain};
+use crate::{common::Cluster, http::plain::Plain};
 
 /// `team` is an intermediate under `corp`.
 pub const CAS: [Label; 3] = ["corp", "team", "lab"];

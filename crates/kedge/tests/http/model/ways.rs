@@ -10,7 +10,7 @@ use serde_json::Value;
 use super::{Answer, people::Person, requests::Request};
 use crate::{
     common::{Cluster, Curl, Run as _, Running, kedge, wait_until},
-    plain::{self, Events, HTTP_1, HTTP_2, Headers, Plain, block_on},
+    http::plain::{self, Events, HTTP_1, HTTP_2, Headers, Plain, block_on},
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]

@@ -6,7 +6,7 @@ use kedge_core::policy::Right;
 use serde_json::{Value, json};
 
 use super::{Answer, Command, Dice, Http, Model, Request, Standing, name};
-use crate::model::ways::wait;
+use crate::http::model::ways::wait;
 
 #[derive(Debug)]
 struct Derive(Vec<String>);

@@ -6,7 +6,7 @@ use kedge_core::policy::Right;
 use serde_json::{Value, json};
 
 use super::{Answer, Command, Dice, Http, Model, Request, Standing, mounts};
-use crate::model::{
+use crate::http::model::{
     data::NamedKey,
     ways::{escaped, wait},
 };

@@ -8,7 +8,7 @@ use kedge_core::policy::Right;
 use serde_json::{Value, json};
 
 use super::{Answer, Command, Dice, Http, Model, Request, Standing, name, prefix, version};
-use crate::model::{
+use crate::http::model::{
     data::Kept,
     ways::{escaped, wait},
 };

@@ -9,7 +9,7 @@ use super::{
     Answer, Command, Dice, Model, Request, Standing, prefix, reads,
     vault::{hide, undelete},
 };
-use crate::model::data::{How, Kept, Secret, Turn};
+use crate::http::model::data::{How, Kept, Secret, Turn};
 
 #[derive(Debug)]
 struct Rollback(String, u64);

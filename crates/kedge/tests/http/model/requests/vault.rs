@@ -7,7 +7,7 @@ use kedge_core::policy::Right;
 use serde_json::{Value, json};
 
 use super::{Answer, Dice, Model, Request, Standing, Vault, mounts, name, value};
-use crate::model::{data::Kept, ways::escaped};
+use crate::http::model::{data::Kept, ways::escaped};
 
 #[derive(Debug)]
 struct Call(String, Verb);

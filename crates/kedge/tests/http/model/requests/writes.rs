@@ -5,7 +5,7 @@ use kedge_core::policy::Right;
 use serde_json::json;
 
 use super::{Answer, Command, Dice, Http, Model, Request, Standing, name, value, version};
-use crate::model::ways::{escaped, wait};
+use crate::http::model::ways::{escaped, wait};
 
 #[derive(Debug)]
 struct Write {
