@@ -44,6 +44,8 @@ pub(crate) struct Confirms {
     quorum: Slots,
     thrifty_until: Duration,
     was_quick: bool,
+    /// A round must also reach a majority of slots without these.
+    pub discounted: Vec<u8>,
 }
 
 /// Whether each slot is meant.
@@ -74,6 +76,7 @@ impl Confirms {
             quorum: EVERYONE,
             thrifty_until: Duration::ZERO,
             was_quick: false,
+            discounted: Vec::new(),
         }
     }
 
@@ -120,7 +123,7 @@ impl Confirms {
             .get_mut(&number)
             .filter(|round| round.witnesses.len() < MAX_WITNESSES)?;
         round.witnesses.push(witness);
-        let (committed, quorum) = round.outcome(self.slots)?;
+        let (committed, quorum) = round.outcome(self.slots, &self.discounted)?;
         let (position, summary) = (committed.position, committed.summary.clone());
         self.quorum = quorum;
         let covers = round.covers;
@@ -169,7 +172,7 @@ impl Confirms {
 
 impl Round {
     /// Also gives the slots of the leader and of the earliest witnesses that make its quorum.
-    fn outcome(&self, slots: u8) -> Option<(&Committed, Slots)> {
+    fn outcome(&self, slots: u8, discounted: &[u8]) -> Option<(&Committed, Slots)> {
         self.witnesses.iter().find_map(|leader| {
             let committed = leader.committed.as_ref()?;
             let first = |count| self.witnesses[..count].iter().chain([leader]);
@@ -177,6 +180,7 @@ impl Round {
             let count = (0..=self.witnesses.len()).find(|&count| {
                 let in_term = |id| first(count).any(|it| it.id == id && it.term == leader.term);
                 let agreeing = first(count).map(|it| it.id).filter(|&id| in_term(id));
+                let agreeing = agreeing.filter(|&id| !discounted.contains(&slot_of(id)));
                 // † Two voters of a shrunk group may both be clones that a cold start passed by.
                 committed.membership.has_quorum(in_term) && span_most_slots(agreeing, slots)
             })?;

@@ -19,15 +19,11 @@ use crate::{
     StartError,
     candidate::Lineage,
     message::{Hello, Pins, Timers},
-    time_vote::{DOUBT_FOR, LEAP},
+    time_vote::LEAP,
 };
 
 /// Many clones of each slot. A link beyond this gets no greeting until it sends one.
 const MAX_LINKS: usize = 64;
-/// Or one host, by swinging its clock, could keep the others from ever counting.
-const LEAPS_APART: Duration = Duration::from_secs(30);
-/// Likewise, but a right clock's vote is withheld for longer than this, so none of its long pauses is passed over.
-const WITHHOLDINGS_APART: Duration = DOUBT_FOR.saturating_sub(Duration::from_secs(2));
 
 pub(crate) struct Fellows {
     /// This process's greeting, with the newest pins that it knows.
@@ -65,9 +61,8 @@ pub(crate) struct Fellow {
     /// By how much its last vote passed the bar, if it did.
     lead_ms: Option<u64>,
     is_withholding: bool,
-    /// When each of those last made the other votes lapse.
-    leapt_at: Option<Duration>,
-    withheld_at: Option<Duration>,
+    /// When that lead last grew by a leap, or its vote was newly withheld, as after a pause.
+    pub leapt_at: Option<Duration>,
 }
 
 impl Fellow {
@@ -104,7 +99,6 @@ impl Fellow {
             lead_ms: None,
             is_withholding: false,
             leapt_at: None,
-            withheld_at: None,
         })
     }
 }
@@ -245,36 +239,23 @@ impl Fellows {
         self.links().filter_map(|id| Some((id, self.get(&id)?)))
     }
 
-    /// Returns whether the vote has leapt past `bar_ms`, or is newly withheld, as after a long pause. The other
-    /// votes may then be from before a pause that this replica did not notice, so they must be heard again.
     pub fn record_vote(
         &mut self,
         id: &IncarnationId,
         (clock_ms, bar_ms): (u64, u64),
         now: Duration,
-    ) -> bool {
+    ) {
         let Some(fellow) = self.attested.get_mut(id) else {
-            return false;
+            return;
         };
         let (lead_ms, is_withholding) = (clock_ms.checked_sub(bar_ms), clock_ms == 0);
         let was_withholding = std::mem::replace(&mut fellow.is_withholding, is_withholding);
         let former_ms = std::mem::replace(&mut fellow.lead_ms, lead_ms);
         let has_gained = lead_ms > former_ms.map(|it| it.saturating_add(LEAP.as_millis() as u64));
-        let (is_new, last, apart) = match is_withholding {
-            true => (
-                !was_withholding,
-                &mut fellow.withheld_at,
-                WITHHOLDINGS_APART,
-            ),
-            false => (has_gained, &mut fellow.leapt_at, LEAPS_APART),
-        };
-        let has_leapt = is_new && last.is_none_or(|at| now >= at + apart);
-        if has_leapt {
-            *last = Some(now);
-            self.forget_votes();
+        if has_gained || (is_withholding && !was_withholding) {
+            fellow.leapt_at = Some(now);
         }
-        (self.attested.entry(*id)).and_modify(|it| it.vote = Some((clock_ms, now)));
-        has_leapt
+        fellow.vote = Some((clock_ms, now));
     }
 
     pub fn record_wall(&mut self, id: &IncarnationId, wall_ms: Option<u64>, now: Duration) {

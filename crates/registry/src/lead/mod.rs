@@ -99,6 +99,16 @@ impl Registry {
         let mut time = self.time;
         time.count_votes(&self.context());
         self.time = time;
+        self.discount_leapers();
+    }
+
+    /// A replica tells of its leap before its next word in any round. So a round that does without it renews the votes
+    /// that outvote it, and a host that swings its clock costs no more than one that stops its replica.
+    pub(crate) fn discount_leapers(&mut self) {
+        let time = self.time;
+        // † This replica may have missed a pause, and the votes that agree with its own may be from before it.
+        let leapers = time.leapers(&self.context());
+        self.group.discount_in_rounds(leapers);
     }
 
     pub(crate) fn context(&mut self) -> Context<'_> {

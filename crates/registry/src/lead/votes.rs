@@ -71,7 +71,7 @@ impl Dissents {
         // Nor does a late vote.
         by_slot.retain(|slot, it| !self.is_wrong(*slot) && it.late_ms == 0);
         let sound = in_order(by_slot.values().map(|it| it.ms));
-        // A vote that leaps makes the others lapse. Their replicas have not fallen silent, so it is not the only sound one.
+        // This replica's own leap makes the other votes lapse. Their replicas have not fallen silent, so it is not the only sound one.
         let is_awaited = |it: &Fellow| {
             it.vote.is_none()
                 && it
@@ -83,6 +83,21 @@ impl Dissents {
             reached_by_most: pace.map_or(low, |it| *it.clamp(&low, &high)),
             passed_by_few: sound.last().map_or(high, |it| *it.clamp(&low, &high)),
         })
+    }
+
+    /// The slots whose votes have just leapt past a majority's, or been withheld beside one.
+    pub fn leapers(&self, cx: &Context) -> Vec<u8> {
+        let is_outvoted = |fellow: &Fellow| {
+            let all = readings(cx, cx.vote_ms, |it| it.vote);
+            let all = in_order(all.values().map(|it| it.ms));
+            let most = all.get(cx.state().view.policy.replicas.len() / 2);
+            let both = most.zip(fellow.vote.map(|it| Duration::from_millis(it.0)));
+            both.is_some_and(|(most, own)| own.is_zero() || own > *most)
+        };
+        let has_leapt = |it: &&Fellow| it.leapt_at.is_some_and(|at| cx.since(at) < SETTLES_IN);
+        let fellows = cx.fellows.iter().map(|it| it.1).filter(has_leapt);
+        let fellows = fellows.filter(|it| !self.is_wrong(it.slot.into()) && is_outvoted(it));
+        fellows.map(|it| it.slot).collect()
     }
 
     pub fn wrong_slots(&self) -> Vec<u8> {

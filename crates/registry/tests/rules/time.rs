@@ -236,11 +236,13 @@ fn a_replica_that_missed_a_pause_does_not_count_a_vote_from_before_it() {
     miss_a_pause([0, 3000, 3000], 12_000, MONTH);
 }
 
-/// To that replica, this is a host that swings its clock to hold up every answer.
 #[test]
-#[should_panic(expected = "ms behind")]
-fn known_issue_a_second_missed_pause_within_30_s_leaves_the_old_votes() {
-    miss_a_pause([0, 3000, 3000], 12_000, MINUTE);
+fn nor_does_it_just_after_an_earlier_leap() {
+    for wait_ms in [500, 3000, 12_000] {
+        for pause in [5000, MINUTE] {
+            miss_a_pause([0, 3000, 3000], wait_ms, pause);
+        }
+    }
 }
 
 #[test]
