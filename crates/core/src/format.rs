@@ -24,8 +24,11 @@ impl Format {
     pub const V5: Self = Self(5);
     pub const V6: Self = Self(6);
     pub const V7: Self = Self(7);
+    /// The oldest whose log the registry's own rules replay. A raise takes no snapshot, so a log of a later format
+    /// can begin at this one.
+    pub const OLDEST_REPLAYED: Self = Self::V4;
     /// The oldest that this release serves. Data of earlier formats is only decoded and migrated.
-    pub const OLDEST: Self = Self::V4;
+    pub const OLDEST: Self = Self::V6;
     /// This release reads every format up to this one.
     pub const NEWEST: Self = Self::V7;
 

@@ -168,7 +168,7 @@ pub struct Storers {
 impl View {
     pub fn first(root: &TrustRoot) -> Self {
         Self {
-            format: root.charter.format.max(Format::OLDEST),
+            format: root.charter.format.max(Format::OLDEST_REPLAYED),
             era: 0,
             epoch: 1,
             policy: Arc::new(Policy::first(root)),

@@ -85,7 +85,7 @@ impl Action {
             Self::Key(change) if change.needs_format_6() => Format::V6,
             Self::ImportKey(import) if import.needs_format_6() => Format::V6,
             _ if self.needs_format_5() => Format::V5,
-            _ => Format::OLDEST,
+            _ => Format::OLDEST_REPLAYED,
         }
     }
 

@@ -289,7 +289,7 @@ impl Knowledge {
         marks.map(|it| self.to_tell(it).dated(served_ms)).collect()
     }
 
-    /// † A registry that has gone back to release 0.4.0 must still be able to read an objection.
+    /// A registry that has gone back to release 0.4.0 must still be able to read an objection.
     fn to_tell(&self, seen: Mark) -> Mark {
         let branch = seen.branch.filter(|_| self.offered_format >= Format::V5);
         Mark {

@@ -321,7 +321,7 @@ impl Action {
     pub fn format(&self) -> Format {
         match self {
             // An old or empty registry may have forgotten the format too.
-            Self::Recover(_) => Format::OLDEST,
+            Self::Recover(_) => Format::OLDEST_REPLAYED,
             Self::DropSilentAbove(_) | Self::RemoveAsIssuer(..) => Format::V5,
             Self::LeaseDecrypts(..) | Self::ApplyPolicy(_) => Format::V5,
             Self::ExcuseAbsent(_) => Format::V6,
@@ -331,7 +331,7 @@ impl Action {
                 | CustodyChange::Roots(RootChange::GaveCa(_)),
             ) => Format::V6,
             Self::SetRole(.., Some(role)) if role.needs_format_5() => Format::V5,
-            _ => Format::needed_by(self).max(Format::OLDEST),
+            _ => Format::needed_by(self).max(Format::OLDEST_REPLAYED),
         }
     }
 }

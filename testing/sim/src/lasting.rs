@@ -47,7 +47,7 @@ pub fn run(seed: u64) -> Report {
         tuning: Tuning::tiny(),
     };
     let format = match seed % 5 {
-        0 => Format::V5,
+        0 => Format::OLDEST,
         _ => Format::NEWEST,
     };
     let mut world = World::at_format(layout, format, rng);

@@ -44,7 +44,7 @@ pub fn run(seed: u64) -> Report {
         },
     };
     // The promises hold from the raise on.
-    let format = [Format::V4, Format::NEWEST][usize::from(!rng.random_ratio(1, 4))];
+    let format = [Format::OLDEST, Format::NEWEST][usize::from(!rng.random_ratio(1, 4))];
     let mut stage = Stage::new(World::at_format(layout, format, rng));
     let violation = violation_in(|| play(&mut stage, seed % 4 == 1, !seed.is_multiple_of(3)));
     let world = &mut stage.world;

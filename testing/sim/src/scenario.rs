@@ -63,11 +63,11 @@ fn run_as(seed: u64, has_batches: bool) -> Report {
     };
     // As a cluster that came from an earlier release.
     let format = match seed % 8 {
-        3 | 7 => Format::V4,
+        3 | 7 => Format::OLDEST,
         _ => Format::NEWEST,
     };
     let mut world = World::at_format(layout, format, rng);
-    world.clients.has_batches = has_batches && format >= Format::V5;
+    world.clients.has_batches = has_batches;
     for replica in world.replicas() {
         world.machines[replica].note = seed.is_multiple_of(3).then(Default::default);
     }

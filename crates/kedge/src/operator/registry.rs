@@ -157,7 +157,7 @@ impl Registry {
         let status = self.status_at_any_format(operator)?;
         let format = status.view.format;
         ensure!(
-            format >= Format::OLDEST,
+            format >= Format::OLDEST_REPLAYED,
             "the cluster is at format {format}, which this release does not serve: use the release that it runs, or migrate it as docs/formats.md says"
         );
         Ok(status)

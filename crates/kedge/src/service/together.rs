@@ -35,7 +35,7 @@ pub struct Groups {
 /// The cluster's, as far as these commands tell formats apart.
 pub async fn format(client: &Client, patience: &Patience) -> Result<Format, Error> {
     patience.persist(|| client.has_format(Format::V6)).await?;
-    Ok(client.format().unwrap_or(Format::OLDEST))
+    Ok(client.format().unwrap_or(Format::OLDEST_REPLAYED))
 }
 
 impl<'a> Writer<'a> {

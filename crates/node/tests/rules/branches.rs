@@ -324,7 +324,7 @@ fn a_node_objects_to_a_later_era_with_a_lower_epoch_in_words_that_the_last_relea
     script.confirm();
     script.pass(SECOND);
     view.epoch += 1 << 20;
-    (view.format, view.era) = (Format::V4, 1);
+    (view.format, view.era) = (Format::OLDEST, 1);
     (script.stamp, script.view) = (stamp, view);
     (script.stamp.era, script.stamp.epoch) = (1, script.view.epoch);
     script.reboot();
@@ -336,7 +336,7 @@ fn a_node_objects_to_a_later_era_with_a_lower_epoch_in_words_that_the_last_relea
             ..
         } = output
         {
-            assert!(Format::needed_by(objection) <= Format::V4);
+            assert!(Format::needed_by(objection) <= Format::OLDEST);
         }
     }
 }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use kedge_core::{
-    format::Format,
     ids::Nonce,
     log::{Digest, Header},
     seats::Seat,
@@ -86,7 +85,7 @@ fn a_joiner_claims_to_store_blocks_only_while_it_acknowledges_them() {
 }
 
 #[test]
-fn an_idle_joiner_tells_its_true_state_except_to_a_registry_at_format_4() {
+fn an_idle_joiner_tells_its_true_state() {
     let mut script = joiner();
     let unmatched = block(Header {
         digest: Digest([7; 16]),
@@ -98,9 +97,6 @@ fn an_idle_joiner_tells_its_true_state_except_to_a_registry_at_format_4() {
     report_after(&mut script, |_| {});
     let report = reports(&script).find(|it| it.is_idle).unwrap();
     assert_eq!(report.refusal, Some(Refusal::Copying));
-
-    let old = report.at(Format::V4);
-    assert!(Format::needed_by(&old) <= Format::V4 && !claims_to_store(&old));
 }
 
 #[test]

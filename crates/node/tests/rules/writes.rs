@@ -368,9 +368,9 @@ fn a_node_with_many_damaged_values_refuses() {
 
 #[test]
 fn a_retry_is_known_although_the_format_has_risen() {
-    let mut script = Script::serving_at(Format::V4);
+    let mut script = Script::serving_at(Format::OLDEST);
     script.begin_term(ME);
-    let blocks = [Format::V4, Format::V5].map(|format| {
+    let blocks = [Format::OLDEST, Format::NEWEST].map(|format| {
         script.change(Change::Format(format));
         script.confirm();
         request_write(&mut script);
@@ -378,9 +378,10 @@ fn a_retry_is_known_although_the_format_has_risen() {
         script.last_block().unwrap()
     });
     assert_eq!(blocks.each_ref().map(|it| it.effects().len()), [1, 0]);
+    let version = blocks[0].effects()[0].version();
     assert_eq!(
         blocks.map(|it| it.receipts()[0].outcome),
-        [Outcome::Done { version: 1 }; 2]
+        [Outcome::Done { version }; 2]
     );
 }
 

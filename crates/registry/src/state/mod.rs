@@ -207,7 +207,7 @@ pub(crate) struct Decided {
 impl State {
     pub fn first(trust: &TrustRoot) -> Self {
         let mut view = View::first(trust);
-        view.apply(Change::Format(Format::OLDEST));
+        view.apply(Change::Format(Format::OLDEST_REPLAYED));
         Self::with_view(Arc::new(view))
     }
 
@@ -374,7 +374,7 @@ impl StateMachine for State {
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), BadSnapshot> {
         let state: Self = wire::decode(snapshot).map_err(|error| BadSnapshot(error.to_string()))?;
         // † Commands had other effects at those formats, so replaying them here would give another state.
-        if state.view.format < Format::OLDEST {
+        if state.view.format < Format::OLDEST_REPLAYED {
             let format = state.view.format;
             return Err(BadSnapshot(format!(
                 "it has format {format}, and must be migrated by `kedge format raise`"

@@ -82,9 +82,9 @@ fn a_registry_that_is_recovering_vouches_for_nobody() {
 }
 
 #[test]
-fn a_crowd_is_given_turns_once_both_ends_have_format_5() {
-    let pauses_ms = |format, takes_pause| {
-        let world = World::at_format(3, format).with_members(3);
+fn a_crowd_is_given_turns_if_it_takes_them() {
+    let pauses_ms = |takes_pause| {
+        let world = World::with_replicas(3).with_members(3);
         let query = Query {
             cluster: world.keys.trust.cluster(),
             nonce: Nonce([7; 16]),
@@ -93,14 +93,13 @@ fn a_crowd_is_given_turns_once_both_ends_have_format_5() {
             takes_pause,
         };
         let datagram = query.encode();
-        assert!(Format(datagram[0]) <= Format::V4);
+        assert!(Format(datagram[0]) <= Format::OLDEST_REPLAYED);
         let queries = vec![Query::decode(&datagram).unwrap(); 3];
         let bearing = world.replicas[0].process.as_ref().unwrap().1.bearing();
         let answers = bearing.answer(&queries, &mut Duration::from_secs(1), &mut rand::rng());
         let pause_ms = |it: &Vec<u8>| wire::decode::<Answer>(it).unwrap().finding.pause_ms;
         Vec::from_iter(answers.iter().map(pause_ms))
     };
-    assert_eq!(pauses_ms(Format::V5, true), [1000, 1002, 1004]);
-    assert_eq!(pauses_ms(Format::V5, false), [0; 3]);
-    assert_eq!(pauses_ms(Format::V4, true), [0; 3]);
+    assert_eq!(pauses_ms(true), [1000, 1002, 1004]);
+    assert_eq!(pauses_ms(false), [0; 3]);
 }

@@ -659,10 +659,11 @@ fn the_only_disk_of_rival_admins_is_used_once_the_replicas_are_empty() {
 
 #[test]
 fn one_node_stops_a_registry_that_went_back_to_before_the_raise() {
-    let mut world = World::at_format(5, Format::V4).with_members(3);
+    let mut world = World::at_format(5, Format::OLDEST).with_members(3);
+    world.excuse_the_absent();
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
-    world.must(Action::RaiseFormat(Format::V5));
+    world.must(Action::RaiseFormat(Format::NEWEST));
     write_up_to(&mut world, 20);
     let tip = highest_tip(&world);
     go_back(&mut world, &old, 0..2);
@@ -676,13 +677,13 @@ fn one_node_stops_a_registry_that_went_back_to_before_the_raise() {
     assert!(heard.iter().any(|it| matches!(it, ToNode::Disputed)));
 
     assert_eq!(keep(&mut world, 2), None);
-    assert_eq!(world.view().format, Format::V5);
+    assert_eq!(world.view().format, Format::NEWEST);
     assert_eq!(world.stamp().head, tip.head());
 }
 
 #[test]
 fn old_disks_do_not_bring_back_the_leave_to_lose() {
-    for format in [Format::V4, Format::V5] {
+    for format in [Format::OLDEST, Format::NEWEST] {
         let mut world = World::at_format(5, format).with_members(3);
         write_up_to(&mut world, 10);
         world.stop_nodes(0..3);
@@ -903,7 +904,7 @@ fn an_admin_who_is_being_left_out_cannot_prolong_a_probation() {
     let same = disks(&world);
     restart_from(&mut world, same);
     let mut admins = world.view().policy.admins.clone();
-    admins.generation = admins.next_generation(Format::V4);
+    admins.generation = admins.next_generation(Format::OLDEST);
     let thief = world.keys.admins.last().unwrap().clone();
     admins.keys.retain(|it| *it != thief.public());
     admins.threshold = 1;

@@ -37,7 +37,7 @@ fn any_order(rng: &mut ChaCha8Rng, restores: bool) -> Action {
 fn every_view_keeps_the_revocations_of_all_before_it_also_across_a_raise() {
     for seed in 0..8 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let format = [Format::V4, Format::V5][seed as usize % 2];
+        let format = [Format::OLDEST, Format::NEWEST][seed as usize % 2];
         let mut world = World::at_format(3, format).with_members(3);
         world.must(create(&["pay"]));
         let mut views = vec![world.view()];

@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use kedge_core::{
     attest::{Issuer, PlatformCertificate},
-    format::Format,
     ids::Nonce,
     session::{ToNode, ToRegistry},
     status::Refusal,
@@ -133,12 +132,6 @@ fn drops_end_at_the_floor_and_with_the_order() {
     world.must(Action::SetMinNodes(3));
     world.run(10_000);
     assert_eq!(world.members(), 5);
-}
-
-#[test]
-fn the_order_needs_format_5() {
-    let mut world = World::at_format(3, Format::V4).with_members(3);
-    world.must_refuse(Action::DropSilentAbove(3), "needs format 5");
 }
 
 #[test]

@@ -6,10 +6,10 @@ use kedge_registry::admin::Action;
 use crate::world::{OLD_RELEASE, World};
 use kedge_testkit::keys::RELEASE;
 
-const RAISE: Action = Action::RaiseFormat(Format::V5);
+const RAISE: Action = Action::RaiseFormat(Format::NEWEST);
 
-fn at_format_4() -> World {
-    World::at_format(3, Format::V4).with_members(3)
+fn before_the_raise() -> World {
+    World::at_format(3, Format::OLDEST).with_members(3)
 }
 
 fn reboot_node(world: &mut World, node: usize, release: kedge_core::ids::Hash) {
@@ -26,21 +26,21 @@ fn reboot_replica(world: &mut World, slot: usize, release: kedge_core::ids::Hash
 
 #[test]
 fn the_format_rises_only_once_every_node_reads_it_and_then_keeps_old_nodes_out() {
-    let mut world = at_format_4();
+    let mut world = before_the_raise();
     reboot_node(&mut world, 1, OLD_RELEASE);
-    world.must_refuse(RAISE, "not known to read format 5");
+    world.must_refuse(RAISE, "not known to read format 7");
     reboot_node(&mut world, 1, RELEASE);
     let unknown = Format(Format::NEWEST.0 + 1);
     let why = format!("can't read format {unknown}");
     world.must_refuse(Action::RaiseFormat(unknown), &why);
-    assert_eq!(world.view().format, Format::V4);
+    assert_eq!(world.view().format, Format::OLDEST);
     world.must(RAISE);
-    assert_eq!(world.view().format, Format::V5);
-    world.must_refuse(Action::RaiseFormat(Format::V4), "can't become 4");
+    assert_eq!(world.view().format, Format::NEWEST);
+    world.must_refuse(Action::RaiseFormat(Format::OLDEST), "can't become 6");
 
     let seated = world.slot(1);
     reboot_node(&mut world, 1, OLD_RELEASE);
-    assert!(matches!(world.denial(1), Some(Refusal::Rejected(why)) if why.contains("format, 5")));
+    assert!(matches!(world.denial(1), Some(Refusal::Rejected(why)) if why.contains("format, 7")));
     assert!(world.nodes[1].boot.keys.is_empty());
     assert_eq!(world.slot(1), seated);
     reboot_node(&mut world, 1, RELEASE);
@@ -49,7 +49,7 @@ fn the_format_rises_only_once_every_node_reads_it_and_then_keeps_old_nodes_out()
 
 #[test]
 fn the_format_rises_only_once_every_replica_reads_it_and_then_marks_their_logs() {
-    let mut world = at_format_4();
+    let mut world = before_the_raise();
     let formats = |world: &World| {
         let logs = world.replicas.iter().map(|replica| &replica.disk);
         Vec::from_iter(logs.map(|log| log["kedge registry log\n".len()]))
@@ -60,18 +60,11 @@ fn the_format_rises_only_once_every_replica_reads_it_and_then_marks_their_logs()
     reboot_replica(&mut world, 2, OLD_RELEASE);
     world.must_refuse(RAISE, "registry slot 2");
     reboot_replica(&mut world, 2, RELEASE);
-    assert_eq!(formats(&world), [4, 4, 4]);
+    assert_eq!(formats(&world), [6, 6, 6]);
     world.must(RAISE);
     world.run(500);
-    assert_eq!(formats(&world), [5, 5, 5]);
+    assert_eq!(formats(&world), [7, 7, 7]);
 
     reboot_replica(&mut world, 2, OLD_RELEASE);
     assert!(world.status().replicas[2].processes.is_empty());
-}
-
-#[test]
-fn leasing_decrypts_needs_format_5() {
-    let mut world = at_format_4();
-    let order = Action::LeaseDecrypts("pay".parse().unwrap(), ["card/".into()].into());
-    world.must_refuse(order, "needs format 5");
 }

@@ -430,8 +430,8 @@ fn a_recovery_outranks_an_unfinished_one_that_a_fast_clock_had_numbered() {
 
 #[test]
 fn heirs_revoke_and_take_office_on_an_empty_registry_that_has_forgotten_the_raise_too() {
-    let mut world = World::at_format(5, Format::V4).with_members(3);
-    world.must(Action::RaiseFormat(Format::V5));
+    let mut world = World::at_format(5, Format::OLDEST).with_members(3);
+    world.must(Action::RaiseFormat(Format::NEWEST));
     write_up_to(&mut world, 10);
     let mut old = snapshot(&world);
     replace_admins(&mut world);
@@ -451,7 +451,7 @@ fn heirs_revoke_and_take_office_on_an_empty_registry_that_has_forgotten_the_rais
 
 #[test]
 fn heirs_whom_no_server_knew_keep_what_their_predecessors_revoked_meanwhile() {
-    let mut world = World::at_format(5, Format::V4).with_members(3);
+    let mut world = World::at_format(5, Format::OLDEST).with_members(3);
     world.must(create(&["pay"]));
     write_up_to(&mut world, 10);
     let (old, former) = (snapshot(&world), world.keys.admins.clone());
@@ -461,7 +461,7 @@ fn heirs_whom_no_server_knew_keep_what_their_predecessors_revoked_meanwhile() {
     go_back(&mut world, &old, 0..3);
     write_up_to(&mut world, 10);
     // Nor does a raise give them up.
-    world.must(Action::RaiseFormat(Format::V5));
+    world.must(Action::RaiseFormat(Format::NEWEST));
     write_up_to(&mut world, 10);
     let raised = snapshot(&world);
     go_back(&mut world, &raised, 0..0);
@@ -487,8 +487,8 @@ fn nobody_is_asked_to_lose_everything_beside_a_node_with_given_up_data() {
 
 #[test]
 fn a_plain_recovery_does_not_lower_the_founding_that_admin_sets_name() {
-    let mut world = World::at_format(5, Format::V4).with_members(3);
-    world.must(Action::RaiseFormat(Format::V5));
+    let mut world = World::at_format(5, Format::OLDEST).with_members(3);
+    world.must(Action::RaiseFormat(Format::NEWEST));
     let founding = world.view().policy.custody.founding;
     let order = world.recovery(|_| {});
     await_done(&mut world, &order);
@@ -639,17 +639,17 @@ fn of_two_old_chains_the_longer_is_kept_although_its_last_anchored_version_is_un
 
 #[test]
 fn a_recovery_keeps_a_raise_that_only_its_signers_remember() {
-    let mut world = World::at_format(5, Format::V4).with_members(3);
+    let mut world = World::at_format(5, Format::OLDEST).with_members(3);
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
-    world.must(Action::RaiseFormat(Format::V5));
+    world.must(Action::RaiseFormat(Format::NEWEST));
     replace_admins(&mut world);
     let known = Highest::of(&world.view());
     go_back(&mut world, &old, 0..3);
     let order = world.recovery(|it| it.known = known);
     await_done(&mut world, &order);
     write_up_to(&mut world, 5);
-    assert_eq!(world.view().format, Format::V5);
+    assert_eq!(world.view().format, Format::NEWEST);
     assert_eq!(world.view().policy.successions, world.keys.successions);
 }
 
@@ -667,8 +667,8 @@ fn no_plain_recovery_undoes_a_founding_that_has_stored_no_block() {
 }
 
 #[test]
-fn a_founding_at_format_4_stores_nothing_that_the_last_release_cannot_read() {
-    let mut world = World::at_format(5, Format::V4).with_members(3);
+fn a_founding_before_the_raise_stores_nothing_that_the_last_release_cannot_read() {
+    let mut world = World::at_format(5, Format::OLDEST).with_members(3);
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
     let same = disks(&world);
@@ -680,7 +680,7 @@ fn a_founding_at_format_4_stores_nothing_that_the_last_release_cannot_read() {
     world.reboot(2);
     world.run(5000);
     assert!(world.status().objectors.is_empty() && world.view().founding() > 0);
-    assert_eq!(Format::needed_by(&world.status()), Format::V4);
+    assert!(Format::needed_by(&world.status()) <= Format::OLDEST);
 }
 
 /// Former admins revoke this on old disks, and their heirs keep the other history.

@@ -2,7 +2,6 @@
 
 use kedge_core::{
     carry::CarriedBlock,
-    format::Format,
     log::{Head, Header},
     session::ToRegistry,
 };
@@ -28,7 +27,7 @@ pub fn send_to_carry(world: &mut World, base: &Header, parent: Head) -> Header {
             sealed: vec![7; 100].into(),
         }],
         lifetimes_from_ms: None,
-        version: Some(write.version).filter(|_| world.view().format >= Format::V4),
+        version: Some(write.version),
     };
     world.send_as(from, leader, carry);
     world.run(200);
@@ -42,8 +41,8 @@ fn carry_a_write(world: &mut World, base: &Header) -> Header {
     write
 }
 
-fn about_to_write(format: Format) -> (World, Header) {
-    let mut world = World::at_format(5, format).with_members(5);
+fn about_to_write() -> (World, Header) {
+    let mut world = World::serving(5);
     world.version = Some(0);
     world.await_anchors(3000);
     world.script(0..5, |it| it.anchors = false);
@@ -55,7 +54,7 @@ fn about_to_write(format: Format) -> (World, Header) {
 
 #[test]
 fn a_carried_write_is_kept() {
-    let (mut world, base) = about_to_write(Format::NEWEST);
+    let (mut world, base) = about_to_write();
     let write = carry_a_write(&mut world, &base);
     // These three have stored it, and are gone before the anchor is sent.
     world.stop_nodes(2..5);
@@ -66,7 +65,7 @@ fn a_carried_write_is_kept() {
 
 #[test]
 fn a_carried_block_that_no_node_has_stored_needs_no_accepted_loss() {
-    let (mut world, base) = about_to_write(Format::NEWEST);
+    let (mut world, base) = about_to_write();
     let write = carry_a_write(&mut world, &base);
     // The power fails, and slot 0 does not come back.
     world.stop_nodes(0..5);

@@ -74,8 +74,8 @@ fn a_preview_gives_the_refusal_that_the_order_gets() {
 }
 
 #[test]
-fn a_preview_at_format_4_is_written_in_that_format() {
-    let mut world = World::at_format(3, Format::V4);
+fn a_preview_is_written_in_the_clusters_format() {
+    let mut world = World::at_format(3, Format::OLDEST);
     let outlook = preview(&mut world, &Action::SetMinNodes(0));
-    assert!(Format::needed_by(&outlook) <= Format::V4);
+    assert!(Format::needed_by(&outlook) <= Format::OLDEST);
 }

@@ -83,8 +83,8 @@ fn a_proposal_lapses_though_its_setting_has_come_back_to_what_it_was() {
 #[test]
 fn a_withdrawal_ends_every_copy_of_its_proposal_and_no_other() {
     for format in [
-        kedge_core::format::Format::V5,
-        kedge_core::format::Format::V6,
+        kedge_core::format::Format::OLDEST,
+        kedge_core::format::Format::NEWEST,
     ] {
         let mut world = World::at_format(3, format).with_members(3);
         for withdrawer in [2, 0] {

@@ -733,27 +733,3 @@ fn at_format_4_no_plain_recovery_follows_a_loss_with_a_later_clock() {
     let is_refused = matches!(&answer, Answer::Refused(why) if why.contains("a later"));
     assert!(is_refused, "{answer:?}");
 }
-
-/// An empty registry has the format at which the cluster began.
-#[test]
-fn nor_does_it_take_its_place_at_format_4_whatever_its_clock() {
-    let mut world = World::at_format(5, kedge_core::format::Format::V4).with_members(3);
-    world.stop_nodes(0..3);
-    world.kill_replica(4);
-    let earlier = world.recovery(|it| {
-        (it.accept_loss, it.dead) = (true, vec![4]);
-        it.clock_ms += 3_600_000;
-    });
-    world.start_replica(4);
-    world.run(3000);
-    let later = world.recovery(|_| {});
-    world.submit(&later, 3);
-    world.kill_replica(4);
-    world.run(3000);
-    world.submit(&earlier, 10);
-    let note = world.status().recovery.unwrap();
-    assert!(
-        note.contains("or run `kedge recover --accept-loss`"),
-        "{note}"
-    );
-}

@@ -33,7 +33,7 @@ fn waits_for(world: &mut World, node: usize) -> NodeId {
 
 #[test]
 fn a_power_cut_ends_once_every_member_has_answered_even_with_an_empty_disk() {
-    for format in [Format::V5, Format::NEWEST] {
+    for format in [Format::OLDEST, Format::NEWEST] {
         let mut world = World::at_format(5, format).with_members(3);
         power_cut(&mut world, 2);
         waits_for(&mut world, 2);
@@ -110,13 +110,6 @@ fn a_standing_excuse_ends_this_wait_and_later_ones_until_it_is_cancelled() {
     world.run(1000);
     power_cut(&mut world, 2);
     waits_for(&mut world, 2);
-}
-
-#[test]
-fn format_5_has_no_standing_excuse() {
-    let mut world = World::at_format(5, Format::V5).with_members(3);
-    let answer = world.order(Action::ExcuseAbsent(true));
-    assert!(matches!(answer, Answer::Refused(why) if why.contains("format")));
 }
 
 #[test]

@@ -505,8 +505,7 @@ fn the_raise_waits_for_every_authority() {
     world
         .process(0)
         .unwrap()
-        .note_authority_release("a:1", Some(Format::V5));
-    world.must_refuse(Action::RaiseFormat(Format::V5), "the authority at a:1");
+        .note_authority_release("a:1", Some(Format::OLDEST));
     world.must_refuse(Action::RaiseFormat(Format::NEWEST), "the authority at a:1");
     world
         .process(0)
@@ -573,7 +572,7 @@ fn an_order_that_is_on_its_way_to_the_log_is_not_refused() {
     world
         .process(2)
         .unwrap()
-        .note_authority_release("a:1", Some(Format::V5));
+        .note_authority_release("a:1", Some(Format::OLDEST));
     world.run(3000);
     assert_eq!(world.view().format, Format::NEWEST);
     let answer = world.answer_to(id);

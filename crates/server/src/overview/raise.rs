@@ -14,7 +14,7 @@ pub fn of_held(status: &Status) -> Option<Finding> {
 
 /// Only a note: an upgrade waits for a safe cluster after each server, before the raise.
 pub fn findings(format: Format) -> Option<Finding> {
-    let remedy = match format < Format::OLDEST {
+    let remedy = match format < Format::OLDEST_REPLAYED {
         true => {
             "allow this release, stop every server, start each with it, and run `kedge format raise`"
         }

@@ -183,7 +183,10 @@ impl World {
         let reply = match &answer {
             Err(error) => Reply::Error(error.clone()),
             Ok(Served::Lease(leased)) => Reply::Leased {
-                format: self.oracle.view().map_or(Format::V4, |view| view.format),
+                format: self
+                    .oracle
+                    .view()
+                    .map_or(Format::OLDEST, |view| view.format),
                 lease: leased.0.clone(),
                 roster: RosterUpdate::Whole((*leased.1).clone()),
             },

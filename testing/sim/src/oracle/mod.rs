@@ -19,7 +19,6 @@ use std::{
 
 use history::History;
 use kedge_core::{
-    format::Format,
     ids::{AppId, AppName, Hash},
     log::{Block, Head},
     session::{ToNode, ToRegistry},
@@ -245,11 +244,8 @@ impl World {
         self.p2_on_a_majority_of_disks(block)
     }
 
-    /// Only blocks without effects may be in the chain though no node has applied them, and only from format 6.
+    /// Only blocks without effects may be in the chain though no node has applied them.
     fn see_stepped_over(&mut self, block: &Block) -> Checked {
-        if self.allowed_format < kedge_core::format::Format::V6 {
-            return Ok(());
-        }
         let Oracle { idle, history, .. } = &mut self.oracle;
         let ancestors = std::iter::successors(Some(block), |it| idle.get(&it.header().parent));
         let unseen = Vec::from_iter(ancestors.skip(1).take_while(|it| history.is_new(it)));
@@ -315,10 +311,13 @@ impl World {
             let seat = view
                 .seat_of(&process.id)
                 .filter(|_| view.secret.is_anchored())?;
-            Some((view.slots.get(&seat)?.state, view.format))
+            view.slots.get(&seat)
         });
-        let may_serve = slot.is_some_and(|it| it.0 == SlotState::Member || it.1 >= Format::V5);
-        require!(P4Refuse, may_serve, "{name} serves, and has no slot for it");
+        require!(
+            P4Refuse,
+            slot.is_some(),
+            "{name} serves, and has no slot for it"
+        );
         let clock = &self.machines[process.machine].clock;
         let is_recent = |at: Option<Duration>| {
             at.is_some_and(|at| self.now <= at + SILENCE || !clock.is_true_since(at))

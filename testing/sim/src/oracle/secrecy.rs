@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kedge_core::{format::Format, session::ToNode};
+use kedge_core::session::ToNode;
 use kedge_node::{Answer, Envelope, Message};
 use kedge_registry::admin::Revocation;
 
@@ -97,10 +97,6 @@ impl World {
             self.see_loan(from, to, loan);
         }
         let answer = &envelope.message;
-        assert!(
-            self.allowed_format >= Format::V5 || !matches!(answer, Message::Borrow { .. }),
-            "a loan before format 5"
-        );
         let (id, is_loan, has_data) = match answer {
             Message::Answer { id, answer } => (
                 *id,

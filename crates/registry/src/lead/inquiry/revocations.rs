@@ -100,8 +100,12 @@ impl Review<'_> {
             keying.add_to(&mut view, self.cx.trust);
         }
         // A node may have saved its view before a raise, which then only the signers may remember.
-        let known = self.terms().map_or(Format::OLDEST, |it| it.known.format);
-        view.apply(Change::Format(known.clamp(Format::OLDEST, Format::NEWEST)));
+        let known = self
+            .terms()
+            .map_or(Format::OLDEST_REPLAYED, |it| it.known.format);
+        view.apply(Change::Format(
+            known.clamp(Format::OLDEST_REPLAYED, Format::NEWEST),
+        ));
         view
     }
 

@@ -76,9 +76,9 @@ fn a_snapshot_from_before_the_oldest_format_is_refused() {
         Arc::make_mut(&mut stored.view).format = format;
         assert_eq!(
             state.restore(&stored.snapshot()).is_ok(),
-            format >= Format::OLDEST
+            format >= Format::OLDEST_REPLAYED
         );
-        assert!(state.view.format >= Format::OLDEST);
+        assert!(state.view.format >= Format::OLDEST_REPLAYED);
     }
 }
 
