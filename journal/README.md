@@ -829,4 +829,3 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A late Vault write undid what followed a repeat that looked different](bugs/a-repeat-was-built-from-another-read.md)
 - [A late `cancel` undid transit's delete](bugs/a-late-cancel-undid-a-transit-delete.md)
 - [Two disaster seeds that stay open](bugs/two-disaster-seeds-that-stay-open.md)
-- [Four fixes to access that were left out](access-fixes-left-out.md)

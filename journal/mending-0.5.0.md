@@ -140,7 +140,7 @@ A tester of the tools found three bugs, and one of the clients two. All five are
 | 11,000 disasters from 600,000 and 610,000, likewise | Eleven fail. Eight were one bug, since mended. [612997 and 612168](bugs/two-disaster-seeds-that-stay-open.md) stay open. 603580 asks for `--accept-loss` needlessly |
 | 4,000 disasters from 620,000 at b40af2b8 | In 620967 and 623329 a recovery does not end. In 621589 a held order accepts a loss, which may be the oracle's mistake |
 | 20,000 seeds of lasting faults from 300,000, likewise | In six a node does not write: 304566, 306859, 307483, 314714, 318878 and 319221. All six fail at ecc33782 too |
-| Three times 1,000 sequences of rights | 400436, 400681, 410816 and 420138 differ. [A patch](access-fixes-left-out.md) mends all but the last |
+| Three times 1,000 sequences of rights | 400436, 400681, 410816 and 420138 differ. Release 0.7.0 mends [the first two](bugs/a-serial-stayed-revoked-in-another-app.md) and [the third](bugs/a-leftover-bundle-revived-a-key.md) |
 | 1,000 lives of keys from 800,000 at cb49dd6f | Clean |
 | 5,000 lives of secrets from 800,000, likewise | Six differ, and are not traced: 801325, 801336, 801834, 803283, 804317 and 804428 |
 

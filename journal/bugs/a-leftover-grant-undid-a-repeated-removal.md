@@ -8,6 +8,6 @@
 
 **Fix.** The registry notes each removal, and refuses a grant to that key that was proposed before it.
 
-**Cost.** Format 6. One admin can hold up a removed certifier's return, as any other restoration, until `admin set` removes them.
+**Cost.** Format 7. One admin can hold up a removed certifier's return, as any other restoration, until `admin set` removes them.
 
 **Test.** `a_repeated_removal_ends_a_leftover_grant_of_that_key_and_no_other`.

@@ -13,5 +13,5 @@
 **Test.** `a_serial_number_is_restored_whichever_app_its_revocation_named`. The seeded check no longer takes either answer.
 
 **The same by time, and in long lists.** The first fix knew a serial number by its name. `app restore --between` and lists of over 48 KiB have only hashes, so they still restored it in part. Seeds 300753, 400436 and 400681 of that check showed it, where two revocations fell in one second.
-The rule now goes by hashes, since no other name is listed both with the URIs and under an app. By time, it drops only entries from within that time. The plan names the other apps.
-Each restoration now looks into every app's list. Its test is `a_restoration_by_time_or_by_a_long_list_ends_a_serial_numbers_revocation_in_every_app`.
+From format 7 the rule goes by hashes, since no other name is listed both with the URIs and under an app. By time, it drops only entries from within that time. The plan names the other apps.
+Each restoration then looks into every app's list. Format 6 keeps the rule by names, down to the order of the ids, since replicas of 0.6.0 apply the same log. Its test is `a_restoration_by_time_or_by_a_long_list_ends_a_serial_numbers_revocation_in_every_app`.

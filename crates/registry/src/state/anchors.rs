@@ -35,9 +35,9 @@ impl State {
     }
 
     /// For the keys that `new` withdraws, and unless `only_lost`, for those that it has.
-    /// A key can come and go under another name while a proposal waits, which no view shows.
+    /// † A key can come and go under another name while a proposal waits, which no view shows.
     pub(super) fn topics_of_keys(&self, new: &ClientCa, only_lost: bool) -> Vec<Hash> {
-        let Some(own) = (new.named.as_ref()).filter(|_| self.view.format >= Format::V6) else {
+        let Some(own) = (new.named.as_ref()).filter(|_| self.view.format >= Format::V7) else {
             return Vec::new();
         };
         let hash = Hash::of_bytes(&new.der);

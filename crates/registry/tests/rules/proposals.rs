@@ -249,6 +249,15 @@ fn add_issuer(name: &str, key: u8) -> Action {
     Action::AddClientCa(ClientCa::named(named, vec![mapping]))
 }
 
+fn add_bundle(name: &str, key: u8) -> Action {
+    let Action::AddClientCa(ca) = add_issuer(name, key) else {
+        unreachable!()
+    };
+    let mut bundle = *ca.named.unwrap();
+    bundle.tokens = None;
+    Action::AddClientCa(ClientCa::named(bundle, Vec::new()))
+}
+
 /// Replicas of release 0.5.0 take it, and must stay in step.
 #[test]
 fn the_log_bars_a_keeper_under_its_issuers_other_name_only_from_format_6() {
@@ -308,17 +317,8 @@ fn a_proposal_brings_back_no_key_that_was_listed_and_withdrawn_while_it_waited()
     for is_by_keeper in [true, false] {
         let mut world = with_app();
         world.must(add_issuer("old", 1));
-        let [stale, other] = [("new", 2), ("other", 3)].map(|(name, key)| {
-            let Action::AddClientCa(ca) = add_issuer(name, key) else {
-                unreachable!()
-            };
-            let mut bundle = *ca.named.unwrap();
-            bundle.tokens = None;
-            propose(
-                &mut world,
-                Action::AddClientCa(ClientCa::named(bundle, Vec::new())),
-            )
-        });
+        let [stale, other] = [("new", 2), ("other", 3)]
+            .map(|(name, key)| propose(&mut world, add_bundle(name, key)));
         for (as_of_ms, from, to) in [(1, 1, 2), (2, 2, 1)] {
             if is_by_keeper {
                 let uri = ClientUri::parse("oidc://old/keeper").unwrap();
@@ -375,6 +375,24 @@ fn a_repeated_removal_ends_a_leftover_grant_of_that_key_and_no_other() {
         let fresh = propose(&mut world, grant(key));
         assert_eq!(refusal(&mut world, &fresh), None);
     }
+}
+
+/// Replicas of release 0.6.0 take both, and must stay in step.
+#[test]
+fn at_format_6_the_log_notes_no_repeated_removal_and_no_key() {
+    let mut world = World::at_format(3, kedge_core::format::Format::V6).with_members(3);
+    world.must(create(&["pay"]));
+    let key = crate::papers::CERTIFIER;
+    let grant = || Action::Custody(CustodyChange::Grant(key, [Duty::Certify(pay())].into()));
+    let disown = || Action::Custody(CustodyChange::Disown(key));
+    for action in [grant(), disown(), add_issuer("old", 1)] {
+        world.must(action);
+    }
+    let leftovers = [grant(), add_bundle("new", 2)].map(|it| propose(&mut world, it));
+    for action in [disown(), add_issuer("old", 2), add_issuer("old", 1)] {
+        world.must(action);
+    }
+    assert_eq!(leftovers.map(|it| refusal(&mut world, &it)), [None, None]);
 }
 
 #[test]

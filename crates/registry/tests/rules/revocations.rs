@@ -299,3 +299,24 @@ fn a_restoration_by_time_or_by_a_long_list_ends_a_serial_numbers_revocation_in_e
         assert!(plan.takes_away[1].contains("serial numbers under app old"));
     }
 }
+
+/// Replicas of release 0.6.0 apply the same log.
+#[test]
+fn at_format_6_only_its_name_restores_a_serial_number_in_another_app() {
+    let (mut world, name) = (
+        World::at_format(3, Format::V6).with_members(3),
+        ClientId::serial_name(&[7]),
+    );
+    let serial = |app: &str| Revocation::Instance(app.parse().unwrap(), name.clone());
+    world.must(create(&["old", "pay"]));
+    world.must(Action::Revoke(serial("old")));
+    let by_time = Revocation::Between(pay(), Moment::of(0)..=Moment::of(1 << 41));
+    let left = [by_time, serial("pay")].map(|it| {
+        world.must(Action::Restore(it));
+        world.run(500);
+        (world.view().policy.revoked_clients.values())
+            .flat_map(|it| it.ids())
+            .count()
+    });
+    assert_eq!(left, [1, 0]);
+}

@@ -23,9 +23,9 @@ const MAX_DISMISSED: usize = 4096;
 
 impl Planner<'_> {
     pub(super) fn change_custody(&mut self, change: &CustodyChange) -> Planned {
-        // A repeated removal changes nothing that a leftover grant rests on.
+        // † A repeated removal changes nothing that a leftover grant rests on.
         if let CustodyChange::Dismiss(key) | CustodyChange::Disown(key) = change
-            && self.view.format >= Format::V6
+            && self.view.format >= Format::V7
         {
             self.overtakes(&topic_of(key));
         }

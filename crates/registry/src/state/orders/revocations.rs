@@ -116,7 +116,11 @@ impl Planner<'_> {
 
     /// A serial number is also listed under whichever app its revocation named. Returns the plan's lines on those.
     fn add_serials_in_other_apps(&self, revocation: &Revocation, ids: &mut Clients) -> Vec<String> {
-        // No other name is listed both there and with the URIs.
+        if self.view.format < Format::V7 {
+            self.add_named_serials(revocation, ids);
+            return Vec::new();
+        }
+        // † A time or a long list gives only hashes. No other name is listed both under an app and with the URIs.
         let common = BTreeSet::from_iter(ids.get(&Scope::Uris).into_iter().flatten().copied());
         let time = if let Revocation::Between(_, time) = revocation {
             Some(time)
@@ -138,6 +142,26 @@ impl Planner<'_> {
         apps.take(added.len())
             .map(|it| format!("the revocation of such serial numbers under app {}", it.0))
             .collect()
+    }
+
+    /// As replicas of release 0.6.0 do, in the same order.
+    fn add_named_serials(&self, revocation: &Revocation, ids: &mut Clients) {
+        let names = if let Revocation::Instance(_, name) = revocation {
+            std::slice::from_ref(name)
+        } else if let Revocation::Instances(_, Instances::Named(names), _) = revocation {
+            names
+        } else {
+            return;
+        };
+        let serials = names.iter().filter(|it| ClientId::is_serial_name(it));
+        for id in serials.map(|it| ClientId::of(it)) {
+            for (scope, _) in (self.policy.revoked_clients.iter()).filter(|it| it.1.contains(id)) {
+                let listed = ids.entry(*scope).or_default();
+                if !listed.contains(&id) {
+                    listed.push(id);
+                }
+            }
+        }
     }
 
     /// Drops the revoked clients whose certificates have all expired, by cluster time and by `clock_ms`.
