@@ -223,6 +223,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A crash during `registry replace` needed a recovery](bugs/a-crash-during-a-replacement-needed-a-recovery.md)
 - [A crowd from two dozen addresses passed the filter](bugs/a-crowd-from-two-dozen-addresses.md)
 - [A jump of the leader's clocks pauses writes, ten seconds later](bugs/a-jump-of-the-leaders-clocks.md)
+- [Admins who never took office got the audit trail's keys](bugs/heirs-read-the-audit-trail-in-a-recovery.md)
 - [Spares kept new clients out](bugs/spares-kept-new-clients-out.md)
 - [A cold start gave up on each log before it had arrived](bugs/a-cold-start-gave-up-on-each-log.md)
 - [A drill or a development copy took over real clients](bugs/a-copy-took-real-clients.md)
