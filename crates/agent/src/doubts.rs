@@ -10,7 +10,7 @@ use std::{
 };
 
 use kedge_client::{Action, Client, Code, Condition, Error, Revise, SharedNonce, Write, Written};
-use kedge_core::{audit::Verb, format::Format, policy::Right, write::Outcome};
+use kedge_core::{audit::Verb, policy::Right, write::Outcome};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -178,10 +178,6 @@ fn is_overtaken(error: &Error) -> bool {
 
 /// Afterwards the write with this nonce has applied, or never will.
 async fn settle(client: &Client, subject: &Subject, nonce: &SharedNonce) -> Result<(), Error> {
-    // No change to a key has a condition there.
-    if matches!(subject, Subject::Key(_)) && !client.has_format(Format::V5).await? {
-        return Ok(());
-    }
     // It differs each time, or a refusal for the time's sake would be the answer to every later try.
     let write = subject.futile_write(rand::random::<u64>() | 1 << 63);
     match client.write_under(write, Some(nonce.clone())).await {

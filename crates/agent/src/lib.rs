@@ -9,7 +9,6 @@ pub mod asn1;
 pub mod aws;
 mod backend;
 mod cache;
-mod creation;
 pub mod document;
 #[doc(hidden)]
 pub mod doubts;
@@ -60,8 +59,6 @@ pub use crate::{
     listener::Listener,
     vault::mounts::{Mount, Mounts},
 };
-#[doc(hidden)]
-pub use creation::creation_step;
 use listener::Caller;
 
 /// Each can hold a request's body in memory. Beyond it the oldest that has not shown the token goes,

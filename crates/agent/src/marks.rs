@@ -1,25 +1,13 @@
-//! How format 4 keeps the kind of a destroyed value: as one byte of white space after the labels' JSON.
+//! How format 4 kept the kind of a destroyed value: as one byte of white space after the labels' JSON.
 //!
-//! Format 5 stores the kind itself. The marks that are left still count where it has none.
+//! The marks that are left still count where a record has no kind of its own.
 
 use bytes::Bytes;
-use kedge_core::{
-    log::ValueKind,
-    query::History,
-    revise::{Revise, SettingsChange},
-};
+use kedge_core::{log::ValueKind, query::History};
 
 pub(crate) fn read(history: &History) -> Option<ValueKind> {
     let mut kinds = [ValueKind::Plain, ValueKind::JsonObject].into_iter();
     kinds.find(|it| history.labels.last() == Some(&byte(*it)))
-}
-
-pub(crate) fn write(history: &History, kind: ValueKind) -> Revise {
-    Revise::Configure {
-        change: SettingsChange::default(),
-        labels: Some(marked(&history.labels, kind)),
-        unchanged_since: Some(history.version),
-    }
 }
 
 /// New labels, with the mark that the old ones had.
@@ -38,5 +26,21 @@ fn byte(kind: ValueKind) -> u8 {
     match kind {
         ValueKind::Plain => b'\n',
         ValueKind::JsonObject => b'\t',
+    }
+}
+
+#[test]
+fn a_mark_outlasts_new_labels() {
+    let with = |labels| History {
+        labels,
+        ..History::default()
+    };
+    for (old, kind) in [
+        ("null\n", Some(ValueKind::Plain)),
+        ("{}\t", Some(ValueKind::JsonObject)),
+        ("{}", None),
+    ] {
+        let new = keep(&r#"{"a":"b"}"#.into(), &with(old.into()));
+        assert_eq!(read(&with(new)), kind);
     }
 }

@@ -2,8 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use crate::common::{Cluster, Curl, Running, archive, wait_for, wait_until};
-use kedge_client::{Client, Profile, Values};
+use crate::common::{Cluster, Curl, Running, wait_for, wait_until};
 use serde_json::{Value, json};
 
 fn agent(cluster: &Cluster, options: &[&str]) -> (Running, Curl) {
@@ -26,19 +25,8 @@ fn vault(agent: &Curl, path: &str, body: Value) {
 }
 
 #[test]
-fn a_destroyed_secret_keeps_its_kind_by_a_mark_at_format_4_and_without_one_after() {
-    let mut cluster = archive::open(&archive::archives().join("0.4.0.tar.gz"));
-    let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
-    let labels = |name| {
-        let read = async {
-            Client::from_profile(&profile)
-                .unwrap()
-                .history(name, Values::None)
-                .await
-        };
-        let history = tokio::runtime::Runtime::new().unwrap().block_on(read);
-        history.unwrap().unwrap().labels
-    };
+fn a_destroyed_secret_keeps_its_kind() {
+    let mut cluster = Cluster::start();
     let destroy = |agent: &Curl, name: &str, value, number: u64| {
         agent.put(name, value).ok();
         vault(
@@ -48,28 +36,17 @@ fn a_destroyed_secret_keeps_its_kind_by_a_mark_at_format_4_and_without_one_after
         );
     };
     let (running, before) = agent(&cluster, &[]);
-    for name in ["marked", "json-since"] {
+    for name in ["noted", "json-since"] {
         destroy(&before, name, "plain", 1);
-        assert_eq!(
-            labels(name),
-            "null\n",
-            "an agent of release 0.4.0 reads this"
-        );
     }
-    drop(running);
-
-    cluster.admin(&["format", "raise"]).ok();
-    let (running, after) = agent(&cluster, &[]);
-    destroy(&after, "noted", "plain", 1);
-    assert_eq!(labels("noted"), "");
-    destroy(&after, "json-since", "{}", 2);
+    destroy(&before, "json-since", "{}", 2);
     drop(running);
 
     cluster.dev.stop(rustix::process::Signal::TERM);
     cluster.run_again(crate::common::KEDGE);
     let (_running, agent) = agent(&cluster, &[]);
     let json = r#"{"value":"new"}"#;
-    for (name, stored) in [("marked", "new"), ("noted", "new"), ("json-since", json)] {
+    for (name, stored) in [("noted", "new"), ("json-since", json)] {
         vault(
             &agent,
             &format!("metadata/{name}"),
@@ -128,13 +105,13 @@ fn an_agent_with_a_role_is_denied_nothing_that_it_was_not_asked_for() {
 }
 
 #[test]
-fn aws_clients_store_nothing_new_at_format_4_and_what_they_store_after_outlasts_a_restart() {
+fn what_aws_clients_store_outlasts_a_restart() {
     let ask = |agent: &Curl, target: &str, input: &Value| -> Value {
         let (target, body) = (format!("X-Amz-Target: {target}"), input.to_string());
         serde_json::from_slice(&agent.request("POST", "/", &[&target], body.as_bytes()).body)
             .unwrap()
     };
-    let mut cluster = archive::open(&archive::archives().join("0.4.0.tar.gz"));
+    let mut cluster = Cluster::start();
     let (running, curl) = agent(&cluster, &[]);
     let key = &ask(&curl, "TrentService.CreateKey", &json!({}))["KeyMetadata"]["Arn"];
     let get = |curl: &Curl, stage| {
@@ -160,12 +137,6 @@ fn aws_clients_store_nothing_new_at_format_4_and_what_they_store_after_outlasts_
             json!({"SecretId": "up", "SecretString": "next", "VersionStages": ["AWSPENDING"]}),
         ),
     ];
-    for (target, input) in &writes {
-        let refusal = ask(&curl, target, input).to_string();
-        assert!(refusal.contains("kedge format raise"), "{refusal}");
-    }
-
-    cluster.admin(&["format", "raise"]).ok();
     for (target, input) in &writes {
         wait_until(target, || ask(&curl, target, input)["__type"].is_null());
     }

@@ -3,12 +3,11 @@
 use std::path::Path;
 
 use crate::common::{
-    Cluster, Curl, KEDGE, Ran, Run, Running,
+    Cluster, KEDGE, Ran, Run,
     old::{Old, hand_out, servers, start_as},
     wait_until,
 };
-use kedge_agent::creation_step;
-use kedge_client::{Algorithm, Client, Error, KeyChange, KeyImport, Kind, Material, Profile};
+use kedge_client::{Algorithm, Client, Error, KeyChange, KeyImport, Material, Profile};
 use kedge_core::{
     format::Format,
     named::{ContextUse, KeyInfo},
@@ -90,17 +89,6 @@ impl Scene {
             "--key=k",
             "--as=copy",
         ])
-    }
-
-    /// Each goes to a new agent. Returns the status.
-    fn create_with_period(&self, name: &str) -> u16 {
-        let (mut command, socket) = (self.cluster.kedge("demo"), self.cluster.path("agent.sock"));
-        command.args(["agent", "--socket"]).arg(&socket);
-        let _agent = Running::start(&mut command, &self.cluster.path("agent.log"));
-        let (curl, body) = (Curl::through(&socket), br#"{"auto_rotate_period": "24h"}"#);
-        wait_until("the agent", || curl.put("up", "yes").status == 200);
-        curl.request("POST", &format!("/v1/transit/keys/{name}"), &[], body)
-            .status
     }
 
     fn destroy(&self, name: &str) {
@@ -232,29 +220,4 @@ fn after_the_raise_a_rotation_treats_a_context_as_the_newest_version_does() {
     let context = |name| Some(scene.key(name).versions.pop()?.scheme?.context);
     let ignored = Some(ContextUse::Ignored);
     assert_eq!(names.map(context), [None, ignored, ignored]);
-}
-
-#[test]
-fn at_format_5_a_repeated_create_gives_its_period_only_to_the_key_that_it_made() {
-    let scene = Scene::new();
-    let period_after_create = |name| {
-        assert_eq!(scene.create_with_period(name), 200);
-        scene.key(name).state.rotation_period_s
-    };
-    scene.keys("create other");
-    assert_eq!(period_after_create("other"), 0);
-    // As after a kill between its two writes.
-    let first = creation_step("k", Kind::Aes256, 86_400, None);
-    scene.ask(async |client| client.write(first).await).unwrap();
-    assert_eq!(period_after_create("k"), 86_400);
-    scene.keys("rotate k --every 0");
-    assert_eq!(period_after_create("k"), 0);
-    (scene
-        .cluster
-        .admin(&["app", "quota", "demo", "--min-destroy-wait=0s"]))
-    .ok();
-    for name in ["k", "other"] {
-        scene.destroy(name);
-        assert_eq!(period_after_create(name), 86_400);
-    }
 }

@@ -2,12 +2,9 @@
 
 use std::process::Command;
 
-use crate::common::{Cluster, Curl, Running, archive, old::Old, wait_until};
+use crate::common::{Cluster, Curl, Running, old::Old, wait_until};
 use kedge_client::{Action, Client, Condition, Profile, Revise, Values, Write};
-use kedge_core::{
-    revise::Amendment,
-    stages::{Deletion, Note},
-};
+use kedge_core::{revise::Amendment, stages::Note};
 use serde_json::{Value, json};
 
 /// It has put "one" and "two" into "db".
@@ -74,36 +71,14 @@ fn set_note(cluster: &Cluster, note: impl Fn(u64) -> Note) {
 }
 
 #[test]
-fn at_format_5_a_secret_whose_newest_version_is_destroyed_can_be_deleted() {
-    for is_old in [true, false] {
-        let cluster = match is_old {
-            true => Cluster::of_release(&Old::of_format(5).executable),
-            false => archive::open(&archive::archives().join("0.5.0.tar.gz")),
-        };
-        let (_running, agent) = agent(&cluster, cluster.kedge("demo"));
-        vault(&agent, "destroy", &[2]);
-        aws(&agent, "DeleteSecret", json!({}));
-        assert!(previous(&agent).is_null());
-        let first = agent.request("GET", "/v1/secret/data/db?version=1", &[], b"");
-        assert!(is_old || first.status == 404);
-        aws(&agent, "RestoreSecret", json!({}));
-        assert_eq!(previous(&agent), "one");
-    }
-}
-
-#[test]
-fn an_old_sequencer_restores_all_that_a_new_one_has_deleted() {
-    let cluster = Cluster::of_release(&Old::of_format(5).executable);
+fn a_secret_whose_newest_version_is_destroyed_can_be_deleted() {
+    let cluster = Cluster::start();
     let (_running, agent) = agent(&cluster, cluster.kedge("demo"));
-    vault(&agent, "delete", &[1, 2]);
-    set_note(&cluster, |version| Note {
-        deletion: Some(Deletion {
-            version,
-            time_s: 1,
-            numbers: vec![1, 2],
-        }),
-        ..Note::default()
-    });
+    vault(&agent, "destroy", &[2]);
+    aws(&agent, "DeleteSecret", json!({}));
+    assert!(previous(&agent).is_null());
+    let first = agent.request("GET", "/v1/secret/data/db?version=1", &[], b"");
+    assert_eq!(first.status, 404);
     aws(&agent, "RestoreSecret", json!({}));
     assert_eq!(previous(&agent), "one");
 }

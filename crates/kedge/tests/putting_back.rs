@@ -1,9 +1,6 @@
 //! `rollback` and `restore --app` change each secret in one write, or leave it alone.
 
-use crate::common::{
-    Cluster, Ran, Run,
-    old::{self, Old},
-};
+use crate::common::{Cluster, Ran, Run};
 use serde_json::Value;
 
 fn admin(cluster: &Cluster, line: &str) -> Ran {
@@ -79,59 +76,13 @@ fn a_rollback_that_fails_changes_no_secret_and_opens_no_deleted_value() {
 }
 
 #[test]
-fn below_format_6_what_would_take_two_writes_is_left_alone() {
-    let cluster = keeping_deletes(Cluster::of_release(&Old::of_format(5).executable));
-    let names = ["db/both", "db/deleted", "db/replaced"];
-    let versions = names.map(|it| put(&cluster, it, "good"));
-    let rollback = rollback_to_now(&cluster);
-    for name in ["db/both", "db/replaced", "db/new"] {
-        put(&cluster, name, "bad");
-    }
-    demo(&cluster, "delete db/both").ok();
-    demo(&cluster, "delete db/deleted").ok();
-    let ran = demo(&cluster, &rollback);
-    assert!(
-        ran.code == Some(3) && ran.text().contains("format raise"),
-        "{ran:?}"
-    );
-    assert_eq!(demo(&cluster, "list db/").ok(), "db/deleted\ndb/replaced\n");
-    assert_eq!(demo(&cluster, "get db/replaced").ok(), "good");
-    demo(&cluster, &format!("get db/both --version {}", versions[0])).fails(3, "");
-}
-
-#[test]
-fn below_format_6_an_older_version_that_may_have_been_undeleted_is_named() {
-    let cluster = keeping_deletes(Cluster::of_release(&Old::of_format(5).executable));
-    put(&cluster, "db/a", "former");
-    put(&cluster, "db/a", "newest");
-    let to_shown = rollback_to_now(&cluster);
-    demo(&cluster, "delete db/a").ok();
-    let to_deleted = rollback_to_now(&cluster);
-    demo(&cluster, &to_shown).ok();
-    let ran = demo(&cluster, &format!("{to_deleted} --json"));
-    assert_eq!(ran.code, Some(3));
-    assert_eq!(ran.json()["unsure_versions"][0], "db/a");
-    demo(&cluster, "get db/a").fails(3, "");
-}
-
-#[test]
-fn below_format_6_a_deleted_secret_comes_back_with_its_older_versions() {
-    let mut cluster = keeping_deletes(Cluster::of_release(&Old::of_format(5).executable));
-    old::hand_out(
-        &cluster,
-        &cluster.admin(&["--json", "release", "allow", crate::common::KEDGE]),
-    );
-    for server in old::servers(&cluster) {
-        cluster.kill(&server);
-        old::start_as(&mut cluster, &server, crate::common::KEDGE);
-        cluster.await_safe();
-    }
+fn a_deleted_secret_comes_back_with_its_older_versions() {
+    let cluster = keeping_deletes(Cluster::start());
     put(&cluster, "db/a", "former");
     put(&cluster, "db/a", "good");
     let rollback = rollback_to_now(&cluster);
     demo(&cluster, "delete db/a").ok();
-    // Nodes that have just started may not vouch for every change, so its exit code can be 3.
-    demo(&cluster, &rollback);
+    demo(&cluster, &rollback).ok();
     assert_eq!(demo(&cluster, "get db/a --version previous").ok(), "former");
 }
 

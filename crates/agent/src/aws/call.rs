@@ -2,7 +2,7 @@
 
 use hyper::http::request::Parts;
 
-use super::{arn::Scope, failure::Failure, signature::Signature};
+use super::{arn::Scope, signature::Signature};
 use crate::backend::Backend;
 
 const INVOCATION: &str = "amz-sdk-invocation-id";
@@ -56,15 +56,5 @@ impl<'a> Call<'a> {
             .unwrap_or_default()
             .split(';');
         self.head.headers.contains_key(INVOCATION) && !fields.any(|it| it.trim() == "attempt=1")
-    }
-
-    /// Call it before sending what a node of release 0.4.0 can't read.
-    pub async fn needs_format_5(&self, what: &str) -> Result<(), Failure> {
-        match self.backend.client.has_format_5().await? {
-            true => Ok(()),
-            false => Err(Failure::Unsupported(format!(
-                "{what} until an admin has run `kedge format raise`"
-            ))),
-        }
     }
 }

@@ -17,7 +17,7 @@ pub(crate) use auth::{is_login, log_in};
 use fields::Fields;
 use hyper::http::request::Parts;
 use kedge_api::{Response, check_coding, decode_path, decode_query};
-use kedge_core::{format::Format, limits, revise::Revise};
+use kedge_core::{limits, revise::Revise};
 use mounts::{Engine, Mounts};
 pub(crate) use system::is_public;
 
@@ -167,8 +167,7 @@ async fn write(
                 "this delete takes no body; to name versions, use secret/delete/NAME or secret/destroy/NAME",
             ));
         }
-        ("DELETE", "data") if backend.client.has_format(Format::V6).await? => Revise::DeleteNewest,
-        ("DELETE", "data") => Revise::Delete(None),
+        ("DELETE", "data") => Revise::DeleteNewest,
         ("DELETE", "metadata") => Revise::Purge,
         _ => return Err(unknown()),
     };

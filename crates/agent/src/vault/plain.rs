@@ -9,7 +9,6 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use kedge_client::{Code, Condition, Error};
 use kedge_core::{
-    format::Format,
     log::ValueKind,
     query::{History, Kept, Values},
     revise::Revise,
@@ -127,14 +126,9 @@ pub(super) async fn remember(
         let Some(history) = history.filter(|it| it.revisions.last().is_some_and(needs_note)) else {
             return Ok(());
         };
-        let (kind, unchanged_since) = (kind(&history), history.version);
-        let note = match backend.client.format() >= Some(Format::V5) {
-            true => Revise::NoteKind {
-                kind,
-                unchanged_since,
-            },
-            false if marks::read(&history) == Some(kind) => return Ok(()),
-            false => marks::write(&history, kind),
+        let note = Revise::NoteKind {
+            kind: kind(&history),
+            unchanged_since: history.version,
         };
         match backend.revise(name, note).await {
             Err(error) if error.code == Code::VersionMismatch => give_way(attempt).await,

@@ -4,11 +4,9 @@ pub mod kinds;
 
 use std::time::SystemTime;
 
-use kedge_client::{Action, Client, Code, Error, Part, Write, Written};
-use kedge_core::{
-    format::Format,
-    write::{To, fitting, of_part, which_part},
-};
+use futures_util::{Stream, StreamExt as _, stream};
+use kedge_client::{Client, Code, Error, Part, Write, Written};
+use kedge_core::write::{fitting, which_part};
 
 use super::patience::Patience;
 
@@ -21,29 +19,15 @@ pub type Outcome = (String, Result<u64, Error>);
 pub struct Writer<'a> {
     client: &'a Client,
     patience: &'a Patience,
-    format: Format,
     /// Keeps a second try after an unknown outcome from being taken for another's change.
     is_keyed: bool,
 }
 
-pub struct Groups {
-    pub groups: Vec<Vec<Part>>,
-    /// How many to send at once.
-    pub at_once: usize,
-}
-
-/// The cluster's, as far as these commands tell formats apart.
-pub async fn format(client: &Client, patience: &Patience) -> Result<Format, Error> {
-    patience.persist(|| client.has_format(Format::V6)).await?;
-    Ok(client.format().unwrap_or(Format::OLDEST_REPLAYED))
-}
-
 impl<'a> Writer<'a> {
-    pub fn new(client: &'a Client, patience: &'a Patience, format: Format) -> Self {
+    pub fn new(client: &'a Client, patience: &'a Patience) -> Self {
         Self {
             client,
             patience,
-            format,
             is_keyed: false,
         }
     }
@@ -55,50 +39,20 @@ impl<'a> Writer<'a> {
         }
     }
 
-    /// First the parts that no batch of this format takes, of which `lone_at_once` go at once, and then the rest.
-    pub fn groups(&self, mut parts: Vec<Part>, lone_at_once: usize) -> [Groups; 2] {
-        let is_lone = |part: &mut Part| match &part.restore {
-            Some(restore) if restore.to != To::Given => self.format < Format::V6,
-            _ => self.format < Format::V5,
-        };
-        let lone = parts.extract_if(.., is_lone).map(|it| vec![it]).collect();
-        [(lone, lone_at_once), (by_prefix(parts), AT_ONCE)]
-            .map(|(groups, at_once)| Groups { groups, at_once })
-    }
-
-    pub async fn write(&self, group: Vec<Part>) -> Vec<Outcome> {
-        write_together(group, async |parts| self.send(parts).await).await
+    pub fn write(&self, parts: Vec<Part>) -> impl Stream<Item = Outcome> {
+        let write = async |group| write_together(group, async |it| self.send(it).await).await;
+        let groups = stream::iter(by_prefix(parts)).map(write);
+        groups.buffer_unordered(AT_ONCE).flat_map(stream::iter)
     }
 
     async fn send(&self, parts: &[Part]) -> Result<Written, Error> {
-        let make = || {
-            let parts = match self.format < Format::V6 {
-                true => with_ttls(parts, now_ms())?,
-                false => parts.to_vec(),
-            };
-            Ok(match &parts[..] {
-                [part] if part.restore.is_none() || self.format < Format::V6 => part.alone(),
-                _ => Write::batch(parts),
-            })
+        let mut write = match parts {
+            [part] if part.restore.is_none() => part.alone(),
+            _ => Write::batch(parts.to_vec()),
         };
-        self.persist(make).await
-    }
-
-    /// `make` gives each attempt's write.
-    pub async fn persist(&self, make: impl Fn() -> Result<Write, Error>) -> Result<Written, Error> {
-        let key = rand::random::<u128>();
-        let attempt = || async {
-            let mut write = make()?;
-            // With other lifetimes it is another request.
-            let ttl = match &write.action {
-                Action::Put { ttl_seconds, .. } => *ttl_seconds,
-                Action::Batch(parts) => parts.iter().find_map(|it| it.ttl_seconds),
-                _ => None,
-            };
-            let key = format!("rollback-{key:032x}-{}", ttl.unwrap_or(0));
-            write.idempotency_key = self.is_keyed.then_some(key);
-            self.client.write(write).await
-        };
+        let key = || format!("rollback-{:032x}", rand::random::<u128>());
+        write.idempotency_key = self.is_keyed.then(key);
+        let attempt = || self.client.write(write.clone());
         self.patience.persist(attempt).await
     }
 }
@@ -108,22 +62,6 @@ pub fn now_ms() -> u64 {
         .elapsed()
         .unwrap_or_default()
         .as_millis() as u64
-}
-
-/// Below format 6 a write can't name the end of a lifetime, so each attempt is a put with what is left of that.
-fn with_ttls(parts: &[Part], now_ms: u64) -> Result<Vec<Part>, Error> {
-    let mut parts = parts.to_vec();
-    for (place, part) in parts.iter_mut().enumerate() {
-        let given = part.restore.take_if(|it| it.to == To::Given);
-        let left_s = |end_ms: u64| (end_ms / 1000).saturating_sub(now_ms / 1000);
-        let left_s = given.and_then(|it| it.expires_ms).map(left_s);
-        if left_s == Some(0) {
-            let ended = Error::new(Code::VersionMismatch, "its lifetime has ended");
-            return Err(of_part(place, ended.into()).into());
-        }
-        part.ttl_seconds = left_s.map(|it| it.try_into().unwrap_or(u32::MAX));
-    }
-    Ok(parts)
 }
 
 /// Each cut is where neighbours' names have least in common. So if the parts under any prefix fit in one write, they share one.
@@ -262,25 +200,4 @@ async fn a_write_that_is_too_large_is_cut_between_prefixes() {
         6
     );
     assert_eq!(*sent.borrow(), [6, 2, 4]);
-}
-
-#[test]
-fn each_attempt_has_only_what_is_left_of_a_lifetime() {
-    let restore = kedge_core::write::Restore {
-        to: To::Given,
-        unchanged_since: 0,
-        expires_ms: Some(50_000),
-        labels: None,
-        past: Default::default(),
-    };
-    let parts = [
-        Part::put("other", "x"),
-        Part {
-            restore: Some(restore.into()),
-            ..Part::put("token", "x")
-        },
-    ];
-    let ttls = |now_ms| with_ttls(&parts, now_ms).map(|it| [it[0].ttl_seconds, it[1].ttl_seconds]);
-    assert_eq!(ttls(45_000).unwrap(), [None, Some(5)]);
-    assert_eq!(which_part(&ttls(50_000).unwrap_err().message).unwrap().0, 1);
 }

@@ -1,13 +1,13 @@
 //! Making and changing keys.
 
 use bytes::Bytes;
-use kedge_client::{Action, Code, Error, History, KeyChange, KeyInfo, KeyState, KeyVersion, Kind};
-use kedge_core::{format::Format, limits::check_value_len, named::KeyRefusal};
+use kedge_client::{Action, History, KeyChange, KeyInfo, KeyState, KeyVersion, Kind};
+use kedge_core::{limits::check_value_len, named::KeyRefusal};
 use serde_json::json;
 
 use super::{
     key::{Key, check_enabled, check_not_doomed},
-    notes::{self, KeyNote, NEED_LABELS, TAGS},
+    notes::{self, KeyNote, TAGS},
     specs,
     views::{self, DAY_S},
 };
@@ -33,17 +33,14 @@ pub(super) async fn create(call: &Call<'_>, mut input: Input) -> Answer {
     let tags = tags::Change::first(&mut input, &TAGS)?;
     input.finish()?;
     let has_labels = !description.is_empty() || !tags.is_empty();
-    if has_labels || kind.needs_format_5() {
-        call.needs_format_5(NEED_LABELS).await?;
-    }
     let labels = new_labels(&History::default(), Some(&description), &tags)?;
     check_value_len(labels.len())?;
-    // A retry arrives at the same name, and so finishes what a failed attempt began.
+    // A retry arrives at the same name, and so makes no second key.
     let (key, create) = (
         Key::named(call, &uuid(call.identity())),
         KeyChange::Create(kind),
     );
-    let added = if has_labels && call.backend.client.has_format(Format::V6).await? {
+    let added = if has_labels {
         let action = Action::LabelKey {
             labels,
             unchanged_since: 0,
@@ -51,12 +48,7 @@ pub(super) async fn create(call: &Call<'_>, mut input: Input) -> Answer {
         };
         key.change_by(create, action).await?
     } else {
-        let added = key.change(create).await?;
-        if has_labels {
-            let labelled = relabel(call, &key, Some(description.clone()), tags).await;
-            labelled.map_err(|it| after(&format!("the key {} is made", key.id.name), it))?;
-        }
-        added
+        key.change(create).await?
     };
     // It is not read back, since a read can be refused.
     let first = added.map(|it| KeyVersion {
@@ -72,16 +64,6 @@ pub(super) async fn create(call: &Call<'_>, mut input: Input) -> Answer {
         versions: Vec::from_iter(first),
     };
     Ok(views::metadata(&key, &info, &description))
-}
-
-/// A refusal would say that the call did nothing.
-fn after(done: &str, failure: Failure) -> Failure {
-    match failure {
-        Failure::Kedge(error) => Error::from(error)
-            .in_doubt(&format!("{done}, and the next step got"))
-            .into(),
-        other => other,
-    }
 }
 
 pub(super) async fn enable(call: &Call<'_>, input: Input) -> Answer {
@@ -111,7 +93,6 @@ pub(super) async fn enable_rotation(call: &Call<'_>, mut input: Input) -> Answer
 
 pub(super) async fn rotate_every(call: &Call<'_>, input: Input, period_s: u32) -> Answer {
     let key = to_rotate(call, input).await?;
-    call.needs_format_5("rotating on a period").await?;
     key.change(KeyChange::RotateEvery(period_s)).await?;
     Ok(json!({}))
 }
@@ -152,17 +133,7 @@ pub(super) async fn schedule_deletion(call: &Call<'_>, mut input: Input) -> Answ
 /// As in AWS, the key is then disabled.
 pub(super) async fn cancel_deletion(call: &Call<'_>, input: Input) -> Answer {
     let key = Key::to_manage(call, input)?;
-    if call.backend.client.has_format(Format::V6).await? {
-        key.change(KeyChange::CancelDisabled).await?;
-    } else {
-        (key.info().await?.state.doomed_from_s).ok_or(KeyRefusal::NotDoomed)?;
-        key.change(KeyChange::Disable).await?;
-        match key.change(KeyChange::Cancel).await {
-            // Somebody else has just cancelled it, so the key is as this call promises.
-            Err(Failure::Kedge(error)) if error.code == Code::VersionMismatch => {}
-            cancelled => _ = cancelled.map_err(|it| after("the key is disabled", it))?,
-        }
-    }
+    key.change(KeyChange::CancelDisabled).await?;
     Ok(json!({"KeyId": key.id.arn()}))
 }
 
@@ -189,21 +160,12 @@ async fn change_labels(
 ) -> Answer {
     let key = Key::to_manage(call, input)?;
     check_not_doomed(key.info().await?.state)?;
-    relabel(call, &key, description, tags).await?;
-    Ok(json!({}))
-}
-
-async fn relabel(
-    call: &Call<'_>,
-    key: &Key<'_>,
-    description: Option<String>,
-    tags: tags::Change,
-) -> Result<(), Failure> {
     notes::edit(call, &key.id.name, |history| {
         history.revisions.last().ok_or(KeyRefusal::Missing)?;
         new_labels(history, description.as_deref(), &tags)
     })
-    .await
+    .await?;
+    Ok(json!({}))
 }
 
 fn new_labels(

@@ -17,7 +17,6 @@ pub(super) const TAGS: Form = Form {
     value: "TagValue",
     excess: "LimitExceededException",
 };
-pub(super) const NEED_LABELS: &str = "aliases, descriptions, tags or HMAC, RSA and P-384 keys";
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct KeyNote {
@@ -39,19 +38,9 @@ impl Alias {
     }
 }
 
-/// Empty if the name is free, or if the cluster can't have labels yet.
+/// Empty if the name is free.
 pub(super) async fn read(call: &Call<'_>, name: &str) -> Result<History, Failure> {
-    match are_possible(call).await? {
-        true => Ok(fetch(&call.backend.client, name).await?.unwrap_or_default()),
-        false => Ok(History::default()),
-    }
-}
-
-pub(super) async fn are_possible(call: &Call<'_>) -> Result<bool, Failure> {
-    match call.needs_format_5(NEED_LABELS).await {
-        Err(Failure::Unsupported(_)) => Ok(false),
-        result => result.map(|()| true),
-    }
+    Ok(fetch(&call.backend.client, name).await?.unwrap_or_default())
 }
 
 /// `decide` gives the new labels.
@@ -60,7 +49,6 @@ pub(super) async fn edit(
     name: &str,
     decide: impl Fn(&History) -> Result<Bytes, Failure>,
 ) -> Result<(), Failure> {
-    call.needs_format_5(NEED_LABELS).await?;
     let read = || fetch(&call.backend.client, name);
     editing::edit(call.backend, name, read, |it| {
         Ok((labelling(it, &decide)?, ()))
@@ -75,7 +63,6 @@ pub(super) async fn edit_once(
     is_done: impl Fn(&History) -> bool,
     decide: impl Fn(&History) -> Result<Bytes, Failure>,
 ) -> Result<(), Failure> {
-    call.needs_format_5(NEED_LABELS).await?;
     let (subject, read) = (Subject::Key(name.into()), || {
         fetch(&call.backend.client, name)
     });

@@ -138,9 +138,7 @@ pub(super) async fn aliases(call: &Call<'_>, mut input: Input) -> Answer {
     if let Some(key) = only {
         key.info().await?;
     }
-    let Some(page) = alias_names(call, paging.after.clone()).await? else {
-        return Ok(listing("Aliases", (Vec::new(), None)));
-    };
+    let page = alias_names(call, paging.after.clone()).await?;
     let describe = |name: String| async move {
         let alias = Alias::of(&notes::read(call, &name).await?).ok();
         let is_wanted = |it: &Alias| only.as_ref().is_none_or(|key| key.id.name == it.target);
@@ -157,10 +155,7 @@ pub(super) async fn aliases(call: &Call<'_>, mut input: Input) -> Answer {
     Ok(listing("Aliases", paging.fill(page, describe).await?))
 }
 
-async fn alias_names(call: &Call<'_>, after: Option<String>) -> Result<Option<Page>, Failure> {
-    if !notes::are_possible(call).await? {
-        return Ok(None);
-    }
+async fn alias_names(call: &Call<'_>, after: Option<String>) -> Result<Page, Failure> {
     let prefix = ALIAS.into();
     match call
         .backend
@@ -168,7 +163,7 @@ async fn alias_names(call: &Call<'_>, after: Option<String>) -> Result<Option<Pa
         .query(Query::Aliases { prefix, after })
         .await?
     {
-        Found::Names(page) => Ok(Some(page)),
+        Found::Names(page) => Ok(page),
         _ => unreachable!("the client matches answers to queries"),
     }
 }

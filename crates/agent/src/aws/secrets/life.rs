@@ -1,7 +1,7 @@
 //! Deleting and restoring. A delete hides every value, so no interface reads one.
 
 use kedge_client::{Action, Condition, Revise, Values, Write};
-use kedge_core::{revise::MAX_KEPT, write::Outcome};
+use kedge_core::write::Outcome;
 use serde_json::json;
 
 use super::{
@@ -70,30 +70,22 @@ async fn purge(call: &Call<'_>, id: &SecretId) -> Result<(), Failure> {
 
 /// Returns when it was deleted.
 async fn hide(call: &Call<'_>, id: &SecretId) -> Result<u32, Failure> {
-    let edit = |may_hide: bool| {
-        store::edit(call, id, Values::None, move |secret| {
-            let secret = secret.ok_or_else(no_secret)?;
-            let time_s = secret.deleted_s().unwrap_or(now_s() as u32);
-            // Vault's delete alone does not keep a later lifetime from erasing it.
-            let is_unnoted = secret.newest().is_some() && secret.deletion().is_none();
-            if may_hide && (secret.has_live_value() || is_unnoted) {
-                let delete = Action::Revise(Revise::Delete(Some(whole(&secret))));
-                return Ok((Some(delete), (time_s, secret.newest().is_some())));
-            }
-            let note = secret
-                .deleted_s()
-                .is_none()
-                .then(|| noting(secret, Some(time_s)));
-            Ok((note.transpose()?, (time_s, true)))
-        })
-    };
-    // A sequencer of 0.5.0 does nothing if the newest version is destroyed.
-    let (time_s, is_sure) = edit(true).await?;
-    Ok(if is_sure {
-        time_s
-    } else {
-        edit(false).await?.0
+    store::edit(call, id, Values::None, |secret| {
+        let secret = secret.ok_or_else(no_secret)?;
+        let time_s = secret.deleted_s().unwrap_or(now_s() as u32);
+        // Vault's delete alone does not keep a later lifetime from erasing it.
+        let is_unnoted = secret.newest().is_some() && secret.deletion().is_none();
+        if secret.has_live_value() || is_unnoted {
+            let delete = Action::Revise(Revise::Delete(Some(whole(&secret))));
+            return Ok((Some(delete), time_s));
+        }
+        let note = secret
+            .deleted_s()
+            .is_none()
+            .then(|| noting(secret, Some(time_s)));
+        Ok((note.transpose()?, time_s))
     })
+    .await
 }
 
 fn restoring(secret: Secret) -> Result<Option<Action>, Failure> {
@@ -102,13 +94,7 @@ fn restoring(secret: Secret) -> Result<Option<Action>, Failure> {
     } else if secret.newest().is_none() && secret.deletion().is_none() {
         return noting(secret, None).map(Some);
     }
-    // A sequencer of 0.5.0 opens only those that are named.
-    let hidden = secret
-        .deletion()
-        .into_iter()
-        .flat_map(|it| it.numbers.clone());
-    let numbers = hidden.take(MAX_KEPT as usize - 2).chain(whole(&secret));
-    Ok(Some(Action::Revise(Revise::Undelete(numbers.collect()))))
+    Ok(Some(Action::Revise(Revise::Undelete(whole(&secret)))))
 }
 
 fn whole(Secret { history, .. }: &Secret) -> Vec<u64> {

@@ -15,8 +15,6 @@ use crate::{
     editing::{self, PATCH_ATTEMPTS},
 };
 
-const CHANGING: &str = "changing secrets through AWS's protocol";
-
 /// The `SecretId` that is all that is left of the input.
 pub(super) fn named(call: &Call<'_>, mut input: Input) -> Result<SecretId, Failure> {
     let text = input.text("SecretId", 1..=2048).required()?;
@@ -76,7 +74,6 @@ pub(super) async fn edit_once(
     is_done: impl Fn(Secret) -> bool,
     decide: impl Fn(Option<Secret>) -> Result<Option<Action>, Failure>,
 ) -> Result<(), Failure> {
-    call.needs_format_5(CHANGING).await?;
     let read = || call.backend.client.history(&id.stored, Values::None);
     let is_done = |it: &History| is_done(Secret::of(it.clone()));
     let subject = Subject::Secret(id.stored.clone());
@@ -123,7 +120,6 @@ async fn edit_by<T, F: Future<Output = Result<Option<History>, Error>>>(
     read: impl Fn() -> F,
     decide: impl Fn(Option<Secret>) -> Result<(Option<Action>, T), Failure>,
 ) -> Result<T, Failure> {
-    call.needs_format_5(CHANGING).await?;
     editing::edit(call.backend, &id.stored, read, |it| {
         decide(it.map(Secret::of))
     })

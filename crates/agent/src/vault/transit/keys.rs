@@ -4,14 +4,12 @@ use std::collections::BTreeMap;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use kedge_client::{Client, Code, KeyChange, KeyInfo, KeyState, KeyVersion, Kind};
-use kedge_core::format::Format;
 use kedge_core::named::KeyRefusal;
 use kedge_core::named::{Algorithm, ContextUse, DEFAULT_WAIT_SECONDS};
 use kedge_import::vault_backup;
 use serde_json::{Value, json};
 
 use crate::asn1::public_key_pem;
-use crate::creation::create_in_two_writes;
 use crate::vault::{
     answer::{self, Answer, Failure, invalid, missing, refused, time, unsupported},
     fields::Fields,
@@ -41,23 +39,13 @@ pub(super) async fn create(keys: Keys<'_>, name: &str, mut fields: Fields) -> An
     let period_s = rotation_period(&mut fields)?.unwrap_or(0);
     if period_s > 0 && kind.is_generated() {
         return Err(invalid(KeyRefusal::NoPeriod.to_string()));
-    } else if period_s > 0 && !keys.client.has_format_5().await? {
-        return Err(unsupported(
-            "auto_rotate_period before `kedge format raise`",
-        ));
     }
     fields.refuse_rest(&["name"])?;
-    let change = |change| keys.backend.change_key(name, change);
-    let made = match period_s {
-        0 => change(KeyChange::Create(kind)).await.map(drop),
-        _ if keys.client.has_format(Format::V6).await? => {
-            change(KeyChange::CreateRotating(kind, period_s))
-                .await
-                .map(drop)
-        }
-        _ => create_in_two_writes(keys.backend, name, kind, period_s).await,
+    let create = match period_s {
+        0 => KeyChange::Create(kind),
+        _ => KeyChange::CreateRotating(kind, period_s),
     };
-    match made {
+    match keys.backend.change_key(name, create).await {
         // As in Vault, making it again changes nothing.
         Err(error) if error.code == Code::VersionMismatch => {
             let info = keys.client.key(name).await?;
@@ -67,7 +55,7 @@ pub(super) async fn create(keys: Keys<'_>, name: &str, mut fields: Fields) -> An
             }
         }
         Err(error) => Err(error.into()),
-        Ok(()) => changed(keys, name).await,
+        Ok(_) => changed(keys, name).await,
     }
 }
 
@@ -128,11 +116,7 @@ pub(super) async fn configure(keys: Keys<'_>, name: &str, mut fields: Fields) ->
     let allow = fields
         .flag("deletion_allowed")?
         .map(KeyChange::AllowDeletion);
-    let mut period_s = rotation_period(&mut fields)?;
-    // Clients send it unasked, and at format 4 no key has a period to end.
-    if period_s == Some(0) && !keys.client.has_format_5().await? {
-        period_s = None;
-    }
+    let period_s = rotation_period(&mut fields)?;
     if let Some(field) = fields.rest().first() {
         return Err(unsupported(&format!("the setting {field:?}")));
     }

@@ -68,7 +68,6 @@ impl Choice {
     }
 
     /// Only a signature needs the key's kind. As in Vault, it ignores what that kind has no use for.
-    /// What is usual is left out, so that format 4 serves it.
     pub fn method(self, op: KeyOp, kind: Kind) -> Method {
         let (usual, padding) = match op {
             KeyOp::Sign | KeyOp::Verify => {

@@ -13,7 +13,6 @@ use futures_util::{StreamExt, stream};
 use kedge_backup::Saved;
 use kedge_client::{Client, Code, Condition, Error, History, Profile, Values, patiently};
 use kedge_core::{
-    format::Format,
     ids::{AppName, Hash},
     log::Space,
     stages::Note,
@@ -33,7 +32,7 @@ use crate::{
     service::{
         patience::{MAX_RACES, Patience},
         present::present,
-        together::{self, Groups, Writer, kinds, now_ms},
+        together::{Writer, kinds, now_ms},
         with_client,
     },
 };
@@ -41,8 +40,6 @@ use crate::{
 /// Keeps thousands a second going over a 150 ms path.
 const AT_ONCE: usize = 512;
 const CERTIFICATE_LIFETIME: Duration = Duration::from_hours(6);
-/// Below format 6, a lifetime that is put back ends a few seconds later than it did.
-const SAME_END_MS: u64 = 10_000;
 
 #[derive(Args)]
 pub struct Selection {
@@ -152,7 +149,7 @@ impl Selection {
             ),
             (
                 &as_text,
-                "were a SecretBinary, and come as text; run `kedge format raise` and then this again, or put them through AWS's interface",
+                "were a SecretBinary, and come as text; put them through AWS's interface",
             ),
             (
                 &restorable,
@@ -215,10 +212,8 @@ impl Selection {
             Code::Forbidden if name.starts_with('@') => Ok(Fate::Shadowed),
             code => Err(Error::new(code, format!("at {name:?}: {error}"))),
         };
-        let format = together::format(client, &patience).await?;
         let compare = async |name: String| {
-            let compared =
-                patience.persist(|| self.compare(client, format, &name, wanted.get(&name)));
+            let compared = patience.persist(|| self.compare(client, &name, wanted.get(&name)));
             let compared = (compared.await).or_else(|it| judge(&name, it).map(|it| (it, None)))?;
             Ok((name, compared))
         };
@@ -232,17 +227,14 @@ impl Selection {
             return Ok(raced);
         }
 
-        let writer = Writer::new(client, &patience, format);
-        let write = async |group| stream::iter(writer.write(group).await);
+        let writer = Writer::new(client, &patience);
         // Unless one write takes all, the deletes go first, since those secrets may have taken the room.
-        let are_many = fitting(&parts) < parts.len() || format < Format::V5;
+        let are_many = fitting(&parts) < parts.len();
         let deletes = parts
             .extract_if(.., |it| it.removes() && are_many)
             .collect();
-        let turns = [deletes, parts].map(|it| writer.groups(it, AT_ONCE));
-        for Groups { groups, at_once } in turns.into_iter().flatten() {
-            let written = stream::iter(groups).map(&write).buffer_unordered(at_once);
-            let judged = written.flatten().map(|(name, written)| {
+        for parts in [deletes, parts] {
+            let judged = writer.write(parts).map(|(name, written)| {
                 let fate = written.err().map(|it| judge(&name, it)).transpose()?;
                 Ok((name, fate))
             });
@@ -260,7 +252,6 @@ impl Selection {
     async fn compare(
         &self,
         client: &Client,
-        format: Format,
         name: &str,
         wanted: Option<&Wanted>,
     ) -> Result<(Fate, Option<Part>), Error> {
@@ -313,9 +304,7 @@ impl Selection {
             }
         }
         let (mut labels, mut binary) = (None, None);
-        if format >= Format::V6
-            && (wanted.is_binary || (fate == Fate::Created && !wanted.labels.is_empty()))
-        {
+        if wanted.is_binary || (fate == Fate::Created && !wanted.labels.is_empty()) {
             // This read does not find a deleted secret, whose labels a new one does not get.
             let base = client.history(name, Values::None).await?;
             labels = Some(wanted.labels.clone()).filter(|it| base.is_none() && !it.is_empty());
@@ -327,11 +316,12 @@ impl Selection {
         }
         let as_text = (wanted.is_binary && binary.is_none()).then_some(Fate::AsText);
         let has_kind = kinds::is_binary(&all.labels, newest, created_s) == Some(wanted.is_binary);
-        let has_end = match (wanted.expires_ms, all.expires_ms) {
-            (Some(then), Some(now)) if format < Format::V6 => then.abs_diff(now) <= SAME_END_MS,
-            // A rollback puts an end back only to the whole second.
-            (then, now) => now == then || now == then.map(|it| it - it % 1000),
-        };
+        // A rollback puts an end back only to the whole second.
+        let ends = [
+            wanted.expires_ms,
+            wanted.expires_ms.map(|it| it - it % 1000),
+        ];
+        let has_end = ends.contains(&all.expires_ms);
         if has_value
             && has_end
             && let Some(fate) = has_kind.then_some(Fate::Unchanged).or(as_text)

@@ -104,29 +104,13 @@ impl Copier<'_> {
         if policy.dry_run {
             return Ok(fate);
         }
-        let is_in_parts = writes.len() > 1 || here.revisions.iter().any(is_unfinished);
         let mut version = here.version;
         for mut write in writes {
             write.unchanged_since = version;
             version = self.revise(Revise::Amend(write.into())).await?;
         }
         if !to_hide.is_empty() {
-            self.revise(Revise::Delete(Some(to_hide.clone()))).await?;
-        }
-        if is_in_parts {
-            // The last write has opened them, unless a sequencer of release 0.5.0 decided it.
-            let all = self
-                .history(Values::None)
-                .await?
-                .unwrap_or_default()
-                .revisions;
-            let left = all
-                .iter()
-                .filter(|it| is_unfinished(it) && !to_hide.contains(&it.number));
-            let left = Vec::from_iter(left.map(|it| it.number));
-            if !left.is_empty() {
-                self.revise(Revise::Undelete(left)).await?;
-            }
+            self.revise(Revise::Delete(Some(to_hide))).await?;
         }
         Ok(fate)
     }

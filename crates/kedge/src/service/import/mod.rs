@@ -84,14 +84,6 @@ impl Import {
         let entries = match (&self.vault, &self.file) {
             (Some(path), _) if self.history => {
                 client.ready().await?;
-                if client
-                    .format()
-                    .is_some_and(|it| it < kedge_core::format::Format::V5)
-                {
-                    return Err(invalid(
-                        "--history needs format 5; ask an admin to run `kedge format raise`",
-                    ));
-                }
                 let mut secrets = vault::read_histories(path).await?;
                 let all = secrets.iter_mut().map(|(name, it)| (name, it.check()));
                 refuse(&name_and_check(all, &self.prefix)?)?;

@@ -8,7 +8,6 @@ mod report;
 
 use std::{
     collections::BTreeMap,
-    ops::ControlFlow::{Break, Continue},
     process::ExitCode,
     time::{Duration, SystemTime},
 };
@@ -16,14 +15,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures_util::{StreamExt as _, TryStreamExt as _, stream};
-use kedge_client::{
-    Action, Client, Code, Condition, Error, History, Kept, Part, Revise, Values, Write,
-};
+use kedge_client::{Client, Code, Condition, Error, History, Kept, Part, Values};
 use kedge_core::{
-    format::Format,
     query::{CLOCK_SLACK_S, Found, Period, Query},
     revise::{COPIES_FOLDER, Past},
-    stages::Note,
     write::{Restore, To},
 };
 
@@ -33,7 +28,7 @@ use self::{
 };
 use super::{
     patience::Patience,
-    together::{self, Groups, Writer, kinds},
+    together::{Writer, kinds},
 };
 use crate::report::{confirm, count};
 
@@ -59,18 +54,12 @@ pub struct Rollback {
 struct Asker<'a> {
     client: &'a Client,
     patience: Patience,
-    format: Format,
 }
 
 impl Rollback {
     pub async fn run(self, client: &Client, json: bool) -> Result<ExitCode> {
         let patience = Patience::new();
-        let format = together::format(client, &patience).await?;
-        let mut asker = Asker {
-            client,
-            patience,
-            format,
-        };
+        let mut asker = Asker { client, patience };
         let mut plan = asker.plan(&self.prefix, self.to).await?;
         let (shown, writes) = (plan.report(self.to, None), plan.writes().count());
         if self.dry_run || writes == 0 {
@@ -103,11 +92,9 @@ impl Asker<'_> {
             plan.unchanged = are_all.then(|| plan.leaves(&names));
             return Ok(plan);
         }
-        let (names, mut deleted) = (self.names(prefix, listed, usize::MAX).await?.0, Vec::new());
-        if self.format >= Format::V5 {
-            let binned = |prefix, after| Query::Binned { prefix, after };
-            deleted = self.names(prefix, binned, usize::MAX).await?.0;
-        }
+        let binned = |prefix, after| Query::Binned { prefix, after };
+        let (names, _) = self.names(prefix, listed, usize::MAX).await?;
+        let (deleted, _) = self.names(prefix, binned, usize::MAX).await?;
         let all = names.iter().cloned().chain(deleted);
         let mut plan = self.plan_for(all, prefix, time_s).await?;
         plan.unchanged = Some(plan.leaves(&names));
@@ -183,12 +170,6 @@ impl Asker<'_> {
                 history.expires_ms = end_ms;
             }
             let step = step.or(is_too_open.then_some(Step::HideOlder));
-            let step = step.map(|it| match it {
-                Step::Restore(number) if !self.can_restore(&history, number, lifetime) => {
-                    Step::Lost(Loss::NeedsFormat6)
-                }
-                step => step,
-            });
             let kept = kept.filter(|_| !matches!(step, Some(Step::Lost(_))));
             Ok::<_, Error>((name, step, history, past, kept.map(|it| (it, lifetime))))
         };
@@ -203,7 +184,7 @@ impl Asker<'_> {
                 if lifetime != Lifetime::Stays {
                     plan.lifetimes.insert(name.clone(), lifetime);
                 }
-                if !self.keeps_kind(&history, number, step.is_some()) {
+                if !keeps_kind(&history, number, step.is_some()) {
                     plan.as_text.insert(name.clone());
                 }
                 if kinds::is_restaged_since(&history, (time_s, &past), step.is_none()) {
@@ -267,7 +248,7 @@ impl Asker<'_> {
             after: None,
             needs_all,
             clock_s: now_s(),
-            with_pasts: self.format >= Format::V6,
+            with_pasts: true,
         };
         loop {
             let ask = || self.client.query(Query::Timeline(period.clone()));
@@ -313,149 +294,23 @@ impl Asker<'_> {
             now => now? == then,
         };
         // A write helps only if it gives the secret its old kind.
-        let kind = is_binary(history, number).filter(|_| self.keeps_kind(history, number, true));
+        let kind = is_binary(history, number).filter(|_| keeps_kind(history, number, true));
         let is_done = is_same && (kind.is_none() || kind == is_binary(history, now.number));
         Ok(step.filter(|_| !is_done))
     }
 
-    /// Whether one write can make this version current.
-    fn can_restore(&self, history: &History, number: u64, lifetime: Lifetime) -> bool {
-        // † To undelete a value and then write it takes two, and the command may stop between them.
-        self.format >= Format::V6
-            || (numbered(history, number).is_some_and(|it| it.deleted_s.is_none())
-                && takes_a_put(history, lifetime))
-            || (is_hidden_on_top(history, number) && !matches!(lifetime, Lifetime::Becomes(_)))
-    }
-
-    /// Whether the secret is sure to end as a `SecretBinary` if this version was one.
-    fn keeps_kind(&self, history: &History, number: u64, is_written: bool) -> bool {
-        let can_label = || self.format >= Format::V6 && labels_for(history, number).is_some();
-        match is_binary(history, number) {
-            _ if is_hidden_on_top(history, number) => true,
-            Some(true) if is_written => can_label(),
-            Some(true) => is_binary(history, newest(history)) == Some(true),
-            kind => kind.is_some(),
-        }
-    }
-
     async fn carry_out(&self, plan: &Plan, time_s: u32) -> Outcomes {
-        let writer = Writer::new(self.client, &self.patience, self.format).keyed();
-        let prepare = async |(name, (step, history)): (&str, &(Step, History))| {
-            let is_undelete = matches!(*step, Step::Restore(it) if is_hidden_on_top(history, it));
+        let parts = plan.writes().map(|(name, (step, history))| {
             let past = plan.pasts.get(name).cloned().unwrap_or_default();
-            let prepared = match self.part(name, *step, history, (time_s, past)).await {
-                Ok(_) if is_undelete && self.format < Format::V6 => {
-                    self.undelete(&writer, name, history).await.map(Break)
-                }
-                Ok(_) if *step == Step::Delete && self.format < Format::V6 => {
-                    let all = Revise::whole(newest(history), history.version);
-                    let action = Action::Revise(Revise::Delete(Some(all)));
-                    let write = Write::new(name, action, Condition::Always);
-                    let written = writer.persist(|| Ok(write.clone())).await;
-                    written.map(|it| Break(it.version))
-                }
-                part => part.map(Continue),
-            };
-            (name.to_owned(), prepared)
-        };
-        let (mut outcomes, mut parts) = (Outcomes::new(), Vec::new());
-        let mut prepared = stream::iter(plan.writes())
-            .map(prepare)
-            .buffer_unordered(AT_ONCE);
-        while let Some((name, part)) = prepared.next().await {
-            match part {
-                Ok(Continue(part)) => parts.push(part),
-                Ok(Break(version)) => _ = outcomes.insert(name, Ok(version)),
-                Err(error) => _ = outcomes.insert(name, Err(error)),
-            }
-        }
-        for Groups { groups, at_once } in writer.groups(parts, AT_ONCE) {
-            let written = stream::iter(groups).map(|it| writer.write(it));
-            outcomes.extend(written.buffer_unordered(at_once).concat().await);
-        }
+            part(name, *step, history, (time_s, past))
+        });
+        let writer = Writer::new(self.client, &self.patience).keyed();
+        let mut outcomes: Outcomes = writer.write(parts.collect()).collect().await;
         // A write that found nothing to do did not find the secret of the plan.
         for outcome in outcomes.values_mut().filter(|it| matches!(it, Ok(0))) {
-            *outcome = Err(changed());
+            *outcome = Err(Error::new(Code::VersionMismatch, "its history has changed"));
         }
         outcomes
-    }
-
-    /// Below format 6 it must name the versions that went with the whole secret.
-    async fn undelete(
-        &self,
-        writer: &Writer<'_>,
-        name: &str,
-        history: &History,
-    ) -> Result<u64, Error> {
-        let (note, all) = (
-            Note::of(&history.labels).unwrap_or_default(),
-            &history.revisions,
-        );
-        let deletion = all.last().and_then(|it| note.deletion_at(it.version));
-        let is_binned = self.history(name, Values::None).await?.version == 0;
-        let binned_s = all.iter().filter_map(|it| it.deleted_s).max();
-        let went_along = |it: &&Kept| {
-            it.number == newest(history)
-                || deletion.is_some_and(|whole| whole.numbers.contains(&it.number))
-                || (deletion.is_none() && is_binned && it.deleted_s == binned_s)
-        };
-        let numbers = all.iter().filter(went_along).map(|it| it.number).collect();
-        let write = Write::new(
-            name,
-            Action::Revise(Revise::Undelete(numbers)),
-            Condition::Absent,
-        );
-        Ok(writer.persist(|| Ok(write.clone())).await?.version)
-    }
-
-    /// The one write that takes this step.
-    async fn part(
-        &self,
-        name: &str,
-        step: Step,
-        history: &History,
-        (time_s, past): (u32, Past),
-    ) -> Result<Part, Error> {
-        let has_format_6 = self.format >= Format::V6;
-        // No condition of an earlier format tells one hidden version from another.
-        if !has_format_6
-            && current(history).is_none()
-            && self.history(name, Values::Writers).await?.version != history.version
-        {
-            return Err(changed());
-        }
-        let (to, value, labels) = match step {
-            Step::Restore(number) if is_hidden_on_top(history, number) => {
-                (To::Kept(number), None, None)
-            }
-            Step::Restore(number) if has_format_6 => {
-                let labels = labels_for(history, number);
-                let noted = is_binary(history, number)
-                    .and_then(|_| kinds::noting_put_back(history, labels.as_ref(), time_s));
-                (To::Kept(number), None, noted.or(labels))
-            }
-            Step::Restore(number) => {
-                let value = self.value(name, number).await?.ok_or_else(changed)?;
-                (To::Given, Some(value), None)
-            }
-            Step::Delete => (To::Deleted, None, None),
-            Step::HideOlder => (To::Same, None, None),
-            _ => (To::Hidden, None, None),
-        };
-        let restore = Restore {
-            to,
-            unchanged_since: history.version,
-            expires_ms: history.expires_ms,
-            labels,
-            past,
-        };
-        let condition =
-            current(history).map_or(Condition::Absent, |it| Condition::Version(it.version));
-        Ok(Part {
-            value,
-            condition,
-            ..Part::restore(name, restore)
-        })
     }
 
     async fn history(&self, name: &str, values: Values) -> Result<History, Error> {
@@ -469,6 +324,41 @@ impl Asker<'_> {
     }
 }
 
+/// The one write that takes this step.
+fn part(name: &str, step: Step, history: &History, (time_s, past): (u32, Past)) -> Part {
+    let (to, labels) = match step {
+        Step::Restore(number) if is_hidden_on_top(history, number) => (To::Kept(number), None),
+        Step::Restore(number) => {
+            let labels = labels_for(history, number);
+            let noted = is_binary(history, number)
+                .and_then(|_| kinds::noting_put_back(history, labels.as_ref(), time_s));
+            (To::Kept(number), noted.or(labels))
+        }
+        Step::Delete => (To::Deleted, None),
+        Step::HideOlder => (To::Same, None),
+        _ => (To::Hidden, None),
+    };
+    let restore = Restore {
+        to,
+        unchanged_since: history.version,
+        expires_ms: history.expires_ms,
+        labels,
+        past,
+    };
+    let condition = current(history).map_or(Condition::Absent, |it| Condition::Version(it.version));
+    Part::restore(name, restore).only_if(condition)
+}
+
+/// Whether the secret is sure to end as a `SecretBinary` if this version was one.
+fn keeps_kind(history: &History, number: u64, is_written: bool) -> bool {
+    match is_binary(history, number) {
+        _ if is_hidden_on_top(history, number) => true,
+        Some(true) if is_written => labels_for(history, number).is_some(),
+        Some(true) => is_binary(history, newest(history)) == Some(true),
+        kind => kind.is_some(),
+    }
+}
+
 fn judge(time_s: u32) -> Judge {
     Judge {
         time_s,
@@ -477,23 +367,12 @@ fn judge(time_s: u32) -> Judge {
     }
 }
 
-fn changed() -> Error {
-    Error::new(Code::VersionMismatch, "its history has changed")
-}
-
 fn newest(history: &History) -> u64 {
     history.revisions.last().map_or(0, |it| it.number)
 }
 
 fn numbered(history: &History, number: u64) -> Option<&Kept> {
     history.revisions.iter().find(|it| it.number == number)
-}
-
-/// One that AWS's interface may have deleted takes none with a lifetime. The history has the end that it is to get.
-fn takes_a_put(history: &History, lifetime: Lifetime) -> bool {
-    let note = Note::of(&history.labels).unwrap_or_default();
-    let is_restorable = |it| note.is_restorable(it, !matches!(lifetime, Lifetime::Becomes(_)));
-    history.expires_ms.is_none() || !history.revisions.last().is_some_and(is_restorable)
 }
 
 /// It then only has to be undeleted.
@@ -558,25 +437,4 @@ fn a_time_is_never_guessed_at() {
     ] {
         assert!(parse_time(unclear).is_err(), "{unclear}");
     }
-}
-
-#[test]
-fn a_hidden_secret_that_aws_made_takes_no_put_with_a_lifetime() {
-    let takes = |expires_ms| {
-        let note = Note {
-            creation: Some("token".into()),
-            ..Note::default()
-        };
-        let history = History {
-            revisions: vec![Kept {
-                deleted_s: Some(5),
-                ..Kept::default()
-            }],
-            labels: note.within(&[]).unwrap(),
-            expires_ms,
-            ..History::default()
-        };
-        takes_a_put(&history, Lifetime::Becomes(expires_ms))
-    };
-    assert_eq!([None, Some(9000)].map(takes), [true, false]);
 }

@@ -32,7 +32,6 @@ pub enum Loss {
     Erased,
     Ended,
     Damaged,
-    NeedsFormat6,
     /// An import at this later time has brought the version that another store had.
     Imported(u32),
     /// These four may be as they were.
@@ -388,9 +387,6 @@ impl Loss {
             Self::Erased => "a delete or its lifetime has erased it since",
             Self::Ended => "the lifetime that it had then is over",
             Self::Damaged => "no disk has that version's value any more",
-            Self::NeedsFormat6 => {
-                "the secret or that version is deleted; undelete it, or ask an admin to run `kedge format raise`, and run this again"
-            }
             Self::PerhapsErased => "a delete has erased it since, if it existed then",
             Self::PerhapsHidden => "nothing tells whether it was hidden then",
             Self::Misdated => {
