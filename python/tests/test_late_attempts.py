@@ -5,7 +5,9 @@ import os
 import signal
 import socket
 import subprocess
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
+from http.client import HTTPConnection
+from pathlib import Path
 
 import conftest
 import kedge
@@ -126,18 +128,35 @@ def test_transits_restore_takes_the_way_of_all_writes(mover, folder, tmp_path, t
     assert " 403 " in calls.ask(tmp_path, *call)
 
 
-def test_an_agent_sends_no_write_that_it_cannot_note(
+def test_a_token_in_a_read_only_folder_stops_no_write_and_lets_no_repeat_in(
     cluster, folder, tmp_path
 ):
     calls.admin(cluster, f"app create app-{folder}")
     calls.admin(cluster, f"app issue app-{folder} --write --out {tmp_path}/new.toml")
-    (tmp_path / "s.calls").mkdir()
-    call = json.loads(json.dumps(calls.CALLS["aws"]).replace("NAME", folder))
-    for profile in (None, tmp_path / "new.toml"):
+    (tmp_path / "token").write_text("token")
+    (tmp_path / "token").chmod(0o600)
+    port, spares = reserved_port(), set()
+
+    def put(profile):
+        # Not even root can make a file in this folder.
+        options = [f"--listen=127.0.0.1:{port}", "--token-file=/proc/self/fd/0"]
+        command = [KEDGE, "--profile", profile, "agent", *options]
         with (
-            agent_for(cluster, "--socket", tmp_path / "s", profile=profile) as url,
-            kedge.Client.agent(url, timeout=PATIENCE) as client,
+            (tmp_path / "token").open() as token,
+            running(*command, stdin=token, stdout=subprocess.PIPE) as agent,
+            closing(HTTPConnection("127.0.0.1", port)) as link,
         ):
-            client.list()
-            assert " 503 " in calls.ask(tmp_path, *call)
-            assert not client.list(folder).secrets
+            agent.stdout.readline()
+            headers = {"Authorization": "Bearer token", "Idempotency-Key": folder}
+            link.request("PUT", f"/v1/secrets/{folder}", "value", headers)
+            status = link.getresponse().status
+            files = (it.resolve() for it in Path(f"/proc/{agent.pid}/fd").iterdir())
+            spares.update(it for it in files if it.suffix == ".calls")
+            return status
+
+    try:
+        assert put(cluster["apps"]["demo"]["profile"]) == 200
+        assert put(tmp_path / "new.toml") == 403
+    finally:
+        for spare in spares:
+            spare.unlink()

@@ -57,6 +57,7 @@ pub use crate::{
     duties::Duties,
     folders::Rendering,
     listener::Listener,
+    repeats::CallsFile,
     vault::mounts::{Mount, Mounts},
 };
 use listener::Caller;
@@ -77,13 +78,12 @@ pub async fn serve(
     client: Client,
     caching: Caching,
     mounts: Mounts,
+    calls: Option<CallsFile>,
     stop: impl Future,
 ) {
     let (stopping, stopped) = watch::channel(false);
-    let repeats = Repeats::new(
-        &client,
-        listeners.iter().rev().find_map(Listener::file_for_calls),
-    );
+    let usual = listeners.iter().rev().find_map(Listener::file_for_calls);
+    let repeats = Repeats::new(&client, calls.or(usual.map(CallsFile::with_spare)));
     let agent = Arc::new(Agent {
         backend: Backend::new(client, caching, repeats, stopped.clone()),
         mounts,

@@ -3,13 +3,14 @@
 mod id;
 mod notes;
 
-use std::{collections::HashMap, path::PathBuf, time::Duration};
+use std::{collections::HashMap, time::Duration};
 
 use kedge_client::{Client, Code, Error, surroundings::uptime};
 use kedge_core::limits::IDEMPOTENCY_WINDOW;
 use parking_lot::Mutex;
 
 pub(crate) use self::id::CallId;
+pub use self::notes::CallsFile;
 use self::notes::{CALLS, Note, Notes};
 
 /// Vault's library waits a minute for an answer, and then a few seconds more. After this one refusal frees the path.
@@ -34,11 +35,8 @@ struct Call {
 
 impl Repeats {
     /// With the calls that an earlier agent has noted in `file`.
-    pub fn new(client: &Client, file: Option<PathBuf>) -> Self {
-        let noted = file.iter().flat_map(|path| {
-            let warn = |error: &_| tracing::warn!("cannot read {path:?}: {error}");
-            notes::read(path).inspect_err(warn).unwrap_or_default()
-        });
+    pub fn new(client: &Client, file: Option<CallsFile>) -> Self {
+        let noted = file.iter().flat_map(CallsFile::read);
         let older = noted.filter_map(|Note { id, app, at }| {
             let (client, open, at) = (client.for_one_app(Some(&app)), 0, at?);
             Some((
@@ -109,8 +107,7 @@ impl Repeats {
         {
             // † Or its repeat could enter the app of the next agent in this place.
             self.end(id, 1, true).await;
-            let why =
-                "this agent can't write its file `….calls`, so it sent nothing; its log says why";
+            let why = "this agent can't note the call in its --calls-file, so it sent nothing; its log says why";
             return Err(Error::new(Code::Unavailable, why));
         }
         Ok(())

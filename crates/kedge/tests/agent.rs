@@ -152,3 +152,21 @@ fn what_aws_clients_store_outlasts_a_restart() {
     assert_eq!(described["KeyMetadata"]["Description"], "cards");
     assert_eq!(get(&curl, "AWSPENDING"), "next");
 }
+
+#[test]
+fn an_agent_sends_no_write_that_it_cannot_note() {
+    let cluster = Cluster::start();
+    let (mut command, socket) = (cluster.kedge("demo"), cluster.path("agent.sock"));
+    command.args(["agent", "--socket"]).arg(&socket);
+    command.arg("--calls-file").arg(cluster.path("later/calls"));
+    let _running = Running::start(&mut command, &cluster.path("agent.log"));
+    let agent = Curl::through(&socket);
+    wait_until("the agent", || agent.get("db").status == 404);
+    let refused = agent.request("POST", "/v1/secret/data/db", &[], br#"{"data": {}}"#);
+    assert_eq!(refused.status, 503);
+    assert!(String::from_utf8_lossy(&refused.body).contains("--calls-file"));
+    assert_eq!(agent.get("db").status, 404);
+
+    std::fs::create_dir(cluster.path("later")).unwrap();
+    vault(&agent, "data/db", json!({"data": {}}));
+}

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 /// The same for each attempt at a call.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[cfg_attr(test, derive(Default))]
 pub(crate) struct CallId {
     hash: [u8; 16],
     /// Otherwise it is that of any call with the same method and path.

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, env, net::SocketAddr, path::PathBuf, time::Dura
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
-use kedge_agent::{Caching, Duties, Listener, Mount, Mounts, Rendering, kubernetes};
+use kedge_agent::{Caching, CallsFile, Duties, Listener, Mount, Mounts, Rendering, kubernetes};
 use kedge_client::{Client, Profile};
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
@@ -27,6 +27,9 @@ pub struct Agent {
     /// Holds the token that --listen requires of callers; made if it is missing
     #[arg(long, value_name = "FILE", requires = "listen")]
     token_file: Option<PathBuf>,
+    /// Where it notes the writes that may be repeated, for its own restart [default: beside the socket or token file, or else in /dev/shm]
+    #[arg(long, value_name = "FILE", conflicts_with = "once")]
+    calls_file: Option<PathBuf>,
     // Keeps etcd's Secrets under a key that never leaves the cluster. Off, since an API server then can't start while Kedge
     // is down. Turn it on beside an API server whose cluster does not run Kedge. See journal/kubernetes-kms.md.
     /// Be the KMS v2 provider of a Kubernetes API server, on this Unix socket
@@ -174,7 +177,8 @@ impl Agent {
                 _ = interrupt.recv() => {}
             }
         };
-        kedge_agent::serve(listeners, client, caching, mounts, stop).await;
+        let calls = self.calls_file.map(CallsFile::only);
+        kedge_agent::serve(listeners, client, caching, mounts, calls, stop).await;
         Ok(())
     }
 }
