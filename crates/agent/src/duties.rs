@@ -29,7 +29,7 @@ use tokio::{
 use crate::{
     answers,
     folders::{News, Rendering},
-    telling::{Behind, Novelty, Service},
+    telling::{Novelty, Service},
 };
 
 /// A fleet's pings must stay far fewer than its requests.
@@ -54,7 +54,7 @@ pub struct Duties {
 struct Health {
     /// Why the cluster does not serve the agent, and then why each folder is not current.
     troubles: Mutex<Vec<Option<String>>>,
-    is_service_behind: Mutex<Behind>,
+    is_service_behind: AtomicBool,
     served: Gauge,
     stale_folders: Gauge,
     renders: Counter,
@@ -140,7 +140,7 @@ impl Duties {
             });
         }
         let untold = health.untold.clone();
-        let is_behind = move |it| *health.is_service_behind.lock() = it;
+        let is_behind = move |it| health.is_service_behind.store(it, Relaxed);
         tasks.spawn(service.keep_told(news, move || _ = untold.inc(), is_behind));
         tasks
     }
@@ -226,11 +226,9 @@ impl Health {
         let (health, serving) = (self.clone(), self.clone());
         let is_ready = move || {
             health.serves()?;
-            match *health.is_service_behind.lock() {
-                Behind::No => Ok(()),
-                Behind::Yes => {
-                    Err("the service has not been told of a change; its log says why".into())
-                }
+            match health.is_service_behind.load(Relaxed) {
+                false => Ok(()),
+                true => Err("the service has not been told of a change; its log says why".into()),
             }
         };
         // A service that waits for its agent can't have been told yet, so it asks `/servingz`.

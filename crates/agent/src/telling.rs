@@ -39,19 +39,11 @@ pub(crate) struct Service {
 pub(crate) enum Novelty {
     /// Also if a file was only put back, or a command that removes one would never rest.
     Known,
-    /// The service may not run yet, and may be waiting for the agent to be ready.
+    /// The service may not run yet.
     First {
         replaced_files: bool,
     },
     Change,
-}
-
-/// Whether a service is left with secrets that have been replaced.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Behind {
-    #[default]
-    No,
-    Yes,
 }
 
 /// Ends all that a command has started, unless the command ended by itself.
@@ -77,15 +69,15 @@ impl Service {
         format!("{:.16}", Hash::of("kedge service", &(pid_file, command)))
     }
 
-    /// `is_behind` hears how things stand after each try.
+    /// `is_behind` hears after each try whether the service is left with secrets that have been replaced.
     pub async fn keep_told(
         self,
         mut news: mpsc::UnboundedReceiver<(Untold, Novelty)>,
         failed: impl Fn(),
-        is_behind: impl Fn(Behind),
+        is_behind: impl Fn(bool),
     ) {
         let (mut untold, mut pause, name) = (BTreeMap::new(), FIRST_PAUSE, self.name());
-        let (mut owes_signal, mut owes_command, mut behind) = (false, false, Behind::No);
+        let (mut owes_signal, mut owes_command, mut behind) = (false, false, false);
         // The uptime of the last change whose signal found no process.
         let mut unheard_at = None;
         let has_failed = |result: Result<()>| {
@@ -102,8 +94,7 @@ impl Service {
                     if count == 0 {
                         return;
                     }
-                    let each = heard.iter().map(|(it, novelty)| self.has_older_than(it, *novelty));
-                    behind = each.fold(behind, Behind::max);
+                    behind |= heard.iter().any(|(it, novelty)| self.has_older_than(it, *novelty));
                     if heard.iter().any(|it| it.1 != Novelty::Known) {
                         (owes_signal, owes_command, pause) = (true, true, FIRST_PAUSE);
                     }
@@ -120,13 +111,13 @@ impl Service {
                 () = sleep(FIRST_PAUSE), if unheard_at.is_some() && !owes_signal && !owes_command => {
                     if let Some(start) = self.start() {
                         owes_signal = unheard_at.take() >= Some(start);
-                        behind = if owes_signal { Behind::Yes } else { Behind::No };
+                        behind = owes_signal;
                     }
                 }
             }
             if owes_signal {
                 let sent = self.send_signal();
-                if let (Ok(is_heard), Behind::Yes) = (&sent, behind) {
+                if let (Ok(is_heard), true) = (&sent, behind) {
                     unheard_at = (!is_heard).then(uptime);
                 }
                 owes_signal = has_failed(sent.map(drop));
@@ -140,9 +131,9 @@ impl Service {
                 std::mem::take(&mut untold)
                     .into_values()
                     .for_each(|it| it.told(&name));
-                behind = Behind::No;
+                behind = false;
             }
-            if behind == Behind::Yes {
+            if behind {
                 untold.values().for_each(|it| it.note_failure(&name));
             }
             is_behind(behind);
@@ -150,17 +141,17 @@ impl Service {
     }
 
     /// Whether it runs with older files, as far as can be told.
-    fn has_older_than(&self, files: &Untold, novelty: Novelty) -> Behind {
+    fn has_older_than(&self, files: &Untold, novelty: Novelty) -> bool {
         let could_have = match novelty {
-            Novelty::Known => return Behind::No,
-            Novelty::Change => return Behind::Yes,
+            Novelty::Known => return false,
+            Novelty::Change => return true,
             Novelty::First { replaced_files } => replaced_files || files.is_change_to(&self.name()),
         };
         let runs = |pid| test_kill_process(pid) != Err(Errno::SRCH);
         match &self.signal {
-            None if could_have || files.has_failed(&self.name()) => Behind::Yes,
-            Some((_, file)) if could_have && process_in(file).is_ok_and(runs) => Behind::Yes,
-            _ => Behind::No,
+            // † Nothing shows that it has yet to start, so it may be running with the old files.
+            None => could_have || files.has_failed(&self.name()),
+            Some((_, file)) => could_have && process_in(file).is_ok_and(runs),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use crate::common::{Cluster, Curl, Running, wait_for, wait_until};
+use crate::common::{Cluster, Curl, Run, Running, wait_for, wait_until};
 use serde_json::{Value, json};
 
 fn agent(cluster: &Cluster, options: &[&str]) -> (Running, Curl) {
@@ -169,4 +169,27 @@ fn an_agent_sends_no_write_that_it_cannot_note() {
 
     std::fs::create_dir(cluster.path("later")).unwrap();
     vault(&agent, "data/db", json!({"data": {}}));
+}
+
+#[test]
+fn a_failed_first_notice_fails_readyz_and_not_servingz() {
+    let cluster = Cluster::start();
+    let render = format!("--render=db/={}", cluster.path("files").display());
+    let direct = cluster.curl("demo", 0);
+    direct.put("db/password", "old").ok();
+    let mut once = cluster.kedge("demo");
+    once.args(["agent", &render, "--once"]).run().ok();
+    direct.put("db/password", "new").ok();
+
+    let (port, tried) = (crate::common::free_port(), cluster.path("tried"));
+    let metrics = format!("--metrics=127.0.0.1:{port}");
+    let fail = format!("--on-change=touch '{}'; false", tried.display());
+    let _running = agent(&cluster, &[&render, &metrics, &fail]);
+    let passes = |page| {
+        let url = format!("http://127.0.0.1:{port}/{page}");
+        let mut curl = std::process::Command::new("curl");
+        curl.args(["-fs", "--noproxy", "*", &url]).run().code == Some(0)
+    };
+    wait_until("its first try", || tried.exists() && passes("servingz"));
+    assert!(!passes("readyz"));
 }

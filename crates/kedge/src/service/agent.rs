@@ -81,7 +81,7 @@ pub struct Agent {
     once: bool,
     // Lets probes and Prometheus see the agent. Off, since the port asks for no token. Turn it on in a pod, or on a private
     // address. See journal/switches-that-stay-off.md.
-    /// Serve /metrics, /readyz and /healthz here, to anyone
+    /// Serve /metrics, /readyz, /servingz and /healthz here, to anyone
     #[arg(long, value_name = "ADDRESS:PORT")]
     metrics: Option<SocketAddr>,
 }
