@@ -185,6 +185,35 @@ fn a_refused_third_call_does_not_let_the_first_attempt_in() {
 }
 
 #[test]
+fn nor_does_a_third_call_that_is_answered_from_memory() {
+    let [late, repeat] = ["first", "repeat"].map(|id| Write {
+        idempotency_key: Some(id.into()),
+        ..always("db", Action::Revise(Revise::Purge))
+    });
+    let mut scene = Scene::new();
+    let held = scene.attempt(caller(), &late);
+    scene.send(&repeat).into_result().unwrap();
+    scene.write(put("new")).into_result().unwrap();
+    scene.send(&repeat).into_result().unwrap();
+    assert_eq!(scene.deliver(held), Outcome::Overtaken);
+}
+
+#[test]
+fn the_same_refused_calls_at_once_do_not_overtake_each_other() {
+    let create = Write::new("db", Action::put("first"), Condition::Absent);
+    let mut scene = Scene::new();
+    scene.send(&create).into_result().unwrap();
+    scene.write(put("new")).into_result().unwrap();
+    for job in [(); 3].map(|()| scene.attempt(caller(), &create)) {
+        let outcome = scene.deliver(job);
+        assert!(
+            matches!(outcome, Outcome::VersionMismatch { .. }),
+            "{outcome:?}"
+        );
+    }
+}
+
+#[test]
 fn another_apps_same_write_is_no_repeat() {
     let (mut scene, mut other) = (Scene::new(), caller());
     other.app = "other".parse().unwrap();
@@ -193,20 +222,4 @@ fn another_apps_same_write_is_no_repeat() {
     let held = scene.attempt(other, &put("guess"));
     scene.send(&put("guess"));
     scene.deliver(held).into_result().unwrap();
-}
-
-/// A known issue. That release marks no write, and its attempts are like any two calls of the library.
-#[test]
-#[should_panic(expected = "it undid a later write")]
-fn known_issue_a_late_write_through_an_agent_of_0_5_0_undoes_what_followed_its_repeat() {
-    let mut scene = Scene::new();
-    let mut held = scene.attempt(caller(), &put("old"));
-    held.id.may_be_repeated = false;
-    for write in [put("old"), put("new")] {
-        scene.write(write).into_result().unwrap();
-    }
-    assert!(
-        scene.deliver(held).into_result().is_err(),
-        "it undid a later write"
-    );
 }

@@ -176,7 +176,7 @@ impl Draft {
             request: [0; 16],
             outcome: Outcome::IdTooOld,
         };
-        let effects = self.overlay.open_len();
+        let (effects, version) = (self.overlay.open_len(), self.header.version);
         if let Some(job) = &forwarded.job {
             let app = facts
                 .policy
@@ -206,8 +206,7 @@ impl Draft {
                 },
             };
             if earlier.is_none() && job.id.may_be_repeated {
-                self.repeats.forget_through(facts.receipts_since);
-                (self.repeats).note(&receipt, self.header.height + 1, self.header.version);
+                self.note_repeatable((job, app_id), &receipt, version, facts);
             }
         }
         if let Outcome::Done { version } | Outcome::Added { version, .. } = receipt.outcome

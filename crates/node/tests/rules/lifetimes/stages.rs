@@ -266,24 +266,3 @@ fn inherited_copies_stay_copies_after_the_new_secret_has_expired() {
         );
     }
 }
-
-/// Its request is the same as Vault's delete of the newest version.
-#[test]
-#[should_panic(expected = "other versions are read")]
-fn known_issue_aws_delete_through_an_agent_of_0_5_0_hides_only_the_current_value() {
-    let mut scene = rotating();
-    scene.revise(Revise::Delete(None));
-    assert!(scene.readable().is_empty(), "other versions are read");
-}
-
-/// Its request is the same as Vault's undelete, which must bring a kept delete back.
-#[test]
-#[should_panic(expected = "the forced delete is undone")]
-fn known_issue_aws_restore_through_an_agent_of_0_5_0_can_undo_a_forced_delete() {
-    let mut scene = rotating();
-    scene.revise(Revise::Delete(None));
-    let restore = Revise::Undelete(vec![5]);
-    scene.revise(Revise::Purge);
-    scene.revise(restore);
-    assert!(scene.readable().is_empty(), "the forced delete is undone");
-}

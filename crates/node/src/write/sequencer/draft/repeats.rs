@@ -22,43 +22,38 @@ const MARK: [u8; 4] = *b"\xffRep";
 #[derive(Default)]
 pub(super) struct Repeats(HashMap<[u8; 16], Last>);
 
+#[derive(Default)]
 struct Last {
     /// It was decided at this height or below.
     height: u64,
     /// No change up to this version came after it.
     version: u64,
+    /// An earlier decision at this height was followed by a change, which no such request has undone.
+    undone_at: u64,
 }
 
 impl Repeats {
     pub fn new<'a>(receipts: impl Iterator<Item = &'a Receipt>, height: u64) -> Self {
-        let mut repeats = Self::default();
-        receipts.for_each(|receipt| repeats.note(receipt, height, 0));
-        repeats
-    }
-
-    pub fn note(&mut self, receipt: &Receipt, height: u64, version: u64) {
-        let counts = binds(receipt) && receipt.outcome != Outcome::Overtaken;
-        if counts && receipt.request.starts_with(&MARK) {
-            let last = self
-                .0
-                .entry(receipt.request)
-                .or_insert(Last { height, version });
-            last.height = height;
-            // † A refused one has not put the value back, so what came before it can still be undone.
-            if receipt.outcome.into_result().is_ok() {
-                last.version = version;
-            }
-        }
+        let requests = receipts.filter(|it| counts(it)).map(|it| it.request);
+        let last = || Last {
+            height,
+            ..Last::default()
+        };
+        Self(requests.map(|it| (it, last())).collect())
     }
 
     /// No write that was born below `height` is taken any more. It looks only once the table is full.
-    pub fn forget_through(&mut self, height: u64) {
+    fn forget_through(&mut self, height: u64) {
         if self.0.len() == self.0.capacity() {
             self.0.retain(|_, it| it.height > height);
             self.0.shrink_to(2 * self.0.len());
             self.0.reserve(self.0.len());
         }
     }
+}
+
+fn counts(receipt: &Receipt) -> bool {
+    binds(receipt) && receipt.outcome != Outcome::Overtaken && receipt.request.starts_with(&MARK)
 }
 
 /// For [`Receipt::request`]. It covers the app, or one app could test what another has written.
@@ -95,9 +90,48 @@ impl Draft {
     pub(super) fn is_overtaken(&self, job: &ClientWrite, app: AppId, facts: &Facts<'_>) -> bool {
         let last = (job.id.may_be_repeated)
             .then(|| self.repeats.0.get(&request_of(job, app, &self.digest_key)));
-        let Some(last) = last.flatten().filter(|it| it.height > job.id.birth) else {
-            return false;
+        last.flatten().is_some_and(|last| {
+            last.undone_at > job.id.birth
+                || (last.height > job.id.birth && self.has_changed_since(last, job, app, facts))
+        })
+    }
+
+    /// `version` was the last before its decision.
+    pub(super) fn note_repeatable(
+        &mut self,
+        (job, app): (&ClientWrite, AppId),
+        receipt: &Receipt,
+        version: u64,
+        facts: &Facts<'_>,
+    ) {
+        self.repeats.forget_through(facts.receipts_since);
+        if !counts(receipt) {
+            return;
+        }
+        let has_applied = receipt.outcome.into_result().is_ok() && self.header.version > version;
+        let undone_at = match self.repeats.0.get(&receipt.request) {
+            // † One that is refused, or answered from memory, has not put the value back.
+            Some(last) if !has_applied => match self.has_changed_since(last, job, app, facts) {
+                true => last.height,
+                false => last.undone_at,
+            },
+            _ => 0,
         };
+        let last = Last {
+            height: self.header.height + 1,
+            version: self.header.version,
+            undone_at,
+        };
+        self.repeats.0.insert(receipt.request, last);
+    }
+
+    fn has_changed_since(
+        &self,
+        last: &Last,
+        job: &ClientWrite,
+        app: AppId,
+        facts: &Facts<'_>,
+    ) -> bool {
         Verb::each(&job.hashed.write).any(|(verb, name)| {
             let key = match verb {
                 Verb::Key(_) => Key::named(app, name),
