@@ -286,12 +286,6 @@ fn only_notes_a_delete(old: &Record, labels: &[u8], amendment: &Amendment) -> bo
         })
 }
 
-/// An import of release 0.5.0 leaves no note. A later one knows its copy by an effect after the newest version's, which stores these.
-pub(super) fn closing_labels(amendment: &Amendment) -> Option<Bytes> {
-    (amendment.copied.is_some() && Note::of(&amendment.labels).is_none())
-        .then(|| amendment.labels.clone())
-}
-
 /// The records that lead from this one to `end`, each with what it brings. Until the last, the former newest revision
 /// stays on top and the new ones are hidden, so watchers learn of one change.
 fn steps(mut record: Record, brought: Brought, end: Record) -> Vec<(Record, Bytes)> {

@@ -14,7 +14,7 @@ use kedge_core::{
 
 use kedge_store::Usage;
 
-use super::{Draft, Facts, amend, bin, restores, revisions::Edit};
+use super::{Draft, Facts, bin, restores, revisions::Edit};
 use crate::{HashedWrite, message::ClientWrite};
 
 pub(super) use super::revisions::REVISION_BYTES;
@@ -101,7 +101,7 @@ impl Draft {
             if let Outcome::Done { version } = &mut outcome {
                 self.note_past(first, past, facts);
                 let labels = bin::noting(bequest, &amendment.labels);
-                self.relabel(&key, labels.or(amend::closing_labels(amendment)), facts);
+                self.relabel(&key, labels, facts);
                 *version = self.header.version;
             }
             return Some(outcome);
