@@ -293,6 +293,11 @@ def test_a_description_gives_no_inherited_version_a_stage(own_cluster):
     fits(own_cluster, f"keep; aws_create a binary; {steps}")
 
 
+def test_a_repeated_rollback_knows_its_own_write_to_a_plain_secret(own_cluster):
+    since = "import a overwrite; put a same 9000"
+    fits(own_cluster, f"versions 2; put a same; mark 1; {since}; rollback killed 900")
+
+
 def test_a_restore_leaves_a_lifetime_that_a_rollback_has_put_back(own_cluster):
     fits(own_cluster, "put a 5000; backup; mark 1; put a; rollback; restore")
 

@@ -71,6 +71,28 @@ fn set_note(cluster: &Cluster, note: impl Fn(u64) -> Note) {
 }
 
 #[test]
+fn a_deleted_secret_shows_the_stages_that_a_restore_brings_back() {
+    let cluster = Cluster::start();
+    let (_running, agent) = agent(&cluster, cluster.kedge("demo"));
+    for stage in ["AWSPENDING", "hidden"] {
+        let put = json!({"SecretString": stage, "VersionStages": [stage]});
+        aws(&agent, "PutSecretValue", put);
+    }
+    vault(&agent, "delete", &[6]);
+    let shown = || {
+        let stages = aws(&agent, "DescribeSecret", json!({}))["VersionIdsToStages"].take();
+        (stages, aws(&agent, "ListSecretVersionIds", json!({})))
+    };
+    let before = shown();
+    assert_eq!(before.0.as_object().unwrap().len(), 3, "{before:?}");
+    aws(&agent, "DeleteSecret", json!({}));
+    assert_eq!(shown(), before);
+    assert!(previous(&agent).is_null());
+    aws(&agent, "RestoreSecret", json!({}));
+    assert_eq!(shown(), before);
+}
+
+#[test]
 fn a_secret_whose_newest_version_is_destroyed_can_be_deleted() {
     let cluster = Cluster::start();
     let (_running, agent) = agent(&cluster, cluster.kedge("demo"));

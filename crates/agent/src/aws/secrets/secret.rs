@@ -44,6 +44,7 @@ impl Secret {
         {
             known = known.min(newest.number.saturating_sub(1));
         }
+        // † Once it has had a version of its own, an inherited one would become `AWSPREVIOUS`.
         if let Some(first) = history.revisions.iter().find(|it| is_live(it))
             && note.versions.is_empty()
             && note
@@ -105,8 +106,13 @@ impl Secret {
 
     /// Without the older ones that Vault's delete has hidden.
     pub fn versions(&self) -> impl Iterator<Item = &Version> {
-        let is_hidden =
-            |version| revision(&self.history, version).is_some_and(|it| it.deleted_s.is_some());
+        let is_hidden = |version: &Version| {
+            // † Those that `RestoreSecret` brings back keep their stages meanwhile.
+            let is_restorable =
+                (self.deletion()).is_some_and(|it| it.numbers.contains(&version.number));
+            !is_restorable
+                && revision(&self.history, version).is_some_and(|it| it.deleted_s.is_some())
+        };
         (self.note.versions.iter())
             .filter(move |it| it.number == self.note.newest || !is_hidden(it))
     }
@@ -208,4 +214,25 @@ fn revision<'a>(history: &'a History, version: &Version) -> Option<&'a Kept> {
         .revisions
         .binary_search_by_key(&version.number, |it| it.number);
     history.revisions.get(at.ok()?)
+}
+
+#[test]
+fn an_inherited_version_gets_no_stage_once_the_secret_has_had_its_own() {
+    let kept = |number, is_destroyed| Kept {
+        number,
+        version: number,
+        is_destroyed,
+        ..Kept::default()
+    };
+    let note = Note {
+        newest: 2,
+        unlisted: Some(1),
+        ..Note::default()
+    };
+    let secret = Secret::of(History {
+        revisions: vec![kept(1, false), kept(2, true)],
+        labels: note.within(&[]).unwrap(),
+        ..History::default()
+    });
+    assert!(secret.staged(PREVIOUS).is_none());
 }

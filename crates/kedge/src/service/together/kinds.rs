@@ -65,6 +65,7 @@ pub fn noting_put_back(history: &History, labels: Option<&Bytes>, time_s: u32) -
         put_back: Some((history.revisions.last()?.number + 1, time_s)),
         ..Note::of(labels).unwrap_or_default()
     };
+    // † Or a second run would call the first one's write perhaps lost.
     let is_needed = note.newest > 0 || history.created_s > time_s;
     note.within(labels)
         .filter(|it| is_needed && it.len() <= MAX_VALUE_BYTES)
@@ -126,4 +127,20 @@ pub fn is_restaged_since(
     };
     (note.staying())
         .any(|number| (history.revisions.iter()).any(|it| it.number == number && differs(it)))
+}
+
+#[test]
+fn a_put_back_is_noted_once_the_old_version_is_gone() {
+    let history = |labels| History {
+        revisions: vec![Kept::default()],
+        created_s: 20,
+        labels,
+        ..History::default()
+    };
+    let noted = |time_s| noting_put_back(&history(Bytes::new()), None, time_s);
+    assert!(noted(20).is_none());
+    assert_eq!(
+        Note::of(&noted(10).unwrap()).unwrap().put_back,
+        Some((1, 10))
+    );
 }
