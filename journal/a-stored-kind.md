@@ -25,4 +25,4 @@ Rewriting them at the raise was not taken: it would read every secret's labels, 
 | A secret whose values were all destroyed with no note counts as JSON | Its record equals that of a JSON secret which 0.4.0 destroyed. Storing plain bytes, or refusing, would break that one's writers |
 | `import` stores `{"exported": {"db": "…"}}` as one JSON secret | The manual promises just that for `{"db": {"user": "…"}}`, which differs only in its names. Refusing both is possible, but breaks documented imports to prevent a mistake that loses nothing |
 
-**Test.** `a_destroyed_secret_keeps_its_kind_by_a_mark_at_format_4_and_without_one_after` in `crates/kedge/tests/agent.rs`.
+**Test.** `a_destroyed_secret_keeps_its_kind` in `crates/kedge/tests/agent.rs`. Since 0.7.0 [the sequencer notes the kind too](bugs/a-bare-destroy-lost-the-kind.md).

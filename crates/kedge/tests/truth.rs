@@ -974,25 +974,16 @@ fn a_renewal_does_not_overwrite_an_admins_new_certificate() {
 }
 
 #[test]
-fn a_secret_that_was_destroyed_with_no_note_of_its_kind_counts_as_json() {
-    assert_eq!(written_after_a_bare_destroy(), r#"{"value":"new"}"#);
+fn a_secret_that_was_destroyed_with_no_note_keeps_its_kind() {
+    assert_eq!(written_after_a_bare_destroy("old"), "new");
+    let json = written_after_a_bare_destroy(r#"{"value":"old"}"#);
+    assert_eq!(json, r#"{"value":"new"}"#);
 }
 
-#[test]
-#[should_panic(expected = "it has turned into JSON")]
-fn known_issue_a_plain_secret_that_was_destroyed_with_no_note_comes_back_as_json() {
-    assert_eq!(
-        written_after_a_bare_destroy(),
-        "new",
-        "it has turned into JSON"
-    );
-}
-
-fn written_after_a_bare_destroy() -> String {
+fn written_after_a_bare_destroy(old: &str) -> String {
     let cluster = Cluster::start();
     let (_agent, curl) = (agent(&cluster, ""), Curl::through(&cluster.path("socket")));
-    put(&cluster, "demo", "password", "old");
-    // Its record is then that of a JSON secret which an agent of release 0.4.0 has destroyed.
+    put(&cluster, "demo", "password", old);
     let destroy = Action::Revise(Revise::Destroy(vec![1]));
     let profile = Profile::load(&cluster.manifest.apps["demo"].profile).unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {

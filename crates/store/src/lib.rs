@@ -51,7 +51,7 @@ pub use log::{SyncDone, SyncJob};
 pub use maintenance::{Maintained, MaintenanceJob};
 pub use open::Tolerate;
 pub use past::{PastBlocks, Run};
-pub use queries::Wanted;
+pub use queries::{Wanted, json::is_object};
 pub use reader::{Page, Reader};
 pub use sealed::{Sealed, draft_sealed, find_sealed, write_sealed};
 pub use snapshot::Snapshot;

@@ -1,6 +1,6 @@
 //! Reads of more than one value, each from one state.
 
-mod json;
+pub(crate) mod json;
 
 use std::collections::BTreeSet;
 

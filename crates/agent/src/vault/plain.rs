@@ -172,3 +172,16 @@ pub(super) fn value_of(document: &Document) -> Result<Bytes, Failure> {
 fn has_field(document: &Document) -> bool {
     document.contains_key(TEXT_FIELD) || document.contains_key(BINARY_FIELD)
 }
+
+#[test]
+fn a_secret_whose_values_an_earlier_release_destroyed_with_no_note_counts_as_json() {
+    let destroyed = Kept {
+        is_destroyed: true,
+        ..Kept::default()
+    };
+    let history = History {
+        revisions: vec![destroyed],
+        ..History::default()
+    };
+    assert_eq!(kind(&history), ValueKind::JsonObject);
+}

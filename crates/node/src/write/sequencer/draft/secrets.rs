@@ -4,7 +4,7 @@ use bytes::Bytes;
 use kedge_core::{
     format::Format,
     ids::AppId,
-    log::{Effect, Key, Record, Revision, Settings, ValueRef},
+    log::{Effect, Key, Record, Revision, Settings, ValueKind, ValueRef},
     named::{KeyChange, KeyRefusal},
     policy::Quota,
     revise::{Added, MAX_KEPT, Revise, copy_name},
@@ -12,7 +12,7 @@ use kedge_core::{
     write::{Action, Outcome, Write},
 };
 
-use kedge_store::Usage;
+use kedge_store::{Usage, is_object};
 
 use super::{Draft, Facts, bin, restores, revisions::Edit};
 use crate::{HashedWrite, message::ClientWrite};
@@ -85,6 +85,7 @@ impl Draft {
             return Some(Outcome::VersionMismatch { current });
         }
         let labels = self.labels(old.as_ref(), &write.action, facts)?;
+        let kind = self.kind_to_note(old.as_ref(), &write.action, facts)?;
         let erases = matches!(write.action, Action::Delete | Action::Revise(Revise::Purge));
         // It is told that there is none, so no correction of the time may bring one back.
         if let Some(expired) = old.take_if(|it| it.expired && erases) {
@@ -107,11 +108,15 @@ impl Draft {
             return Some(outcome);
         }
         let target = (key.clone(), old.as_ref(), first);
-        let (effect, outcome) =
+        let (mut effect, outcome) =
             match self.plan(quota, target, (write, *value_hash, &labels), job, facts) {
                 Ok(plan) => plan,
                 Err(outcome) => return Some(outcome),
             };
+        if let (Effect::Put { record, .. }, Some(_)) = (&mut effect, kind) {
+            // † Or Vault's next write would turn a plain secret into JSON.
+            record.details.get_or_insert_default().kind = kind;
+        }
         self.note_past(first, past, facts);
         self.push(old, effect, facts);
         let given = match &write.action {
@@ -124,6 +129,27 @@ impl Draft {
             self.delete(copy.clone(), self.record(&copy, facts), facts);
         }
         Some(outcome)
+    }
+
+    /// That of the newest value, if this write destroys it and nobody has noted it. `None` while it is being read.
+    fn kind_to_note(
+        &mut self,
+        old: Option<&Record>,
+        action: &Action,
+        facts: &Facts<'_>,
+    ) -> Option<Option<(u64, ValueKind)>> {
+        if let (Some(old), Action::Revise(Revise::Destroy(numbers))) = (old, action)
+            && let Some(newest) = old.revisions.last().filter(|it| old.kind_of(it).is_none())
+            && let Some(value) = newest.value.filter(|_| numbers.contains(&newest.number))
+            && let Some(bytes) = self.stored(&old.key, value, facts)?
+        {
+            let kind = match is_object(&bytes) {
+                true => ValueKind::JsonObject,
+                false => ValueKind::Plain,
+            };
+            return Some(Some((newest.number, kind)));
+        }
+        Some(None)
     }
 
     /// The effect, at this version, of a write whose condition holds. An error is the outcome of one that has none.
