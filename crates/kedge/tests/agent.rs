@@ -24,6 +24,11 @@ fn vault(agent: &Curl, path: &str, body: Value) {
     assert!([200, 204].contains(&status), "{path}: {status}");
 }
 
+fn ask(agent: &Curl, target: &str, input: &Value) -> Value {
+    let (target, body) = (format!("X-Amz-Target: {target}"), input.to_string());
+    serde_json::from_slice(&agent.request("POST", "/", &[&target], body.as_bytes()).body).unwrap()
+}
+
 #[test]
 fn a_destroyed_secret_keeps_its_kind() {
     let mut cluster = Cluster::start();
@@ -106,11 +111,6 @@ fn an_agent_with_a_role_is_denied_nothing_that_it_was_not_asked_for() {
 
 #[test]
 fn what_aws_clients_store_outlasts_a_restart() {
-    let ask = |agent: &Curl, target: &str, input: &Value| -> Value {
-        let (target, body) = (format!("X-Amz-Target: {target}"), input.to_string());
-        serde_json::from_slice(&agent.request("POST", "/", &[&target], body.as_bytes()).body)
-            .unwrap()
-    };
     let mut cluster = Cluster::start();
     let (running, curl) = agent(&cluster, &[]);
     let key = &ask(&curl, "TrentService.CreateKey", &json!({}))["KeyMetadata"]["Arn"];
@@ -181,15 +181,45 @@ fn a_failed_first_notice_fails_readyz_and_not_servingz() {
     once.args(["agent", &render, "--once"]).run().ok();
     direct.put("db/password", "new").ok();
 
-    let (port, tried) = (crate::common::free_port(), cluster.path("tried"));
-    let metrics = format!("--metrics=127.0.0.1:{port}");
+    let (address, tried) = (crate::common::own_address(), cluster.path("tried"));
+    let metrics = format!("--metrics={address}");
     let fail = format!("--on-change=touch '{}'; false", tried.display());
     let _running = agent(&cluster, &[&render, &metrics, &fail]);
     let passes = |page| {
-        let url = format!("http://127.0.0.1:{port}/{page}");
+        let url = format!("http://{address}/{page}");
         let mut curl = std::process::Command::new("curl");
         curl.args(["-fs", "--noproxy", "*", &url]).run().code == Some(0)
     };
     wait_until("its first try", || tried.exists() && passes("servingz"));
     assert!(!passes("readyz"));
+}
+
+#[test]
+fn a_deleted_secret_shows_the_stages_that_a_restore_brings_back() {
+    let cluster = Cluster::start();
+    let (_running, agent) = agent(&cluster, &[]);
+    let aws = |operation: &str, mut input: Value| {
+        input["SecretId"] = "db".into();
+        ask(&agent, &format!("secretsmanager.{operation}"), &input)
+    };
+    for value in ["former", "current"] {
+        agent.put("db", value).ok();
+    }
+    for stage in ["AWSPENDING", "hidden"] {
+        let put = json!({"SecretString": stage, "VersionStages": [stage]});
+        aws("PutSecretValue", put);
+    }
+    vault(&agent, "delete/db", json!({"versions": [6]}));
+    let shown = || {
+        let stages = aws("DescribeSecret", json!({}))["VersionIdsToStages"].take();
+        (stages, aws("ListSecretVersionIds", json!({})))
+    };
+    let before = shown();
+    assert_eq!(before.0.as_object().unwrap().len(), 3, "{before:?}");
+    aws("DeleteSecret", json!({}));
+    assert_eq!(shown(), before);
+    let pending = aws("GetSecretValue", json!({"VersionStage": "AWSPENDING"}));
+    assert_eq!(pending["__type"], "InvalidRequestException");
+    aws("RestoreSecret", json!({}));
+    assert_eq!(shown(), before);
 }

@@ -1,6 +1,6 @@
-//! Imports of histories over what release 0.5.0 has left.
+//! Imports of histories that meet release 0.5.0, or what it has left.
 
-use crate::common::{Cluster, Ran, Run};
+use crate::common::{Cluster, Ran, Run, old::Old};
 use kedge_client::{Action, Client, Condition, Profile, Revise, Write};
 use kedge_core::revise::{Amendment, Copied, CopiedRevision};
 use serde_json::{Value, json};
@@ -72,8 +72,8 @@ fn a_copy_without_a_note_or_a_value_to_compare_is_a_conflict() {
 }
 
 #[test]
-fn an_unfinished_import_without_a_note_ends_with_all_its_versions() {
-    let cluster = Cluster::start();
+fn an_import_that_an_old_sequencer_finishes_has_all_its_versions() {
+    let cluster = Cluster::of_release(&Old::of_format(5).executable);
     copy_first(&cluster, Copied::UNFINISHED, Some(Copied::UNFINISHED));
     import(&cluster, &[false, false]).ok();
     cluster

@@ -2,9 +2,12 @@
 
 use std::process::Command;
 
-use crate::common::{Cluster, Curl, Running, old::Old, wait_until};
+use crate::common::{Cluster, Curl, Running, archive, old::Old, wait_until};
 use kedge_client::{Action, Client, Condition, Profile, Revise, Values, Write};
-use kedge_core::{revise::Amendment, stages::Note};
+use kedge_core::{
+    revise::Amendment,
+    stages::{Deletion, Note},
+};
 use serde_json::{Value, json};
 
 /// It has put "one" and "two" into "db".
@@ -71,36 +74,36 @@ fn set_note(cluster: &Cluster, note: impl Fn(u64) -> Note) {
 }
 
 #[test]
-fn a_deleted_secret_shows_the_stages_that_a_restore_brings_back() {
-    let cluster = Cluster::start();
-    let (_running, agent) = agent(&cluster, cluster.kedge("demo"));
-    for stage in ["AWSPENDING", "hidden"] {
-        let put = json!({"SecretString": stage, "VersionStages": [stage]});
-        aws(&agent, "PutSecretValue", put);
+fn at_format_5_a_secret_whose_newest_version_is_destroyed_can_be_deleted() {
+    for is_old in [true, false] {
+        let cluster = match is_old {
+            true => Cluster::of_release(&Old::of_format(5).executable),
+            false => archive::open(&archive::archives().join("0.5.0.tar.gz")),
+        };
+        let (_running, agent) = agent(&cluster, cluster.kedge("demo"));
+        vault(&agent, "destroy", &[2]);
+        aws(&agent, "DeleteSecret", json!({}));
+        assert!(previous(&agent).is_null());
+        let first = agent.request("GET", "/v1/secret/data/db?version=1", &[], b"");
+        assert!(is_old || first.status == 404);
+        aws(&agent, "RestoreSecret", json!({}));
+        assert_eq!(previous(&agent), "one");
     }
-    vault(&agent, "delete", &[6]);
-    let shown = || {
-        let stages = aws(&agent, "DescribeSecret", json!({}))["VersionIdsToStages"].take();
-        (stages, aws(&agent, "ListSecretVersionIds", json!({})))
-    };
-    let before = shown();
-    assert_eq!(before.0.as_object().unwrap().len(), 3, "{before:?}");
-    aws(&agent, "DeleteSecret", json!({}));
-    assert_eq!(shown(), before);
-    assert!(previous(&agent).is_null());
-    aws(&agent, "RestoreSecret", json!({}));
-    assert_eq!(shown(), before);
 }
 
 #[test]
-fn a_secret_whose_newest_version_is_destroyed_can_be_deleted() {
-    let cluster = Cluster::start();
+fn an_old_sequencer_restores_all_that_a_new_one_has_deleted() {
+    let cluster = Cluster::of_release(&Old::of_format(5).executable);
     let (_running, agent) = agent(&cluster, cluster.kedge("demo"));
-    vault(&agent, "destroy", &[2]);
-    aws(&agent, "DeleteSecret", json!({}));
-    assert!(previous(&agent).is_null());
-    let first = agent.request("GET", "/v1/secret/data/db?version=1", &[], b"");
-    assert_eq!(first.status, 404);
+    vault(&agent, "delete", &[1, 2]);
+    set_note(&cluster, |version| Note {
+        deletion: Some(Deletion {
+            version,
+            time_s: 1,
+            numbers: vec![1, 2],
+        }),
+        ..Note::default()
+    });
     aws(&agent, "RestoreSecret", json!({}));
     assert_eq!(previous(&agent), "one");
 }
