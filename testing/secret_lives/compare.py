@@ -69,7 +69,7 @@ def expected_reads(now: Record, view: View) -> dict[str, list[str | None]]:
     return reads
 
 
-def expected_facts(now: Record, view: View) -> dict[str, object]:
+def expected_facts(now: Record, view: View, usual: int) -> dict[str, object]:
     states = {
         number: "destroyed"
         if it.destroyed
@@ -79,6 +79,9 @@ def expected_facts(now: Record, view: View) -> dict[str, object]:
         for number, it in now.versions.items()
     }
     shown = now if now.exists else Record()
+    # A secret that was only ever put gives its app's number, but ten only once versions have left.
+    may_show_usual = now.exists and (usual != 10 or 1 not in now.versions)
+    shows_usual = may_show_usual and view.facts["kv limit"] == usual
     return {
         "states": states | ({now.newest: "current"} if now.current else {}),
         "list": [view.etag] if now.current else [],
@@ -86,8 +89,7 @@ def expected_facts(now: Record, view: View) -> dict[str, object]:
         "kv list": now.exists,
         "kv states": states if now.exists and not now.unborn else {},
         "kv tags": shown.tags,
-        # Once versions have left, it may give the number that they left by.
-        "kv limit": shown.limit or (0 if 1 in now.versions else view.facts["kv limit"]),
+        "kv limit": shown.limit or (usual if shows_usual else 0),
         "aws exists": now.exists,
         "aws list": now.exists and not now.deleted_to_aws,
         "aws deleted": now.deleted_to_aws,
@@ -96,7 +98,7 @@ def expected_facts(now: Record, view: View) -> dict[str, object]:
     }
 
 
-def against_model(secret: Secret, view: View) -> Iterator[str]:
+def against_model(secret: Secret, view: View, usual: int) -> Iterator[str]:
     """Also narrows the state to what the view shows, where the manual gives only bounds."""
     now = secret.now
     yield from follow_cuts(secret, view)
@@ -104,7 +106,7 @@ def against_model(secret: Secret, view: View) -> Iterator[str]:
     for key, allowed in expected_reads(now, view).items():
         if view.reads.get(key) not in allowed:
             yield f"{key}: {view.reads.get(key)}, not {allowed[0]}"
-    for key, fact in expected_facts(now, view).items():
+    for key, fact in expected_facts(now, view, usual).items():
         if view.facts[key] != fact:
             yield f"{key}: {view.facts[key]}, not {fact}"
     if now.end and view.end and now.end[0] <= view.end <= now.end[1]:

@@ -125,7 +125,9 @@ class Life:
             misfits: list[list[str]] = []
             states, reasons = self.successors(name, done)
             for state in states:
-                if differences := list(against_model(state, view)):
+                if differences := list(
+                    against_model(state, view, self.settings.versions)
+                ):
                     misfits.append(differences)
                 elif state not in fitting:
                     fitting.append(state)

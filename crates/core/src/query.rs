@@ -8,7 +8,7 @@ pub use timeline::{CLOCK_SLACK_S, Change, End, Shown, Timeline, Turn};
 
 use crate::{
     error::{Code, Error},
-    format::{since_3, since_4, since_6},
+    format::{since_3, since_4, since_6, since_7},
     limits,
     log::Settings,
     named::{KeyInfo, KeyUses, Used},
@@ -162,6 +162,9 @@ pub struct History {
     /// When the secret's lifetime ends, if it has one and [`Values::Writers`] was asked for.
     #[serde(with = "since_3")]
     pub expires_ms: Option<u64>,
+    /// How many versions it keeps, if it has no settings. 0 if that is not told, as for another app's secret.
+    #[serde(with = "since_7")]
+    pub kept: u32,
 }
 
 /// A [`Revision`](crate::log::Revision), as clients see it.

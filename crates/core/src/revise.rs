@@ -23,6 +23,16 @@ pub const FREE_LABEL_BYTES: usize = 5;
 /// Where the agent of release 0.1.0 keeps what it deletes.
 pub const COPIES_FOLDER: &str = ".vault-deleted/";
 
+/// How many revisions a secret keeps. `own` is its setting, if it has settings, and `usual` its app's quota.
+pub fn kept(own: Option<u32>, app: Settings, usual: u32) -> u32 {
+    match (own.unwrap_or(0).max(app.keep), own) {
+        (0, _) if usual > 0 => usual,
+        (0, None) => KEPT_BY_PUT,
+        (0, Some(_)) => KEPT_BY_REVISE,
+        (chosen, _) => chosen,
+    }
+}
+
 pub fn copy_name(name: &str, version: u64) -> String {
     format!("{COPIES_FOLDER}{name}/{version}")
 }

@@ -223,3 +223,20 @@ fn a_deleted_secret_shows_the_stages_that_a_restore_brings_back() {
     aws("RestoreSecret", json!({}));
     assert_eq!(shown(), before);
 }
+
+#[test]
+fn vaults_metadata_shows_how_few_versions_a_secret_keeps() {
+    let cluster = Cluster::start();
+    let (_running, agent) = agent(&cluster, &[]);
+    let shown = || {
+        let metadata = agent.request("GET", "/v1/secret/metadata/up", &[], b"");
+        metadata.json()["data"]["max_versions"].take()
+    };
+    assert_eq!(shown(), 0);
+    cluster
+        .admin(&["app", "quota", "demo", "--versions=3"])
+        .ok();
+    wait_until("the app's number", || shown() == 3);
+    vault(&agent, "config", json!({"max_versions": 5}));
+    assert_eq!(shown(), 5);
+}

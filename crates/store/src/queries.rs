@@ -386,6 +386,7 @@ impl Reader {
             expires_ms: record.expires_ms.filter(|_| for_writers),
             created_s: details.map_or(time(record.revisions.first()), |it| it.created_s),
             updated_s: details.map_or(time(newest), |it| it.updated_s),
+            kept: 0,
         }))
     }
 }

@@ -7,7 +7,7 @@ use kedge_client::{Action, Code, patiently};
 use kedge_core::{
     limits,
     query::{History, Kept, Values},
-    revise::{COPIES_FOLDER, KEPT_BY_PUT, Revise, SettingsChange},
+    revise::{COPIES_FOLDER, KEPT_BY_PUT, KEPT_BY_REVISE, Revise, SettingsChange},
 };
 use serde_json::{Value, json};
 
@@ -30,12 +30,13 @@ pub(super) async fn read(backend: &Backend, name: &str) -> Answer {
     let history = history.ok_or_else(missing)?;
     let revisions = history.revisions.iter();
     let versions: BTreeMap<_, _> = revisions.map(|it| (it.number, of_revision(it))).collect();
-    // Only the nodes know the app's usual number. It shows once a version has been dropped.
     let has_dropped = versions.keys().next() > Some(&1);
-    let usual = if has_dropped {
-        (versions.len() as u32).max(KEPT_BY_PUT)
-    } else {
-        0
+    let usual = match history.kept {
+        // Before format 7 the number shows only once a version has been dropped.
+        0 if has_dropped => (versions.len() as u32).max(KEPT_BY_PUT),
+        // Vault's 0 stands for its own default.
+        KEPT_BY_REVISE if !has_dropped => 0,
+        kept => kept,
     };
     Ok(answer::data(&json!({
         "cas_required": history.settings.is_some_and(|it| it.must_follow),

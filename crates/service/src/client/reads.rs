@@ -10,6 +10,7 @@ use bytes::Bytes;
 use kedge_audit::Event;
 use kedge_core::{
     error::{Code, Error, Reason},
+    format::Format,
     frames::{Listed, Page, Which},
     limits,
     policy::{Caller, Right},
@@ -204,7 +205,7 @@ impl Client {
         turns::pause().await;
         // Its size is not known yet, and no time is spent on an answer that may have no room.
         drop(self.hold(LARGEST_FOUND_BYTES)?);
-        let found = match source {
+        let mut found = match source {
             Source::Own(ticket) if let Query::Batched(asked, after) = query => {
                 Box::pin(self.batched(&ticket, asked, *after, call)).await
             }
@@ -217,6 +218,12 @@ impl Client {
                 _ => Err(misfit()),
             }),
         };
+        if let Ok(Found::History(Some(history))) = &mut found
+            && self.format < Format::V7
+        {
+            // A client of 0.6.0 could not read the answer.
+            history.kept = 0;
+        }
         if let Ok(Found::Secrets(page)) = &found {
             // Only now is their number known. An app that it puts over its rate waits for its next read.
             let rest = (page.secrets.len() + page.missing.len()).saturating_sub(1);

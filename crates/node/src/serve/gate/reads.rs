@@ -12,6 +12,7 @@ use bytes::Bytes;
 use kedge_core::{
     clock::{ClientClock, in_doubt},
     error::{Code, Error, Reason},
+    format::Format,
     frames::Change,
     ids::AppId,
     limits,
@@ -19,6 +20,7 @@ use kedge_core::{
     named::KeyState,
     policy::{App, Caller, Policy, Right, Sight},
     query::{Found, Query, Selection, Values},
+    revise,
     session::MAX_LIFETIME_LAG_MS,
 };
 use kedge_store::{Page, Queue, ReadError, Reader, Wanted, Which};
@@ -33,6 +35,7 @@ struct Judge<'a> {
     policy: &'a Policy,
     app: &'a App,
     caller: &'a Caller,
+    format: Format,
     /// By the names that it has judged.
     touched: Cell<Touched>,
 }
@@ -104,7 +107,17 @@ impl Permit {
         self.read(caller, |judge, reader| {
             Ok(match query {
                 Query::History { name, values } => {
-                    Found::History(reader.history(&judge.key(name)?, *values)?)
+                    let key = judge.key(name)?;
+                    let mut history = reader.history(&key, *values)?;
+                    if let Some(history) = history.as_mut().filter(|it| it.settings.is_none())
+                        && key.app == judge.app.id
+                        && judge.format >= Format::V7
+                    {
+                        let usual = judge.app.quota.versions;
+                        let kept = revise::kept(None, reader.settings(key.app)?, usual);
+                        history.kept = kept.max(revise::KEPT_BY_PUT);
+                    }
+                    Found::History(history)
                 }
                 Query::Names { prefix, after } | Query::Binned { prefix, after } => {
                     let of_binned = matches!(query, Query::Binned { .. });
@@ -178,6 +191,7 @@ impl Permit {
                 policy: &view.policy,
                 app,
                 caller,
+                format: view.format,
                 touched: Cell::default(),
             };
             let mut result = read(&judge, &reader);

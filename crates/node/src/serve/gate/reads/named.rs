@@ -57,6 +57,7 @@ impl Keys<'_> {
             policy: &view.policy,
             app,
             caller,
+            format: view.format,
             touched: Default::default(),
         };
         let unlocked = judge.unlock(&reader, uses).ok()?;

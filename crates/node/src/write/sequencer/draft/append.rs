@@ -6,7 +6,7 @@ use kedge_core::{
     ids::AppId,
     log::{Entry, Key, PutsAt, PutsRecord, Record, Space, ValueRef},
     policy::Quota,
-    revise::KEPT_BY_PUT,
+    revise::{self, KEPT_BY_PUT},
     write::Action,
 };
 
@@ -57,7 +57,7 @@ impl Draft {
         let (write, old) = (&job.hashed.write, old_at.within(&self.decisions.old_steps));
         let newest = old.newest();
         let revision = revisions::next_revision(newest.as_ref(), value, self.lifetimes.now_s());
-        let kept = revisions::kept(None, settings, quota.versions).max(KEPT_BY_PUT);
+        let kept = revise::kept(None, settings, quota.versions).max(KEPT_BY_PUT);
         let (puts, mut after) = (old.then(&revision, kept, room)?, before);
         after.count_put(old, puts);
         let is_no_larger = puts.stored_bytes() <= old.stored_bytes();

@@ -2,7 +2,7 @@
 
 use kedge_core::{
     log::{Details, Record, Revision, Settings, ValueRef},
-    revise::{Amendment, Copied, KEPT_BY_PUT, KEPT_BY_REVISE, MAX_KEPT, SettingsChange},
+    revise::{Amendment, Copied, KEPT_BY_PUT, MAX_KEPT, SettingsChange, kept},
     stages::Note,
 };
 
@@ -185,15 +185,5 @@ pub(super) fn next_revision(newest: Option<&Revision>, value: ValueRef, now_s: u
         number: newest.map_or(0, |it| it.number) + 1,
         created_s: now_s.max(before_s.unwrap_or(0)),
         ..Revision::plain(value)
-    }
-}
-
-/// How many revisions a secret keeps. `own` is its setting, if it has settings.
-pub(super) fn kept(own: Option<u32>, app: Settings, usual: u32) -> u32 {
-    match (own.unwrap_or(0).max(app.keep), own) {
-        (0, _) if usual > 0 => usual,
-        (0, None) => KEPT_BY_PUT,
-        (0, Some(_)) => KEPT_BY_REVISE,
-        (chosen, _) => chosen,
     }
 }
