@@ -117,7 +117,7 @@ impl Draft {
         // † A history that the disks have lost may have given out the next versions.
         let mut leap = last..last.max(view.policy.generations.leaps.version);
         // † An earlier term's last blocks may be dropped here, and kept by a recovery from old disks.
-        if term > 1 && view.format >= Format::V5 {
+        if term > 1 {
             leap.end = term_start(
                 leap.end,
                 chance_of(&fresh.subkey("term", &wire::encode(&term))),
@@ -268,8 +268,7 @@ impl Draft {
             return Some(Outcome::LostRecord);
         }
         // † A higher version would pass for the next era's.
-        if self.header.version >= last_client_version(self.leap.start) && facts.format >= Format::V5
-        {
+        if self.header.version >= last_client_version(self.leap.start) {
             return Some(Outcome::OutOfVersions);
         }
         let (request, clock_ms) = (job.hashed.request_hash, job.id.clock_ms());

@@ -76,19 +76,6 @@ fn a_restore_hides_what_its_past_had_hidden_with_the_copies_made_since() {
 }
 
 #[test]
-fn a_rollbacks_undelete_opens_the_earlier_versions_and_not_the_newest_copy() {
-    let mut scene = Scene::keeping_deletes();
-    scene.begin_rotation();
-    scene.act(Action::Delete);
-    let undelete = Action::Revise(Revise::Undelete(vec![2]));
-    scene.write(Write {
-        idempotency_key: Some("rollback-1".into()),
-        ..Write::new("db", undelete, Condition::Absent)
-    });
-    assert_eq!(scene.readable(), ["former", "current"]);
-}
-
-#[test]
 fn a_restore_to_awss_delete_hides_every_version_until_that_is_undone() {
     let mut scene = Scene::keeping_deletes();
     scene.put_all(&["old", "current"]);

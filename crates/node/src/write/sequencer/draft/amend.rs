@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use kedge_core::{
-    format::Format,
     ids::AppId,
     log::{Effect, Key, Record, Revision, ValueRef},
     policy::Quota,
@@ -73,9 +72,7 @@ impl Draft {
             .as_ref()
             .is_some_and(|it| only_notes_a_delete(it, labels, amendment));
         let bytes = edit.completing(&amendment.labels, &start);
-        if facts.format >= Format::V6 {
-            edit.configure(Default::default()).reserved_bytes = edit.bytes_to_reserve();
-        }
+        edit.configure(Default::default()).reserved_bytes = edit.bytes_to_reserve();
         let labels = self.labels_at(version, &bytes);
         edit.configure(Default::default()).labels = labels;
         brought.splice(..0, labels.map(|it| (it, bytes)));
@@ -113,17 +110,12 @@ impl Draft {
         if matches!(&amendment.values[..], [_, a, b] if a == b && is_current(b)) {
             // A deleted one gets a deleted copy, which its undelete opens too.
             let before = edit.record.before_current();
-            let before = before.filter(|it| it.is_live() || facts.format >= Format::V6);
             deleted_s = before.and_then(|it| it.deleted_s);
-            let previous = match before.and_then(|it| it.value) {
+            values[1] = match before.and_then(|it| it.value) {
                 Some(previous) => self.stored(&edit.record.key, previous, facts)?,
                 None => None,
             };
-            // Across a gap, release 0.5.0 would give the pending value as the previous one.
-            if previous.is_some() || facts.format >= Format::V6 {
-                values[1] = previous;
-                edit.spared.push(second);
-            }
+            edit.spared.push(second);
         } else if !values.is_empty() {
             edit.record.expires_ms = None;
         }

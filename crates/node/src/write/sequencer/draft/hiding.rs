@@ -34,7 +34,7 @@ impl Edit {
             (Revise::Delete(None), _) => self.delete(&all),
             (Revise::Delete(_) | Revise::DeleteNewest, _) => self.delete_as_vault(&all),
             (Revise::Undelete(_), None) => {
-                // It ends AWS's delete, and is what an agent of 0.5.0 sends for that.
+                // It ends AWS's delete too.
                 if named.contains(&newest[0]) && self.record.binned_s().is_none() {
                     self.reopen_whole(newest[0]);
                 }
@@ -119,7 +119,7 @@ impl Edit {
     }
 
     /// Undeletes this revision, and those before it that went only with the secret as a whole.
-    pub fn reopen(&mut self, number: u64) {
+    fn reopen(&mut self, number: u64) {
         let mut numbers = self.with_copies(&[number]);
         let inherited = self.record.details.as_ref().and_then(|it| it.inherited);
         if let Some((_, binned_s)) = inherited.filter(|it| number <= it.0) {
@@ -134,15 +134,6 @@ impl Edit {
         self.take_deletion();
         self.unbin(number);
         self.undelete(&numbers);
-    }
-
-    /// The same, but an older revision's copy on top stays hidden, since its writer's next put expects no current value.
-    pub fn reopen_to_copy(&mut self, number: u64) {
-        let top = self.record.revisions.last().copied();
-        self.reopen(number);
-        if let Some(top) = top.filter(|it| it.number != number) {
-            self.change(&[top.number], |it| it.deleted_s = top.deleted_s);
-        }
     }
 
     fn reopen_whole(&mut self, newest: u64) {

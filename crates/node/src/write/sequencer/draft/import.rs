@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use kedge_core::{
-    format::Format,
     ids::AppId,
     log::{Key, Record, Revision, ValueRef},
     named::{KeyImport, KeyRefusal, KeyState},
@@ -39,7 +38,7 @@ impl Draft {
             if import.is_trial && first > record.revisions.last().map(|it| it.number) {
                 record.revisions.clear();
             }
-            self.import_steps(record, import, retired_s, facts.format)
+            self.import_steps(record, import, retired_s)
         });
         let steps = match steps {
             Ok(steps) => steps,
@@ -84,7 +83,6 @@ impl Draft {
         mut record: Record,
         import: &KeyImport,
         retired_s: u32,
-        format: Format,
     ) -> Result<Vec<(Record, Bytes)>, KeyRefusal> {
         let (now_s, mut steps, mut before) = (self.lifetimes.now_s(), Vec::new(), None);
         record.version = self.header.version + 1;
@@ -130,9 +128,7 @@ impl Draft {
                         deleted_s,
                         ..Revision::plain(value)
                     });
-                    if format >= Format::V6 {
-                        given.material.scheme.context.store_in(&mut record);
-                    }
+                    given.material.scheme.context.store_in(&mut record);
                     steps.push((record.clone(), stored.into()));
                     record.version += 1;
                 }

@@ -471,7 +471,7 @@ impl Draft {
         }
         let (value, revisions) = (Bytes::new(), record.revisions.len());
         self.bytes += REVISION_BYTES * revisions.saturating_sub(2);
-        self.note_past(record.version, restores::past(Some(&old), &[]), facts);
+        self.note_past(record.version, restores::past(Some(&old), &[]));
         self.push(Some(old), Effect::Put { record, value }, facts);
         revisions
     }

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use kedge_core::{
     clock::CLIENT_CLOCK_SLACK_MS,
-    format::Format,
     ids::AppId,
     log::{Effect, Key, Record, Revision, ValueRef},
     named::{
@@ -46,11 +45,7 @@ impl Draft {
         };
         // † Hosts can push cluster time ahead, so a client that tells no time has seen no wait pass.
         let clock_s = (job.id.clock_ms()).map_or(0, |ms| (ms / 1000) as u32);
-        // Admins can't set it at format 4, and a sequencer of release 0.4.0 would not keep to it.
-        let least_wait_s = match facts.format >= Format::V5 {
-            true => quota.min_destroy_wait_s.0,
-            false => 0,
-        };
+        let least_wait_s = quota.min_destroy_wait_s.0;
         if matches!(change, KeyChange::Destroy(_)) {
             self.lifetimes.begin_wait();
         }
@@ -76,7 +71,7 @@ impl Draft {
             KeyChange::Create(_) | KeyChange::CreateRotating(..) | KeyChange::Rotate
         ) {
             let kind = KeyState::of(&record).kind;
-            if facts.format >= Format::V6 && kind.encrypts() {
+            if kind.encrypts() {
                 self.note_context(&mut record, facts)?;
             }
             // † Or what is rewrapped would no longer open for the request that opened it before.
@@ -97,7 +92,7 @@ impl Draft {
             let Some(number) = self.next_number(&record, chance, facts) else {
                 return Some(Outcome::KeyRefused(KeyRefusal::OutOfNumbers));
             };
-            if facts.format >= Format::V5 && !self.reserve(&key, number, facts) {
+            if !self.reserve(&key, number, facts) {
                 return None;
             }
             let (len, hash) = (value.len() as u32, self.digest_key.value_hash(&value));
@@ -118,9 +113,7 @@ impl Draft {
             let tombstone = self.tombstone(&key, facts)?;
             self.delete(key, old, facts);
             // † Or the next key of this name would call this one's signatures false.
-            if facts.format >= Format::V5 {
-                self.reserve_numbers_of(&record, chance, facts);
-            }
+            self.reserve_numbers_of(&record, chance, facts);
             self.bury(&record, tombstone, facts);
         } else if let Some(labels) = job.hashed.write.action.value().filter(|it| !it.is_empty()) {
             // An effect brings only one value.

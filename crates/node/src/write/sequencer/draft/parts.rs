@@ -142,7 +142,7 @@ impl Draft {
         plans.sort_by_key(|it| it.0);
         for (place, labels, past, old, effect) in plans {
             relabelled.extend(labels.map(|it| (effect.key().clone(), it)));
-            self.note_past(effect.version(), past, facts);
+            self.note_past(effect.version(), past);
             let version = self.push(old, effect, facts);
             self.note_author(job.clone(), place, version);
         }

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use kedge_core::{
-    format::Format,
     log::{Effect, Key, Record, ValueRef},
     policy::Quota,
     revise::Past,
@@ -15,10 +14,8 @@ use crate::message::ClientWrite;
 
 impl Draft {
     /// `version` is that of the change's first effect.
-    pub(super) fn note_past(&mut self, version: u64, past: Past, facts: &Facts<'_>) {
-        if facts.format >= Format::V6 {
-            self.decisions.pasts.push((version, past));
-        }
+    pub(super) fn note_past(&mut self, version: u64, past: Past) {
+        self.decisions.pasts.push((version, past));
     }
 
     /// `kept` is as [`bin::kept`] gives it.

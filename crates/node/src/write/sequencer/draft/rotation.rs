@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use kedge_core::{
     crypto::SecretKey,
-    format::Format,
     log::{Effect, Record, ValueRef},
 };
 use rand::CryptoRng;
@@ -27,7 +26,7 @@ impl Draft {
         };
         let mut record = Record::plain(key, seed, None, None);
         // † If a failover drops this block, the number gets another seed. A recovery may still keep this one.
-        record.revisions[0].deleted_s = (facts.format >= Format::V5).then_some(0);
+        record.revisions[0].deleted_s = Some(0);
         self.push(None, Effect::Put { record, value }, facts);
     }
 

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use kedge_core::{
-    format::Format,
     ids::AppId,
     log::{Effect, Key, Record, Revision, Settings, ValueKind, ValueRef},
     named::{KeyChange, KeyRefusal},
@@ -100,7 +99,7 @@ impl Draft {
             let mut outcome =
                 self.amend((key.clone(), old, &labels), quota, amendment, job, facts)?;
             if let Outcome::Done { version } = &mut outcome {
-                self.note_past(first, past, facts);
+                self.note_past(first, past);
                 let labels = bin::noting(bequest, &amendment.labels);
                 self.relabel(&key, labels, facts);
                 *version = self.header.version;
@@ -117,7 +116,7 @@ impl Draft {
             // † Or Vault's next write would turn a plain secret into JSON.
             record.details.get_or_insert_default().kind = kind;
         }
-        self.note_past(first, past, facts);
+        self.note_past(first, past);
         self.push(old, effect, facts);
         let given = match &write.action {
             Action::Revise(Revise::Configure { labels, .. }) => labels.as_deref(),
@@ -209,21 +208,11 @@ impl Draft {
             Action::Put {
                 ttl_seconds: Some(_),
                 ..
-            } if edit.is_restorable() => Verdict::Leave(match facts.format >= Format::V6 {
-                true => Outcome::Restorable,
-                false => Outcome::VersionMismatch { current: None },
-            }),
+            } if edit.is_restorable() => Verdict::Leave(Outcome::Restorable),
             Action::Put { ttl_seconds, .. } => {
                 edit.record.expires_ms =
                     ttl_seconds.map(|it| self.lifetimes.end_after(it.into(), job));
                 self.put_within(quota, old, &mut edit, stored, facts);
-                Verdict::Store(Outcome::Done { version })
-            }
-            Action::Revise(Revise::Undelete(numbers))
-                if is_of_a_rollback(write)
-                    && matches!(numbers[..], [it] if edit.record.value(it).is_some()) =>
-            {
-                edit.reopen_to_copy(numbers[0]);
                 Verdict::Store(Outcome::Done { version })
             }
             Action::Revise(revise) => self.revise(revise, &mut edit, seen, [value, stored], facts),
@@ -490,11 +479,6 @@ impl Draft {
         self.settings.insert(app, settings);
         settings
     }
-}
-
-/// Below format 6, and from release 0.5.0, a rollback's undelete is told from Vault's only by this.
-fn is_of_a_rollback(write: &Write) -> bool {
-    (write.idempotency_key.as_ref()).is_some_and(|it| it.starts_with("rollback-"))
 }
 
 /// What versions that nobody has asked for may fill.
