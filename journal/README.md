@@ -830,3 +830,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A late Vault write undid what followed a repeat that looked different](bugs/a-repeat-was-built-from-another-read.md)
 - [A late `cancel` undid transit's delete](bugs/a-late-cancel-undid-a-transit-delete.md)
 - [Two disaster seeds that stay open](bugs/two-disaster-seeds-that-stay-open.md)
+- [A call that the agent could not note entered the next app](bugs/an-unnoted-call-entered-the-next-app.md)
+- [A third call let a late attempt in](bugs/a-third-call-let-a-late-attempt-in.md)
+- [An import replaced a twin that was made here](bugs/an-import-replaced-a-twin.md)
+- [A deleted secret hid its stages](bugs/a-deleted-secret-hid-its-stages.md)
+- [Six lives of secrets that differed](bugs/six-lives-that-differed.md)
+- [A bare destroy lost a secret's kind](bugs/a-bare-destroy-lost-the-kind.md)
+- [`max_versions` showed 0 for a secret that kept two](bugs/max-versions-showed-0.md)
