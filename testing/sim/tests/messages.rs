@@ -1,7 +1,9 @@
 //! Released layouts are frozen: each kind of message of a release that can run beside this one reads and writes the same.
 
+use kedge_backup::Label;
 use kedge_core::{
     frames::{ReplyFrame, RequestFrame},
+    log::Notes,
     session::{ToNode, ToRegistry},
     wire,
 };
@@ -21,6 +23,7 @@ fn each_message_of_an_earlier_release_keeps_its_bytes() {
     let releases = [
         include_str!("releases/0.4.0.txt"),
         include_str!("releases/0.5.0.txt"),
+        include_str!("releases/0.6.0.txt"),
     ];
     for line in releases.into_iter().flat_map(str::lines) {
         let (kind, bytes) = line.split_once(' ').unwrap();
@@ -34,6 +37,8 @@ fn each_message_of_an_earlier_release_keeps_its_bytes() {
             "Reply" => written_again::<Reply>(&bytes),
             "RequestFrame" => written_again::<RequestFrame>(&bytes),
             "ReplyFrame" => written_again::<ReplyFrame>(&bytes),
+            "Notes" => written_again::<Notes>(&bytes),
+            "Label" => written_again::<Label>(&bytes),
             _ => panic!("{kind} is no kind of message"),
         };
         assert!(again == Some(bytes), "{line}");

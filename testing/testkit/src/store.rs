@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kedge_core::{
     crypto::SecretKey,
     ids::AppId,
-    log::{Block, DigestKey, Effect, Header, Key, Notes, Record, Revision, ValueRef},
+    log::{Block, Details, DigestKey, Effect, Header, Key, Notes, Record, Revision, ValueRef},
     query::Values as Wanted,
     wire,
 };
@@ -46,6 +46,8 @@ pub enum Write {
     /// These two change the revision that is this far from the oldest, and bring no value.
     Hide(u32, usize),
     Destroy(u32, usize),
+    /// Brings no value either.
+    Detail(u32, Box<Details>),
 }
 
 pub fn puts(keys: impl IntoIterator<Item = u32>) -> Vec<Write> {
@@ -63,6 +65,10 @@ pub struct Truth {
 
 impl Truth {
     pub fn block(&mut self, writes: &[Write]) -> Block {
+        self.block_with(writes, Notes::default())
+    }
+
+    pub fn block_with(&mut self, writes: &[Write], notes: Notes) -> Block {
         let parent = self.header.head();
         (self.header.height, self.header.parent) = (parent.height + 1, parent.hash);
         let (mut effects, mut shifts) = (Vec::new(), Vec::new());
@@ -79,7 +85,7 @@ impl Truth {
         }
         let notes = Notes {
             shifts: shifts.into(),
-            ..Notes::default()
+            ..notes
         };
         let block = Block::of(self.header.clone(), &effects, notes);
         // As a peer would have it, with the usual puts left encoded.
@@ -118,6 +124,7 @@ impl Truth {
         | Write::Count(n, ..)
         | Write::Signed(n, ..)
         | Write::Hide(n, _)
+        | Write::Detail(n, _)
         | Write::Destroy(n, _)) = *write;
         let (key, digests) = (key(n), digest_key());
         let old = self.state.get(&key);
@@ -137,6 +144,7 @@ impl Truth {
             Write::Put(_, len) => record = plain(len, None),
             Write::Expiring(_, at) => record = plain(8, Some(at)),
             Write::Delete(_) => {}
+            Write::Detail(_, ref details) => record.details = Some(details.clone()),
             Write::Count(_, len, kept) | Write::Signed(_, len, kept) => {
                 let writer = if matches!(write, Write::Signed(..)) {
                     "pod-7"

@@ -7,7 +7,7 @@ use kedge_testkit::store::*;
 const LOST: u32 = 1;
 
 /// A store whose log lacks the blocks at these heights, and their echoes.
-fn damaged(id: u8, truth: &Truth, heights: &[u64]) -> Node {
+pub fn damaged(id: u8, truth: &Truth, heights: &[u64]) -> Node {
     damage(Node::new(id), truth, heights)
 }
 
@@ -51,13 +51,13 @@ fn truth_with(blocks: &[&[Write]]) -> (Truth, Vec<u64>) {
     (truth, heights)
 }
 
-fn write_off(node: &mut Node) {
+pub fn write_off(node: &mut Node) {
     let inquest = node.store.inquest_into_records((0..3).map(|n| key(n).app));
     node.store.write_off(&inquest.unwrap());
 }
 
 #[track_caller]
-fn assert_serves_only_the_others(node: &Node, truth: &Truth) {
+pub fn assert_serves_only_the_others(node: &Node, truth: &Truth) {
     assert_eq!(node.store.lost_app(), Some(key(LOST).app));
     for key in (0..1000).map(key) {
         let read = node.store.reader().get(&key, Which::Current);
