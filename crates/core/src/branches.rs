@@ -10,7 +10,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    format::{since_5, since_6},
+    format::{since_5, since_6, since_7},
     ids::NodeId,
     log::{ERA_SHIFT, Head, Header},
 };
@@ -73,6 +73,9 @@ pub struct Branch {
     /// Cluster time at its parent's end, if a cold start began it.
     #[serde(default, with = "since_6")]
     pub stopped_ms: u64,
+    /// The view's [signing root](crate::view::View::signing_root), when it began.
+    #[serde(default, with = "since_7")]
+    pub root: Option<u32>,
 }
 
 /// What a recovery knew. A node that remembers more was not heard, and must not give that up unasked.

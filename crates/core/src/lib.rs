@@ -8,7 +8,7 @@
 //! | Keys | [`derive`](mod@derive), [`genesis`], [`generations`], [`named`], [`crypto`] |
 //! | Who may take part | [`trust`], [`attest`], [`custody`], [`policy`], [`view`], [`seats`], [`dropping`] |
 //! | The data | [`write`](mod@write), [`revise`], [`stages`], [`query`], [`log`], [`carry`] |
-//! | A node and the registry | [`session`], [`status`], [`audit`] |
+//! | A node and the registry | [`session`], [`proof`], [`status`], [`audit`] |
 //! | A client and a node | [`frames`], [`lease`], [`beacon`], [`limits`], [`error`] |
 //! | Names, time and encoding | [`ids`], [`clock`], [`timing`], [`wire`], [`format`](mod@format), [`frozen`] |
 
@@ -40,6 +40,7 @@ pub mod log;
 pub mod login;
 pub mod named;
 pub mod policy;
+pub mod proof;
 pub mod query;
 pub mod revise;
 pub mod roots;

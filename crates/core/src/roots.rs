@@ -82,6 +82,11 @@ impl Roots {
         self.later.last().map_or(0, |it| it.number)
     }
 
+    /// The numbers and keys of the later ones that [sign](signer_uri), oldest first.
+    pub fn signers(&self) -> impl DoubleEndedIterator<Item = (u32, PublicKey)> {
+        (self.later.iter()).filter_map(|it| Some((it.number, signer_in(&it.node_ca)?)))
+    }
+
     pub fn is_due(&self) -> bool {
         self.ordered > self.newest()
     }

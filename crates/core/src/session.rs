@@ -21,6 +21,7 @@ use crate::{
     lease::Lease,
     log::{Head, Header},
     login::{Petition, Ruling},
+    proof::Proof,
     seats::Seats,
     status::{Refusal, Report},
     view::{SignedView, Storers, View, ViewUpdate},
@@ -79,8 +80,8 @@ pub enum ToRegistry {
     /// At format 4: the node remembers this, and the registry does not. Repeated for each confirm.
     /// A node that has no slot sends all that it remembers, and the registry decides.
     Object(Mark),
-    /// The seal of a view that the registry may have forgotten. It counts whoever brings it.
-    Prove(crate::crypto::Signed<crate::view::ViewSeal>),
+    /// At format 7, from a node that is turned away or fenced. The registry may have forgotten that view.
+    Prove(Box<Proof>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -285,6 +286,9 @@ pub struct Admission {
     /// From the later roots, oldest first.
     #[serde(with = "crate::format::since_6")]
     pub audit_keys: Vec<crate::audit::AuditKey>,
+    /// Unless it has no slot, or a recovery is under way.
+    #[serde(with = "crate::format::since_7")]
+    pub proof: Option<Box<Proof>>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -229,6 +229,12 @@ impl View {
         numbers.max().unwrap_or(0)
     }
 
+    /// The newest root that signs [proofs](crate::proof). There are none before format 7.
+    pub fn signing_root(&self) -> Option<u32> {
+        let newest = self.policy.custody.roots.signers().next_back();
+        (self.format >= Format::V7).then(|| newest.map_or(0, |it| it.0))
+    }
+
     /// This era's writes have higher ones.
     pub fn first_version(&self) -> u64 {
         let starts = self.branches.0.iter().map(|it| it.first_version);

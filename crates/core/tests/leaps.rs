@@ -54,6 +54,7 @@ impl Cluster {
             group: 0,
             began_ms: 0,
             stopped_ms: 0,
+            root: None,
             key_generation: 0,
             era: self.era,
             epoch: epoch + rng.random_range(LEAPS),

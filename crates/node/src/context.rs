@@ -23,7 +23,7 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::{
     Clock, Counters, Envelope, Gate, Job, Output, Reply, Setup, job::Work, message::Message,
-    pauses::Pauses,
+    pauses::Pauses, proofs::Proofs,
 };
 
 /// A far stripe's cold link.
@@ -42,8 +42,7 @@ pub(crate) struct Context {
     pub gate: Arc<Gate>,
     /// At epoch 0, and empty, until the first confirm.
     pub view: Arc<View>,
-    /// The registry's, of that view.
-    pub seal: Option<kedge_core::crypto::Signed<kedge_core::view::ViewSeal>>,
+    pub proofs: Proofs,
     /// This process's own, while it is in the view.
     pub seat: Option<Seat>,
     seats: HashMap<IncarnationId, Seat>,
@@ -75,7 +74,7 @@ impl Context {
                 epoch: 0,
                 ..View::first(&setup.root)
             }),
-            seal: None,
+            proofs: Proofs::default(),
             seat: None,
             seats: HashMap::new(),
             starved: Starved::default(),

@@ -230,7 +230,7 @@ impl Knowledge {
         [self.file.get().cloned(), Some(newest)]
     }
 
-    /// Its view, if that may give it a say: it has undone a server's revocation, or seats a node that is now turned away.
+    /// For a node without a proof. Its view, if that may give it a say: it has undone a server's revocation, or seats a node that is now turned away.
     pub fn view_to_appeal_with(&mut self, refusal: &Refusal, now: Duration) -> Option<SignedView> {
         match refusal {
             Refusal::Revoked => self.view_with_a_restoration(now),
@@ -255,12 +255,7 @@ impl Knowledge {
         })
     }
 
-    /// For a node that has no view to show.
-    pub fn noted_proof(&self) -> Option<kedge_core::crypto::Signed<kedge_core::view::ViewSeal>> {
-        (self.note()?.proof.clone()).filter(|_| self.newest_view().is_none())
-    }
-
-    pub fn newest_view(&self) -> Option<&SignedView> {
+    fn newest_view(&self) -> Option<&SignedView> {
         self.unkept.as_ref().or(self.file.get())
     }
 
@@ -644,6 +639,7 @@ impl Knowledge {
         if let Some(noted) = self.noted.as_mut().filter(|it| it.is_unread()) {
             noted.retry(cx);
         }
+        (cx.proofs).on_noted(self.note().and_then(|it| it.proof.as_deref()));
         if self.file.retry(cx) {
             // Whatever hid the view until now may have hidden that too.
             self.noted.iter_mut().for_each(KeptFile::look_again);

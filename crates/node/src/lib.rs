@@ -24,6 +24,7 @@ mod node;
 mod opening;
 mod parked;
 mod pauses;
+mod proofs;
 mod replicas;
 mod sealed_files;
 mod serve;

@@ -14,11 +14,13 @@ use std::{
 };
 
 use kedge_core::{
-    crypto::{Cipher, SecretKey, Signed},
+    crypto::{Cipher, SecretKey},
+    format::since_7,
     ids::Hash,
     keying::Keying,
     log::{ERA_SHIFT, Header},
-    view::{View, ViewSeal},
+    proof::Proof,
+    view::View,
     wire,
 };
 use kedge_store::{Disk, DiskError, File};
@@ -28,8 +30,10 @@ use crate::sealed_files::MARK_FILE;
 
 /// Begins each place, so that no other file is written through a link.
 const PREFIX: &[u8] = b"kedge mark\n";
-const PLACE_BYTES: usize = 512;
-const PLACES: [u64; 2] = [0, 4096];
+/// Release 0.6.0 reads this much of a place, and no less. Only a proof makes a note longer.
+const LEAST_PLACE_BYTES: usize = 512;
+const PLACE_BYTES: u64 = 4096;
+const PLACES: [u64; 2] = [0, PLACE_BYTES];
 const KEYING_PLACE: u64 = 8192;
 /// A host can make the file as long as it likes.
 const MAX_KEYING_BYTES: u64 = 1 << 20;
@@ -38,8 +42,9 @@ const MAX_KEYING_BYTES: u64 = 1 << 20;
 pub(crate) struct Noted {
     pub header: Header,
     pub origin: Option<Origin>,
-    /// The registry's own word that it got so far. It shares the mark's seal, so no host can take one without the other.
-    pub proof: Option<Signed<ViewSeal>>,
+    /// It shares the mark's seal, so no host can take one without the other.
+    #[serde(with = "since_7")]
+    pub proof: Option<Box<Proof>>,
 }
 
 /// Where a block stands among the [foundings](kedge_core::foundings), which its header does not say.
@@ -112,10 +117,11 @@ fn rank(Noted { header, origin, .. }: &Noted) -> (u64, u64, Option<Origin>) {
 }
 
 fn read_place(file: &dyn File, place: u64, key: &SecretKey) -> io::Result<Option<Noted>> {
-    if file.size()? < place + PLACE_BYTES as u64 {
+    let size = file.size()?.saturating_sub(place).min(PLACE_BYTES) as usize;
+    if size < LEAST_PLACE_BYTES {
         return Ok(None);
     }
-    let mut bytes = [0; PLACE_BYTES];
+    let mut bytes = vec![0; size];
     file.read_at(place, &mut bytes)?;
     Ok(open(&bytes, key))
 }
@@ -142,6 +148,8 @@ pub(crate) struct MarkWriter {
     target: Arc<Target>,
     /// The version and the floor of a block. One that changes neither has no write, and tells of no order.
     written: Option<(u64, u64)>,
+    /// The epoch of that note's proof.
+    proven: Option<u64>,
     keying: Option<Keying>,
 }
 
@@ -167,6 +175,7 @@ impl MarkWriter {
                 has_failed: AtomicBool::new(false),
             }),
             written: None,
+            proven: None,
             keying: None,
         }
     }
@@ -175,12 +184,14 @@ impl MarkWriter {
         &mut self,
         anchored: &Header,
         (view, time_ms): (&View, u64),
-        proof: Option<&Signed<ViewSeal>>,
+        proof: Option<Box<Proof>>,
     ) -> Option<Box<MarkNote>> {
+        let proven = proof.as_ref().map(|it| it.seating.view.epoch);
+        if std::mem::replace(&mut self.proven, proven) != proven {
+            self.written = None;
+        }
         let mut note = self.note(anchored)?;
-        // A probation that no block has followed proves nothing.
-        note.noted.proof =
-            (proof.cloned()).filter(|_| anchored.floor >= view.branches.since_epoch());
+        note.noted.proof = proof;
         note.noted.origin = Origin::of(anchored, view, time_ms);
         let keying = Keying::at(view, anchored.height);
         let is_same = |it: &Keying| it.covers(&keying) && it.given_at.era == keying.given_at.era;
@@ -228,7 +239,7 @@ impl MarkNote {
             file => file?,
         };
         let mut bytes = seal(&self.noted, key);
-        bytes.resize(PLACE_BYTES, 0);
+        bytes.resize(bytes.len().max(LEAST_PLACE_BYTES), 0);
         let [first, second] = PLACES.map(|place| {
             let held = read_place(&*file, place, key);
             held.ok().flatten().as_ref().map(rank)
@@ -248,6 +259,11 @@ impl MarkNote {
 
 #[cfg(test)]
 mod tests {
+    use kedge_core::{
+        branches::{BranchId, Mark},
+        crypto::SigningKey,
+        proof::{MAX_SIGNERS, Seating},
+    };
     use kedge_testkit::MemDisk;
 
     use super::*;
@@ -298,6 +314,54 @@ mod tests {
     fn a_later_era_counts_although_its_log_is_shorter() {
         let disk = disk_after(&[block(9, 1), block(2, 1 << ERA_SHIFT)]);
         assert_eq!(height(&disk, 1), Some(2));
+    }
+
+    #[test]
+    fn a_note_without_a_proof_has_the_layout_of_release_0_6_0() {
+        let (header, origin) = (
+            block(1, 1),
+            Some(Origin {
+                founding: 2,
+                time_ms: 3,
+            }),
+        );
+        let old = wire::encode(&(&header, origin));
+        assert_eq!(
+            wire::encode(&Noted {
+                header,
+                origin,
+                proof: None
+            }),
+            old
+        );
+        let read: Noted = wire::decode(&old).unwrap();
+        assert!(read.origin == origin && read.proof.is_none());
+    }
+
+    #[test]
+    fn the_largest_proof_fits_its_place() {
+        let mut view = Mark::of_block(&block(u64::MAX, u64::MAX)).dated(Some(u64::MAX));
+        view.branch = Some(BranchId(u64::MAX));
+        let (node, release) = Default::default();
+        let roots = vec![(u32::MAX, SigningKey::from_seed(&key(2))); 2 * MAX_SIGNERS];
+        let seating = Seating {
+            node,
+            release,
+            view,
+        };
+        let proof = Some(Box::new(Proof::new(seating, &roots, &Default::default())));
+        let disk = disk_after(&[block(1, 1)]);
+        let mut writer = MarkWriter::new(disk.clone(), &key(1));
+        for height in [u64::MAX - 1, u64::MAX] {
+            let mut note = writer.note(&block(height, height)).unwrap();
+            note.noted.proof.clone_from(&proof);
+            assert!(seal(&note.noted, &key(1)).len() < PLACE_BYTES as usize);
+            note.run();
+        }
+        let noted = read(&*disk, MARK_FILE, &[file_key(&key(1))])
+            .unwrap()
+            .unwrap();
+        assert_eq!((noted.header.height, noted.proof), (u64::MAX, proof));
     }
 
     #[test]

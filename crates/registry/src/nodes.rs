@@ -1,5 +1,6 @@
 //! A replica's side of its talk with key nodes.
 
+mod objections;
 mod updates;
 
 use std::{
@@ -8,9 +9,8 @@ use std::{
 };
 
 use kedge_core::{
-    branches::Mark,
     clock::Span,
-    crypto::{SecretKey, Signed},
+    crypto::SecretKey,
     format::Format,
     ids::{IncarnationId, NodeId, Nonce},
     log::ERA_SHIFT,
@@ -19,20 +19,19 @@ use kedge_core::{
         ToRegistry,
     },
     status::Refusal,
-    view::{SignedView, ViewSeal},
 };
 
 use self::updates::{Updates, drop_overtaken};
 use crate::{
     Admit, Clock, Output, Registry,
     admin::Outsider,
-    candidate::{Candidate, MAX_SLOTS, is_genuine, shown},
+    candidate::{Candidate, MAX_SLOTS, shown},
     census::MAX_OUTSIDERS,
     lead::Freshness,
     message::Errand,
     nonces::Nonces,
     rounds::{Ask, Question},
-    state::{Carry, served_before_a_founding},
+    state::Carry,
 };
 
 /// A node that confirmed here this recently is told of each epoch. The others have another replica.
@@ -66,8 +65,8 @@ struct Applicant {
     is_fresh: bool,
     /// Whether it was removed or replaced, and only wants to be heard.
     has_left: bool,
-    /// Whether it has shown a view in which it had one, although the present admins don't stand behind it.
-    has_had_a_slot: bool,
+    /// The newest root whose signature it has shown for a slot of its own.
+    seated_by: Option<u32>,
     /// The newest format that it reads.
     reads: Format,
 }
@@ -263,7 +262,7 @@ impl Registry {
                 registration,
                 is_fresh: reads.is_some(),
                 has_left,
-                has_had_a_slot: known.is_some_and(|it| it.has_had_a_slot),
+                seated_by: known.and_then(|it| it.seated_by),
                 reads: reads.unwrap_or(Format::NEWEST),
             };
             self.nodes.applicants.insert(from, applicant);
@@ -297,7 +296,6 @@ impl Registry {
 
     fn fenced(&mut self, from: IncarnationId, is_seated: bool, fenced: Box<Fenced>) {
         if let Some(shown) = fenced.view.as_ref().filter(|_| !is_seated) {
-            self.note_former_slot(&from, shown);
             self.hear_appeal(&from, shown);
         }
         match self.platform_of(&from) {
@@ -315,63 +313,6 @@ impl Registry {
                 }
             }
             _ => self.ask(from, is_seated, Ask::Fence(fenced.attempt)),
-        }
-    }
-
-    fn hear_objection(&mut self, from: &IncarnationId, is_seated: bool, seen: Mark) {
-        let (state, speaker) = (self.state(), self.speaker(from));
-        // It objects as soon as it hears of its removal, and attests again only afterwards.
-        let has_left = speaker.is_some_and(|it| it.has_left) || state.departure(from).is_some();
-        if has_left && served_before_a_founding(&state.view, &seen) {
-            return;
-        }
-        let is_believed = is_seated
-            || speaker.is_some_and(|it| state.believes(&it.candidate, it.has_had_a_slot, &seen));
-        // † It answers no fence, so this is all that a recovery hears of it.
-        let is_testimony = state.attempt().is_some()
-            && speaker.is_some_and(|it| it.has_left)
-            && !seen.is_of_view();
-        if let Some(node) = self.platform_of(from).filter(|_| is_believed)
-            && (is_testimony || state.heeds(&node, &seen))
-        {
-            self.tell_leader(Errand::Object(node, seen));
-        }
-    }
-
-    /// † Only the registry's own signature counts, so it does not matter who the node is.
-    fn hear_proof(&mut self, from: &IncarnationId, proof: &Signed<ViewSeal>) {
-        let (state, epoch) = (self.state(), proof.unverified().epoch);
-        let seen = Mark::of_epoch((epoch >> ERA_SHIFT) as u32, epoch);
-        if let Some(node) = self.platform_of(from)
-            && state.may_have_gone_back_on(epoch)
-            && state.heeds(&node, &seen)
-            && (proof.verify(&self.trust.registry, &self.trust.cluster())).is_ok()
-        {
-            self.tell_leader(Errand::Object(node, seen));
-        }
-    }
-
-    fn note_former_slot(&mut self, from: &IncarnationId, shown: &SignedView) {
-        let state = self.group.machine();
-        if let Some(it) = self.nodes.applicants.get_mut(from)
-            && !(it.has_had_a_slot || state.knows_papers_of(&it.candidate))
-        {
-            it.has_had_a_slot =
-                state.was_seated_in(&it.candidate, &shown.view) && is_genuine(shown, &self.trust);
-        }
-    }
-
-    /// A revoked node objects with a view that has its restoration. Nothing else that it says counts.
-    fn hear_appeal(&mut self, from: &IncarnationId, shown: &SignedView) {
-        let (state, view) = (self.state(), &shown.view);
-        if let Some(speaker @ Applicant { candidate: it, .. }) = self.speaker(from)
-            && (speaker.has_had_a_slot || state.knows_papers_of(it))
-            && state.has_forgotten_restoration(it.node, Some(it), view)
-            && (state.attempt().is_some()
-                || (state.may_have_gone_back_on(view.epoch) && state.heeds(&it.node, &view.mark())))
-            && is_genuine(shown, &self.trust)
-        {
-            self.tell_leader(Errand::Object(it.node, view.mark()));
         }
     }
 
@@ -548,6 +489,7 @@ impl Registry {
             audit_head: self.state().last_audit_head(node),
             audit_keys: Vec::from_iter(self.later_audit_keys().iter().map(|it| it.of_node(&node))),
             node_keys: self.root.node_keys(&node, self.state().view.key_generation),
+            proof: self.proof_for(&id).map(Box::new),
             guards: self.state().view.policy.custody.guards.clone(),
             tls_key: registration.tls_key.clone(),
             client_address: registration.client_address.clone(),

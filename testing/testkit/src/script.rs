@@ -11,6 +11,7 @@ use kedge_core::{
     ids::{Hash, IncarnationId, NodeId, Nonce},
     log::{Block, Head, Header},
     policy::{Caller, PolicyChange, Quota},
+    proof::{Proof, Seating},
     seats::Seat,
     session::{Admission, Confirmed, Fenced, Stamp, ToNode, ToRegistry},
     status::Refusal,
@@ -250,7 +251,15 @@ impl Script {
 
     /// With this many generations of keys.
     pub fn admit(&mut self, keys: u8) {
+        let seating = Seating {
+            node: NodeId([ME as u8; 16]),
+            release: Hash::default(),
+            view: self.view.mark(),
+        };
+        // The node only passes it on, so it needs no signature.
+        let proof = Proof::new(seating, &[], &self.root.cluster());
         self.tell(ToNode::Admitted(Admission {
+            proof: (self.view.format >= Format::V7).then(|| proof.into()),
             audit_head: None,
             audit_keys: Vec::new(),
             guards: self.view.policy.custody.guards.clone(),
@@ -272,6 +281,7 @@ impl Script {
             key_generation: self.view.key_generation,
             began_ms: self.unix_ms,
             stopped_ms: 0,
+            root: None,
             era: self.view.era,
             epoch: self.view.epoch,
             term: self.stamp.term,

@@ -129,6 +129,7 @@ impl Enrolment {
         let first = AuditKey::all(&admission.node_keys);
         let audit_keys = first.chain(admission.audit_keys).collect();
         cx.gate.audit_keys.store(Arc::new(audit_keys));
+        cx.proofs.on_given(admission.proof);
         self.certified_by = admission.later.last().map_or(0, |it| it.0);
         let certificates = [(0, admission.certificate)]
             .into_iter()
@@ -166,7 +167,8 @@ impl Enrolment {
         // An admission from before the raise to format 6 has only the first root's.
         let has_audit_keys =
             self.has_later_audit_keys || newest == 0 || cx.view.format < Format::V6;
-        let is_certified = self.certified_by >= newest && has_audit_keys;
+        let is_certified =
+            self.certified_by >= newest && has_audit_keys && !cx.proofs.lacks_one_for(&cx.view);
         if self.refusal.is_none() && has_keys && is_certified && !is_stale {
             self.replica = None;
             return;

@@ -130,5 +130,9 @@ impl Node {
             self.cx.tell_registry(best, report.clone());
         }
         self.cx.tell_registry(fence.slot, report);
+        // The view that the recovery adopts may revoke this node, and nothing else of its report counts then.
+        if let Some(proof) = self.cx.proofs.kept() {
+            self.cx.tell_registry(fence.slot, ToRegistry::Prove(proof));
+        }
     }
 }

@@ -125,14 +125,15 @@ impl Node {
     /// † Without a slot it gets no confirm, so it leaves the check to the registry. Whatever keeps it out may be
     /// from the very state that went back.
     fn tell_what_it_remembers(&mut self, slot: u8, refusal: &Refusal) {
-        if let Some(view) = self.knowledge.view_to_appeal_with(refusal, self.cx.now) {
+        let is_doubted = matches!(refusal, Refusal::Revoked | Refusal::Rejected(_));
+        if self.cx.proofs.kept().is_none()
+            && let Some(view) = self.knowledge.view_to_appeal_with(refusal, self.cx.now)
+        {
             let appeal = Box::new(Fenced::appeal(view));
             self.cx.tell_registry(slot, ToRegistry::Fenced(appeal));
         }
         if !refusal.is_stranger() {
-            if let Some(proof) = self.knowledge.noted_proof()
-                && matches!(refusal, Refusal::Revoked | Refusal::Rejected(_))
-            {
+            if let Some(proof) = self.cx.proofs.kept().filter(|_| is_doubted) {
                 self.cx.tell_registry(slot, ToRegistry::Prove(proof));
             }
             let stays_out = matches!(refusal, Refusal::Rejected(_)) || self.enrolment.has_left();
@@ -224,7 +225,6 @@ impl Node {
             return false;
         }
         if let Some(view) = update.and_then(|it| self.knowledge.next_view(it, known, &self.cx)) {
-            self.cx.seal = self.knowledge.newest_view().map(|it| it.seal.clone());
             self.on_view(view);
         }
         let view = &self.cx.view;

@@ -226,6 +226,7 @@ fn a_disk_that_needs_newer_keys_than_a_restored_registry_gave_is_read_once_they_
     let admit = |script: &mut Script| {
         let (node_keys, certificate) = (vec![key(6), key(7)], Vec::new());
         script.tell(ToNode::Admitted(Admission {
+            proof: None,
             audit_head: None,
             audit_keys: Vec::new(),
             guards: Vec::new(),
@@ -257,6 +258,7 @@ fn a_node_that_knows_of_keys_it_was_not_given_does_not_call_its_disk_empty() {
     let mut script = Script::serving();
     let admit = |script: &mut Script| {
         script.tell(ToNode::Admitted(Admission {
+            proof: None,
             audit_head: None,
             audit_keys: Vec::new(),
             guards: Vec::new(),

@@ -213,6 +213,39 @@ fn a_node_renews_its_certificate_when_cluster_time_is_set_either_way() {
     }
 }
 
+#[test]
+fn a_node_asks_for_a_proof_of_each_new_branch() {
+    let mut script = Script::serving();
+    script.start_cold(1 << 21);
+    script.confirm();
+    assert!(asks_for_a_certificate(&mut script));
+    script.admit(1);
+    script.outputs.clear();
+    assert!(!asks_for_a_certificate(&mut script));
+}
+
+#[test]
+fn a_node_shows_no_proof_of_a_probation_that_no_block_has_followed() {
+    let mut script = Script::serving();
+    let proven = script.view.branches.id_at(script.view.epoch);
+    script.start_cold(1 << 21);
+    script.reboot();
+    script.confirm();
+    script.pass(SECOND);
+    // A block from before the cold start is still marked meanwhile.
+    script.commit();
+    script.pass(SECOND);
+    script.tell(ToNode::Denied(kedge_core::status::Refusal::Revoked));
+    let shown = script.outputs.iter().find_map(|it| match it {
+        kedge_node::Output::Registry {
+            message: kedge_core::session::ToRegistry::Prove(proof),
+            ..
+        } => proof.seating.view.branch,
+        _ => None,
+    });
+    assert_eq!(shown, Some(proven));
+}
+
 fn asks_for_a_certificate(script: &mut Script) -> bool {
     let (id, nonce, ready) = (0, Default::default(), true);
     (0..3).for_each(|slot| {

@@ -1,8 +1,10 @@
-//! The keys to the audit trails and the admin log that come from [later roots](kedge_core::roots).
+//! The keys to the audit trails, the admin log and proofs that come from [later roots](kedge_core::roots).
 //!
 //! Former admins and replicas have had the first root, and each earlier one.
 
-use kedge_core::{audit::AuditKey, format::Format, roots::Root, trust::RegistryRoot};
+use kedge_core::{
+    audit::AuditKey, crypto::SigningKey, format::Format, roots::Root, trust::RegistryRoot,
+};
 
 use crate::Registry;
 
@@ -24,6 +26,14 @@ impl Registry {
     pub(super) fn later_roots(&self) -> Vec<RegistryRoot> {
         let roots = self.roots_for_audits().iter();
         roots.filter_map(&self.desk.open_root).collect()
+    }
+
+    /// The first root's key and that of each later one that it can open, by their numbers.
+    pub(crate) fn signing_roots(&self) -> Vec<(u32, SigningKey)> {
+        let open = |it: &Root| Some((it.number, (self.desk.open_root)(it)?.signing_key()));
+        let later = self.view().policy.custody.roots.later.iter();
+        let first = [(0, self.publisher.key().clone())].into_iter();
+        first.chain(later.filter_map(open)).collect()
     }
 
     /// For all nodes. The last is for new records.

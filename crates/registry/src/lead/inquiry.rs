@@ -115,7 +115,7 @@ impl Inquiry {
         }
     }
 
-    /// From a node that answers no fence. Of a revoked one, a replica passes on only the view.
+    /// From a node that answers no fence. Of a revoked one, a replica passes on only a view that it has signed.
     pub fn hear_outsider(&mut self, node: NodeId, seen: Mark) {
         if seen.is_of_view() {
             self.witnesses.appellants.insert(node, seen);

@@ -166,6 +166,7 @@ impl State {
             first_version: 0,
             weighed: Weighed::default(),
             stopped_ms: if is_cold_at_format_6 { self.time_ms } else { 0 },
+            root: view.signing_root(),
         });
         self.history.clear();
         self.begin_term(None);

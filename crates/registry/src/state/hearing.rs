@@ -1,13 +1,12 @@
 //! Whose memory counts against the registry. That is another question than who may join.
 //!
-//! The state that answers it may be the one that went back. So a node is unheard only if its word may be false:
-//! it is revoked, or only former admins stand behind it and it has never had a slot.
+//! The state that answers it may be the one that went back. So what the registry has signed counts whoever brings it.
+//! A node's own word counts unless it may be false: the node is revoked, or only former admins stand behind it and it
+//! has never had a slot.
 
 use kedge_core::{
-    branches::{Cause, Mark, are_near},
-    foundings::sets,
-    ids::NodeId,
-    policy::{ReleaseState, Subject},
+    branches::{Branch, Cause, Mark},
+    policy::Subject,
     view::View,
 };
 
@@ -16,20 +15,11 @@ use crate::candidate::Candidate;
 
 impl State {
     /// † A cap, a deprecated release or another process in its slot says nothing about its honesty.
-    pub fn believes(&self, candidate: &Candidate, has_had_a_slot: bool, seen: &Mark) -> bool {
-        let was_trusted = has_had_a_slot
-            && !served_before_a_founding(&self.view, seen)
-            && self.may_have_gone_back_on(seen.epoch);
-        (self.knows_papers_of(candidate) || was_trusted)
-            && self.revoked(candidate.node, Some(candidate)).is_empty()
-    }
-
-    /// † Whether `shown`, a view that the registry signed, had let it in. Former admins can certify any new node or release.
-    pub fn was_seated_in(&self, candidate: &Candidate, shown: &View) -> bool {
-        let release = shown.policy.releases.get(&candidate.incarnation.release);
-        shown.seat_of_node(&candidate.node).is_some()
-            && (candidate.is_endorsed(&self.view.policy, true)
-                || release.is_some_and(|it| *it != ReleaseState::Revoked))
+    /// `seated_by` is the root that has signed for a slot of its own.
+    pub fn believes(&self, candidate: &Candidate, seated_by: Option<u32>, seen: &Mark) -> bool {
+        let was_trusted = seated_by.is_some_and(|root| self.takes_word_of(root))
+            && !served_before_a_founding(&self.view, seen);
+        (self.knows_papers_of(candidate) || was_trusted) && !self.is_revoked(candidate)
     }
 
     /// Whether the present admins have certified its platform and its release, or have left them in use.
@@ -38,40 +28,29 @@ impl State {
         candidate.is_endorsed(&self.view.policy, has_slot || self.was_member(candidate))
     }
 
-    /// † Whether the node is revoked here, and `shown`, a view that the registry signed, has undone all of that since.
-    pub fn has_forgotten_restoration(
-        &self,
-        node: NodeId,
-        candidate: Option<&Candidate>,
-        shown: &View,
-    ) -> bool {
-        let (own, theirs) = (&self.view.policy, &shown.policy);
-        let is_undone = |subject: &Subject| {
-            let word = theirs.standings.get(subject);
-            word.is_some_and(|it| !it.revoked) && word > own.standings.get(subject)
-        };
-        let revoked = self.revoked(node, candidate);
-        !revoked.is_empty() && revoked.iter().all(is_undone) && own.obeys(sets(&theirs.successions))
+    /// † Whether this root's signature can show a lost history. That has the roots of the start at which it was lost,
+    /// and whoever has left with an older one could sign anything. A founding settles all starts before it.
+    pub fn takes_word_of(&self, root: u32) -> bool {
+        let branches = &self.view.branches.0;
+        let founding = branches.iter().rposition(|it| it.cause == Cause::Loss);
+        let starts = branches[founding.unwrap_or(0)..].iter();
+        // Before format 7 only the first root signs, so after a founding nothing counts until the next start.
+        let root_at = |it: &Branch| it.root.or((it.cause != Cause::Loss).then_some(0));
+        let recovery = (self.recovery.as_ref()).map(|it| it.own_view.signing_root().unwrap_or(0));
+        (starts.filter_map(root_at).chain(recovery)).any(|it| it <= root)
     }
 
-    /// † Whether it can have lost that view at all. A revoked node that has the first root can sign any, and must not
-    /// stop a registry that has never started cold, or has not since the admins accepted a loss.
-    pub fn may_have_gone_back_on(&self, epoch: u64) -> bool {
-        (self.view.branches.last()).is_some_and(|it| it.cause != Cause::Loss)
-            && !are_near(epoch, self.view.epoch)
-    }
-
-    /// The revocations that shut this node out.
-    fn revoked(&self, node: NodeId, candidate: Option<&Candidate>) -> Vec<Subject> {
-        let slot = (self.view.seat_of_node(&node)).map(|it| &self.view.slots[&it]);
+    /// Itself, its issuer or its release.
+    fn is_revoked(&self, candidate: &Candidate) -> bool {
+        let slot = (self.view.seat_of_node(&candidate.node)).map(|it| &self.view.slots[&it]);
         let issuers = [
             slot.and_then(|it| it.issuer),
-            candidate.and_then(|it| Some(it.issuer.as_ref()?.key)),
+            candidate.issuer.as_ref().map(|it| it.key),
         ];
-        let subjects = (issuers.into_iter().flatten().map(Subject::Issuer))
-            .chain(candidate.map(|it| Subject::Release(it.incarnation.release)))
-            .chain([Subject::Node(node)]);
-        Vec::from_iter(subjects.filter(|it| self.view.policy.is_revoked(it)))
+        (issuers.into_iter().flatten().map(Subject::Issuer))
+            .chain([Subject::Release(candidate.incarnation.release)])
+            .chain([Subject::Node(candidate.node)])
+            .any(|it| self.view.policy.is_revoked(&it))
     }
 }
 

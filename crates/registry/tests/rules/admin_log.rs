@@ -132,9 +132,9 @@ fn a_new_replica_says_that_it_lacks_old_files_until_it_has_them_or_nobody_has() 
     }
 }
 
-fn replace_root(world: &mut World) {
+pub fn replace_root(world: &mut World) {
     use kedge_core::{
-        roots::{Root, RootChange},
+        roots::{Root, RootChange, signer_uri},
         trust::RegistryRoot,
     };
     let rng = &mut <rand_chacha::ChaCha20Rng as rand::SeedableRng>::seed_from_u64(99);
@@ -143,7 +143,7 @@ fn replace_root(world: &mut World) {
     let replicas = world.view().policy.replicas.clone();
     let root = Root {
         number: 1,
-        node_ca: b"nodes".into(),
+        node_ca: signer_uri(&later.signing_key().public()).into(),
         client_ca: b"clients".into(),
         copies: replicas.iter().map(|it| (*it, sealed.clone())).collect(),
     };

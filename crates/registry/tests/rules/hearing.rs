@@ -20,13 +20,13 @@ use crate::{
 
 const OTHER_RELEASE: Hash = Hash([9; 32]);
 
-fn is_heard(world: &mut World, message: ToRegistry) -> bool {
+pub fn is_heard(world: &mut World, message: ToRegistry) -> bool {
     world.send(3, message);
     world.run(1000);
     !world.status().objectors.is_empty()
 }
 
-fn objection() -> ToRegistry {
+pub fn objection() -> ToRegistry {
     ToRegistry::Object(Mark::of_epoch(9, 0))
 }
 
@@ -151,19 +151,18 @@ fn a_restored_node_holds_up_a_recovery_that_began_first_until_a_loss_is_accepted
     }
 }
 
+/// Whoever gave those orders may have done so on the old disks, to silence it.
 #[test]
-fn a_restoration_does_not_count_after_a_later_revocation_or_other_admins() {
+fn a_lost_view_counts_after_a_later_revocation_or_other_admins() {
     let revoke_again = |world: &mut World| world.must(Action::Revoke(its_platform(world)));
     for step in [revoke_again, replace_admins] {
         let (mut world, view) = with_a_forgotten_restoration(its_platform);
         world.script(0..3, |it| it.anchors = true);
         world.run(3000);
         step(&mut world);
-        // So that its papers are not what keeps it from being heard.
-        world.nodes[3].release = world.keys.release(OTHER_RELEASE);
         world.reboot(3);
         world.until(2000, |it| it.denial(3) == Some(Refusal::Revoked));
-        assert!(!is_heard(&mut world, appeal(&view)));
+        assert!(is_heard(&mut world, appeal(&view)));
     }
 }
 

@@ -20,6 +20,7 @@ mod losses;
 mod orders;
 mod papers;
 mod plans;
+mod proofs;
 mod proposals;
 mod raised;
 mod reboots;

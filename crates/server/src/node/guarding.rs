@@ -188,6 +188,7 @@ mod tests {
     /// Whether an admission from this replica brings the node the view's guards.
     fn is_guarded(guarding: &mut Guarding, from: u8, view: &View) -> bool {
         let mut message = ToNode::Admitted(Admission {
+            proof: None,
             audit_head: None,
             audit_keys: Vec::new(),
             node_keys: Vec::new(),

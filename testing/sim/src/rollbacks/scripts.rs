@@ -6,7 +6,7 @@ mod hearing;
 mod losses;
 mod rivals;
 
-use kedge_core::status::Refusal;
+use kedge_core::{format::Format, status::Refusal};
 use kedge_store::{Disk, Tuning};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -47,13 +47,21 @@ fn cluster(nodes: usize, seed: u64) -> Checked<Stage> {
 }
 
 fn founded(nodes: usize, seed: u64) -> Checked<Stage> {
+    founded_at(Format::NEWEST, nodes, seed)
+}
+
+fn founded_at(format: Format, nodes: usize, seed: u64) -> Checked<Stage> {
     let layout = Layout {
         replicas: 3,
         regions: 1,
         min_nodes: 3,
         tuning: Tuning::tiny(),
     };
-    let mut stage = Stage::new(World::new(layout, ChaCha8Rng::seed_from_u64(seed)));
+    let mut stage = Stage::new(World::at_format(
+        layout,
+        format,
+        ChaCha8Rng::seed_from_u64(seed),
+    ));
     found(&mut stage, nodes)?;
     Ok(stage)
 }
@@ -460,6 +468,8 @@ fn a_node_that_is_turned_away_for_its_admins_is_heard_by_its_mark() {
     stage.lose_view(3);
     stage.strike_as(0, "... ...r");
     stage.pass(10 * SECOND).unwrap();
+    let status = stage.status(stage.office.present).unwrap().unwrap();
+    assert!(!status.objectors.is_empty(), "it stops nothing");
 }
 
 #[test]

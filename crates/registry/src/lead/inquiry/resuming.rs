@@ -326,10 +326,12 @@ impl Review<'_> {
         let is_heard = |node: &NodeId| {
             self.panel.witnesses.contains_key(node)
                 || self.panel.strangers.iter().any(|it| it.0.node == *node)
+                || self.leavers().any(|it| it.0 == *node)
         };
         // A history that has been through that view has revoked the node again.
         let mut nodes = (objections.chain(self.inquiry.witnesses.all_appellants(state)))
             .filter(|(_, seen)| !has_passed(choice.view, seen.era, seen.epoch))
+            .filter(|(node, seen)| self.panel.judge.relate(node, seen) != Relation::GivenUp)
             .map(|it| it.0);
         let node = nodes.find(|it| !is_heard(it))?;
         Some(format!(

@@ -34,7 +34,7 @@ pub(super) struct Witnesses {
     pub news_at: Duration,
     /// How often one has shown other keys than before.
     pub keyings: u64,
-    /// The revoked nodes that have shown a replica a view with their restoration.
+    /// The view that each node has shown a replica the registry's signature for.
     pub appellants: BTreeMap<NodeId, Mark>,
     /// The last block that each remembers, of the processes that were removed or replaced.
     pub leavers: BTreeMap<NodeId, Mark>,
@@ -202,12 +202,10 @@ impl Witnesses {
         }
     }
 
-    /// With those that answered before an adopted view revoked them.
+    /// With the views of those that answered before an adopted view revoked them. The first root has signed those.
     pub fn all_appellants(&self, state: &State) -> impl Iterator<Item = (NodeId, Mark)> {
-        let earlier = self.all.values().filter_map(|it| {
-            let view = &self.views[&it.view?].view;
-            (state.has_forgotten_restoration(it.node, None, view)).then(|| (it.node, view.mark()))
-        });
+        let earlier = self.all.values().filter(|_| state.takes_word_of(0));
+        let earlier = earlier.filter_map(|it| Some((it.node, self.views[&it.view?].view.mark())));
         self.appellants.clone().into_iter().chain(earlier)
     }
 

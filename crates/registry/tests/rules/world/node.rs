@@ -71,6 +71,7 @@ pub struct Boot {
     pub tls_key: Vec<u8>,
     pub id: IncarnationId,
     pub keys: Vec<SecretKey>,
+    pub proof: Option<Box<kedge_core::proof::Proof>>,
     pub denied: Option<Refusal>,
     pub stamp: Option<Stamp>,
     /// Since its last denial.
@@ -184,6 +185,7 @@ impl Node {
                 (boot.nonce, boot.talk_at) = (Some(*nonce), now);
             }
             ToNode::Admitted(admission) => {
+                boot.proof.clone_from(&admission.proof);
                 (boot.keys, boot.denied, boot.talk_at) = (admission.node_keys.clone(), None, now);
             }
             ToNode::Denied(why) => (boot.denied, boot.confirmed_since) = (Some(why.clone()), None),

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use kedge_core::{ids::Hash, status::Refusal};
+use kedge_core::{format::Format, ids::Hash, status::Refusal};
 use kedge_registry::admin::{Action, Recover, Revocation};
 use kedge_store::Disk;
 
 use super::{
-    ANY, LARGE, PAST_THE_TRIED_KEYS, SHOWN, cluster, excused, large_values, lose_view_and_keys,
-    write_under_new_keys,
+    ANY, LARGE, PAST_THE_TRIED_KEYS, SHOWN, cluster, excused, founded_at, large_values,
+    lose_view_and_keys, write_under_new_keys,
 };
 use crate::{
     clients::{Kind, PROBE_CLIENT},
@@ -126,6 +126,15 @@ fn a_node_that_alone_remembers_its_restoration_stops_the_cluster() -> Checked {
 }
 
 #[test]
+fn at_format_6_a_restored_node_is_heard_by_its_view() -> Checked {
+    let mut stage = founded_at(Format::V6, 4, 0)?;
+    stage.pass(2 * SECOND)?;
+    let (revoked, _) = write_after_a_restoration(&mut stage)?;
+    stage.strike_as(revoked, "bbb bbbr");
+    the_last_node_objects(&mut stage)
+}
+
+#[test]
 fn a_restored_node_that_has_lost_its_view_is_heard_by_its_mark() {
     let play = || {
         let mut stage = cluster(4, 0)?;
@@ -140,6 +149,25 @@ fn a_restored_node_that_has_lost_its_view_is_heard_by_its_mark() {
         stage.reads_back(write)
     };
     play().unwrap();
+}
+
+#[test]
+fn a_node_keeps_its_proof_through_a_boot_under_old_disks() -> Checked {
+    let mut stage = cluster(4, 0)?;
+    stage.strike_as(0, "... ...o");
+    assert!(stage.order(0, Action::Revoke(the_last_node(&stage)))?);
+    stage.pass(2 * SECOND)?;
+    let revoked = stage.mark();
+    assert!(stage.order(0, Action::Restore(the_last_node(&stage)))?);
+    stage.strike_as(0, "... ...r");
+    stage.goes_on()?;
+    stage.strike_as(0, "ooo oooo");
+    stage.lose_view(3);
+    // Old disks seat it on probation, which must not take the place of its proof.
+    stage.strike_as(0, "bbb ooor");
+    stage.pass(3 * SECOND)?;
+    stage.strike_as(revoked, "bbb bbbr");
+    the_last_node_objects(&mut stage)
 }
 
 /// A node joins, stores a write and is removed. It runs on while the others go back to before it joined.
