@@ -4,6 +4,7 @@
 //!
 //! The file has two places, which are overwritten and synced in turn, so a power cut leaves one of them whole.
 //! After them comes a copy of [what leads to the log's keys](Keying), so that a recovery can open any log that objects.
+//! While that is overwritten, a second copy stands behind it.
 
 use std::{
     io,
@@ -15,7 +16,7 @@ use std::{
 
 use kedge_core::{
     crypto::{Cipher, SecretKey},
-    format::since_7,
+    format::{Format, since_7},
     ids::Hash,
     keying::Keying,
     log::{ERA_SHIFT, Header},
@@ -100,15 +101,19 @@ pub(crate) fn read(
 
 pub(crate) fn read_keying(disk: &dyn Disk, key: &SecretKey) -> io::Result<Option<Keying>> {
     let file = disk.open(&file_name(MARK_FILE, key))?;
-    let size = file
-        .size()?
-        .saturating_sub(KEYING_PLACE)
-        .min(MAX_KEYING_BYTES);
-    let mut bytes = vec![0; size as usize];
+    let bytes = keying_bytes(&*file)?;
+    let spares = (PLACE_BYTES as usize..bytes.len()).step_by(PLACE_BYTES as usize);
+    let spares = spares.filter_map(|start| open::<Keying>(&bytes[start..], key));
+    Ok(open(&bytes, key).or_else(|| spares.max_by_key(|it| (it.given_at.era, it.given_at.epoch))))
+}
+
+fn keying_bytes(file: &dyn File) -> io::Result<Vec<u8>> {
+    let size = file.size()?.saturating_sub(KEYING_PLACE);
+    let mut bytes = vec![0; size.min(MAX_KEYING_BYTES) as usize];
     if size > 0 {
         file.read_at(KEYING_PLACE, &mut bytes)?;
     }
-    Ok(open(&bytes, key))
+    Ok(bytes)
 }
 
 /// A recovery can lower the height, but raises the era.
@@ -164,6 +169,7 @@ pub(crate) struct MarkNote {
     target: Arc<Target>,
     noted: Noted,
     keying: Option<Keying>,
+    format: Format,
 }
 
 impl MarkWriter {
@@ -191,7 +197,7 @@ impl MarkWriter {
             self.written = None;
         }
         let mut note = self.note(anchored)?;
-        note.noted.proof = proof;
+        (note.noted.proof, note.format) = (proof, view.format);
         note.noted.origin = Origin::of(anchored, view, time_ms);
         let keying = Keying::at(view, anchored.height);
         let is_same = |it: &Keying| it.covers(&keying) && it.given_at.era == keying.given_at.era;
@@ -215,6 +221,7 @@ impl MarkWriter {
                     proof: None,
                 },
                 keying: None,
+                format: Format::OLDEST,
             })
         })
     }
@@ -244,16 +251,34 @@ impl MarkNote {
             let held = read_place(&*file, place, key);
             held.ok().flatten().as_ref().map(rank)
         });
-        file.write_at(PLACES[usize::from(second < first)], &bytes)?;
         if let Some(keying) = &self.keying {
-            file.write_at(KEYING_PLACE, &seal(keying, key))?;
+            self.write_keying(&*file, keying)?;
         }
+        file.write_at(PLACES[usize::from(second < first)], &bytes)?;
         file.sync()?;
         // Until both are in use, whoever made the file may have failed before this.
         match first.and(second) {
             Some(_) => Ok(()),
             None => disk.sync(),
         }
+    }
+
+    fn write_keying(&self, file: &dyn File, keying: &Keying) -> io::Result<()> {
+        let key = &self.target.key;
+        let bytes = seal(keying, key);
+        let held = keying_bytes(file)
+            .ok()
+            .and_then(|it| open::<Keying>(&it, key));
+        // † A power cut can tear the copy that is being overwritten.
+        if let Some(held) = held.filter(|_| self.format >= Format::V7) {
+            let end = bytes.len().max(seal(&held, key).len()) as u64;
+            let place = KEYING_PLACE + end.next_multiple_of(PLACE_BYTES);
+            // A full disk has no room for it, and must still take the mark.
+            if file.write_at(place, &bytes).is_ok() {
+                file.sync()?;
+            }
+        }
+        file.write_at(KEYING_PLACE, &bytes)
     }
 }
 
@@ -362,6 +387,31 @@ mod tests {
             .unwrap()
             .unwrap();
         assert_eq!((noted.header.height, noted.proof), (u64::MAX, proof));
+    }
+
+    #[test]
+    fn a_torn_copy_of_the_keys_leaves_a_whole_one() {
+        let disk = MemDisk::new();
+        let keying = |generation| Keying {
+            given_at: Mark::of_epoch(0, u64::from(generation)),
+            generation,
+            guards: Vec::new(),
+            successions: Vec::new(),
+        };
+        let file_key = file_key(&key(1));
+        for generation in 1..5 {
+            let mut writer = MarkWriter::new(disk.clone(), &key(1));
+            let mut note = writer.note(&block(generation.into(), 1)).unwrap();
+            (note.keying, note.format) = (Some(keying(generation)), Format::V7);
+            note.run();
+            if generation % 2 == 0 {
+                assert!(disk.corrupt(&file_name(MARK_FILE, &file_key), KEYING_PLACE + 50));
+            }
+            assert_eq!(
+                read_keying(&*disk, &file_key).unwrap(),
+                Some(keying(generation))
+            );
+        }
     }
 
     #[test]
