@@ -38,6 +38,8 @@ const SETTLE: Duration = Duration::from_secs(3);
 const SETTLE_FOR_LOSS: Duration = Duration::from_secs(15);
 /// Every running node answers within this time, also one that the best view does not name.
 const MUSTER: Duration = Duration::from_secs(1);
+/// The replica that took an order repeats it many times a second.
+const LAPSES_AFTER: Duration = Duration::from_secs(2);
 
 const TWO_HISTORIES: &str = "the key nodes have served more than one history, and only one can go on: find out who restored the disks";
 
@@ -49,6 +51,9 @@ pub(super) struct Inquiry {
     pub loss: Option<Loss>,
     /// Whether a running replica has taken the order from the admins.
     is_fresh: bool,
+    /// When that replica last repeated it, and whether it has since the last review.
+    repeated_at: Duration,
+    is_repeated: bool,
     /// Whether it is fresh, and accepts a loss.
     may_lose: bool,
     /// The node whose history it keeps, if it may lose the others.
@@ -88,6 +93,8 @@ impl Inquiry {
             note: None,
             loss: None,
             is_fresh: false,
+            repeated_at: now,
+            is_repeated: false,
             may_lose: false,
             keep: None,
             witnesses: Witnesses::new(now),
@@ -100,12 +107,13 @@ impl Inquiry {
 
     /// † The admins gave up the nodes that were silent then, and old disks can bring their order back much later.
     /// So it counts only while the replica that took it repeats it.
-    pub fn hear_repeated(&mut self, SignedOrder { order, .. }: &SignedOrder) {
+    pub fn hear_repeated(&mut self, SignedOrder { order, .. }: &SignedOrder, now: Duration) {
         if let Action::Recover(terms) = &order.action
             && order.nonce == self.attempt
         {
             (self.is_fresh, self.may_lose) = (true, terms.accept_loss);
             self.keep = terms.keep.filter(|_| terms.accept_loss);
+            (self.repeated_at, self.is_repeated) = (now, true);
         }
     }
 
@@ -144,6 +152,9 @@ impl Inquiry {
 
     pub fn review(&mut self, cx: &Context) -> Option<Command> {
         let (state, recovery) = (cx.state(), cx.state().recovery.as_ref()?);
+        if cx.since(self.repeated_at) >= LAPSES_AFTER {
+            (self.is_fresh, self.may_lose, self.keep) = (false, false, None);
+        }
         let review = Review {
             inquiry: self,
             cx,
@@ -153,7 +164,9 @@ impl Inquiry {
         let step = review.next_step();
         let wait = step.as_ref().err();
         (self.note, self.loss) = (wait.map(|it| it.note.clone()), wait.and_then(|it| it.loss));
-        step.ok()
+        // † The replica that took the order may just have restarted, and with it a node that was silent.
+        let is_backed = std::mem::take(&mut self.is_repeated) || !self.may_lose;
+        step.ok().filter(|_| is_backed)
     }
 }
 

@@ -234,7 +234,7 @@ impl Leader {
                 cx.propose(&Command::Order(order));
             }
             Errand::Order(order) => {
-                (self.inquiry.iter_mut()).for_each(|it| it.hear_repeated(&order))
+                (self.inquiry.iter_mut()).for_each(|it| it.hear_repeated(&order, cx.now))
             }
             Errand::Insist(epoch) => {
                 self.decide(cx, Lane::Term, |_, cx| judging::insist(cx.state(), epoch));
