@@ -22,3 +22,5 @@ Four nodes answer with whole states, at blocks 24 and 25, but the adopted view h
 The simulator's admin does not start it. Whether that would end the wait was not tried.
 
 A script passed in which two of three nodes were given up, and came back while the third was off.
+
+Both were [fixed in 0.7.0](../keep-every-whole-state.md).

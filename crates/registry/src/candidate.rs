@@ -19,7 +19,7 @@ const MAX_TEXT_BYTES: usize = 260;
 const MAX_NAMES: usize = 32;
 
 /// A process whose attestation a replica has verified.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Candidate {
     pub node: NodeId,
     pub region: String,

@@ -74,8 +74,7 @@ impl Registry {
             time_in_doubt: (self.freshness(state.time_ms).span()).filter(|it| it.is_wide()),
             wrong_clocks: self.time.wrong_clocks(),
             recovery: self.recovery_progress(),
-            under_way: (self.state().attempt())
-                .filter(|_| self.state().view.format >= kedge_core::format::Format::V5),
+            under_way: state.attempt(),
             objectors: state.descent.objections.keys().copied().collect(),
             authorities: (self.authorities.iter())
                 .map(|(address, &(attests, at))| AuthorityStatus {

@@ -55,7 +55,7 @@ use kedge_core::{
 pub use orders::Rehearsal;
 pub(crate) use orders::{SignedOrder, check_nodes};
 use records::{RecordIndex, Volumes};
-pub(crate) use recovery::{Adoption, NewBranch, Onset, Recovery, Resumption};
+pub(crate) use recovery::{Adoption, NewBranch, NewMember, Onset, Recovery, Resumption};
 use serde::{Deserialize, Serialize};
 pub(crate) use words::keep_foreign_revocations;
 

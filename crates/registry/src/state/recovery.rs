@@ -5,18 +5,18 @@ use std::sync::Arc;
 use kedge_core::{
     branches::{Branch, Cause, LEAPS, Mark, Version, Weighed},
     format::Format,
-    ids::{Hash, Nonce, PublicKey},
+    ids::{Hash, NodeId, Nonce, PublicKey},
     log::{ERA_SHIFT, Head, Header},
     policy::PolicyChange,
     seats::Seat,
     session::Stamp,
     status::Refusal,
-    view::{Change, Slot, View, ViewSeal},
+    view::{Change, Slot, SlotState, View, ViewSeal},
 };
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Leap, SignedOrder, State,
+    Leap, SignedOrder, SlotChanges, State,
     words::{keep_foreign_revocations, revokes_release},
 };
 use crate::{
@@ -68,6 +68,16 @@ pub(crate) struct Resumption {
     /// Those that take effect only now, so that they had no part in picking the head.
     #[serde(with = "kedge_core::format::since_5")]
     pub revocations: Vec<PolicyChange>,
+    #[serde(with = "kedge_core::format::since_7")]
+    pub member: Option<NewMember>,
+}
+
+/// The node that the admins have named to be kept, if no member is left to sequence.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct NewMember {
+    pub node: NodeId,
+    /// Unless it has a slot.
+    pub candidate: Option<Candidate>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -153,15 +163,8 @@ impl State {
         let Action::Recover(terms) = &order.action else {
             return false;
         };
-        // † An emptied registry has the format that its cluster was born with, whatever the signers saw.
-        let is_named = self.view.format >= Format::V5 || terms.replaces.is_some();
-        let is_unseen = |it: &Recovery| match is_named {
-            true => terms.replaces != Some(it.attempt()),
-            // The order has only a count of admin actions, which may be another log's.
-            false => self
-                .record_of(&it.order.order.hash())
-                .is_some_and(|it| it.number > order.after),
-        };
+        // † At any format: an emptied registry has the one that its cluster was born with, and another log's counts.
+        let is_unseen = |it: &Recovery| terms.replaces != Some(it.attempt());
         // An adoption raises the era too, by recoveries that ended before the one under way began.
         let era = (self.recovery.as_ref()).map_or(self.view.era, |it| it.own_view.era);
         let has_one_ended = order.era < era && terms.known.era != era;
@@ -338,6 +341,20 @@ impl State {
                 view.policy_epoch = view.epoch;
             }
             self.revoke_at_last(resumption.revocations);
+        }
+        if let Some(member) = resumption.member {
+            self.make_member(member);
+        }
+    }
+
+    fn make_member(&mut self, NewMember { node, candidate }: NewMember) {
+        self.change_slots(SlotChanges {
+            joins: Vec::from_iter(candidate),
+            ..SlotChanges::default()
+        });
+        if let Some(seat) = self.view.seat_of_node(&node) {
+            self.edit(seat, |slot| slot.state = SlotState::Member);
+            self.forget_absence(node);
         }
     }
 

@@ -52,7 +52,7 @@ fn of_two_histories_with_writes_the_admins_name_one() {
 }
 
 /// The nodes that the status offers for `--keep`.
-fn offered(world: &mut World) -> Vec<usize> {
+pub fn offered(world: &mut World) -> Vec<usize> {
     waits_for_a_name(world);
     let advice = world.status().recovery.unwrap();
     let is_named = |it: &usize| advice.contains(&world.nodes[*it].id().to_string());
@@ -268,7 +268,7 @@ fn writes_that_a_founding_kept_under_another_historys_view_are_not_given_up() {
 }
 
 /// Nodes 1 and 2 accept a loss. Nodes 0 and 1 then do so from the same copies, by a clock that is an hour slow.
-fn founds_again(is_noted: bool) -> World {
+pub fn founds_again(is_noted: bool) -> World {
     let mut world = with_app(3);
     world.excuse_the_absent();
     write_up_to(&mut world, 10);

@@ -73,3 +73,28 @@ fn it_lapses_although_it_was_drafted_on_a_longer_log_than_goes_on() {
     a_plain_recovery_keeps_the_silent_nodes_writes(true);
     the_second_order_founds(true);
 }
+
+/// Its signers had seen more admin actions than the emptied log will ever count.
+#[test]
+fn it_lapses_in_an_emptied_registry_of_a_cluster_that_was_born_at_format_4() {
+    let mut world = World::at_format(5, kedge_core::format::Format::V4);
+    crate::recovery::restart_from(&mut world, vec![Vec::new(); 5]);
+    world.called = Some(4);
+    let mut held = world.recovery(|it| it.accept_loss = true).statement;
+    held.after = 100;
+    let held = world.keys.endorse(held);
+    world.called = Some(3);
+    let plain = world.recovery(|it| it.accept_empty = true);
+    world.submit(&plain, 5);
+    world.called = Some(4);
+    let answer = world.submit(&held, 5);
+    assert_eq!(
+        world.status().under_way,
+        Some(plain.statement.nonce),
+        "{answer:?}"
+    );
+
+    let next = world.recovery(|it| it.accept_loss = true);
+    world.submit(&next, 5);
+    assert_eq!(world.status().under_way, Some(next.statement.nonce));
+}

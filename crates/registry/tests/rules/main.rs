@@ -16,6 +16,7 @@ mod given_up;
 mod hearing;
 mod held_orders;
 mod joining;
+mod keeping;
 mod losses;
 mod orders;
 mod papers;

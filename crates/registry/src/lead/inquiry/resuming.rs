@@ -24,7 +24,7 @@ use super::{
 use crate::{
     admin::Loss,
     lead::chains::{Chain, Chains, Member, era_of, granted_terms},
-    state::{Leap, NewBranch, Onset, Resumption, served_before_a_founding},
+    state::{Leap, NewBranch, NewMember, Onset, Resumption, served_before_a_founding},
 };
 
 /// Versions of later eras are no longer exact as JSON's numbers.
@@ -58,7 +58,8 @@ impl Review<'_> {
         };
         self.require_one_history(choice)?;
         let chains = self.chains(choice, &evidence, has_data);
-        self.require_survivor(&chains, choice)?;
+        let member = || self.new_member(&chains, self.inquiry.keep?);
+        self.require_survivor(&chains, choice, member().is_some())?;
         let is_vouched = self.require_members(
             (choice.view, view),
             "shown their data",
@@ -93,7 +94,10 @@ impl Review<'_> {
                 dropped: self.dropped_orders(choice, version.least()),
                 kept: chain.map_or(Vec::new(), |it| self.kept(it, choice.view, &evidence)),
             };
-            self.resume(choice, tip, onset, weighed)
+            Resumption {
+                member: member(),
+                ..self.resume(choice, tip, onset, weighed)
+            }
         };
         let Some((way, doubt)) = self.best_way(&chains, &evidence, choice.view) else {
             return Ok(resume(
@@ -457,10 +461,32 @@ impl Review<'_> {
         }
     }
 
+    /// † Only a member can sequence, and every member's machine may be gone. This node can then take their place.
+    fn new_member(&self, chains: &Chains, node: NodeId) -> Option<NewMember> {
+        let (state, it) = (self.cx.state(), self.panel.witnesses.get(&node)?);
+        let is_whole = self.has_disk(it) && it.tip().is_some_and(|tip| tip.height > 0);
+        if state.view.format < Format::V7 || has_member(chains) || !is_whole {
+            return None;
+        }
+        let candidate = match state.view.seat_of_node(&node) {
+            Some(_) => None,
+            None => {
+                let (candidate, _) = self.cx.census.waiting.get(&node)?;
+                Some(state.could_join(candidate).then(|| candidate.clone())?)
+            }
+        };
+        Some(NewMember { node, candidate })
+    }
+
     /// † Without a member to sequence, and a state to resume from, the cluster could never serve again.
-    fn require_survivor(&self, chains: &Chains, choice: &Choice) -> Result<(), String> {
+    fn require_survivor(
+        &self,
+        chains: &Chains,
+        choice: &Choice,
+        gets_member: bool,
+    ) -> Result<(), String> {
         let view = &self.cx.state().view;
-        let has_member = (chains.members.iter()).any(|it| !matches!(it, Member::Silent));
+        let has_member = gets_member || has_member(chains);
         let given_up = self.node_with_given_up_data(choice);
         // Nobody should be asked to lose everything while a node has data to go back to.
         let has_chain = (chains.shown.iter()).any(|it| it.tip.height > 0 || given_up.is_none());
@@ -490,6 +516,15 @@ impl Review<'_> {
             return Err(format!(
                 "no member that answers has this history's data: bring one back. Node {node} has a history \
                  that was given up. To go back to that, {}",
+                self.histories().how_to_keep()
+            ));
+        }
+        let able = self.panel.witnesses.values();
+        let able = able.filter(|it| self.new_member(chains, it.node).is_some());
+        if let Some(it) = able.max_by_key(|it| it.tip().map(|it| (it.term, it.height))) {
+            return Err(format!(
+                "no member answers: bring one back. Node {} is none, and has a whole state. To go on from that, {}",
+                it.node,
                 self.histories().how_to_keep()
             ));
         }
@@ -671,6 +706,7 @@ impl Review<'_> {
             time_ms: self.least_time(),
             corrected_ms: self.corrected_time(),
             revocations: self.last_revocations(choice),
+            member: None,
             branch: group.map(|it| NewBranch {
                 leap: Leap::new(
                     it,
@@ -739,6 +775,10 @@ impl Review<'_> {
     fn clock_s(&self) -> u64 {
         self.clock_ms() / 1000
     }
+}
+
+fn has_member(chains: &Chains) -> bool {
+    (chains.members.iter()).any(|it| !matches!(it, Member::Silent))
 }
 
 fn risk_of_loss(verdict: &Verdict, tip: &Header) -> Option<String> {
