@@ -26,6 +26,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Names for the registry's histories](name-the-registrys-histories.md)
 - [An order is planned once](an-order-is-planned-once.md)
 - [Foundings: a recovery that guesses nothing](foundings.md)
+- [Evidence carries the registry's signature](signed-evidence.md)
+- [A recovery proves that it keeps every whole state, or the admins name one](keep-every-whole-state.md)
 - [Dropping silent members](dropping-silent-members.md)
 - [Starved servers](starved-servers.md)
 - [Two roll calls after a cold start, and why neither was merged](two-roll-calls.md)
@@ -222,7 +224,13 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A write of several secrets committed, and got 429](bugs/a-committed-write-got-429.md)
 - [A crash during `registry replace` needed a recovery](bugs/a-crash-during-a-replacement-needed-a-recovery.md)
 - [A crowd from two dozen addresses passed the filter](bugs/a-crowd-from-two-dozen-addresses.md)
+- [A held `--accept-loss` replaced a later recovery in an emptied registry](bugs/a-held-order-went-by-another-logs-count.md)
 - [A jump of the leader's clocks pauses writes, ten seconds later](bugs/a-jump-of-the-leaders-clocks.md)
+- [The node that `--keep` named was not taken](bugs/a-kept-node-was-not-taken.md)
+- [A node that had lost its view was not heard](bugs/a-node-without-its-view-was-not-heard.md)
+- [A stranger's objection asked for a loss that was already accepted](bugs/a-strangers-objection-outlived-its-disk.md)
+- [An accepted loss dropped writes that whole nodes had](bugs/an-accepted-loss-dropped-a-whole-nodes-writes.md)
+- [An `--accept-loss` outlived the restart that should have ended it](bugs/an-accepted-loss-outlived-a-restart.md)
 - [Admins who never took office got the audit trail's keys](bugs/heirs-read-the-audit-trail-in-a-recovery.md)
 - [Spares kept new clients out](bugs/spares-kept-new-clients-out.md)
 - [A cold start gave up on each log before it had arrived](bugs/a-cold-start-gave-up-on-each-log.md)
@@ -758,6 +766,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [The shipped HAProxy file never failed over to another region](bugs/the-balancer-never-went-abroad.md)
 - [On a filled disk the ballast only ever shrank](bugs/the-ballast-only-ever-shrank.md)
 - [A kept delete and its versions disagreed](bugs/the-bin-and-its-versions-disagreed.md)
+- [A power cut could tear the mark's copy of `keys`](bugs/the-spare-keys-could-be-torn.md)
 - [The tests' Kubernetes API server never came up](bugs/the-tests-api-server-never-came-up.md)
 - [Eleven mutations had stopped testing their rules](bugs/later-rules-masked-mutations.md)
 - [What an agent of 0.5.0 still gets wrong about deleted secrets](bugs/limits-of-old-agents.md)
