@@ -246,6 +246,24 @@ fn a_node_shows_no_proof_of_a_probation_that_no_block_has_followed() {
     assert_eq!(shown, Some(proven));
 }
 
+#[test]
+fn at_format_6_a_restored_node_appeals_with_its_view() {
+    use kedge_core::{format::Format, policy::*, session::ToRegistry};
+    let mut script = Script::serving_at(Format::V6);
+    let (at, revoked) = (Moment::of(1), false);
+    let itself = Subject::Node(script.view.slots[&0].node);
+    script.change_policy(PolicyChange::Standing(itself, Standing { at, revoked }));
+    script.confirm();
+    script.outputs.clear();
+    script.tell(ToNode::Denied(kedge_core::status::Refusal::Revoked));
+    let told = Vec::from_iter(script.outputs.iter().filter_map(|it| match it {
+        kedge_node::Output::Registry { message, .. } => Some(message),
+        _ => None,
+    }));
+    assert!((told.iter()).any(|it| matches!(it, ToRegistry::Fenced(it) if it.is_appeal())));
+    assert!(!told.iter().any(|it| matches!(it, ToRegistry::Prove(_))));
+}
+
 fn asks_for_a_certificate(script: &mut Script) -> bool {
     let (id, nonce, ready) = (0, Default::default(), true);
     (0..3).for_each(|slot| {

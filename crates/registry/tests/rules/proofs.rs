@@ -58,18 +58,18 @@ fn reboot_without_a_view(world: &mut World) {
     });
 }
 
+type Step = fn(&mut World);
+
+const NOTHING: Step = |_| {};
+
 /// Node 3 is revoked, and all others go back to then. Returns a later proof of that node's.
-fn lose_a_history(node: usize, [before, within]: [bool; 2]) -> (World, ToRegistry) {
+fn lose_a_history(node: usize, before: Step, within: Step) -> (World, ToRegistry) {
     let mut world = World::serving(4);
     world.must(Action::Revoke(its_platform(&world)));
-    if before {
-        replace_root(&mut world);
-    }
+    before(&mut world);
     write_up_to(&mut world, 10);
     let old = snapshot(&world);
-    if within {
-        replace_root(&mut world);
-    }
+    within(&mut world);
     world.must(Action::Restore(its_platform(&world)));
     world.script(0..4, |it| it.anchors = true);
     let proof = proof_of(&mut world, node);
@@ -81,8 +81,12 @@ fn lose_a_history(node: usize, [before, within]: [bool; 2]) -> (World, ToRegistr
 
 #[test]
 fn a_proof_counts_whoever_brings_it_and_whichever_roots_were_lost_with_it() {
-    for (node, roots) in [(3, [false; 2]), (0, [true, false]), (3, [false, true])] {
-        let (mut world, proof) = lose_a_history(node, roots);
+    for (node, before, within) in [
+        (3, NOTHING, NOTHING),
+        (0, replace_root, NOTHING),
+        (3, NOTHING, replace_root),
+    ] {
+        let (mut world, proof) = lose_a_history(node, before, within);
         for root in 0..2 {
             let unsigned = forged(&world, root, key("node", 3));
             assert!(!is_heard(&mut world, unsigned));
@@ -94,14 +98,14 @@ fn a_proof_counts_whoever_brings_it_and_whichever_roots_were_lost_with_it() {
 
 #[test]
 fn a_proof_counts_although_the_root_was_replaced_after_the_rollback() {
-    let (mut world, proof) = lose_a_history(3, [false; 2]);
+    let (mut world, proof) = lose_a_history(3, NOTHING, NOTHING);
     replace_root(&mut world);
     assert!(is_heard(&mut world, proof));
 }
 
 #[test]
 fn a_proof_holds_up_plain_recoveries_until_a_loss_is_accepted() {
-    let (mut world, proof) = lose_a_history(3, [true, false]);
+    let (mut world, proof) = lose_a_history(3, NOTHING, start_cold);
     for is_given_up in [false, true] {
         let order = world.recovery(|_| {});
         world.script(0..3, |it| it.opens = false);
@@ -167,4 +171,20 @@ fn at_format_6_nothing_is_given_or_stored_that_the_last_release_cannot_read() {
     start_cold(&mut world);
     assert!(world.nodes.iter().all(|it| it.boot.proof.is_none()));
     assert!(Format::needed_by(&world.view()) <= Format::V6);
+}
+
+#[test]
+fn at_format_6_the_first_root_counts_from_a_cold_start_until_a_founding() {
+    for has_founded in [false, true] {
+        let mut world = World::at_format(5, Format::V6).with_members(4);
+        world.must(Action::Revoke(its_platform(&world)));
+        write_up_to(&mut world, 10);
+        start_cold(&mut world);
+        if has_founded {
+            accept_loss(&mut world);
+        }
+        reboot_without_a_view(&mut world);
+        let proof = forged_with_the_first_root(&world);
+        assert_eq!(is_heard(&mut world, proof), !has_founded);
+    }
 }

@@ -6,7 +6,7 @@ mod hearing;
 mod losses;
 mod rivals;
 
-use kedge_core::{format::Format, status::Refusal};
+use kedge_core::status::Refusal;
 use kedge_store::{Disk, Tuning};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -47,21 +47,13 @@ fn cluster(nodes: usize, seed: u64) -> Checked<Stage> {
 }
 
 fn founded(nodes: usize, seed: u64) -> Checked<Stage> {
-    founded_at(Format::NEWEST, nodes, seed)
-}
-
-fn founded_at(format: Format, nodes: usize, seed: u64) -> Checked<Stage> {
     let layout = Layout {
         replicas: 3,
         regions: 1,
         min_nodes: 3,
         tuning: Tuning::tiny(),
     };
-    let mut stage = Stage::new(World::at_format(
-        layout,
-        format,
-        ChaCha8Rng::seed_from_u64(seed),
-    ));
+    let mut stage = Stage::new(World::new(layout, ChaCha8Rng::seed_from_u64(seed)));
     found(&mut stage, nodes)?;
     Ok(stage)
 }

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use kedge_core::{format::Format, ids::Hash, status::Refusal};
+use kedge_core::{ids::Hash, status::Refusal};
 use kedge_registry::admin::{Action, Recover, Revocation};
 use kedge_store::Disk;
 
 use super::{
-    ANY, LARGE, PAST_THE_TRIED_KEYS, SHOWN, cluster, excused, founded_at, large_values,
-    lose_view_and_keys, write_under_new_keys,
+    ANY, LARGE, PAST_THE_TRIED_KEYS, SHOWN, cluster, excused, large_values, lose_view_and_keys,
+    write_under_new_keys,
 };
 use crate::{
     clients::{Kind, PROBE_CLIENT},
@@ -123,15 +123,6 @@ fn a_node_that_alone_remembers_its_restoration_stops_the_cluster() -> Checked {
         stage.reads_back(write)?;
     }
     Ok(())
-}
-
-#[test]
-fn at_format_6_a_restored_node_is_heard_by_its_view() -> Checked {
-    let mut stage = founded_at(Format::V6, 4, 0)?;
-    stage.pass(2 * SECOND)?;
-    let (revoked, _) = write_after_a_restoration(&mut stage)?;
-    stage.strike_as(revoked, "bbb bbbr");
-    the_last_node_objects(&mut stage)
 }
 
 #[test]
