@@ -62,6 +62,7 @@ fn named(name: &str, anchors: Anchors) -> Named {
     Named {
         twins: Default::default(),
         presumed_twins: Default::default(),
+        is_separate: false,
         name: name.parse().unwrap(),
         anchors,
         as_of_ms: 0,

@@ -81,6 +81,7 @@ pub fn token(input: &[u8]) {
     let issuer = Named {
         twins: Default::default(),
         presumed_twins: Default::default(),
+        is_separate: false,
         name: "ci".parse().unwrap(),
         anchors: notary::anchors::of_issuer(KEYS).unwrap(),
         as_of_ms: 0,

@@ -257,14 +257,29 @@ impl UriMapping {
     /// Whether, by coming first, it could give a client of `later` another app or other rights.
     pub fn overrides(&self, later: &Self) -> bool {
         let terms = |it: &Self| {
-            let names_app = it.pattern.split('/').position(|it| it == "{app}");
-            (names_app, it.app.clone(), it.may_write, it.role.clone())
+            (
+                it.app_segment(),
+                it.app.clone(),
+                it.may_write,
+                it.role.clone(),
+            )
         };
         overlap(&self.pattern, &later.pattern) && terms(self) != terms(later)
+    }
+
+    pub(super) fn app_segment(&self) -> Option<usize> {
+        self.pattern.split('/').position(|it| it == "{app}")
     }
 }
 
 impl UriScheme {
+    pub fn mappings(&self) -> &[UriMapping] {
+        match self {
+            Self::Mapped(mappings) => mappings,
+            Self::Native => &[],
+        }
+    }
+
     /// The app, the instance, and what it may do.
     fn name<'a>(&self, uri: &'a str) -> Option<(AppName, &'a str, Access)> {
         let native = Access::split_uri(uri);

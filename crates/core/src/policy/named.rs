@@ -49,6 +49,9 @@ pub struct Named {
     /// The other listings that had its `iss` when it was added, unless the admins called it another issuer.
     #[serde(with = "since_6")]
     pub presumed_twins: BTreeSet<Hash>,
+    /// Only in an order: the admins call it another issuer than any listing with its `iss`, also one that comes meanwhile.
+    #[serde(with = "crate::format::since_7")]
+    pub is_separate: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +107,7 @@ impl ClientCa {
             ca.named.clone().map(|it| Named {
                 as_of_ms: 0,
                 twins: BTreeSet::new(),
+                is_separate: false,
                 ..*it
             })
         };
@@ -167,6 +171,7 @@ impl fmt::Display for ClientCa {
             keeper,
             tokens,
             presumed_twins,
+            is_separate,
             ..
         }) = self.named.as_deref()
         else {
@@ -188,6 +193,11 @@ impl fmt::Display for ClientCa {
             write!(f, ", with certificates for {lifetime_seconds} s")?;
         }
         (presumed_twins.iter()).try_for_each(|it| write!(f, ", as the same issuer as {it:.16}"))?;
+        f.write_str(if *is_separate {
+            ", as a separate issuer"
+        } else {
+            ""
+        })?;
         keeper
             .iter()
             .try_for_each(|it| write!(f, ", whose keys {it:?} may replace"))

@@ -73,6 +73,16 @@ impl Policy {
         new.twins.remove(&hash);
     }
 
+    /// † For a new listing. Another with its `iss` may have come while its proposal waited.
+    pub fn presume_twins(&self, ca: &mut ClientCa) {
+        let hash = Hash::of_bytes(&ca.der);
+        let Some(new) = &mut ca.named else { return };
+        if !std::mem::take(&mut new.is_separate) && self.listings().all(|it| it.0 != hash) {
+            let kin = Vec::from_iter(self.listings().filter(|it| it.1.has_iss_of(new)));
+            new.presumed_twins.extend(kin.iter().map(|it| it.0));
+        }
+    }
+
     /// Kubernetes clusters often have one `iss`. So the admins can call two listings different
     /// issuers, which holds while both are trusted and have never had a key in common.
     fn twins_of<'a>(&'a self, hash: &'a Hash) -> impl Iterator<Item = (&'a Named, &'a Tokens)> {

@@ -11,7 +11,7 @@ use kedge_client::{Login, files::read_text};
 use kedge_core::{
     format::Format,
     ids::Hash,
-    policy::{Anchors, CaName, ClientCa, Named, Policy, Scope, Tokens, UriMapping, uri_prefix},
+    policy::{Anchors, CaName, ClientCa, Named, Policy, Tokens, UriMapping, uri_prefix},
     view::View,
 };
 use kedge_registry::admin::{Action, Status};
@@ -112,7 +112,7 @@ impl AddIssuer {
         };
         let mut ca = named(self.name, anchors, self.keeper, Some(tokens), self.mappings)?;
         check_not_outdated(&self.keys, &ca, policy)?;
-        let kin = presume_twins(&mut ca, &status.view, self.separate)?;
+        let kin = presume_twins(&mut ca, &status.view, self.separate);
         let mut report = order(operator, ca, &status)?;
         if !kin.is_empty() {
             report.text += &format!(
@@ -175,31 +175,24 @@ impl WriteProfile {
 
 /// † An issuer can change its name and all its keys at once, and only the admins can tell that from two issuers.
 /// Returns the names of the listings that a new one is taken to continue.
-fn presume_twins(ca: &mut ClientCa, view: &View, is_separate: bool) -> Result<String> {
+fn presume_twins(ca: &mut ClientCa, view: &View, is_separate: bool) -> String {
     let (policy, hash) = (&view.policy, Hash::of_bytes(&ca.der));
     let by_keys = twins_of(policy, ca);
-    let Some(new) = ca.named.as_mut().filter(|_| !is_separate) else {
-        return Ok(String::new());
-    };
+    let new = ca.named.as_mut().expect("an issuer has a name");
+    if is_separate {
+        new.is_separate = view.format >= Format::V7;
+        return String::new();
+    }
     if let Some((_, listed)) = policy.listings().find(|it| it.0 == hash) {
         new.presumed_twins.clone_from(&listed.presumed_twins);
-        return Ok(String::new());
+        return String::new();
     }
     let kin = Vec::from_iter(policy.listings().filter(|it| it.1.has_iss_of(new)));
     let in_doubt =
         (kin.iter()).filter(|it| !by_keys.contains(&it.0) && policy.client_cas.contains_key(&it.0));
     let names = Vec::from_iter(in_doubt.map(|it| it.1.name.as_str())).join(", ");
-    if view.format >= Format::V6 {
-        new.presumed_twins = kin.iter().map(|it| it.0).collect();
-        return Ok(names);
-    }
-    ensure!(
-        names.is_empty()
-            || (policy.revoked_clients.get(&Scope::Uris)).is_none_or(|it| it.count() == 0),
-        "{names} has the same --issuer and other keys, so its revoked clients could log in under the new name. \
-         List the new keys under {names} first, or run `kedge format raise`. If this is another issuer, add --separate"
-    );
-    Ok(String::new())
+    new.presumed_twins = kin.iter().map(|it| it.0).collect();
+    names
 }
 
 pub fn check_can_match(issuer: &CaName, claims: &[String], mapping: &UriMapping) -> Result<()> {
@@ -298,6 +291,7 @@ pub fn named(
             tokens,
             twins: Default::default(),
             presumed_twins: Default::default(),
+            is_separate: false,
         },
         mappings,
     ))

@@ -226,6 +226,30 @@ fn a_retired_cas_successor_goes_on_rotating() {
 }
 
 #[test]
+fn the_plan_of_a_wider_mapping_names_the_revoked_root() {
+    let cluster = Cluster::with(&["--nodes", "1"]);
+    certify(&cluster, "root", "-days 2");
+    certify(&cluster, "team", "-CA root.crt -CAkey root.key");
+    let add = |name: &str, more: &str| {
+        format!("ca add {name}.crt --name {name} --map spiffe://corp/a,app=demo {more}")
+    };
+    for line in [
+        add("root", ""),
+        add("team", ""),
+        "ca revoke root --only".into(),
+    ] {
+        admin(&cluster, &line).ok();
+    }
+    let listed = admin(&cluster, "ca list").ok();
+    let root = &listed.lines().find(|it| it.contains("root: ")).unwrap()[..64];
+    let key_of = |name| admin(&cluster, &format!("admin new --json --out {name}")).json();
+    let [a, b] = ["a", "b"].map(|it| key_of(it)["key"].as_str().unwrap().to_owned());
+    admin(&cluster, &format!("admin set {a} {b} --threshold 2")).ok();
+    let names_it = |more| run(&cluster, "a", &add("team", more)).ok().contains(root);
+    assert!(names_it("--map spiffe://corp/*,app=demo") && !names_it(KEEPER));
+}
+
+#[test]
 fn a_leftover_proposal_brings_back_no_key_under_a_new_name() {
     let (cluster, _) = with_issuer(&format!("{MAP} {KEEPER}"));
     let key_of = |name| admin(&cluster, &format!("admin new --json --out {name}")).json();

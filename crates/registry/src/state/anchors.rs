@@ -31,6 +31,9 @@ impl State {
         if self.view.format >= Format::V6 {
             self.view.policy.note_twins(&mut ca);
         }
+        if self.view.format >= Format::V7 {
+            self.view.policy.presume_twins(&mut ca);
+        }
         PolicyChange::AddClientCa(ca)
     }
 

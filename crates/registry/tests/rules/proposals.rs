@@ -128,6 +128,7 @@ fn a_keepers_file_counts_only_while_it_is_the_newest_and_the_keeper_is_not_revok
     let named = Named {
         twins: Default::default(),
         presumed_twins: Default::default(),
+        is_separate: false,
         name,
         anchors: anchors(0),
         as_of_ms: 0,
@@ -234,6 +235,7 @@ fn add_issuer(name: &str, key: u8) -> Action {
     let named = Named {
         twins: Default::default(),
         presumed_twins: Default::default(),
+        is_separate: false,
         name: name.parse().unwrap(),
         anchors: one_key(key),
         as_of_ms: 0,
@@ -297,6 +299,7 @@ fn a_proposed_bundle_expires_only_with_a_listing_that_has_one_of_its_roots() {
         let named = Named {
             twins: Default::default(),
             presumed_twins: Default::default(),
+            is_separate: false,
             name: name.parse().unwrap(),
             anchors: [(ClientId([key; 8]), vec![key])].into(),
             as_of_ms: 0,
@@ -396,15 +399,26 @@ fn at_format_6_the_log_notes_no_repeated_removal_and_no_key() {
 }
 
 #[test]
-#[should_panic(expected = "the first has ended the second")]
-fn known_issue_a_new_issuer_ends_the_proposal_of_another_with_its_url() {
-    let mut world = with_app();
-    let [first, second] =
-        [("east", 1), ("west", 2)].map(|(name, key)| propose(&mut world, add_issuer(name, key)));
-    assert_eq!(refusal(&mut world, &first), None);
-    if let Some(why) = refusal(&mut world, &second) {
-        assert_eq!(why, CHANGED_SINCE);
-        panic!("the first has ended the second");
+fn two_waiting_issuers_with_one_url_both_pass_and_are_one_unless_the_admins_part_them() {
+    for is_separate in [false, true] {
+        let mut world = with_app();
+        let proposals = [("east", 1), ("west", 2)].map(|(name, key)| {
+            let Action::AddClientCa(mut ca) = add_issuer(name, key) else {
+                unreachable!()
+            };
+            ca.named.as_mut().unwrap().is_separate = is_separate;
+            propose(&mut world, Action::AddClientCa(ca))
+        });
+        assert_eq!(proposals.map(|it| refusal(&mut world, &it)), [None, None]);
+        world.must(Action::Revoke(Revocation::Instance(
+            pay(),
+            "oidc://east/thief".into(),
+        )));
+        world.run(500);
+        let policy = &world.view().policy;
+        let west = policy.ca_named(&"west".parse().unwrap()).unwrap().0;
+        let verdict = policy.check_other_names(&west, |_| Some("thief".into()));
+        assert_eq!(verdict.is_ok(), is_separate);
     }
 }
 

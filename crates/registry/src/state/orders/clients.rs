@@ -13,7 +13,10 @@ use super::{
     plan::{Planned, Planner, Step, unfit_unless},
     signed::require,
 };
-use crate::{admin::Certify, overlap::shadows};
+use crate::{
+    admin::Certify,
+    overlap::{shadows, twins_of},
+};
 
 const MAX_CLIENT_CAS: usize = 64;
 
@@ -32,6 +35,7 @@ impl Planner<'_> {
         self.takes_away(now.into_iter().flat_map(|now| losses(now, new)));
         self.takes_away(is_revoked.then(|| format!("the revocation of {subject}")));
         self.note_shadows(new);
+        self.note_revoked_roots(new);
         self.state.check_named(new)?;
         require(
             policy.client_cas.len() < MAX_CLIENT_CAS
@@ -73,10 +77,10 @@ impl Planner<'_> {
         for (id, other) in policy.client_cas.iter().filter(|_| is_preview) {
             let [before, after] = [now, Some(new)].map(|ca| {
                 ca.filter(|it| shadows(it, other))
-                    .map_or(&[][..], mappings_of)
+                    .map_or(&[][..], |it| it.uris.mappings())
             });
             let has_same_roots = now.is_some_and(|it| it.roots().eq(new.roots()));
-            for theirs in mappings_of(other) {
+            for theirs in other.uris.mappings() {
                 let differs = |own: &UriMapping, from: &[UriMapping]| {
                     own.overrides(theirs) && !(has_same_roots && from.contains(own))
                 };
@@ -90,6 +94,21 @@ impl Planner<'_> {
         }
     }
 
+    /// † `ca revoke --only` spares a CA under the revoked one, whose new mappings can let more of those clients in.
+    fn note_revoked_roots(&mut self, new: &ClientCa) {
+        let (policy, is_preview) = (self.policy, self.is_preview);
+        let had = (policy.client_cas.get(&Hash::of_bytes(&new.der)))
+            .map_or(&[][..], |it| it.uris.mappings());
+        for (id, _) in (policy.revoked_cas.iter()).filter(|it| is_preview && shadows(new, it.1)) {
+            let gained = new.uris.mappings().iter().filter(|it| !had.contains(it));
+            self.takes_away(gained.map(|it| {
+                format!(
+                    "the revocation of client CA {id}, for those of its clients that match {it}"
+                )
+            }));
+        }
+    }
+
     /// Its keys may have been withdrawn or revoked meanwhile under another listing.
     pub(super) fn rests_on_kin(&mut self, new: &ClientCa) {
         let (policy, hash, changes) = (
@@ -98,6 +117,8 @@ impl Planner<'_> {
             self.plan.outlook.changes,
         );
         let is_listed = policy.listings().any(|it| it.0 == hash);
+        // From format 7 the registry presumes twins itself, so an `iss` alone need not end a proposal.
+        let by_keys = (self.view.format >= Format::V7).then(|| twins_of(policy, new));
         let is_kin = |id: &Hash, other: &Named| {
             (new.named.as_ref()).is_some_and(|own| {
                 let shares_a_key = own.anchors.keys().any(|it| other.anchors.contains_key(it));
@@ -106,7 +127,9 @@ impl Planner<'_> {
                     || own.twins.contains(id)
                     || own.presumed_twins.contains(id)
                     || other.presumed_twins.contains(&hash)
-                    || (!is_listed && own.has_iss_of(other))
+                    || (!is_listed
+                        && own.has_iss_of(other)
+                        && by_keys.as_ref().is_none_or(|it| it.contains(id)))
             })
         };
         let kin = policy
@@ -157,6 +180,7 @@ impl Planner<'_> {
         new.uris = uris;
         self.takes_away(losses(now, &new));
         self.note_shadows(&new);
+        self.note_revoked_roots(&new);
         Ok(vec![Step::Set(PolicyChange::AddClientCa(new))])
     }
 
@@ -177,13 +201,6 @@ impl Planner<'_> {
         )?;
         require(!self.app(app)?.revoked, format!("app {app} is revoked"))?;
         Ok(Vec::new())
-    }
-}
-
-fn mappings_of(ca: &ClientCa) -> &[UriMapping] {
-    match &ca.uris {
-        UriScheme::Mapped(mappings) => mappings,
-        _ => &[],
     }
 }
 
