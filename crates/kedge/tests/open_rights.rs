@@ -127,8 +127,11 @@ fn a_restore_revives_no_client_that_was_revoked_after_the_backup() {
     let (mut cluster, ip) = (one_node(), own_ip());
     for line in [
         "app issue demo --instance stolen --out stolen.toml",
+        "app role demo intern --read db/",
+        "app issue demo --instance intern --role intern --out intern.toml",
         "backup --out b",
         "app revoke demo --instance stolen",
+        "app role demo intern --read db/public/",
         "app revoke other",
     ] {
         run(&cluster, ADMIN, line).ok();
@@ -141,7 +144,7 @@ fn a_restore_revives_no_client_that_was_revoked_after_the_backup() {
     let restored = run_until(&cluster, ADMIN, &restore, &[0]);
     let _servers = ["authority", "registry", "node"]
         .map(|role| Running::serve(role, &cluster.path(&format!("new/{role}-0"))));
-    let repoint = "repoint dev/apps/demo.toml stolen.toml";
+    let repoint = "repoint dev/apps/demo.toml stolen.toml intern.toml";
     run_until(&cluster, "new/admin.toml", repoint, &[0]);
     wait_until("the new cluster", || {
         is_served(&cluster, "dev/apps/demo.toml")
@@ -150,5 +153,10 @@ fn a_restore_revives_no_client_that_was_revoked_after_the_backup() {
     assert!(
         mentions(&restored, "1 of the clients of app demo") && mentions(&restored, "  app other")
     );
-    assert!(!mentions(&restored, "did not tell"));
+    assert!(!mentions(&restored, "did not tell") && mentions(&restored, "role intern"));
+    run_until(&cluster, "intern.toml", "get db/public/a", &[3]);
+    assert!(mentions(
+        &run(&cluster, "intern.toml", "get db/a"),
+        "may not read"
+    ));
 }

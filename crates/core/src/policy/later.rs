@@ -3,39 +3,31 @@
 //! That cluster may have been given up because it was broken into. So this takes nothing that lets
 //! a client in, or that the new admins could not undo.
 
-use std::{collections::BTreeSet, sync::Arc};
+mod apps;
+mod mappings;
+
+use std::sync::Arc;
 
 use super::{
-    App, ClientCa, Expiry, Fate, Grant, Moment, Policy, PolicyChange, Quota, Role, Scope, Standing,
-    Subject,
+    ClientCa, Expiry, Fate, Moment, Named, Policy, PolicyChange, Quota, Scope, Standing, Subject,
+    pattern::covers,
 };
 use crate::custody::CustodyChange;
-
-/// The prefix that covers just what both cover.
-fn narrower(one: &str, other: &str) -> Option<String> {
-    let mut orders = [(one, other), (other, one)].into_iter();
-    orders
-        .find(|(long, short)| long.starts_with(short))
-        .map(|it| it.0.into())
-}
-
-fn common(own: &BTreeSet<String>, theirs: &BTreeSet<String>) -> BTreeSet<String> {
-    let with = |own| theirs.iter().filter_map(move |it| narrower(own, it));
-    own.iter().map(String::as_str).flat_map(with).collect()
-}
 
 impl Policy {
     /// † Cuts off the clients that `later` has cut off, and says which. An outline has no revoked instances to take.
     pub fn cut_off_as(&mut self, later: &Self, at: Moment) -> Vec<String> {
         let mut taken = self.narrow_cas_as(later);
+        taken.extend(self.narrow_mappings_as(later, at));
         taken.extend(self.bar_newer_cas(later, at));
-        taken.extend(self.narrow_apps_as(later));
         // An app that is made again under its name has the same keys and clients.
         for (name, _) in later.apps.iter().filter(|it| it.1.revoked) {
             if !self.apps.contains_key(name) {
                 self.apply(PolicyChange::App(name.clone(), Quota::of_new_app()));
             }
         }
+        taken.extend(self.narrow_apps_as(later));
+        taken.extend(self.retire_as(later));
         let apps = self.apps.iter().filter(|(name, app)| {
             !app.revoked && later.apps.get(*name).is_some_and(|it| it.revoked)
         });
@@ -74,11 +66,11 @@ impl Policy {
                 taken.push(format!("the pruned ones of {}", later.clients_in(scope)));
             }
         }
-        // Or `ca restore` would bring back the keys that were withdrawn.
+        // Or `ca restore` would bring back the keys and mappings that were withdrawn.
         for (hash, own) in &mut self.revoked_cas {
-            let theirs = later.client_cas.get(hash).or(later.revoked_cas.get(hash));
-            if let Some(theirs) = theirs.filter(|it| it.named.is_some()) {
-                Arc::make_mut(own).named.clone_from(&theirs.named);
+            if let Some(theirs) = later.client_cas.get(hash).or(later.revoked_cas.get(hash)) {
+                let own = Arc::make_mut(own);
+                (own.named, own.uris) = (theirs.named.clone(), theirs.uris.clone());
             }
         }
         let roots = &mut self.custody.edit().roots;
@@ -112,19 +104,7 @@ impl Policy {
         let scopes = differing
             .map(|it| *it.0)
             .chain(destroyed.map(|it| Scope::App(it.1.id)));
-        // The first match decides, so two lists of mappings have no common part.
-        let remapped = (self.client_cas.iter())
-            .filter(|(hash, own)| {
-                outline
-                    .client_cas
-                    .get(hash)
-                    .is_some_and(|it| it.uris != own.uris)
-            })
-            .map(|it| format!("the mappings of client CA {}", it.0));
-        scopes
-            .map(|it| outline.clients_in(it))
-            .chain(remapped)
-            .collect()
+        scopes.map(|it| outline.clients_in(it)).collect()
     }
 
     fn clients_in(&self, scope: Scope) -> String {
@@ -154,49 +134,7 @@ impl Policy {
         taken
     }
 
-    /// Leaves of each role, share and list of leased keys what `later` allows too.
-    fn narrow_apps_as(&mut self, later: &Self) -> Vec<String> {
-        let mut taken = Vec::new();
-        for (name, theirs) in later.apps.iter().filter(|it| it.1.fate != Fate::Destroyed) {
-            let Some(own) = self.apps.get(name) else {
-                continue;
-            };
-            let mut app = App::clone(own);
-            app.roles.retain(|role, _| theirs.roles.contains_key(role));
-            for (role, Role(grants)) in &mut app.roles {
-                let pairs = grants.iter().flat_map(|own| {
-                    let same = theirs.roles[role]
-                        .0
-                        .iter()
-                        .filter(|it| it.right == own.right);
-                    let prefixes = same.filter_map(|it| narrower(&own.prefix, &it.prefix));
-                    prefixes.map(|prefix| Grant {
-                        right: own.right,
-                        prefix,
-                    })
-                });
-                if *grants != theirs.roles[role].0 {
-                    *grants = BTreeSet::from_iter(pairs).into_iter().collect();
-                }
-            }
-            for (reader, prefixes) in &mut app.shares {
-                *prefixes = common(
-                    prefixes,
-                    theirs.shares.get(reader).unwrap_or(&BTreeSet::new()),
-                );
-            }
-            app.leased_decrypts = common(&app.leased_decrypts, &theirs.leased_decrypts);
-            if app != *own {
-                taken.push(format!(
-                    "what app {name}'s roles, shares and leased keys have lost"
-                ));
-                *self.app_mut(name.clone()) = app;
-            }
-        }
-        taken
-    }
-
-    /// Drops withdrawn keys, and ends renewed certificates.
+    /// Drops withdrawn keys and keepers, and ends renewed certificates.
     fn narrow_cas_as(&mut self, later: &Self) -> Vec<String> {
         let mut taken = Vec::new();
         let is_marked_anew = self.custody.renewal_mark != later.custody.renewal_mark;
@@ -217,13 +155,7 @@ impl Policy {
                 own.renewers.retain(|_| theirs.renews());
             }
             if let Some((own, theirs)) = own.named.as_mut().zip(theirs.named.as_ref()) {
-                own.as_of_ms = own.as_of_ms.max(theirs.as_of_ms);
-                let mut kept = own.anchors.clone();
-                kept.retain(|id, _| theirs.anchors.contains_key(id));
-                if (1..own.anchors.len()).contains(&kept.len()) {
-                    taken.push(format!("the withdrawn keys of {}", own.name));
-                    own.anchors = kept;
-                }
+                taken.extend(own.narrow_as(theirs));
             }
         }
         taken
@@ -243,6 +175,44 @@ impl Policy {
                 own.graces.insert(key, ends.clone());
             }
         }
+        taken
+    }
+}
+
+impl Named {
+    fn narrow_as(&mut self, later: &Self) -> Vec<String> {
+        // With no `..`, so that a new field is not forgotten here.
+        let Self {
+            name,
+            anchors,
+            as_of_ms,
+            keeper,
+            tokens,
+            twins,
+            presumed_twins,
+            is_separate: _,
+        } = self;
+        let mut taken = Vec::new();
+        *as_of_ms = later.as_of_ms.max(*as_of_ms);
+        let mut kept = anchors.clone();
+        kept.retain(|id, _| later.anchors.contains_key(id));
+        if (1..anchors.len()).contains(&kept.len()) {
+            taken.push(format!("the withdrawn keys of {name}"));
+            *anchors = kept;
+        }
+        // † A keeper can replace every key.
+        if let Some(own) =
+            keeper.take_if(|own| !later.keeper.as_ref().is_some_and(|it| covers(it, own)))
+        {
+            taken.push(format!("the former keeper of {name}"));
+            *keeper = later.keeper.clone().filter(|it| covers(&own, it));
+        }
+        if let Some((own, theirs)) = tokens.as_mut().zip(later.tokens.as_ref()) {
+            own.lifetime_seconds = own.lifetime_seconds.min(theirs.lifetime_seconds);
+        }
+        // † A client that is revoked under one name stays out under the others.
+        twins.extend(&later.twins);
+        presumed_twins.extend(&later.presumed_twins);
         taken
     }
 }
@@ -329,6 +299,43 @@ mod tests {
         later.custody.edit().apply(CustodyChange::Disown(key));
         assert_eq!(own.cut_off_as(&later, at).len(), 1);
         assert!(own.custody.has_ended(&key, &pay, 0));
+    }
+
+    #[test]
+    fn an_issuer_gets_back_no_keeper_or_lifetime_and_keeps_its_twins() {
+        let issuer = |keeper: Option<&str>, lifetime_seconds, twins: &[u8]| Named {
+            name: "ci".parse().unwrap(),
+            anchors: [(ClientId([1; 8]), vec![1])].into(),
+            as_of_ms: 0,
+            keeper: keeper.map(Into::into),
+            tokens: Some(crate::policy::Tokens {
+                issuer: "https://ci".into(),
+                audience: "kedge".into(),
+                claims: vec!["sub".into()],
+                lifetime_seconds,
+            }),
+            twins: twins.iter().map(|it| crate::ids::Hash([*it; 32])).collect(),
+            presumed_twins: twins
+                .iter()
+                .map(|it| crate::ids::Hash([!*it; 32]))
+                .collect(),
+            is_separate: false,
+        };
+        let [any, one, other] = ["oidc://ci/*", "oidc://ci/a", "oidc://ci/b"].map(Some);
+        for (before, after, left) in [
+            (one, None, None),
+            (one, other, None),
+            (any, one, one),
+            (one, any, one),
+            (None, one, None),
+        ] {
+            let ((mut own, _, at), (mut later, ..)) = (first(), first());
+            let listed = |named| PolicyChange::AddClientCa(ClientCa::named(named, Vec::new()));
+            own.apply(listed(issuer(before, 3600, &[1])));
+            later.apply(listed(issuer(after, 60, &[2])));
+            own.cut_off_as(&later, at);
+            assert_eq!(*own.listings().next().unwrap().1, issuer(left, 60, &[1, 2]));
+        }
     }
 
     #[test]

@@ -21,6 +21,12 @@ pub(super) fn overlap(one: &str, other: &str) -> bool {
         && one.split('/').count() == other.split('/').count()
 }
 
+/// Whether each URI that matches `narrow` matches `wide`.
+pub(super) fn covers(wide: &str, narrow: &str) -> bool {
+    // Taken as a URI's, an open segment matches only an open one.
+    matches(wide, narrow)
+}
+
 pub(super) fn segments<'a>(
     pattern: &'a str,
     uri: &'a str,

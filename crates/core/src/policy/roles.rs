@@ -53,6 +53,15 @@ impl Right {
         self >= Self::Describe
     }
 
+    pub(super) fn includes(self, right: Self) -> bool {
+        let given = self;
+        // † Listings, watches and refused writes all show which names exist, so each comes with reading.
+        given == right
+            || (right == Right::Read && given != Right::Derive && !given.is_over_keys())
+            || (right == Right::Describe && given.is_over_keys())
+            || (right == Right::Rotate && given == Right::Manage)
+    }
+
     /// Whether a certificate with no role has it only if it may write.
     pub fn is_to_change(self) -> bool {
         matches!(self, Self::Write | Self::Manage | Self::Rotate)
@@ -199,14 +208,7 @@ impl Role {
 
     /// The first grant that allows it.
     pub fn grant_for(&self, right: Right, name: &str) -> Option<&Grant> {
-        // † Listings, watches and refused writes all show which names exist, so each comes with reading.
-        let gives = |given: Right| {
-            given == right
-                || (right == Right::Read && given != Right::Derive && !given.is_over_keys())
-                || (right == Right::Describe && given.is_over_keys())
-                || (right == Right::Rotate && given == Right::Manage)
-        };
-        (self.0.iter()).find(|grant| gives(grant.right) && name.starts_with(&grant.prefix))
+        (self.0.iter()).find(|grant| grant.right.includes(right) && name.starts_with(&grant.prefix))
     }
 
     pub fn allow(&self, right: Right, name: &str) -> Result<(), Error> {

@@ -1,4 +1,4 @@
-//! The revocations that came after a backup. Only the old registry can tell of them.
+//! The rights that have ended since a backup. Only the old registry can tell of them.
 
 use std::sync::Arc;
 
@@ -41,12 +41,11 @@ impl Since {
 
     pub fn add_to(&self, report: &mut Report) {
         if !self.taken.is_empty() {
-            report.text +=
-                "\nThe old registry has revoked these since the backup, and they stay so:\n  ";
+            report.text += "\nThese were revoked or ended after the backup, and stay so:\n  ";
             report.text += &self.taken.join("\n  ");
         }
         if !self.is_whole {
-            report.text += "\nThe old registry did not tell all that was revoked since the backup. Revoke that again before clients can reach the new cluster.";
+            report.text += "\nThe old registry did not tell all that was revoked or ended since the backup, so this can't know it. Repeat those orders, also for roles, shares and mappings, before clients can reach the new cluster.";
         }
         for clients in &self.unnamed {
             report.text += &format!("\n  Its `kedge admin log` has changes to {clients}.");

@@ -1,0 +1,239 @@
+//! The mappings that give no client more than either of two lists does.
+//!
+//! The first match decides, and no mapping denies. So what can't be kept exactly is left out.
+
+use std::sync::Arc;
+
+use crate::{
+    ids::Hash,
+    policy::{
+        ClientCa, Moment, Policy, PolicyChange, Standing, Subject, UriMapping, UriScheme,
+        pattern::{covers, overlap},
+    },
+};
+
+impl Policy {
+    /// Revokes a CA of whose mappings nothing is left, or whose clients another CA would take instead.
+    pub(super) fn narrow_mappings_as(&mut self, later: &Self, at: Moment) -> Vec<String> {
+        let (mut taken, mut barred) = (Vec::new(), Vec::new());
+        for (hash, own) in &mut self.client_cas {
+            let Some(theirs) = later.client_cas.get(hash).filter(|it| it.uris != own.uris) else {
+                continue;
+            };
+            let kept = common(own.uris.mappings(), theirs.uris.mappings());
+            if kept.is_empty() {
+                barred.push(*hash);
+            } else if kept != own.uris.mappings() {
+                taken.push(format!("what the mappings of client CA {hash} have lost"));
+                Arc::make_mut(own).uris = UriScheme::Mapped(kept);
+            }
+        }
+        let displaced = (later.client_cas.iter()).filter(|(hash, ca)| {
+            !barred.contains(hash)
+                && !self.revoked_cas.contains_key(hash)
+                && self.would_pass_over(hash, ca)
+        });
+        barred.extend(Vec::from_iter(displaced.map(|it| *it.0)));
+        for hash in barred {
+            let subject = Subject::ClientCa(hash);
+            taken.push(format!("{subject}, whose clients could otherwise regain rights: check it, and run `kedge ca restore`"));
+            self.client_cas
+                .entry(hash)
+                .or_insert_with(|| later.client_cas[&hash].clone());
+            self.apply(PolicyChange::Standing(
+                subject,
+                Standing { at, revoked: true },
+            ));
+        }
+        taken
+    }
+
+    /// † An intermediate's mappings decide before its root's. Whether another CA here could be that root, and
+    /// would give more to a client that this policy does not leave to `theirs`.
+    fn would_pass_over(&self, hash: &Hash, theirs: &ClientCa) -> bool {
+        let has_its_roots =
+            |own: &&Arc<ClientCa>| theirs.roots().all(|root| own.roots().any(|it| it == root));
+        let own = self.client_cas.get(hash).filter(has_its_roots);
+        let own = own.map_or(&[][..], |it| it.uris.mappings());
+        let mut passed_over = (theirs.uris.mappings().iter()).filter(|it| !it.is_hidden_by(own));
+        let others = (self.client_cas.iter()).filter(|it| it.0 != hash && it.1.tokens().is_none());
+        let others = Vec::from_iter(others.flat_map(|it| it.1.uris.mappings()));
+        theirs.tokens().is_none()
+            && passed_over.any(|own| {
+                others
+                    .iter()
+                    .any(|it| overlap(&it.pattern, &own.pattern) && !it.gives_no_more_than(own))
+            })
+    }
+}
+
+fn common(own: &[UriMapping], theirs: &[UriMapping]) -> Vec<UriMapping> {
+    let mut kept = Vec::new();
+    // A wide mapping may be fit only after the other list's exceptions to it.
+    for mapping in own.iter().chain(theirs).chain(own) {
+        if !mapping.is_hidden_by(&kept)
+            && mapping.is_within(own, &kept)
+            && mapping.is_within(theirs, &kept)
+        {
+            kept.push(mapping.clone());
+        }
+    }
+    kept
+}
+
+impl UriMapping {
+    fn is_hidden_by(&self, earlier: &[Self]) -> bool {
+        earlier.iter().any(|it| covers(&it.pattern, &self.pattern))
+    }
+
+    /// † Whether `list` gives as much to each client that this would match after `earlier`.
+    fn is_within(&self, list: &[Self], earlier: &[Self]) -> bool {
+        let Some(last) = list
+            .iter()
+            .position(|it| covers(&it.pattern, &self.pattern))
+        else {
+            return false;
+        };
+        let mut deciding = (list[..=last].iter())
+            .filter(|it| overlap(&it.pattern, &self.pattern) && !it.is_hidden_by(earlier));
+        deciding.all(|it| self.gives_no_more_than(it))
+    }
+
+    /// To a client that matches both.
+    fn gives_no_more_than(&self, other: &Self) -> bool {
+        let (own, theirs) = (self.app_segment(), other.app_segment());
+        let has_app = |one: &Self, at| {
+            one.app
+                .as_ref()
+                .is_some_and(|app| one.pattern.split('/').nth(at) == Some(app.as_str()))
+        };
+        let is_same_app = match (own, theirs) {
+            (None, None) => self.app == other.app,
+            (None, Some(at)) => has_app(self, at),
+            (Some(at), None) => has_app(other, at),
+            (Some(_), Some(_)) => own == theirs,
+        };
+        is_same_app
+            && match (&self.role, &other.role) {
+                (Some(_), Some(_)) => self.role == other.role,
+                (None, Some(_)) => false,
+                (Some(_), None) => other.may_write,
+                (None, None) => other.may_write || !self.may_write,
+            }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{format::Format, policy::Access, trust::TrustRoot};
+
+    fn mapping(pattern: &str, app: &str, access: &str) -> UriMapping {
+        let access: Access = access.parse().unwrap();
+        UriMapping {
+            pattern: format!("x://{pattern}"),
+            app: app.parse().ok(),
+            may_write: access == Access::Write,
+            role: access.role(),
+        }
+    }
+
+    fn policy(cas: &[(&str, &[UriMapping])]) -> Policy {
+        let mut policy = Policy::first(&TrustRoot::empty(Format::NEWEST));
+        for (der, list) in cas {
+            let ca = ClientCa::new(der.as_bytes().into(), UriScheme::Mapped(list.to_vec()));
+            policy.apply(PolicyChange::AddClientCa(ca));
+        }
+        policy
+    }
+
+    fn restored(before: &[(&str, &[UriMapping])], after: &[(&str, &[UriMapping])]) -> Policy {
+        let mut restored = policy(before);
+        restored.cut_off_as(&policy(after), Moment::default());
+        restored
+    }
+
+    #[test]
+    fn no_client_gets_more_than_either_list_gave_it() {
+        let mut all = Vec::new();
+        for (pattern, app) in [
+            ("*/*", "a"),
+            ("a/*", "a"),
+            ("a/b", "b"),
+            ("*/b", "a"),
+            ("{app}/*", ""),
+        ] {
+            all.extend(["read", "write", "role=r"].map(|it| mapping(pattern, app, it)));
+        }
+        let lists = Vec::from_iter(
+            all.iter()
+                .flat_map(|one| all.iter().map(|it| [one.clone(), it.clone()])),
+        );
+        for (own, theirs) in lists
+            .iter()
+            .flat_map(|own| lists.iter().map(move |it| (own, it)))
+        {
+            let [kept, own, theirs] =
+                [common(own, theirs), own.into(), theirs.into()].map(UriScheme::Mapped);
+            for uri in ["x://a/a", "x://a/b", "x://b/a", "x://b/b"] {
+                let Some((app, access)) = kept.grant(uri) else {
+                    assert!(own != theirs || own.grant(uri).is_none());
+                    continue;
+                };
+                for list in [&own, &theirs] {
+                    let had = list.grant(uri).filter(|it| it.0 == app).map(|it| it.1);
+                    assert!(
+                        had.is_some_and(|it| it == access || it == Access::Write),
+                        "{uri}: {kept} of {own} and {theirs}"
+                    );
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn what_both_lists_give_stays() {
+        let [all, one, new] = [("a/*", "write"), ("a/b", "read"), ("c/*", "write")]
+            .map(|it| mapping(it.0, "a", it.1));
+        let [wide, narrow, grown] = [
+            vec![all.clone()],
+            vec![one.clone(), all.clone()],
+            vec![new, all],
+        ];
+        for (before, after, left) in [
+            (&wide, &narrow, &narrow),
+            (&narrow, &wide, &narrow),
+            (&wide, &grown, &wide),
+            (&grown, &wide, &wide),
+            (&wide, &vec![one.clone()], &vec![one.clone()]),
+        ] {
+            assert_eq!(
+                restored(&[("ca", before)], &[("ca", after)]),
+                policy(&[("ca", left)])
+            );
+        }
+    }
+
+    #[test]
+    fn a_ca_is_revoked_if_nothing_is_left_or_its_clients_would_go_by_another() {
+        let [write, read, other] = [("a/*", "write"), ("a/*", "read"), ("c/*", "read")]
+            .map(|it| [mapping(it.0, "a", it.1)]);
+        let revoked = |it: Policy| {
+            Vec::from_iter(
+                it.revoked_cas
+                    .values()
+                    .map(|it| (it.der.clone(), it.uris.mappings().to_vec())),
+            )
+        };
+        assert_eq!(
+            revoked(restored(&[("ca", &write)], &[("ca", &other)])),
+            [(b"ca".into(), other.to_vec())]
+        );
+        let root = ("root", &write[..]);
+        assert_eq!(
+            revoked(restored(&[root], &[root, ("near", &read)])),
+            [(b"near".into(), read.to_vec())]
+        );
+        assert_eq!(revoked(restored(&[root], &[root, ("apart", &other)])), []);
+    }
+}
