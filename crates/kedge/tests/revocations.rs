@@ -55,7 +55,13 @@ fn a_file_of_100_000_instances_is_revoked_whole_in_small_orders() {
     fs::write(cluster.path("list.txt"), format!("\u{feff}{list}")).unwrap();
     stolen.derive("path").ok();
 
-    let revoke = || admin(&cluster, "--json app revoke demo --from-file list.txt").json();
+    let revoke = || {
+        admin(
+            &cluster,
+            "--json app revoke demo --from-file list.txt --issued-elsewhere",
+        )
+        .json()
+    };
     assert_eq!(revoke()["changed"], true);
     assert_eq!(stolen.derive("path").status, 403);
     assert_eq!(revoke()["changed"], false);
@@ -115,6 +121,11 @@ fn a_revocation_fails_if_it_misses_an_issued_name_by_a_keystroke() {
 #[test]
 fn a_mistyped_revocation_fails_in_a_script_too() {
     let cluster = Cluster::start();
-    let mistyped = cluster.admin(&["app", "revoke", "demo", "--instance", "apl"]);
-    assert!(mistyped.code != Some(0), "it exits with 0");
+    let revoke = |option: &str, variable: &str| {
+        let mut command = crate::common::kedge(cluster.path("dev/cluster/admin.toml"));
+        command.args(format!("app revoke demo --instance apl {option}").split_whitespace());
+        crate::common::Run::run(command.env("KEDGE_ISSUED_ELSEWHERE", variable)).code
+    };
+    let codes = [("", "0"), ("--issued-elsewhere", "0"), ("", "1")].map(|it| revoke(it.0, it.1));
+    assert_eq!(codes, [3, 0, 0].map(Some));
 }

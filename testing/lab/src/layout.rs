@@ -229,6 +229,8 @@ impl Operator {
         command
             .arg("--profile")
             .arg(self.folder.join("admin.toml"))
+            // The lab certifies its clients itself.
+            .env("KEDGE_ISSUED_ELSEWHERE", "1")
             .args(args);
         command
     }

@@ -58,8 +58,8 @@ pub struct Revoke {
     /// Their last certificate expires within this time, such as 90d, and they get no new one. `app prune` then drops the entries [default: they stay]
     #[arg(long, requires = "clients", value_name = "TIME", value_parser = humantime::parse_duration)]
     expires_within: Option<Duration>,
-    /// Exit with 0 although this profile's folder has not issued these names, so that nothing checks their spelling
-    #[arg(long, requires = "clients")]
+    /// Exit with 0 although this profile's folder has not issued these names. Nothing then checks their spelling
+    #[arg(long, env = "KEDGE_ISSUED_ELSEWHERE", value_parser = clap::builder::FalseyValueParser::new())]
     issued_elsewhere: bool,
 }
 

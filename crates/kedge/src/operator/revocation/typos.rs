@@ -57,6 +57,7 @@ pub fn check(
              {name:?} is revoked all the same, so if that name is right, nothing more is needed."
         );
     } else {
+        // † A script that has mistyped a thief's name must not go on as if the thief were out.
         if !is_issued_elsewhere {
             report.exit = exit::NOT_FOUND;
         }
