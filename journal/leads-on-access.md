@@ -8,6 +8,6 @@
 | A dropped node whose issuer is revoked stays silent | [Mended](bugs/a-killed-nodes-trail-passed-for-whole.md), with no test of its own |
 | Only the command checks that a CA gains no revoked key | Shown, and [mended](bugs/a-bundle-raced-a-revocation.md) |
 | A plan does not say that a first share hides the reader's own secrets under `@OWNER/` | Mended, with `only_a_first_share_says_that_it_hides_the_readers_own_secrets` |
-| Signing one of two waiting `ca add-issuer` proposals with one URL ends the other | A known issue. The second does not name the first as its twin, so carrying it out would part their revocations. It is refused with the advice to make it again |
+| Signing one of two waiting `ca add-issuer` proposals with one URL ends the other | [Mended](bugs/one-issuers-proposal-ended-anothers.md) in 0.7.0 |
 | A planned stop drops the records that its disk does not take | Open. On paper, waiting for good only turns the stop into a kill, and handing them to a peer needs a new way to store and export another node's trail. The registry has their head, so the gap is named |
-| A boot that dies before its first seal leaves no trace | Open, unless its file is there. On paper, the registry could list a chain for each process that it seats. Every boot that never served would then count as killed, unless it lived to close that chain |
+| A boot that dies before its first seal leaves no trace | [Mended](bugs/a-short-boot-left-no-trace.md) in 0.7.0 |

@@ -91,9 +91,14 @@ impl Log {
         let since_ms = self.unsealed_since_ms.load(Relaxed);
         // † Or a host could stall the sealer, and hide any length of reads by a kill.
         let is_late = since_ms > 0 && time_ms.abs_diff(since_ms) > SEALED_WITHIN_MS;
-        // † Or a host could boot a node, read and kill it, and leave no trace of that boot.
+        // † So that a boot's first read follows a report of its chain, at any format.
         let is_late = is_late || (time_ms > 0 && !self.has_begun.load(Relaxed));
         is_late && self.sealer.get().inspect(|it| it.unpark()).is_some()
+    }
+
+    /// A simulator's is not.
+    pub fn is_kept(&self) -> bool {
+        self.sealer.get().is_some()
     }
 
     /// Once all that was taken is in a reported head.

@@ -4,7 +4,6 @@ use std::collections::HashMap;
 
 use kedge_core::{
     audit::{AuditHead, AuditKey},
-    format::Format,
     ids::{AppId, AppName, NodeId},
     log::Block,
 };
@@ -16,9 +15,8 @@ pub trait Owner: Send + Sync + 'static {
     fn keys(&self) -> Vec<AuditKey>;
     /// For the registry.
     fn report(&self, head: AuditHead);
-    /// This node's last head in the registry when the newest keys came. `None` below format 5.
+    /// This node's last head in the registry when the newest keys came.
     fn predecessor(&self) -> Option<AuditHead>;
-    fn format(&self) -> Format;
     fn time_ms(&self) -> u64;
     fn app_names(&self) -> HashMap<AppId, AppName>;
     /// Given once, when the store has been opened: the applied blocks that it has, newest first.

@@ -15,7 +15,6 @@ use kedge_audit::{
 use kedge_core::{
     audit::{AuditHead, AuditKey, Verb, WriteRecord},
     crypto::SecretKey,
-    format::Format,
     ids::{AppId, AppName, NodeId},
     log::{Block, ERA_SHIFT, Effect, Header, Key, Notes},
     write::{Outcome, Receipt},
@@ -50,10 +49,6 @@ impl Owner for Node {
 
     fn predecessor(&self) -> Option<AuditHead> {
         self.predecessor
-    }
-
-    fn format(&self) -> Format {
-        Format::NEWEST
     }
 
     fn time_ms(&self) -> u64 {
@@ -432,4 +427,16 @@ fn a_stalled_sealer_leaves_its_records_overdue() {
     assert!(!log.is_overdue(2000) && log.is_overdue(4000));
     drop(stall);
     until(|| !log.is_overdue(60_000));
+}
+
+#[test]
+fn a_boots_first_read_waits_for_a_reported_head() {
+    let (folder, node) = (TempDir::new().unwrap(), Node::default());
+    let head = node.head.clone();
+    let stall = head.lock().unwrap();
+    let log = start(&folder, node).log(0);
+    assert!(log.is_overdue(1));
+    drop(stall);
+    until(|| !log.is_overdue(1));
+    assert!(head.lock().unwrap().is_some());
 }

@@ -304,6 +304,9 @@ pub struct Confirmed {
     pub now: Option<Span>,
     #[serde(with = "crate::format::since_5")]
     pub starved: Starved,
+    /// After a report: what the log has of the audit chain that it named.
+    #[serde(with = "crate::format::since_7")]
+    pub audit_head: Option<crate::audit::AuditHead>,
 }
 
 /// The registry's state in a few numbers. Within an era, none of epoch, term and height ever falls.

@@ -54,6 +54,8 @@ pub(crate) struct Nodes {
     followers: BTreeMap<IncarnationId, Duration>,
     /// The id of each node's last report of its links, until that is answered.
     stuck: BTreeMap<IncarnationId, u64>,
+    /// The audit chain in each node's last report, until a confirm has told how much of it is anchored.
+    reported_chains: BTreeMap<IncarnationId, Nonce>,
     /// What the last notices said.
     noticed: Option<Stamp>,
 }
@@ -89,6 +91,7 @@ impl Nodes {
             anchorer: None,
             followers: BTreeMap::new(),
             stuck: BTreeMap::new(),
+            reported_chains: BTreeMap::new(),
             noticed: None,
         }
     }
@@ -99,6 +102,7 @@ impl Nodes {
 
     pub fn disconnected(&mut self, id: &IncarnationId) {
         self.linked.remove(id);
+        self.reported_chains.remove(id);
         self.updates.forget(id);
         self.nonces.forget(id);
         self.applicants.remove(id);
@@ -194,6 +198,7 @@ impl Registry {
     fn confirm(&mut self, from: IncarnationId, is_seated: bool, confirm: Confirm) {
         if let Some(report) = confirm.report.filter(|_| is_seated) {
             self.timer.witness(from, report.clock_ms);
+            (self.nodes.reported_chains).extend(report.audit.map(|it| (from, it.chain)));
             self.census.record_report(&from, report.clone(), self.now());
             if self.news.reports.len() < MAX_SLOTS {
                 self.news.reports.push((from, report));
@@ -363,6 +368,11 @@ impl Registry {
         let (mut updated, since_boot) = (BTreeSet::new(), self.now());
         for Question { from, ask, .. } in questions {
             if let Ask::Confirm { id, epoch, nonces } = ask {
+                let reported = self
+                    .nodes
+                    .reported_chains
+                    .remove(&from)
+                    .zip(self.platform_of(&from));
                 let (updates, state) = (&mut self.nodes.updates, self.group.machine());
                 let update = || updates.next((from, epoch), &self.publisher, state, since_boot);
                 let confirmed = Confirmed {
@@ -370,6 +380,8 @@ impl Registry {
                     stamp,
                     view: updated.insert(from).then(update).flatten(),
                     lease: nonces.and_then(|_| leases.next()),
+                    audit_head: reported
+                        .and_then(|(chain, node)| state.audit_head_to_confirm(node, chain)),
                     now,
                     starved: match self.state().view.format >= Format::V5 {
                         true => self.starvation.starved.clone(),

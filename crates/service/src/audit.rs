@@ -16,7 +16,8 @@ use kedge_core::{
 use kedge_node::Gate;
 use tokio::time::{Instant, sleep};
 
-const SEAL_PATIENCE: Duration = Duration::from_secs(1);
+/// Twice what an anchor takes across regions.
+const SEAL_PATIENCE: Duration = Duration::from_millis(1500);
 
 pub struct Audited(pub Arc<Gate>);
 
@@ -35,7 +36,9 @@ impl Log {
     }
 
     pub fn is_overdue(&self) -> bool {
-        self.log.is_overdue(self.gate.time_ms())
+        // † What is sealed but not anchored can still be cut off unnoticed.
+        let is_unanchored = self.gate.is_trail_unanchored() && self.log.is_kept();
+        self.log.is_overdue(self.gate.time_ms()) || is_unanchored
     }
 
     pub async fn await_seal(&self, deadline: Instant) -> Result<(), Error> {
@@ -45,7 +48,7 @@ impl Log {
                 let why = "this node's audit trail is stalled; try another node";
                 return Err(Error::new(Code::Unavailable, why));
             }
-            sleep(SEAL_PATIENCE / 200).await;
+            sleep(SEAL_PATIENCE / 300).await;
         }
         Ok(())
     }
@@ -103,11 +106,6 @@ impl Owner for Audited {
 
     fn predecessor(&self) -> Option<AuditHead> {
         self.0.audit_predecessor.load().as_deref().copied()
-    }
-
-    fn format(&self) -> Format {
-        let view = &self.0.standing().view;
-        view.as_ref().map(|it| it.format).unwrap_or_default()
     }
 
     fn time_ms(&self) -> u64 {

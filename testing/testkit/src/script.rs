@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use crate::MemDisk;
 use kedge_core::{
+    audit::AuditHead,
     branches::{Branch, Cause, Version},
     crypto::{Sealed, SecretKey, SigningKey, UnsealKey},
     derive::MasterSecret,
@@ -354,7 +355,18 @@ impl Script {
             lease: None,
             now: None,
             starved: Default::default(),
+            audit_head: (self.view.format >= Format::V7).then(|| self.anchored_trail()),
         }
+    }
+
+    /// All that the node has sealed. A test may start its trail only after the last confirm.
+    fn anchored_trail(&self) -> AuditHead {
+        self.node.gate().audit_head().unwrap_or(AuditHead {
+            chain: Nonce::default(),
+            batches: 0,
+            records: 0,
+            hash: Hash::default(),
+        })
     }
 
     pub fn answer(&mut self, confirmed: Confirmed) {

@@ -9,6 +9,7 @@ mod logins;
 mod marks;
 mod memory;
 mod parked;
+mod trails;
 mod truth;
 mod vetoes;
 

@@ -153,6 +153,7 @@ impl Node {
             lease,
             now,
             starved,
+            audit_head,
         }: Confirmed,
     ) {
         let Some(round) = self.rounds.close(id, self.cx.now) else {
@@ -196,6 +197,7 @@ impl Node {
         if self.cx.view.branches.on_probation(stamp.stored).is_none() {
             self.cx.pauses.on_confirmed(round.started_at);
         }
+        (self.rounds.trail).on_confirmed(audit_head, (stamp.time_ms, now), &self.cx);
         self.rounds.vouch(&round);
         let sequencer = stamp.sequencer.and_then(|it| self.cx.seat_of(&it));
         let prompt = self.relay.prompt().iter().chain(sequencer).collect();

@@ -213,7 +213,7 @@ impl Node {
             asides: (store.filter(|it| it.is_whole())).map_or(0, |it| it.asides()),
             clock_ms: self.cx.unix_ms,
             stalled_term: self.published.stalled_term,
-            audit: self.cx.gate.audit_head.load().as_deref().copied(),
+            audit: self.cx.gate.audit_head(),
             disk: self.gauges.own,
         };
         report.at(self.cx.view.format)

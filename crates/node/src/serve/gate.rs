@@ -75,7 +75,8 @@ pub struct Gate {
     past_blocks: Mutex<Option<PastBlocks>>,
     /// The last head of this node that the registry had at its latest admission.
     pub audit_predecessor: ArcSwapOption<AuditHead>,
-    pub(crate) audit_head: ArcSwapOption<AuditHead>,
+    audit_head: ArcSwapOption<AuditHead>,
+    pub(crate) is_trail_unanchored: AtomicBool,
     pub(crate) served: ArcSwapOption<Served>,
     pub(crate) unmarked: Arc<Unmarked>,
 }
@@ -267,6 +268,7 @@ impl Gate {
             unmarked,
             audit_predecessor: ArcSwapOption::empty(),
             audit_head: ArcSwapOption::empty(),
+            is_trail_unanchored: AtomicBool::new(true),
         }
     }
 
@@ -447,6 +449,15 @@ impl Gate {
     /// The node's reports carry it to the registry.
     pub fn set_audit_head(&self, head: AuditHead) {
         self.audit_head.store(Some(Arc::new(head)));
+    }
+
+    pub fn audit_head(&self) -> Option<AuditHead> {
+        self.audit_head.load().as_deref().copied()
+    }
+
+    /// Whether the registry knows too little of the audit trail for more reads.
+    pub fn is_trail_unanchored(&self) -> bool {
+        self.is_trail_unanchored.load(SeqCst)
     }
 
     fn keys<'a>(&self, caller: &'a Caller, count: usize) -> Result<Keys<'a>, Error> {

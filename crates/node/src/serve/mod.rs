@@ -9,5 +9,6 @@ pub mod permits;
 mod reached;
 pub mod rounds;
 pub(crate) mod time;
+pub(crate) mod trail;
 pub(crate) mod unmarked;
 mod usage;

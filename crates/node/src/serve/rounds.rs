@@ -6,18 +6,18 @@
 use std::{collections::VecDeque, sync::atomic::Ordering::SeqCst, time::Duration};
 
 use kedge_core::{
-    ids::{Hash, Nonce},
+    ids::Hash,
     lag,
     session::{Confirm, ToRegistry},
     status::Report,
     timing::IDLE_CONFIRM_PERIOD,
 };
 
-use crate::{context::Context, knowledge::Known, replicas::Replicas};
+use crate::{context::Context, knowledge::Known, replicas::Replicas, serve::trail::Trail};
 
 const REPORT_PERIOD: Duration = Duration::from_millis(250);
-/// The longest between two reports, in cluster time.
-const TRAIL_PERIOD_MS: u64 = 1000;
+/// While reads wait for the audit trail's anchor, which only the answer to a report names.
+const HURRIED_REPORT_PERIOD: Duration = Duration::from_millis(50);
 /// Overlapping rounds start at least this far apart, or a sixteenth of a round if that is more.
 const MIN_SPACING: Duration = Duration::from_millis(1);
 /// Short enough that a second round, at another replica, still ends within a derive's 250 ms.
@@ -40,8 +40,7 @@ pub(crate) struct Rounds {
     jitter: Duration,
     reported_at: Duration,
     reported_lag: Duration,
-    /// The audit chain of the last report, and cluster time then.
-    reported_trail: (Option<Nonce>, u64),
+    pub trail: Trail,
 }
 
 pub(crate) struct Round {
@@ -66,7 +65,7 @@ impl Rounds {
             usual: Duration::from_millis(50),
             jitter: Duration::from_millis(25),
             reported_at: Duration::ZERO,
-            reported_trail: (None, 0),
+            trail: Trail::default(),
             reported_lag: Duration::ZERO,
         }
     }
@@ -114,6 +113,12 @@ impl Rounds {
     }
 
     pub fn is_due(&mut self, replicas: &mut Replicas, cx: &mut Context) -> bool {
+        if self.is_idle()
+            && Trail::is_awaited(cx)
+            && cx.due(self.reported_at + HURRIED_REPORT_PERIOD)
+        {
+            self.want_report();
+        }
         let awaited = |round: &Round| Some((round.awaited?, round.started_at));
         match self.open.iter().find_map(awaited) {
             Some((slot, since)) if cx.due(since + self.patience()) => {
@@ -140,11 +145,8 @@ impl Rounds {
     /// A leap in its lag goes with the next round, or a peer that the same load has struck would seem the only slow one.
     pub fn is_report_due(&self, cx: &Context) -> bool {
         let has_leapt = |lag| lag::is_far_above(lag, self.reported_lag);
-        let (chain, time_ms) = self.reported_trail;
         self.reported_at.is_zero()
-            // † Or a host could stop this node's clock, and the registry would never hear of its reads.
-            || cx.gate.time_ms().abs_diff(time_ms) >= TRAIL_PERIOD_MS
-            || cx.gate.audit_head.load().as_ref().map(|it| it.chain) != chain
+            || self.trail.is_report_due(cx)
             || cx.now >= self.reported_at + REPORT_PERIOD
             || cx.gate.counters.lag().is_some_and(has_leapt)
     }
@@ -160,7 +162,7 @@ impl Rounds {
     ) {
         let slot = replicas.best(cx.now);
         if let Some(report) = &report {
-            self.reported_trail = (report.audit.map(|it| it.chain), cx.gate.time_ms());
+            self.trail.on_reported(report.audit, cx);
             self.reported_at = cx.now;
             self.reported_lag = cx.gate.counters.lag().unwrap_or_default();
         }

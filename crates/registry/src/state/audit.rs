@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_core::{
     audit::AuditHead,
-    ids::{Hash, NodeId},
+    format::Format,
+    ids::{Hash, NodeId, Nonce},
 };
 
 use super::State;
@@ -16,14 +17,20 @@ const JOINER_AWAITED_MS: u64 = 3_600_000;
 
 impl State {
     pub fn is_new_audit_head(&self, node: NodeId, head: &AuditHead) -> bool {
-        self.audit_chain(node, head)
+        self.audit_chain(node, head.chain)
             .is_none_or(|at| self.audit_heads[at].1.batches < head.batches)
     }
 
     /// `None` at a format that has no word for it.
     pub fn last_audit_head(&self, node: NodeId) -> Option<AuditHead> {
         let last = self.audit_heads.iter().rfind(|(of, _)| *of == node)?;
-        (self.view.format >= kedge_core::format::Format::V5).then_some(last.1)
+        (self.view.format >= Format::V5).then_some(last.1)
+    }
+
+    /// `None` at a format that has no word for it.
+    pub fn audit_head_to_confirm(&self, node: NodeId, chain: Nonce) -> Option<AuditHead> {
+        let at = self.audit_chain(node, chain)?;
+        (self.view.format >= Format::V7).then(|| self.audit_heads[at].1)
     }
 
     /// A time by which a node that has no slot had made its last record. Known from format 6.
@@ -33,9 +40,7 @@ impl State {
     }
 
     pub(super) fn end_trail(&mut self, node: NodeId) {
-        if self.view.format >= kedge_core::format::Format::V6
-            && self.last_audit_head(node).is_some()
-        {
+        if self.view.format >= Format::V6 && self.last_audit_head(node).is_some() {
             let ended = self.trails_ended_ms.entry(node).or_default();
             *ended = self.time_ms.max(*ended);
         }
@@ -75,7 +80,7 @@ impl State {
     pub(super) fn anchor_audit_heads(&mut self, heads: Vec<(NodeId, AuditHead)>) {
         for (node, head) in heads {
             match self
-                .audit_chain(node, &head)
+                .audit_chain(node, head.chain)
                 .map(|at| &mut self.audit_heads[at].1)
             {
                 Some(known) if known.batches < head.batches => *known = head,
@@ -122,9 +127,9 @@ impl State {
         heads.push_front((node, sum));
     }
 
-    fn audit_chain(&self, node: NodeId, head: &AuditHead) -> Option<usize> {
+    fn audit_chain(&self, node: NodeId, chain: Nonce) -> Option<usize> {
         let mut heads = self.audit_heads.iter();
-        heads.rposition(|(of, known)| known.chain == head.chain && *of == node)
+        heads.rposition(|(of, known)| known.chain == chain && *of == node)
     }
 }
 

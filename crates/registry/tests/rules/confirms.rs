@@ -167,16 +167,30 @@ fn audit_heads_only_grow_and_outlive_their_node() {
     assert_eq!(trails, [(node, &[head(1, 5), head(2, 1)][..], 1)]);
 }
 
-/// It may have answered reads, and no reader of the trail learns that it ran.
 #[test]
-#[should_panic(expected = "that boot leaves no trace")]
-fn known_issue_a_boot_that_dies_before_its_first_seal_leaves_no_trace() {
-    let mut world = World::serving(3);
-    world.reboot(1);
-    world.await_anchors(3000);
-    let node = world.nodes[1].id();
-    let trails = world.call(Call::Audit(vec![node])).trails().unwrap();
-    assert!(!trails[0].heads.is_empty(), "that boot leaves no trace");
+fn from_format_7_a_confirm_names_the_head_that_the_log_has() {
+    use kedge_core::format::Format;
+    for format in [Format::V6, Format::V7] {
+        let mut world = World::at_format(3, format).with_members(3);
+        let head = AuditHead {
+            chain: Nonce([1; 16]),
+            batches: 1,
+            records: 0,
+            hash: Hash::default(),
+        };
+        let named = |world: &World| {
+            world.nodes[1].boot.heard.iter().find_map(|it| match it {
+                ToNode::Confirmed(it) => it.audit_head,
+                _ => None,
+            })
+        };
+        world.script([1], |it| it.audit = Some(head));
+        world.until(3000, |it| named(it).is_some() || format < Format::V7);
+        let trails = world.call(Call::Audit(vec![world.nodes[1].id()])).trails();
+        assert!(format < Format::V7 || trails.unwrap()[0].heads == [head]);
+        world.run(2000);
+        assert_eq!(named(&world), (format >= Format::V7).then_some(head));
+    }
 }
 
 /// The leader takes heads four times a second. Each leave comes at another moment of that beat.

@@ -182,6 +182,7 @@ mod tests {
             lease: None,
             now: Default::default(),
             starved: Default::default(),
+            audit_head: None,
         }))
     }
 

@@ -1,0 +1,74 @@
+//! How far the registry is behind this node's audit trail. A host can cut off unnoticed what the registry lacks.
+
+use std::{collections::VecDeque, sync::atomic::Ordering::SeqCst};
+
+use kedge_core::{audit::AuditHead, clock::Span, format::Format, ids::Nonce};
+
+use crate::context::Context;
+
+/// In cluster time. It takes about a second, and up to two more while the registry's leader is replaced.
+const ANCHORED_WITHIN_MS: u64 = 4000;
+/// The longest between two reports, in cluster time.
+const REPORTED_WITHIN_MS: u64 = 1000;
+
+#[derive(Default)]
+pub(crate) struct Trail {
+    /// The chain of the last report, and cluster time then.
+    reported: (Option<Nonce>, u64),
+    /// Heads that the registry is not known to have, each with the time of the first confirm after it.
+    /// So an outage ages none that was sealed during it.
+    unanchored: VecDeque<(AuditHead, u64)>,
+    anchored: Option<AuditHead>,
+    /// Whether the registry knows that this process has a trail, or could not have said so.
+    is_known: bool,
+}
+
+impl Trail {
+    pub fn is_report_due(&self, cx: &Context) -> bool {
+        let (chain, time_ms) = self.reported;
+        // † Or a host could stop this node's clock, and the registry would never hear of its reads.
+        cx.gate.time_ms().abs_diff(time_ms) >= REPORTED_WITHIN_MS
+            || cx.gate.audit_head().map(|it| it.chain) != chain
+    }
+
+    pub fn on_reported(&mut self, head: Option<AuditHead>, cx: &Context) {
+        self.reported = (head.map(|it| it.chain), cx.gate.time_ms());
+    }
+
+    /// Whether reads wait for a head that has been sealed.
+    pub fn is_awaited(cx: &Context) -> bool {
+        cx.gate.is_trail_unanchored() && cx.gate.audit_head().is_some()
+    }
+
+    pub fn on_confirmed(
+        &mut self,
+        anchored: Option<AuditHead>,
+        (time_ms, now): (u64, Option<Span>),
+        cx: &Context,
+    ) {
+        if cx.view.format < Format::V7 {
+            (self.is_known, self.unanchored) = (true, VecDeque::new());
+            return cx.gate.is_trail_unanchored.store(false, SeqCst);
+        }
+        // † A log that anchors nothing stops cluster time too.
+        let now_ms = now.map_or(time_ms, |it| it.earliest_ms);
+        let last = self.unanchored.back().map(|it| it.0).or(self.anchored);
+        let sealed = cx.gate.audit_head().filter(|it| Some(*it) != last);
+        self.unanchored.extend(sealed.map(|it| (it, now_ms)));
+        if let Some(head) = anchored {
+            let is_covered = |it: &AuditHead| it.chain == head.chain && it.batches <= head.batches;
+            let last_covered = self.unanchored.iter().rposition(|it| is_covered(&it.0));
+            self.unanchored.drain(..last_covered.map_or(0, |it| it + 1));
+            (self.anchored, self.is_known) = (anchored, true);
+        }
+        // † Hosts can keep the reports from the registry's leader, or stop the clock by which it anchors them.
+        let is_late =
+            (self.unanchored.front()).is_some_and(|it| now_ms.abs_diff(it.1) > ANCHORED_WITHIN_MS);
+        // † Or a host could boot a node, read and kill it, and its trail would pass for whole.
+        let is_unanchored = is_late || !self.is_known;
+        // Clients' threads share its cache line.
+        if is_unanchored != cx.gate.is_trail_unanchored() {
+            cx.gate.is_trail_unanchored.store(is_unanchored, SeqCst);
+        }
+    }
+}
