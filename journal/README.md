@@ -120,6 +120,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Revoking clients at no cost to the others](revoking-without-a-new-term.md)
 - [One admin cuts off, and the threshold destroys](one-admin-cuts-off.md)
 - [One path for every admin change](one-path-for-admin-changes.md)
+- [Reads wait for the audit trail's anchor](reads-wait-for-the-trails-anchor.md)
 
 ## Keys and secrets
 - [Making the threshold guard the keys, and not only the rules](custody.md)
@@ -231,7 +232,13 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A stranger's objection asked for a loss that was already accepted](bugs/a-strangers-objection-outlived-its-disk.md)
 - [An accepted loss dropped writes that whole nodes had](bugs/an-accepted-loss-dropped-a-whole-nodes-writes.md)
 - [An `--accept-loss` outlived the restart that should have ended it](bugs/an-accepted-loss-outlived-a-restart.md)
+- [A root that every server forgets takes its audit records along](bugs/a-forgotten-root-takes-audit-records.md)
+- [A restore gave back rights that had ended](bugs/a-restore-gave-back-ended-rights.md)
+- [A short boot served reads, and left no trace](bugs/a-short-boot-left-no-trace.md)
+- [A node whose clock stood still hid its reads](bugs/a-stopped-clock-hid-reads.md)
+- [A wider mapping let a revoked root's clients in](bugs/a-wider-mapping-hid-a-revoked-root.md)
 - [Admins who never took office got the audit trail's keys](bugs/heirs-read-the-audit-trail-in-a-recovery.md)
+- [Carrying out one issuer's proposal ended another's](bugs/one-issuers-proposal-ended-anothers.md)
 - [Spares kept new clients out](bugs/spares-kept-new-clients-out.md)
 - [A cold start gave up on each log before it had arrived](bugs/a-cold-start-gave-up-on-each-log.md)
 - [A drill or a development copy took over real clients](bugs/a-copy-took-real-clients.md)
@@ -779,6 +786,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [The order of two CAs' revocations decided whether one revived the other](bugs/the-order-of-two-revocations-decided.md)
 - [The test of slow readers needed a fast machine](bugs/the-slow-readers-test-needed-a-fast-machine.md)
 - [Three errors of the lab](bugs/three-errors-of-the-lab.md)
+- [Three known issues of access that are limits](bugs/three-limits-of-access.md)
 - [Three more bugs where two interfaces meet on one secret](bugs/three-more-where-interfaces-meet.md)
 - [Cluster time stopped for good after `time set`](bugs/time-stopped-after-a-correction.md)
 - [The agent described a token with too few fields](bugs/token-lookup-lacked-fields.md)

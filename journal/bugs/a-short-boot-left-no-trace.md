@@ -16,4 +16,4 @@
 
 **Cost.** A boot's first read can wait about half a second. Derives don't wait, so a boot that only derives can still vanish.
 
-**Tests.** `a_boot_serves_no_read_until_the_registry_has_its_chain` and `a_boots_first_read_waits_for_a_reported_head`. They replace an expected failure which asked that the registry list a chain for a scripted node that never reported one.
+**Tests.** `a_boot_serves_no_read_until_the_registry_has_its_chain` and `a_boots_first_read_waits_for_a_reported_head`. On real processes, `a_boot_that_has_served_one_read_cannot_be_removed_unnoticed`. They replace an expected failure which asked that the registry list a chain for a scripted node that never reported one.

@@ -71,7 +71,7 @@ fn revocations_that_said_done_outlast_the_registry_and_a_power_loss() {
     let nodes = cluster.manifest.nodes.clone();
     nodes.iter().for_each(|it| cluster.kill(it));
 
-    let alone = admin(&cluster, "app revoke demo --instance d").ok();
+    let alone = admin(&cluster, "app revoke demo --instance d --issued-elsewhere").ok();
     assert!(alone.starts_with("In the registry only"), "{alone}");
     assert_eq!(release(&cluster, "allow")["saved"], false);
 

@@ -30,7 +30,8 @@ mod in_a_mount_namespace {
                 began.elapsed() > Duration::from_secs(4),
                 "no look-up was slow"
             );
-            site.sh("admin app revoke shop --instance stolen").ok();
+            site.sh("admin app revoke shop --instance stolen --issued-elsewhere")
+                .ok();
             assert_eq!(curl.get("password").ok(), "one");
         });
     }

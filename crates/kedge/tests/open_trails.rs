@@ -66,6 +66,29 @@ fn a_node_that_has_left_fails_no_export_of_a_later_span() {
     ));
 }
 
+#[test]
+fn a_boot_that_has_served_one_read_cannot_be_removed_unnoticed() {
+    let mut cluster = Cluster::start();
+    let node = |cluster: &Cluster| cluster.manifest.nodes[0].clone();
+    let (id, trail) = (node(&cluster).id, node(&cluster).data.join("audit"));
+    let files = || Vec::from_iter(fs::read_dir(&trail).unwrap().map(|it| it.unwrap().path()));
+    read(&cluster, 0, "before");
+    cluster.stop(&node(&cluster), Signal::TERM);
+    let earlier = files();
+    cluster.restart(&node(&cluster));
+    read(&cluster, 0, "hidden");
+    cluster.kill(&node(&cluster));
+    for file in files().iter().filter(|it| !earlier.contains(it)) {
+        fs::remove_file(file).unwrap();
+    }
+    let verified = cluster.admin(&["audit", "verify", "--node", &id, trail.to_str().unwrap()]);
+    assert!(
+        verified.code == Some(1) && says_cut_off(&verified),
+        "{}",
+        verified.text()
+    );
+}
+
 /// A file in the folder's place stands for a full disk, on which the ballast lets only the store go on.
 fn stop_without_room(is_mended_in_time: bool) {
     let mut cluster = Cluster::start();

@@ -347,6 +347,25 @@ impl Script {
         })
     }
 
+    /// Has a request begin a round at once, and forgets the earlier outputs.
+    pub fn begin_round(&mut self) -> kedge_core::session::Confirm {
+        self.outputs.clear();
+        self.handle(Event::Request(kedge_node::Request::Confirm {
+            token: u64::MAX,
+            read: false,
+            nonces: None,
+        }));
+        self.pass(MOMENT);
+        let newest = self.outputs.iter().rev().find_map(|output| match output {
+            Output::Registry {
+                message: ToRegistry::Confirm(it),
+                ..
+            } => Some(it.clone()),
+            _ => None,
+        });
+        newest.expect("it asks")
+    }
+
     pub fn confirmed(&self, id: u64) -> Confirmed {
         Confirmed {
             id,

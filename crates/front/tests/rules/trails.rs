@@ -1,33 +1,33 @@
 //! Reads at a node whose audit trail the registry does not anchor.
 
-use kedge_core::session::Confirmed;
-
 use super::*;
 
 #[test]
 fn a_read_is_refused_until_the_registry_has_the_earlier_ones() {
     let mut port = Port::start();
-    let status = |port: &mut Port| {
-        let mut answer = port.ask("GET /v1/secrets/a");
-        port.while_confirming(|| answer.next().unwrap())
+    port.script.stamp.time_ms = 1_800_000_000_000;
+    let read = |port: &mut Port| {
+        let mut answer = port.ask_with("GET /v1/secrets/a", "Connection: close\r\n", "");
+        port.while_confirming(|| String::from_iter(answer.by_ref()))
     };
-    port.script.stamp.time_ms += 1000;
-    port.script.confirm();
-    let gate = port.script.node.gate();
-    let deadline = std::time::Instant::now() + PATIENCE;
-    while gate.audit_head().is_none() {
-        assert!(std::time::Instant::now() < deadline, "nothing is sealed");
-        std::thread::sleep(Duration::from_millis(10));
-    }
-    for _ in 0..2 {
+    let confirm_later = |port: &mut Port, is_anchored: bool| {
         port.script.stamp.time_ms += 5000;
-        let round = port.script.await_round();
-        port.script.answer(Confirmed {
-            audit_head: None,
-            ..port.script.confirmed(round)
-        });
+        let round = port.script.begin_round().id;
+        let mut confirmed = port.script.confirmed(round);
+        confirmed.audit_head.take_if(|_| !is_anchored);
+        port.script.answer(confirmed);
+        port.script.outputs.clear();
+    };
+    confirm_later(&mut port, false);
+    let deadline = std::time::Instant::now() + PATIENCE;
+    while port.script.node.gate().audit_head().is_none() {
+        assert!(std::time::Instant::now() < deadline, "nothing is sealed");
+        thread::sleep(script::MOMENT);
     }
-    assert_eq!(status(&mut port), "HTTP/1.1 503 Service Unavailable");
-    port.script.confirm();
-    assert_eq!(status(&mut port), "HTTP/1.1 404 Not Found");
+    (0..2).for_each(|_| confirm_later(&mut port, false));
+    let refused = read(&mut port);
+    assert!(refused.contains("audit trail is stalled"), "{refused}");
+    confirm_later(&mut port, true);
+    let served = read(&mut port);
+    assert!(served.starts_with("HTTP/1.1 404"), "{served}");
 }

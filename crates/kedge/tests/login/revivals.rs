@@ -231,7 +231,7 @@ fn the_plan_of_a_wider_mapping_names_the_revoked_root() {
     certify(&cluster, "root", "-days 2");
     certify(&cluster, "team", "-CA root.crt -CAkey root.key");
     let add = |name: &str, more: &str| {
-        format!("ca add {name}.crt --name {name} --map spiffe://corp/a,app=demo {more}")
+        format!("ca add {name}.crt --name {name} --map spiffe://corp/a,app=demo{more}")
     };
     for line in [
         add("root", ""),
@@ -245,7 +245,11 @@ fn the_plan_of_a_wider_mapping_names_the_revoked_root() {
     let key_of = |name| admin(&cluster, &format!("admin new --json --out {name}")).json();
     let [a, b] = ["a", "b"].map(|it| key_of(it)["key"].as_str().unwrap().to_owned());
     admin(&cluster, &format!("admin set {a} {b} --threshold 2")).ok();
-    let names_it = |more| run(&cluster, "a", &add("team", more)).ok().contains(root);
+    let names_it = |more: &str| {
+        let proposed = run(&cluster, "a", &add("team", &format!(" {more}")));
+        assert_eq!(proposed.code, Some(8), "{}", proposed.stderr);
+        proposed.text().contains(root)
+    };
     assert!(names_it("--map spiffe://corp/*,app=demo") && !names_it(KEEPER));
 }
 

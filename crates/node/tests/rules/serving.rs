@@ -207,7 +207,7 @@ fn a_deposed_sequencers_news_does_not_back_the_next_terms_anchors() {
     assert_eq!(script.refusal(), Some(Refusal::NoMajority));
 }
 
-pub fn request_permit(script: &mut Script, read: bool) {
+fn request_permit(script: &mut Script, read: bool) {
     script.handle(Event::Request(Request::Confirm {
         token: 0,
         read,

@@ -5,12 +5,9 @@ use kedge_core::{
     clock::Span,
     format::Format,
     ids::{Hash, Nonce},
-    session::{Confirm, Confirmed, ToRegistry},
+    session::Confirmed,
 };
-use kedge_node::Output;
 use kedge_testkit::script::*;
-
-use crate::serving::request_permit;
 
 fn head(chain: u8, batches: u64) -> AuditHead {
     AuditHead {
@@ -21,24 +18,9 @@ fn head(chain: u8, batches: u64) -> AuditHead {
     }
 }
 
-/// The round that a request begins.
-fn ask(script: &mut Script) -> Confirm {
-    script.outputs.clear();
-    request_permit(script, false);
-    script.pass(MOMENT);
-    let confirms = script.outputs.iter().filter_map(|output| match output {
-        Output::Registry {
-            message: ToRegistry::Confirm(it),
-            ..
-        } => Some(it.clone()),
-        _ => None,
-    });
-    confirms.last().expect("it asks")
-}
-
 /// Answers a round, and says whether reads then wait.
 fn waits_after(script: &mut Script, audit_head: Option<AuditHead>, now: Option<Span>) -> bool {
-    let round = ask(script).id;
+    let round = script.begin_round().id;
     script.answer(Confirmed {
         audit_head,
         now,
@@ -102,7 +84,7 @@ fn a_node_reports_its_trail_by_cluster_time_too() {
     let mut is_reported_after = |ms| {
         script.stamp.time_ms += ms;
         waits_after(&mut script, None, None);
-        let confirm = ask(&mut script);
+        let confirm = script.begin_round();
         script.answer(script.confirmed(confirm.id));
         confirm.report.is_some()
     };
