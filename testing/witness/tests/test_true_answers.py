@@ -146,11 +146,11 @@ def test_what_does_not_end_is_told_apart_from_a_wrong_answer():
 
 
 def upgrade():
-    """From 0.5.0, unless this copy has no history."""
-    has_it = ["git", "cat-file", "-e", "15fab2f7"]
+    """From 0.6.0, unless this copy has no history. `./test` then says so, and fails in CI."""
+    has_it = ["git", "cat-file", "-e", "51c9e582"]
     if subprocess.run(has_it, cwd=ROOT, check=False).returncode:
         return []
-    build = [ROOT / "testing/build-release", "15fab2f7"]
+    build = [ROOT / "testing/build-release", "51c9e582"]
     return ["--upgrade-from", subprocess.check_output(build, text=True).strip()]
 
 

@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 
 use super::framing::over_http_2;
 use crate::{
-    common::{Cluster, Run, Running, archive, old::Old, wait_for, wait_until},
+    common::{Cluster, Run, Running, wait_for, wait_until},
     http::{
         audit::audit,
         plain::{self, Answer, HTTP_1, HTTP_2, Plain},
@@ -176,36 +176,6 @@ fn the_command_and_the_agent_pass_an_id_on() {
             json!([event, "ok", id])
         );
     }
-}
-
-#[test]
-fn until_the_format_is_raised_a_request_with_an_id_leaves_a_trail_that_the_old_release_verifies() {
-    let cluster = archive::open(&archive::archives().join("0.4.0.tar.gz"));
-    let answer =
-        Plain::new(&cluster, "demo", 0).put_with("traced", &[("X-Request-Id", "early")], "v");
-    assert_eq!(answer.headers["x-request-id"], "early");
-    assert_eq!(
-        records(&cluster, ["--name", "traced"], 1),
-        json!([["put", "ok", null]])
-    );
-    let folder = cluster.manifest.nodes[0].data.to_str().unwrap();
-    let find = ["--json", "audit", "find", "--name", "traced", folder];
-    let found = Old::of_format(4).admin(&cluster, &find);
-    assert!(
-        found.json()["matches"] == 1 && !found.text().contains("damaged"),
-        "{}",
-        found.text()
-    );
-}
-
-#[test]
-fn the_library_sends_no_id_to_nodes_of_the_old_release() {
-    let cluster = Cluster::of_release(&Old::of_format(4).executable);
-    let mut command = crate::common::kedge(&cluster.manifest.apps["demo"].profile);
-    command
-        .args(["put", "a", "--request-id", "job"])
-        .feed(b"v")
-        .ok();
 }
 
 #[test]
