@@ -85,15 +85,17 @@ def test_a_login_that_hangs_does_not_outlast_a_requests_timeout(cluster, tmp_pat
         subprocess.run(
             [KEDGE, "--profile", cluster["admin"], *line.split()], check=True
         )
-    program.write_text(f'#!/bin/sh\nmkdir "$0.ran" || sleep 8\nexec {KEDGE} "$@"')
+    hang = 'for _ in $(seq 80); do echo >>"$0.ticks"; sleep 0.1; done'
+    program.write_text(f'#!/bin/sh\nmkdir "$0.ran" || {hang}\nexec {KEDGE} "$@"')
+    (ticks := tmp_path / "kedge.ticks").touch()
     program.chmod(0o755)
     client = kedge.Client.login(profile, executable=program, timeout=0.5)
     login = client._transport._directory
     login._ends_at = login._urgent_at = 0
-    began = time.monotonic()
     with pytest.raises(kedge.Unavailable, match="logging in"):
         client.derive("a")
-    assert time.monotonic() - began < 4
+    # 4 s by the login's own pace, which a stall of this machine slows too.
+    assert ticks.stat().st_size < 40
 
 
 def test_a_certificate_that_no_node_can_judge_is_used_until_one_refuses_it(

@@ -234,19 +234,22 @@ def test_a_watch_goes_by_the_app_of_the_server_that_streams_it(tmp_path):
     "start", [b"", b"HTTP/1.1 200 OK\r\nContent-Length: 999\r\n\r\n"]
 )
 def test_an_answer_that_trickles_in_does_not_outlast_the_timeout(tmp_path, start):
+    sent = []
+
     def trickle(server):
         with server.accept()[0] as caller, suppress(OSError):
             caller.sendall(start)
             for _ in range(100):
                 caller.sendall(b"x")
+                sent.append(b"x")
                 time.sleep(0.1)
 
     with socket.create_server(str(tmp_path / "s"), family=socket.AF_UNIX) as server:
         threading.Thread(target=trickle, args=[server], daemon=True).start()
-        began = time.monotonic()
         with pytest.raises(kedge.Unavailable):
             kedge.Client.agent(f"unix://{tmp_path}/s", timeout=0.5).get("name")
-        assert time.monotonic() - began < 3
+        # 3 s by the trickle's own pace, which a stall of this machine slows too.
+        assert len(sent) < 30
 
 
 def test_a_read_tells_the_time(tmp_path):

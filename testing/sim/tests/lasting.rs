@@ -18,13 +18,13 @@ fn enough_servers_serve_whatever_stays_wrong_with_the_rest() {
     assert!(mended <= 15, "{mended} seeds needed one more member");
 }
 
-/// See journal/bugs/a-stopped-clock-vouched-for-an-old-anchor.md. A change to the protocol can move the seed.
+/// See journal/bugs/a-stopped-clock-vouched-for-an-old-anchor.md. A rule test holds that rule too, if this seed moves.
 #[test]
 fn a_peer_whose_clock_stands_still_prolongs_no_proof_of_a_majority() {
     assert_eq!(lasting::run(106_326).violation, None);
 }
 
-/// See journal/bugs/a-joiner-hid-that-it-withheld-acks.md. This seed can move too.
+/// See journal/bugs/a-joiner-hid-that-it-withheld-acks.md. Its mutation survives once this seed has moved.
 #[test]
 fn a_joiner_that_withholds_its_acks_keeps_no_dead_member_from_being_dropped() {
     assert_eq!(lasting::run(102_171).violation, None);
