@@ -21,6 +21,16 @@ KEDGE = os.environ.get("KEDGE_BINARY", str(ROOT / "target/debug/kedge"))
 PATIENCE = 120
 
 
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport():
+    report = yield
+    is_skipped = report.skipped and not hasattr(report, "wasxfail")
+    if is_skipped and os.environ.get("CI") == "true":
+        report.outcome = "failed"
+        report.longrepr = f"nothing may be skipped in CI: {report.longrepr[2]}"
+    return report
+
+
 def wait_until(holds):
     deadline = time.monotonic() + PATIENCE
     while not holds():

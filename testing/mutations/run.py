@@ -6,21 +6,27 @@ copy is built once. The repository's own source and executables never have those
 """
 
 import argparse
+import hashlib
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
 import tomllib
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
+TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
 SWITCH = "KEDGE_MUTATION"
 TEST_SECONDS = 600
+# Some tests need an earlier release, which is built from the repository's history, and kept in its target folder.
+RELEASES = {"GIT_DIR": str(ROOT / ".git"), "CARGO_TARGET_DIR": str(TARGET)}
 
 
 @dataclass(frozen=True)
@@ -63,8 +69,7 @@ class Binary:
         with subprocess.Popen(
             [self.path, "--test-threads=1", *arguments],
             cwd=self.folder,
-            # Some tests build an earlier release from the repository's history.
-            env={**os.environ, SWITCH: mutation, "GIT_DIR": str(ROOT / ".git")},
+            env={**os.environ, SWITCH: mutation, **RELEASES},
             stdout=subprocess.PIPE,
             stderr=subprocess.DEVNULL,
             text=True,
@@ -177,9 +182,23 @@ def write_copy(mutations: list[Mutation], scratch: Path) -> None:
             stale.unlink()
 
 
+def copy_dependencies(scratch: Path) -> None:
+    """From the repository's own build. Cargo builds again whatever is missing."""
+
+    def ours(folder: str, names: list[str]) -> list[str]:
+        is_deps = Path(folder).name == "deps"
+        return [it for it in names if "kedge" in it or (is_deps and "." not in it)]
+
+    for name in (".fingerprint", "build", "deps"):
+        # Another build may remove a file meanwhile.
+        with suppress(FileExistsError, FileNotFoundError, shutil.Error):
+            copy = scratch / "target/debug" / name
+            shutil.copytree(TARGET / "debug" / name, copy, ignore=ours)
+
+
 def cargo(arguments: list[str], scratch: Path) -> str:
     # Never the repository's own target folder: these executables have the switches.
-    command = ["cargo", *arguments, f"--target-dir={scratch / 'target'}"]
+    command = ["nice", "cargo", *arguments, f"--target-dir={scratch / 'target'}"]
     built = subprocess.run(
         command, cwd=scratch, text=True, capture_output=True, check=False
     )
@@ -191,15 +210,43 @@ def cargo(arguments: list[str], scratch: Path) -> str:
     return built.stdout
 
 
-def build(scratch: Path, packages: set[str]) -> dict[str, Binary]:
-    arguments = ["nextest", "list", "--message-format=json", "--cargo-quiet"]
+def targets(chosen: list[Mutation]) -> list[str]:
+    """Cargo's options for the programs that have their tests."""
+    programs = {it.caught_by.split()[0] for it in chosen}
     # The lab's tests run the command.
-    packages = packages | {"kedge"} if "kedge-lab" in packages else packages
-    arguments += [f"--package={package}" for package in sorted(packages)]
+    if any(it.startswith("kedge-lab") for it in programs):
+        programs.add("kedge::cluster")
+    names = {it.partition("::")[2] for it in programs}
+    options = {"": "--lib"} | {it: "--bins" for it in names if it.startswith("bin/")}
+    return sorted({options.get(it, f"--test={it}") for it in names})
+
+
+def build(scratch: Path, options: list[str]) -> dict[str, Binary]:
+    # With fewer packages, the dependencies would have other features, and be compiled again.
+    arguments = ["nextest", "list", "--workspace", "--message-format=json", *options]
     return {
         name: Binary(suite["binary-path"], suite["cwd"], list(suite["testcases"]))
         for name, suite in json.loads(cargo(arguments, scratch))["rust-suites"].items()
     }
+
+
+def share(mutations: list[Mutation], one_in: int) -> list[Mutation]:
+    """Each commit has its own share, so that a run can be repeated."""
+    commit = subprocess.check_output(["git", "rev-parse", "HEAD"], cwd=ROOT)
+
+    def lot(it: Mutation) -> bytes:
+        return hashlib.sha256(commit + it.name.encode()).digest()
+
+    return sorted(mutations, key=lot)[::one_in]
+
+
+def unlisted(mutations: list[Mutation], binaries: dict[str, Binary]) -> list[str]:
+    tests = {f"{name} {test}" for name, it in binaries.items() for test in it.tests}
+    return [
+        f"{it.name}: there is no test {it.caught_by}"
+        for it in mutations
+        if it.caught_by not in tests
+    ]
 
 
 def run(chosen: list[Mutation], binaries: dict[str, Binary], jobs: int) -> list[str]:
@@ -246,8 +293,11 @@ def main() -> None:
     parser.add_argument(
         "--in", dest="packages", action="append", help="search this package"
     )
+    parser.add_argument(
+        "--one-in", type=int, default=1, help="run only this commit's share of them"
+    )
     parser.add_argument("--jobs", type=int, default=min(8, os.cpu_count() or 1))
-    parser.add_argument("--scratch", type=Path, default=ROOT / "target/mutations")
+    parser.add_argument("--scratch", type=Path, default=TARGET / "mutations")
     options = parser.parse_args()
     mutations = load()
     chosen = [it for it in mutations if it.name.startswith(tuple(options.names) or "")]
@@ -261,14 +311,19 @@ def main() -> None:
         sys.exit("\n".join(problems) or None)
     scratch = options.scratch.resolve()
     write_copy(mutations, scratch)
+    copy_dependencies(scratch)
     if options.command == "compile":
         cargo(["check", "--workspace", "--all-targets", "--keep-going"], scratch)
     elif options.command == "search":
-        search(chosen, build(scratch, set(options.packages)), options.jobs)
+        binaries = build(scratch, [])
+        wanted = [it for it in binaries if it.split("::")[0] in options.packages]
+        search(chosen, {name: binaries[name] for name in wanted}, options.jobs)
     else:
         chosen = [it for it in chosen if it.caught_by]
-        packages = {re.split("[ :]", it.caught_by)[0] for it in chosen}
-        problems = run(chosen, build(scratch, packages), options.jobs)
+        binaries = build(scratch, targets(chosen))
+        problems = unlisted(chosen, binaries) or run(
+            share(chosen, options.one_in), binaries, options.jobs
+        )
         sys.exit("\n".join(problems) or None)
 
 
