@@ -36,7 +36,9 @@ async def revoke_and_restore(
     for node in deaf:
         node.freeze()
     await cluster.cut((a, b) for a in cluster.replicas for b in deaf)
-    await cluster.admin("app", "revoke", *which)
+    # A long list has names that nobody was issued.
+    waiver = ["--issued-elsewhere"] * ("--from-file" in which)
+    await cluster.admin("app", "revoke", *which, *waiver)
     ordered, why = monotonic(), f"{clients[0]} and others are revoked:"
     silence = Silence("P3", why, ordered + REVOCATION, inf, [], clients, [], ordered)
     hosts.record.silences.append(silence)
