@@ -5,7 +5,6 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use kedge_core::{
     branches::{Branch, Mark, are_near},
     crypto::SecretKey,
-    format::Format,
     foundings::MAX_FOUNDING_BY_CLOCK,
     genesis::Genesis,
     ids::{Hash, NodeId, PublicKey},
@@ -71,9 +70,7 @@ pub(crate) struct Knowledge {
     abandoned: Range<u64>,
     /// Whether that probation took its counters above the registry's, which only a new boot can undo.
     pub is_astray: bool,
-    /// That of the last whole view that the registry has offered, whether or not this node took it.
-    pub offered_format: Format,
-    /// When this node's history last served, if that was after the foundings in that last whole view.
+    /// When this node's history last served, if that was after the foundings in the last whole view that it was offered.
     served_since_ms: Option<u64>,
     /// Whether the registry's last word was that another node has objected.
     pub is_disputed: bool,
@@ -152,7 +149,6 @@ impl Knowledge {
             objection: None,
             abandoned: 0..0,
             is_astray: false,
-            offered_format: Format::V4,
             served_since_ms: None,
             is_disputed: false,
             first_height: None,
@@ -272,7 +268,7 @@ impl Knowledge {
     }
 
     pub fn objection(&self) -> Option<Mark> {
-        self.objection.as_ref().map(|it| self.to_tell(it.seen))
+        (self.objection.as_ref()).map(|it| it.seen.dated(self.served_since_ms))
     }
 
     /// For a node without a slot, which leaves the check to the registry.
@@ -281,21 +277,13 @@ impl Knowledge {
         let served = (self.last_service()).filter(|_| stays_out);
         let served_ms = served.map(|(_, time_ms)| time_ms.min(MAX_FOUNDING_BY_CLOCK));
         let marks = self.marks(known).filter(|it| it.epoch > 0);
-        marks.map(|it| self.to_tell(it).dated(served_ms)).collect()
-    }
-
-    /// A registry that has gone back to release 0.4.0 must still be able to read an objection.
-    fn to_tell(&self, seen: Mark) -> Mark {
-        let branch = seen.branch.filter(|_| self.offered_format >= Format::V5);
-        Mark {
-            branch,
-            ..seen.dated(self.served_since_ms)
-        }
+        marks
+            .map(|it| it.dated(self.served_since_ms.max(served_ms)))
+            .collect()
     }
 
     pub fn on_offered(&mut self, update: Option<&ViewUpdate>) {
         if let Some(ViewUpdate::Whole(signed)) = update {
-            self.offered_format = signed.view.format;
             let began_ms = (self.file.get()).and_then(|it| signed.view.later_start_of(&it.view));
             // † Its branch may be older than the founding, and its view may be lost.
             let served = self.last_service();

@@ -383,10 +383,7 @@ impl Registry {
                     audit_head: reported
                         .and_then(|(chain, node)| state.audit_head_to_confirm(node, chain)),
                     now,
-                    starved: match self.state().view.format >= Format::V5 {
-                        true => self.starvation.starved.clone(),
-                        false => Default::default(),
-                    },
+                    starved: self.starvation.starved.clone(),
                 };
                 self.tell(from, ToNode::Confirmed(Box::new(confirmed)));
             }

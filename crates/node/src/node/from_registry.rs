@@ -8,7 +8,6 @@ use std::{
 use kedge_core::{
     branches::are_near,
     carry::CarriedBlock,
-    format::Format,
     log::Header,
     session::{Confirmed, Fenced, Stamp, ToNode, ToRegistry},
     status::Refusal,
@@ -242,9 +241,7 @@ impl Node {
         let needs_refill =
             self.catch_up.is_data_missing(cx.now) && applied.is_some_and(|it| it > stamp.stored);
         let applied = applied.map(|it| if needs_refill { stamp.stored } else { it });
-        let carries = stamp.stored < stamp.head.height;
-        let may_help = carries || cx.view.format >= Format::V6;
-        let Some(applied) = applied.filter(|&it| it < stamp.head.height && may_help) else {
+        let Some(applied) = applied.filter(|&it| it < stamp.head.height) else {
             return;
         };
         // No peer is worth waiting for while the tree is stuck, or the next term waits for this node.

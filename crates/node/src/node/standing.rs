@@ -197,7 +197,7 @@ impl Node {
             },
             served: served.map(|it| Box::new(Served::clone(&it))),
             waits: waits.unwrap_or_default(),
-            refusal: refusal.map(|it| it.at(self.knowledge.offered_format)),
+            refusal,
             is_idle: is_idle && is_behind,
             lag: self.cx.gate.counters.lag(),
             seed: (self.published.seeds)

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_core::{
-    format::Format,
     policy::{Policy, Scope},
     view::{Change, View},
 };
@@ -45,7 +44,6 @@ impl Review<'_> {
                 "{more} more, which the registry's leader has logged"
             ));
         }
-        lines.retain(|_| state.view.format >= Format::V6);
         lines
     }
 }

@@ -171,7 +171,7 @@ impl Review<'_> {
     /// For the clients, who go on only if nothing that they saw is lost. After a founding all may.
     fn kept(&self, chain: Chain, view: &View, evidence: &Evidence) -> Vec<Kept> {
         let state = self.cx.state();
-        if self.inquiry.may_lose || state.view.format < Format::V5 {
+        if self.inquiry.may_lose {
             return Vec::new();
         }
         let headers = self.panel.disks().filter_map(|it| it.applied.as_ref());
@@ -655,7 +655,7 @@ impl Review<'_> {
         let state = self.cx.state();
         let stored = (state.stored_version).filter(|it| it >> ERA_SHIFT == version >> ERA_SHIFT);
         // A difference of versions counts nothing if it may include a leap.
-        let stored = stored.filter(|&it| it < version + TERM_GAP || state.view.format < Format::V5);
+        let stored = stored.filter(|&it| it < version + TERM_GAP);
         let loss = Loss {
             keeps,
             version,

@@ -128,10 +128,12 @@ impl Review<'_> {
     /// † What the dropped histories have revoked, and the adopted view still allows.
     pub(super) fn last_revocations(&self, choice: &Choice) -> Vec<PolicyChange> {
         let view = &self.cx.state().view;
-        let rivals = choice.rivals.iter().filter(|_| view.format >= Format::V5);
-        (rivals.flat_map(|it| it.policy.standings.iter()))
-            .filter(|&(subject, it)| it.revoked && view.policy.standings.get(subject) < Some(it))
-            .map(|(subject, it)| PolicyChange::Standing(subject.clone(), *it))
-            .collect()
+        (choice
+            .rivals
+            .iter()
+            .flat_map(|it| it.policy.standings.iter()))
+        .filter(|&(subject, it)| it.revoked && view.policy.standings.get(subject) < Some(it))
+        .map(|(subject, it)| PolicyChange::Standing(subject.clone(), *it))
+        .collect()
     }
 }
