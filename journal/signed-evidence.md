@@ -34,5 +34,5 @@ Conversely, a history that parted before a root was made, and that this registry
 A few signatures for each admission, one more admission for each node and cold start, and about 200 bytes in the mark, with 65 for each later root. A plain recovery now waits for any revoked node that shows a lost history, and not only for one that shows its restoration.
 
 ## Tests
-`proofs.rs` in the registry's rules, the simulator's `…is_heard_by_its_mark` scripts, and `a_note_without_a_proof_has_the_layout_of_release_0_6_0`.
+`proofs.rs` in the registry's rules, the simulator's `…is_heard_by_its_mark` scripts, `a_restored_node_without_its_view_stops…` on real processes, and `a_note_without_a_proof_has_the_layout_of_release_0_6_0`.
 `a_restoration_does_not_count_after_a_later_revocation_or_other_admins` expected the old rule. Its views are true ones of a lost history, so it now expects the stop.

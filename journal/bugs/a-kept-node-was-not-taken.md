@@ -11,4 +11,4 @@
 The kept node becomes a member only if no member answers. Doing so always would change the majority in every such recovery, for no gain: a member that answers can copy from it, and then anchor.
 Mending only the simulated admin would have left a cluster with whole data that only a backup could bring back.
 
-**Tests.** `keeping.rs` in the registry's rules.
+**Tests.** `keeping.rs` in the registry's rules, and `a_removed_node_takes_the_place…` on real processes. The first versions of two of those scripts passed without their fixes, since a founding had heard of the branch that was to make a stranger.
