@@ -13,7 +13,6 @@ use kedge_core::{
     attest::Platform,
     audit::AuditKey,
     custody::Duty,
-    format::Format,
     ids::{Hash, IncarnationId, NodeId, Nonce, PublicKey},
     policy::Caller,
     trust::{Endorsed, Succession},
@@ -203,10 +202,8 @@ impl Registry {
         let view = &self.state().view;
         let mut signed = SignedOrder::verify(&endorsed, &self.trust, view.format);
         signed.rosters = rosters;
-        // At format 4, admins whom a founding gave up pass for heirs too.
         if !view.policy.admins.keys.contains(&session.admin)
             && let Some(line) = self.line_of_heir(session)
-            && view.format.max(Format::needed_by(line)) >= Format::V5
         {
             signed.revoke_as_heir(&session.admin, line);
         }
@@ -404,13 +401,9 @@ impl Registry {
             }
             _ => false,
         };
-        // Before format 6 true heirs have no receipt, so a restart is doubt enough.
-        let is_in_doubt = !state.is_open()
-            || !self.genesis.admits(&state.view.secret)
-            || (state.is_on_probation() && state.view.format < Format::V6);
+        let is_in_doubt = !state.is_open() || !self.genesis.admits(&state.view.secret);
         // † A revocation can't wait, and can be undone. The audit trail's keys can't be taken back.
-        let is_excused =
-            is_in_doubt && (matches!(call.wish, Wish::Order(_)) || state.view.format < Format::V6);
+        let is_excused = is_in_doubt && matches!(call.wish, Wish::Order(_));
         needs_office && !is_excused && !self.has_taken_office(&call.session)
     }
 

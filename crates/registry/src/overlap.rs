@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use jsonwebtoken::jwk::{Jwk, ThumbprintHash};
 use kedge_core::{
     ids::Hash,
-    policy::{CaName, ClientCa, ClientId, Policy, UriScheme},
+    policy::{CaName, ClientCa, ClientId, Policy},
 };
 use x509_parser::{
     certificate::X509Certificate, error::X509Error, extensions::ParsedExtension,
@@ -201,25 +201,6 @@ fn new_overlap(
         };
         (barred.iter()).find_map(|key| anchor.overlap_with(key).filter(|_| is_news(&key)))
     })
-}
-
-/// Only its revoked listing keeps an intermediate's clients from coming in by way of its root.
-/// Before format 6, the registry keeps nothing of a listing that is replaced.
-pub fn check_forgets_none(policy: &Policy, new: &ClientCa) -> Result<(), String> {
-    let Some(revoked) = policy.revoked_cas.get(&Hash::of_bytes(&new.der)) else {
-        return Ok(());
-    };
-    let (barred, anchors) = (Anchor::all_of(revoked), Anchor::all_of(new));
-    let is_intermediate = |it: &&Anchor<'_>| matches!(it, Anchor::Root(_)) && !it.is_issued_by(it);
-    let may_have_its_root = anchors
-        .iter()
-        .any(|it| !it.is_among(&barred) || it.is_issued_by(it))
-        || (policy.client_cas.values())
-            .any(|it| it.uris != UriScheme::Native && it.tokens().is_none());
-    match may_have_its_root && barred.iter().filter(is_intermediate).any(|it| !it.is_among(&anchors)) {
-        true => Err("this would end the revocation of an intermediate CA that has this name: choose another name, or first run `kedge format raise`".into()),
-        false => Ok(()),
-    }
 }
 
 fn name_of(ca: &ClientCa) -> Option<&CaName> {

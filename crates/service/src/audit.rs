@@ -6,7 +6,6 @@ use kedge_audit::{Event, Owner, Record};
 use kedge_core::{
     audit::{AuditHead, AuditKey},
     error::{Code, Error},
-    format::Format,
     ids::{AppId, AppName, NodeId},
     log::Block,
     login::Minute,
@@ -29,8 +28,6 @@ pub struct Log {
 
 impl Log {
     pub fn record_request(&self, caller: &Caller, id: Option<&RequestId>, event: Event<'_>) {
-        // † Release 0.4.0 takes a record with an id for damage.
-        let id = id.filter(|_| self.has_format_5());
         let id = id.map_or("", RequestId::as_str);
         self.record_of(caller.app.as_str(), &caller.instance, id, event);
     }
@@ -55,11 +52,6 @@ impl Log {
 
     pub fn record_stranger(&self, event: Event<'_>) {
         self.record_of("", "", "", event);
-    }
-
-    /// Release 0.4.0 must be able to read the trail until the format is raised.
-    pub fn has_format_5(&self) -> bool {
-        self.gate.standing().view.as_ref().map(|view| view.format) >= Some(Format::V5)
     }
 
     pub fn minute(&self, from: IpAddr, minute: &Minute) {

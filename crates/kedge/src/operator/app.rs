@@ -6,7 +6,6 @@ use anyhow::Result;
 use clap::{Args, Subcommand, value_parser};
 use kedge_core::{
     clock::{parse_seconds, spell_seconds},
-    format::Format,
     ids::AppName,
     policy::{Fate, LeastWait, Quota, Rates, RevokedClients, Scope},
     revise::{KEPT_BY_PUT, MAX_KEPT},
@@ -174,10 +173,7 @@ fn list(status: &Status) -> Report {
             app.quota.versions.max(KEPT_BY_PUT).to_string(),
             revoked.to_string(),
             rates.join("/"),
-            match status.view.format < Format::V5 {
-                true => "none until format 5".into(),
-                false => spell_seconds(app.quota.min_destroy_wait_s.0),
-            },
+            spell_seconds(app.quota.min_destroy_wait_s.0),
             spell_seconds(app.quota.keep_deleted_s),
         ]);
     }

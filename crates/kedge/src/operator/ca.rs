@@ -10,7 +10,6 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use kedge_client::files::read_text;
 use kedge_core::{
-    format::Format,
     ids::Hash,
     policy::{CaName, ClientCa, UriMapping, UriScheme},
     view::View,
@@ -23,7 +22,7 @@ use kedge_server::{files, genesis::Memory, notary::anchors};
 use serde_json::json;
 
 use super::{
-    Operator, Registry, admins, issuers,
+    Operator, Registry, issuers,
     naming::{parse_mapping, parse_pattern},
     proposal,
 };
@@ -125,17 +124,6 @@ impl Command {
                 let (policy, trust) = (&status.view.policy, operator.trust());
                 let own = policy.client_cas.get(&policy.own_ca(trust));
                 let mut ca = ClientCa::clone(own.context("the cluster's own CA is revoked")?);
-                if are_allowed && !ca.renews() && status.view.format < Format::V6 {
-                    let log = admins::actions_from(&Registry::connect(operator)?, 1)?;
-                    // A restored cluster has inherited its renewals, so its log has only the `off`.
-                    let off = UriScheme::Native.to_string();
-                    let mut passed = log.iter().filter(|it| it.refusal.is_none());
-                    ensure!(
-                        !passed.any(|it| it.description.ends_with(", with renewals")
-                            || it.description.ends_with(&off)),
-                        "this would bring back the certificates that `ca renewals off` has ended; run `kedge format raise` first"
-                    );
-                }
                 if ca.renews() != are_allowed {
                     let newest = policy.custody.roots.node_cas(trust.ca_for_clients()).last();
                     ca.renewers =

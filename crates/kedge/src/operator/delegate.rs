@@ -10,7 +10,6 @@ use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use kedge_core::{
     custody::{CustodyChange, Duty},
-    format::Format,
     ids::{AppName, PublicKey},
 };
 use kedge_registry::admin::Action;
@@ -150,14 +149,9 @@ fn remove(operator: &mut Operator, key: PublicKey, keep_clients: bool) -> Result
             || custody.dismissed.contains(&key)
             || admins.keys.contains(&key));
     let cuts_clients = (has_clients || is_unknown) && !keep_clients;
-    if !cuts_clients || status.view.format < Format::V6 {
+    if !cuts_clients {
         let dismissal = Action::Custody(CustodyChange::Dismiss(key));
-        let mut report = proposal::order_at(operator, dismissal, &status)?;
-        if cuts_clients {
-            report.json["clients_stay"] = true.into();
-            report.text += "\nIts certificates last for up to 90 days. To end them, revoke them, or run this again after `kedge format raise`.";
-        }
-        return Ok(report);
+        return proposal::order_at(operator, dismissal, &status);
     }
     confirm_cut_off("the key has")?;
     let disowning = Action::Custody(CustodyChange::Disown(key));

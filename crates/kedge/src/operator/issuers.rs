@@ -15,7 +15,7 @@ use kedge_core::{
     view::View,
 };
 use kedge_registry::admin::{Action, Status};
-use kedge_registry::overlap::{check_forgets_none, check_revives_none, twins_of};
+use kedge_registry::overlap::{check_revives_none, twins_of};
 use kedge_server::{
     files,
     notary::{anchors, tokens::KUBERNETES_CLAIMS},
@@ -299,17 +299,10 @@ pub fn named(
 
 pub fn order(operator: &mut Operator, mut ca: ClientCa, status: &Status) -> Result<Report> {
     let twins = twins_of(&status.view.policy, &ca);
-    if let Some(named) = ca
-        .named
-        .as_mut()
-        .filter(|_| status.view.format >= Format::V6)
-    {
+    if let Some(named) = &mut ca.named {
         named.twins = twins;
     }
     check_revives_none(&status.view.policy, &ca).map_err(anyhow::Error::msg)?;
-    if status.view.format < Format::V6 {
-        check_forgets_none(&status.view.policy, &ca).map_err(anyhow::Error::msg)?;
-    }
     proposal::order_at(operator, Action::AddClientCa(ca), status)
 }
 

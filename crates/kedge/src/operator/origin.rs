@@ -8,7 +8,6 @@ use anyhow::{Context, Result, bail, ensure};
 use kedge_client::files::read_text_within;
 use kedge_core::{
     crypto::{Signed, Statement},
-    format::Format,
     ids::{ClusterId, Hash, PublicKey},
 };
 use kedge_registry::admin::{Action, CHANGED_SINCE, Order, Outlook, Status};
@@ -97,7 +96,7 @@ pub fn check_early(operator: &Operator, order: &Order) -> Result<()> {
     let Some(status) = registry.any_status().ok().filter(|it| it.confirmed) else {
         return Ok(());
     };
-    if let Some(why) = end_of(&registry, &status, order)? {
+    if let Some(why) = registry.end_of(order.footing(&status.view))? {
         bail!(why);
     }
     if order.action.needs_basis() {
@@ -108,14 +107,6 @@ pub fn check_early(operator: &Operator, order: &Order) -> Result<()> {
         );
     }
     Ok(())
-}
-
-/// A replica of release 0.5.0 could not read the question.
-fn end_of(registry: &Registry, status: &Status, order: &Order) -> Result<Option<String>> {
-    match status.view.format >= Format::V6 {
-        true => registry.end_of(order.footing(&status.view)),
-        false => Ok(None),
-    }
 }
 
 pub fn describe(
@@ -150,7 +141,9 @@ fn add_prospects(operator: &Operator, order: &Order, report: &mut Report) -> Res
         false => Outlook::default(),
     };
     let is_stale = order.action.needs_basis() && order.basis != Some(outlook.basis);
-    let end = end_of(&registry, &status, order)?.or(is_stale.then(|| CHANGED_SINCE.into()));
+    let end = registry
+        .end_of(order.footing(&status.view))?
+        .or(is_stale.then(|| CHANGED_SINCE.into()));
     let lost = outlook.takes_away.iter().map(|it| one_line(it));
     let lines = match Vec::from_iter(lost).join("\n  ") {
         _ if let Some(why) = &end => {

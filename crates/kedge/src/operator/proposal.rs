@@ -580,7 +580,7 @@ pub(super) fn escrow_action(escrow: &Endorsed<Escrow>) -> Action {
     Action::Custody(CustodyChange::Escrow(escrow.clone()))
 }
 
-/// For a set that was made with `--keep-clients`, or before format 6.
+/// For a set that was made with `--keep-clients`.
 fn clients_that_stay(operator: &Operator, next: &Endorsed<AdminSet>) -> Option<String> {
     let present = operator.admins(&next.successions).keys.iter();
     let leavers = present.filter(|it| !next.statement.keys.contains(it));
@@ -588,7 +588,7 @@ fn clients_that_stay(operator: &Operator, next: &Endorsed<AdminSet>) -> Option<S
     (!leavers.is_empty() && !next.statement.disowns).then(|| {
         format!(
             "Any clients that the departing admins have certified stay in for up to 90 days. \
-             To end them, revoke them, or from format 6 on run `kedge delegate remove KEY` for each of: {leavers}"
+             To end them, revoke them, or run `kedge delegate remove KEY` for each of: {leavers}"
         )
     })
 }

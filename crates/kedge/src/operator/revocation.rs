@@ -12,7 +12,6 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use kedge_core::{
-    format::Format,
     ids::AppName,
     login::with_leeway,
     policy::{ClientId, Expiry, Fate, Moment, UriScheme},
@@ -97,9 +96,7 @@ impl Revoke {
         naming::find(view, app)?;
         let expiry = match self.expires_within {
             // A renewed certificate outlasts the lifetime that the admin knows of.
-            Some(time) if view.format >= Format::V6 && view.policy.renews() => {
-                Expiry::after(unix_ms(with_leeway(time)))
-            }
+            Some(time) if view.policy.renews() => Expiry::after(unix_ms(with_leeway(time))),
             Some(time) => Expiry::after(unix_ms(time)),
             None => Expiry::NEVER,
         };

@@ -10,7 +10,6 @@ use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use kedge_core::{
     custody::CustodyChange,
-    format::Format,
     roots::{RootChange, Roots},
 };
 use kedge_registry::admin::Action;
@@ -52,11 +51,8 @@ impl Command {
         let change = match self {
             Self::List => return Ok(list(roots, &policy.replicas)),
             Self::Ca => {
-                // Before format 6 the registry has one number for both kinds of client.
-                match status.view.format >= Format::V6 {
-                    true if roots.ca_given == roots.newest() => {}
-                    true => tell_registry(operator, RootChange::GaveCa(roots.newest()))?,
-                    false => note_moved(operator, roots)?,
+                if roots.ca_given != roots.newest() {
+                    tell_registry(operator, RootChange::GaveCa(roots.newest()))?;
                 }
                 note_in_folder(operator, PLAIN, roots);
                 let cas = roots.node_cas(&trust.node_ca);

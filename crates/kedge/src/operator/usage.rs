@@ -2,7 +2,6 @@
 
 use anyhow::{Result, ensure};
 use kedge_core::{
-    format::Format,
     ids::{AppName, NodeId},
     usage::{AppUsage, Gauge, SlowRequest, Usages},
     wire,
@@ -128,10 +127,6 @@ fn ask_all<T: DeserializeOwned>(
 ) -> Result<(Vec<(NodeId, T)>, u8)> {
     let registry = Registry::connect(operator)?;
     let members = registry.members()?;
-    ensure!(
-        members.format >= Format::V5,
-        "this needs format 5; run `kedge format raise`"
-    );
     let absent =
         (members.absent.iter()).map(|it| (*it, Err(anyhow::anyhow!("no process has its slot"))));
     let (mut answers, mut exit) = (Vec::new(), 0);

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use kedge_core::{
     crypto::{Signature, Statement},
-    format::Format,
     ids::{ClusterId, Hash},
     trust::{AdminSet, RegistryRoot, TrustRoot},
     view::View,
@@ -25,7 +24,7 @@ impl Statement for InOffice {
 impl Receipts {
     /// For the view's admins, unless they are the trust root's, whom no registry forgets.
     pub(crate) fn of(view: &View, root: &RegistryRoot, cluster: &ClusterId) -> Self {
-        let last = (view.policy.successions.last()).filter(|_| view.format >= Format::V6);
+        let last = view.policy.successions.last();
         let sign = |set| (set, root.signing_key().signature(cluster, &InOffice(set)));
         Self(BTreeMap::from_iter(last.map(|it| sign(it.admins.hash()))))
     }

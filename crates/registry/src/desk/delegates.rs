@@ -4,7 +4,6 @@ use kedge_core::{
     attest::{Platform, Role},
     crypto::Sealed,
     custody::Duty,
-    format::Format,
     ids::{IncarnationId, NodeId, PublicKey},
     trust::Endorsed,
 };
@@ -101,7 +100,7 @@ impl Registry {
         let absent = (view.slots.values())
             .filter(|it| it.incarnation.is_none())
             .filter(|it| !view.policy.banned_platforms.contains(&it.node));
-        let dropped = (self.state().awaited_trails()).filter(|_| view.format >= Format::V6);
+        let dropped = self.state().awaited_trails();
         Members {
             dropped: dropped.collect(),
             absent: absent.map(|it| it.node).collect(),

@@ -2,9 +2,7 @@
 //!
 //! Former admins and replicas have had the first root, and each earlier one.
 
-use kedge_core::{
-    audit::AuditKey, crypto::SigningKey, format::Format, roots::Root, trust::RegistryRoot,
-};
+use kedge_core::{audit::AuditKey, crypto::SigningKey, roots::Root, trust::RegistryRoot};
 
 use crate::Registry;
 
@@ -24,7 +22,7 @@ impl Registry {
 
     /// Those that it can open, oldest first.
     pub(super) fn later_roots(&self) -> Vec<RegistryRoot> {
-        let roots = self.roots_for_audits().iter();
+        let roots = self.view().policy.custody.roots.later.iter();
         roots.filter_map(&self.desk.open_root).collect()
     }
 
@@ -45,17 +43,9 @@ impl Registry {
     /// Whether another replica has one that this one lacks.
     pub(super) fn awaits_root(&self) -> bool {
         let replicas = &self.view().policy.replicas;
-        self.roots_for_audits().iter().any(|root| {
+        self.view().policy.custody.roots.later.iter().any(|root| {
             !root.copies.contains_key(&self.me.node)
                 && replicas.iter().any(|it| root.copies.contains_key(it))
         })
-    }
-
-    /// Release 0.5.0 opens only what is under the first.
-    fn roots_for_audits(&self) -> &[Root] {
-        match self.view().format >= Format::V6 {
-            true => &self.view().policy.custody.roots.later,
-            false => &[],
-        }
     }
 }

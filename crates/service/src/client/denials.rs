@@ -41,11 +41,7 @@ impl Client {
             Request::Query(query) => self.denied_query(query, error),
             Request::UnreadUses { .. } => self.denied("use", "", error),
             // A batch has no names until its body is read.
-            Request::Write(Some(unsent))
-                if Verb::each(&unsent.write).next().is_none()
-                    || (unsent.write.action.needs_format_5()
-                        && !self.lane.audit.has_format_5()) =>
-            {
+            Request::Write(Some(unsent)) if Verb::each(&unsent.write).next().is_none() => {
                 self.denied("write", "", error)
             }
             Request::Write(Some(unsent)) => {
@@ -114,11 +110,6 @@ impl Client {
     fn denied(&self, request: &str, name: &str, Error { message: why, .. }: &Error) {
         // A path may be refused before its length is checked, and must not fill the trail.
         let name = &name[..name.floor_char_boundary(MAX_PATH_BYTES)];
-        let name = if self.lane.audit.has_format_5() {
-            name
-        } else {
-            ""
-        };
         self.record(Event::Denied { request, why, name });
     }
 }

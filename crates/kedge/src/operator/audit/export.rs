@@ -19,7 +19,6 @@ use kedge_core::{
     audit::{AuditHead, Verb},
     branches::Branches,
     error::Code,
-    format::Format,
     ids::{ClusterId, Hash, NodeId, Nonce},
 };
 use kedge_registry::admin::{Member, Members, Trail};
@@ -143,8 +142,7 @@ impl Export {
         let awaited = run.cursor.trails.iter().filter(|it| it.1.was_silent);
         let nodes = (members.nodes.iter().map(|it| it.node)).chain(awaited.map(|it| *it.0));
         let trails = registry.audit(nodes.chain(members.absent.iter().copied()).collect())?;
-        // Nodes of release 0.4.0 can't be told, and send it all.
-        let since_ms = run.since_ms * u64::from(members.format >= Format::V5);
+        let since_ms = run.since_ms;
         let written_by = Instant::now() + DISK_PATIENCE;
         for trail in trails {
             let member = members.nodes.iter().find(|it| it.node == trail.node);

@@ -2,7 +2,6 @@
 
 use kedge_core::{
     branches::{Branch, Cause},
-    format::Format,
     ids::NodeId,
     view::SlotState,
 };
@@ -35,21 +34,13 @@ pub(super) fn report(recover: &Recover, status: &Status, epoch: u64) -> Report {
     }
     let listed = branch.map_or(&[][..], |it| &it.weighed.dropped);
     lines.extend(listed.iter().map(|it| format!("It has dropped {it}.")));
-    let mut dropped = json!(listed);
-    if view.format < Format::V6 {
-        dropped = "unknown".into();
-        lines.push(format!(
-            "At format {}, only the log of the registry's leader lists any revocations and rotations that it has dropped.",
-            view.format
-        ));
-    }
     lines.push(format!(
         "The log is at block {}. `kedge status` says whether the cluster serves; \
          if most key nodes are gone for good, it needs `kedge node remove` first.",
         status.stamp.head.height
     ));
     let done = Action::Recover(recover.clone()).to_string();
-    let json = json!({"done": done, "epoch": epoch, "lost": lost, "dropped": dropped});
+    let json = json!({"done": done, "epoch": epoch, "lost": lost, "dropped": listed});
     Report::new(lines.join("\n"), json)
 }
 

@@ -5,10 +5,9 @@ use bytes::Bytes;
 use clap::Args;
 use kedge_client::{Action, Client, Code, Condition, Error, KeyChange, Profile, Write, patiently};
 use kedge_core::{
-    format::Format,
     ids::AppName,
     log::{Key, Record, ValueRef},
-    named::{ImportedVersion, KeyImport, KeyInfo, KeyState, Material},
+    named::{ImportedVersion, KeyImport, KeyState, Material},
     query::{Found, History, Query},
 };
 use serde_json::json;
@@ -62,35 +61,16 @@ impl OneKey {
             &opened.contents.label,
         );
         saved.import.is_trial = dry_run;
-        let (is_tried, (is_taken, unretired)) =
-            as_writer(app, profile, label.secret, async |client| {
-                if dry_run && !patiently(|| client.has_format(Format::V6)).await? {
-                    let import = KeyImport {
-                        is_trial: false,
-                        ..saved.import.clone()
-                    };
-                    patiently(|| client.parts_of(name, &import)).await?;
-                    let found = patiently(|| client.key_if_any(name)).await?;
-                    return Ok((false, (found.is_some(), None)));
-                }
-                let written = patiently(|| saved.write(client, name)).await;
-                Ok((
-                    true,
-                    written.with_context(|| format!("cannot restore the key as {name:?}"))?,
-                ))
-            })?;
+        let (is_taken, unretired) = as_writer(app, profile, label.secret, async |client| {
+            let written = patiently(|| saved.write(client, name)).await;
+            written.with_context(|| format!("cannot restore the key as {name:?}"))
+        })?;
         let ((backup, backup_json), versions) = (describe(label), saved.import.versions.len());
         let verb = match dry_run {
-            true if is_tried && is_taken => {
+            true if is_taken => {
                 "Nothing was written. It is there already, and would keep its settings. A real run would restore"
             }
-            true if is_tried => "Nothing was written. A real run would restore",
-            true if is_taken => {
-                "Nothing was written. A key has that name. If it is the same key and is not to be destroyed, or with another name for --as, a real run would restore"
-            }
-            true => {
-                "Nothing was written. Unless another key had that name and was destroyed, a real run would restore"
-            }
+            true => "Nothing was written. A real run would restore",
             false if is_taken => "It was there already, and keeps its settings. Restored",
             false => "Restored",
         };
@@ -151,13 +131,9 @@ impl SavedKey {
     /// It can be repeated. Returns whether the key was there, and the backup's first version in use if one below it stays in use.
     async fn write(&self, client: &Client, name: &str) -> Result<(bool, Option<u32>), Error> {
         let (mut import, found) = (self.import.clone(), client.key_if_any(name).await?);
-        let can_mark = client.has_format(Format::V6).await?;
         // † A key gets its settings before its second version, so any other has had them, and may have changed them since.
         let Some(key) = found.filter(|it| !it.is_unfinished() || it.versions.len() > 1) else {
-            return self
-                .create(client, name, can_mark)
-                .await
-                .map(|()| (false, None));
+            return self.create(client, name).await.map(|()| (false, None));
         };
         let is_later = (import.versions.last()).is_some_and(|it| key.version(it.number).is_none())
             || labels_of(client, name)
@@ -174,10 +150,6 @@ impl SavedKey {
             }
         }
         client.import_key(name, &import).await?;
-        if !can_mark && key.versions.iter().all(|it| it.is_imported) {
-            self.label(client, name).await?;
-            self.check_settings(&key)?;
-        }
         let saved = &self.import.versions;
         let differs =
             std::iter::zip(saved, &import.versions).any(|(a, b)| a.is_retired && !b.is_retired);
@@ -185,59 +157,29 @@ impl SavedKey {
         Ok((true, first.map(|it| it.number)))
     }
 
-    /// Before format 6 nothing tells an interrupted restore from a key that was changed since.
-    fn check_settings(&self, KeyInfo { state, .. }: &KeyInfo) -> Result<(), Error> {
-        let (mut steps, period_s) = (Vec::new(), self.state.rotation_period_s);
-        if self.state.is_disabled && !state.is_disabled {
-            steps.push("`kedge keys disable`".into());
-        }
-        if period_s > 0 && state.rotation_period_s == 0 {
-            steps.push(format!("`kedge keys rotate --every {period_s}s`"));
-        }
-        if steps.is_empty() {
-            return Ok(());
-        }
-        let why = format!(
-            "the key has all the backup's versions, but not its settings; if an earlier restore was interrupted, finish it with {}",
-            steps.join(" and ")
-        );
-        Err(Error::new(Code::VersionMismatch, why))
-    }
-
-    /// If it can be marked so, the key is unfinished until it has its settings.
-    async fn create(&self, client: &Client, name: &str, can_mark: bool) -> Result<(), Error> {
+    /// The key is unfinished until it has its settings.
+    async fn create(&self, client: &Client, name: &str) -> Result<(), Error> {
         let has_settings =
             self.state.is_disabled || self.state.rotation_period_s > 0 || self.labels.is_some();
         if self.import.is_trial || !has_settings {
             return client.import_key(name, &self.import).await.map(drop);
-        } else if can_mark {
-            let is_trial = true;
-            (client.import_key(
-                name,
-                &KeyImport {
-                    is_trial,
-                    ..self.import.clone()
-                },
-            ))
-            .await?;
-            (client.import_key(name, &self.import.only(0..1).unfinished())).await?;
-        } else {
-            client.import_key(name, &self.import).await?;
         }
+        let trial = KeyImport {
+            is_trial: true,
+            ..self.import.clone()
+        };
+        client.import_key(name, &trial).await?;
+        (client.import_key(name, &self.import.only(0..1).unfinished())).await?;
         if self.state.is_disabled {
             client.change_key(name, KeyChange::Disable).await?;
         }
         self.label(client, name).await?;
-        // Last, since an unmarked key may rotate at once.
         if let period_s @ 1.. = self.state.rotation_period_s {
             client
                 .change_key(name, KeyChange::RotateEvery(period_s))
                 .await?;
         }
-        if can_mark {
-            client.import_key(name, &self.import).await?;
-        }
-        Ok(())
+        client.import_key(name, &self.import).await.map(drop)
     }
 
     async fn label(&self, client: &Client, name: &str) -> Result<(), Error> {
