@@ -20,6 +20,14 @@ Each confirm dates the newest sealed head. Reads and uses of keys wait while a h
 - **Only answers to reports name it.** Finding a chain walks up to 8,192 heads. That is four times a second for each node, and not with each of a thousand confirms. While reads wait, the node reports every 50 ms.
 - A read pays one more atomic load. A derive pays nothing.
 
+## Measured
+One run each of the lab, with a debug build on a busy machine: five nodes and three replicas in one region, and 300 reads a second. Nothing was timed across regions.
+
+| Fault, for 8 s | Reads |
+|---|---|
+| In turn, the registry's leader is killed, is paused, has its clocks frozen and has its disk filled, and the sequencer is killed | All 27,009 on time. The slowest took 272 ms, and p99 was 2.9 ms |
+| All three replicas are paused, and later every server loses power for 4 s | None was late after either had ended |
+
 ## Costs, and what stays
 Reads now stop after 4 s if most replicas' disks hang while those replicas still answer. They went on before. The node can't tell that from hosts that hide reads, and writes have stopped by then too.
 
