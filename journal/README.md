@@ -174,6 +174,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [An oracle for foundings](an-oracle-for-foundings.md)
 - [Record what a release stores and sends](record-what-a-release-stores.md)
 - [Freezing 0.6.0, with a recorder that stays](freezing-0.6.0.md)
+- [CI in half the time](ci-in-half-the-time.md)
 - [A model of a secret, and what it found](secret-lives.md)
 - [Keys' lives, and transit beside Vault](key-lives.md)
 - [The leads on clients, caches, watches and folders](leads-on-clients.md)
