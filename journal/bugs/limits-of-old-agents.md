@@ -16,4 +16,4 @@ At 15fab2f7, `aws/secrets/life.rs` and `vault/mod.rs` both build these with `Wri
 
 Neither request erases anything. The writes of old agents that would erase a stage or a description can be told, and are refused.
 
-**Expected failures.** `known_issue_aws_delete_through_an_agent_of_0_5_0…` and `known_issue_aws_restore_through_an_agent_of_0_5_0…` in `node/tests/rules/lifetimes/stages.rs`.
+Both were expected failures until 0.7.0, which [refuses such an agent's writes](old-agents-writes-meant-two-things.md).

@@ -89,6 +89,14 @@ impl Hello {
         }
     }
 
+    /// For a caller that takes only its requests' replies.
+    pub fn without_hints() -> Self {
+        Self {
+            wants_hints: false,
+            ..Self::new(None, Need::Only)
+        }
+    }
+
     pub fn protocols(&self) -> Vec<Vec<u8>> {
         let mut offers = vec![frames::ALPN.to_vec()];
         offers.extend((self.nonce).map(|nonce| [frames::NONCE_ALPN_PREFIX, &nonce.0].concat()));

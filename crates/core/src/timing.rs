@@ -32,6 +32,8 @@ pub const RENEWAL_BEAT: Duration = Duration::from_millis(64);
 pub const RESEND_WRITE_AFTER: Duration = Duration::from_millis(700);
 /// Several times as long as a client retries.
 pub const RECEIPTS_KEPT_FOR: Duration = Duration::from_secs(60);
+/// Some node hears from each running client within this time, also one that has just lost its nodes.
+pub const CLIENT_HEARD_WITHIN: Duration = Duration::from_secs(10);
 
 // How long a node serves alone
 
@@ -87,6 +89,8 @@ const _: () = {
     assert!(within(&[LEASE_LIFETIME, TRIP], REVOKED_WITHIN));
     assert!(within(&[MAX_REGISTRY_SILENCE, TRIP], REVOKED_WITHIN));
     assert!(within(&[MAJORITY_PROOF_FOR, TRIP], REVOKED_WITHIN));
+    // A client that is not heard has no lease left.
+    assert!(within(&[LEASE_LIFETIME, TRIP], CLIENT_HEARD_WITHIN));
     // A lease outlasts two lost renewals.
     assert!(within(&[LEASE_RENEWAL; 3], LEASE_LIFETIME));
 

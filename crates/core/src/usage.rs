@@ -1,10 +1,10 @@
-//! What one key node tells an admin of its apps. It needs format 5.
+//! What one key node tells an admin of its apps.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{error::Code, ids::AppName, trace::Spent};
+use crate::{error::Code, format::Format, ids::AppName, trace::Spent};
 
 pub type Usages = BTreeMap<AppName, AppUsage>;
 
@@ -15,6 +15,17 @@ pub struct AppUsage {
     /// Keys, reads and writes a second, in the last few seconds.
     pub rates: [Gauge; 3],
     pub refusals: Refusals,
+}
+
+/// An app's last client from before release 0.6.0.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct OldClient {
+    pub app: AppName,
+    pub instance: String,
+    /// The newest that it reads.
+    pub format: Format,
+    /// Since the node last heard it.
+    pub silence: Duration,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use kedge_core::{
     log::{Block, Header},
     status::Refusal,
     trust::TrustRoot,
-    usage::{SlowRequest, Usages},
+    usage::{OldClient, SlowRequest, Usages},
 };
 use kedge_node::{Gate, Reply, Request};
 use kedge_service::{Lane, MAX_LANES, Order, Service, ThisMachine};
@@ -147,6 +147,10 @@ impl Front {
 
     pub fn usages(&self) -> Usages {
         self.service.usages()
+    }
+
+    pub fn old_clients(&self) -> Vec<OldClient> {
+        self.service.old_clients.list()
     }
 
     pub fn slow_requests(&self) -> Vec<Arc<SlowRequest>> {

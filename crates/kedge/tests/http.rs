@@ -7,7 +7,7 @@ mod framing;
 mod load;
 mod model;
 mod openapi;
-mod plain;
+pub mod plain;
 mod requests;
 mod traces;
 mod watch;

@@ -40,6 +40,7 @@ mod old_imports;
 mod old_secrets;
 mod open_rights;
 mod open_trails;
+mod outdated;
 mod policy;
 mod putting_back;
 mod rates;

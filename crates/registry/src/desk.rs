@@ -368,9 +368,7 @@ impl Registry {
             Wish::Stands(footing) if is_confirmed => {
                 Some(Answer::Barred(self.state().check_footing(footing).err()))
             }
-            Wish::Foresee(action) if is_confirmed => {
-                Some(Answer::Foreseen(self.state().preview((**action).clone())))
-            }
+            Wish::Foresee(action) if is_confirmed => Some(Answer::Foreseen(self.foresee(action))),
             // Or the records under that root would pass for damaged.
             Wish::Audit(_) if is_confirmed && self.awaits_root() => {
                 is_late.then(|| Answer::Pending(later_roots::AWAITS_ROOT.into()))

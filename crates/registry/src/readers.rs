@@ -6,7 +6,7 @@ use kedge_core::{format::Format, ids::Hash};
 
 use crate::{
     Registry,
-    admin::Action,
+    admin::{Action, Outlook},
     state::{SignedOrder, check_nodes},
 };
 
@@ -50,16 +50,30 @@ impl Registry {
 
     /// Checks an order that raises the format, and notes in it the releases that read that format.
     pub(crate) fn check_readers(&self, signed: &mut SignedOrder) -> Result<(), String> {
-        let Action::RaiseFormat(format) = signed.order.action else {
-            return Ok(());
-        };
+        if let Action::RaiseFormat(format) = signed.order.action {
+            signed.readers = self.readers_of(format)?;
+        }
+        Ok(())
+    }
+
+    /// What the action would do now. The log alone does not know which servers would hold up a raise.
+    pub(crate) fn foresee(&self, action: &Action) -> Outlook {
+        let mut outlook = self.state().preview(action.clone());
+        if let Action::RaiseFormat(format) = *action {
+            // † The command asks the nodes a question that older ones can't read, unless this says no.
+            outlook.refusal = outlook.refusal.or_else(|| self.readers_of(format).err());
+        }
+        outlook
+    }
+
+    /// The releases that read the format, if every server runs one.
+    fn readers_of(&self, format: Format) -> Result<BTreeSet<Hash>, String> {
         let mut old = self.readers.old_authorities.iter();
         if let Some((address, _)) = old.find(|&(_, &unread)| format >= unread) {
             return Err(format!(
                 "the authority at {address} can't read format {format}: upgrade it first"
             ));
         }
-        signed.readers = self.readers.of(format);
         for replica in self.heard_replicas() {
             let reads = |id| {
                 let me = (id == self.id).then_some(&self.me);
@@ -74,7 +88,8 @@ impl Registry {
                 ));
             }
         }
-        signed.readers.insert(self.me.release);
-        check_nodes(&self.state().view, format, &signed.readers)
+        let mut readers = self.readers.of(format);
+        readers.insert(self.me.release);
+        check_nodes(&self.state().view, format, &readers).map(|()| readers)
     }
 }

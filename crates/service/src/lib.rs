@@ -19,6 +19,7 @@ mod host;
 mod lane;
 mod mailbox;
 mod metrics;
+mod old_clients;
 mod petitions;
 mod recent;
 mod relay;

@@ -35,6 +35,7 @@ use crate::{
     host::Host,
     mailbox::{Mailbox, lane_of},
     metrics::{self, Meters, Timings},
+    old_clients::OldClients,
     petitions::Petitions,
     recent::{Activity, Recent, Review},
     rush::Rush,
@@ -65,6 +66,7 @@ pub struct Setup {
 /// No method blocks.
 pub struct Service {
     pub gate: Arc<Gate>,
+    pub old_clients: OldClients,
     pub(crate) to_node: Box<dyn Fn(Request) + Send + Sync>,
     pub(crate) gather: Gather,
     pub(crate) history: History,
@@ -105,7 +107,7 @@ impl Service {
             watches: Pool::new(MAX_WATCHES),
             disk: Arc::new(Semaphore::new(aside::READ_THREADS)),
             parser: Arc::new(Semaphore::new(aside::PARSE_THREADS)),
-
+            old_clients: OldClients::default(),
             petitions: Petitions::default(),
             slow_requests: Mutex::default(),
             timings: Timings::default(),

@@ -6,7 +6,7 @@ use super::*;
 
 /// The message of the error that it gets.
 pub fn refusal_of(port: &mut Port, epoch: u64, request: frames::Request<'_>) -> String {
-    let (mut stream, mut bytes) = (port.connect(vec![frames::ALPN.into()]), Vec::new());
+    let (mut stream, mut bytes) = (port.connect(Hello::without_hints().protocols()), Vec::new());
     let id = 1;
     frames::encode(&RequestFrame::new(id, epoch, request), &mut bytes);
     stream.write_all(&bytes).unwrap();
@@ -24,7 +24,7 @@ pub fn refusal_of(port: &mut Port, epoch: u64, request: frames::Request<'_>) -> 
                     ..
                 } => {}
                 ReplyFrame {
-                    reply: Reply::Error(error),
+                    reply: Reply::Refused(error, _),
                     ..
                 } => return error.message,
                 _ => return String::new(),

@@ -11,7 +11,7 @@ use super::*;
 
 /// Sends one frame under a lease. Each confirm meanwhile gets `refusal`, or else is granted.
 fn is_answered(port: &mut Port, request: frames::Request<'_>, refusal: Option<Refusal>) -> bool {
-    let (mut stream, mut bytes) = (port.connect(vec![frames::ALPN.into()]), Vec::new());
+    let (mut stream, mut bytes) = (port.connect(Hello::without_hints().protocols()), Vec::new());
     let (id, epoch) = (1, 1);
     frames::encode(&frames::RequestFrame::new(id, epoch, request), &mut bytes);
     stream.write_all(&bytes).unwrap();
@@ -24,7 +24,7 @@ fn is_answered(port: &mut Port, request: frames::Request<'_>, refusal: Option<Re
                 stream.read_exact(&mut body).unwrap();
                 let frame: frames::ReplyFrame = wire::decode(&body).unwrap();
                 if frame.id == id {
-                    return !matches!(frame.reply, frames::Reply::Error(_));
+                    return !matches!(frame.reply, frames::Reply::Refused(..));
                 }
             }
         });

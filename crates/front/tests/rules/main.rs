@@ -8,6 +8,7 @@ mod loans;
 mod logins;
 mod marks;
 mod memory;
+mod old_clients;
 mod parked;
 mod trails;
 mod truth;
@@ -216,7 +217,7 @@ fn a_renewal_waits_for_the_node_to_come_back() {
         roster: Some(Default::default()),
         signer: None,
     };
-    let (mut stream, mut bytes) = (port.connect(vec![frames::ALPN.into()]), Vec::new());
+    let (mut stream, mut bytes) = (port.connect(Hello::without_hints().protocols()), Vec::new());
     frames::encode(
         &frames::RequestFrame {
             id: 1,
@@ -379,7 +380,11 @@ struct Port {
 
 impl Port {
     fn start() -> Self {
-        let (mut script, ca) = (Script::serving(), new_ca("known"));
+        Self::of(Script::serving())
+    }
+
+    fn of(mut script: Script) -> Self {
+        let ca = new_ca("known");
         let listed = ClientCa::new(ca.der().to_vec(), UriScheme::Native);
         script.change_policy(PolicyChange::AddClientCa(listed));
         script.confirm();
@@ -458,7 +463,15 @@ impl Port {
 
     /// The error that the library's request gets under a good lease, if any.
     fn ask_framed(&mut self, request: frames::Request<'_>) -> Option<kedge_core::error::Error> {
-        let mut stream = self.connect(Hello::new(None, Need::Only).protocols());
+        self.ask_offering(Hello::new(None, Need::Only).protocols(), request)
+    }
+
+    fn ask_offering(
+        &mut self,
+        protocols: Vec<Vec<u8>>,
+        request: frames::Request<'_>,
+    ) -> Option<kedge_core::error::Error> {
+        let mut stream = self.connect(protocols);
         let (id, epoch, mut bytes) = (1, self.script.view.epoch, Vec::new());
         frames::encode(&frames::RequestFrame::new(id, epoch, request), &mut bytes);
         stream.write_all(&bytes).unwrap();

@@ -17,7 +17,7 @@ fn long_listings_at_once_are_answered_or_refused_within_the_memory() {
     const ASKED: u64 = 1500;
     let mut port = Port::start();
     port.store_all((0..20_000).map(|it| format!("tenant-{it:05}")), "v");
-    let (mut stream, mut bytes) = (port.connect(vec![frames::ALPN.into()]), Vec::new());
+    let (mut stream, mut bytes) = (port.connect(Hello::without_hints().protocols()), Vec::new());
     for id in 1..=ASKED {
         let (prefix, after, limit, epoch) = ("", None, 20_000, 0);
         let request = frames::Request::List {

@@ -31,7 +31,8 @@ impl Migration {
     pub fn run(&mut self, operator: &mut Operator) {
         self.has_run = true;
         eprintln!("kedge: an earlier release made this cluster, so its data is migrated first.");
-        match (format::Command::Raise { dead: Vec::new() }).run(operator) {
+        let (dead, cut_off) = Default::default();
+        match (format::Command::Raise { dead, cut_off }).run(operator) {
             Ok(report) => eprintln!("{}", report.text),
             // It may serve all the same, as when a node that was added by hand is not running.
             Err(error) => eprintln!("kedge: {error:#}"),

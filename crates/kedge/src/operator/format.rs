@@ -11,6 +11,7 @@ use kedge_registry::admin::Action;
 
 use super::{
     Operator, Registry, migration,
+    old_clients::{self, CutOff},
     proposal::{self, Change},
 };
 use crate::report::Report;
@@ -24,12 +25,18 @@ pub enum Command {
         /// In a migration from before 0.4.0: a registry slot that is gone for good
         #[arg(long, value_name = "SLOT")]
         dead: Vec<u8>,
+        #[command(flatten)]
+        cut_off: CutOff,
     },
+    /// List the apps that have agents or libraries from before 0.6.0, which the raise would stop
+    Clients,
 }
 
 impl Command {
     pub fn run(self, operator: &mut Operator) -> Result<Report> {
-        let Self::Raise { dead } = self;
+        let Self::Raise { dead, cut_off } = self else {
+            return old_clients::list(operator);
+        };
         let status = match migration::held_status(operator, &dead)? {
             Some(status) => status,
             None => Registry::connect(operator)?.status(operator)?,
@@ -50,6 +57,6 @@ impl Command {
             }
             false => Change::Order(order),
         };
-        proposal::propose(operator, change, None)
+        proposal::propose_raise(operator, change, cut_off)
     }
 }

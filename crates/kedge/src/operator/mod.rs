@@ -19,6 +19,7 @@ pub mod machine;
 mod migration;
 mod naming;
 mod node;
+mod old_clients;
 mod origin;
 pub mod platform;
 mod policy;

@@ -38,6 +38,7 @@ use super::{
     Operator, Registry, charter,
     machine::{self, NodeOptions},
     naming::find,
+    old_clients::CutOff,
     origin::{self, Origin},
 };
 use crate::{
@@ -55,6 +56,8 @@ pub enum Command {
         /// The new folder to make, if the proposal is for a machine or an issuer
         #[arg(long, value_name = "FOLDER")]
         out: Option<PathBuf>,
+        #[command(flatten)]
+        cut_off: CutOff,
     },
     /// End a proposal that you have signed, so that no copy of it can be carried out
     Withdraw { file: PathBuf },
@@ -90,6 +93,9 @@ struct Proposal {
     /// For a recovery: what its signers so far know of the members.
     #[serde(with = "kedge_core::format::since_5")]
     accounts: Accounts,
+    /// For a raise of the format: the last signer's choice.
+    #[serde(skip)]
+    cut_off: CutOff,
 }
 
 impl Stored for Proposal {
@@ -97,7 +103,20 @@ impl Stored for Proposal {
 }
 
 /// Signs a change, and carries it out if that is enough. `out` is the folder that it makes.
-pub fn propose(operator: &mut Operator, mut change: Change, out: Option<&Path>) -> Result<Report> {
+pub fn propose(operator: &mut Operator, change: Change, out: Option<&Path>) -> Result<Report> {
+    begin(operator, change, out, CutOff::default())
+}
+
+pub fn propose_raise(operator: &mut Operator, change: Change, cut_off: CutOff) -> Result<Report> {
+    begin(operator, change, None, cut_off)
+}
+
+fn begin(
+    operator: &mut Operator,
+    mut change: Change,
+    out: Option<&Path>,
+    cut_off: CutOff,
+) -> Result<Report> {
     let cluster = operator.trust().cluster();
     if let Change::Order(order) = &mut change
         && matches!(order.statement.action, Action::Revoke(_))
@@ -117,6 +136,7 @@ pub fn propose(operator: &mut Operator, mut change: Change, out: Option<&Path>) 
         change,
         origin,
         accounts: Accounts::default(),
+        cut_off,
     }
     .sign(operator, Path::new(&name), out)
 }
@@ -129,6 +149,7 @@ pub fn write_unsigned(cluster: ClusterId, change: Change, file: &Path) -> Result
         change,
         origin,
         accounts: Accounts::default(),
+        cut_off: CutOff::default(),
     }
     .write(file)
 }
@@ -170,7 +191,8 @@ impl Command {
                 Ok(report)
             }
             Self::Withdraw { .. } => proposal.withdraw(operator),
-            Self::Sign { out, .. } => {
+            Self::Sign { out, cut_off, .. } => {
+                proposal.cut_off = cut_off.clone();
                 if let Change::Admins(admins) = &proposal.change
                     // Only the registry can say so: the profile also knows of orders that were lost.
                     && (operator.confirmed_status()?)

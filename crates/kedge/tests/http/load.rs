@@ -17,7 +17,7 @@ use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 
 use crate::{
     common::{Cluster, PATIENCE, signal, wait_for, wait_until},
-    http::plain::{self, FRAMES, HTTP_1, Plain, block_on, metric},
+    http::plain::{self, HTTP_1, Plain, block_on, metric},
 };
 
 #[test]
@@ -50,7 +50,7 @@ fn silent_and_malformed_connections_are_closed() {
     let too_long = (frames::MAX_FRAME_BYTES as u32 + 1).to_le_bytes();
     let half_sent = [&1_000_000u32.to_le_bytes()[..], &[1; 100]].concat();
     for bytes in [&too_long[..], b"\x03\0\0\0abc", &half_sent] {
-        let mut stream = plain::raw(&cluster, FRAMES);
+        let mut stream = plain::framed(&cluster);
         block_on(stream.write_all(bytes)).unwrap();
         assert!(!matches!(block_on(stream.read(&mut [0])), Ok(1)));
     }
@@ -103,7 +103,7 @@ fn pipelined_frames_of_every_size_each_get_their_answer() {
         .map(|(epoch, request, _)| (*epoch, request.clone()));
     let answers = plain::pipeline(&cluster, requests, |reply| match reply {
         Reply::Keys(keys) => Ok(keys.len()),
-        Reply::Error(error) => Err(error.code),
+        Reply::Refused(error, _) => Err(error.code),
         _ => panic!("a derive is answered with keys"),
     });
     assert_eq!(answers, Vec::from_iter(asked.map(|case| case.2)));

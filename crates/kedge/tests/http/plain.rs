@@ -15,7 +15,10 @@ use hyper::{
     client::conn::{http1, http2},
 };
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use kedge_core::frames::{self, Reply, ReplyFrame, RequestFrame};
+use kedge_core::{
+    frames::{self, Reply, ReplyFrame, RequestFrame},
+    hello::Hello,
+};
 use rustls::{
     ClientConfig, RootCertStore,
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject as _},
@@ -36,7 +39,6 @@ use crate::{
 
 pub const HTTP_1: &str = "http/1.1";
 pub const HTTP_2: &str = "h2";
-pub const FRAMES: &str = "kedge/1";
 
 pub type Headers<'a> = &'a [(&'a str, &'a str)];
 
@@ -123,6 +125,14 @@ pub fn raw(cluster: &Cluster, protocol: &str) -> TlsStream<TcpStream> {
     handshake(address(cluster, 0), config).unwrap()
 }
 
+/// The same, for frames, and with no hints among them.
+pub fn framed(cluster: &Cluster) -> TlsStream<TcpStream> {
+    let config = tls_config(cluster, Some(&cluster.manifest.apps["demo"].pem), "");
+    let mut config = Arc::unwrap_or_clone(config);
+    config.alpn_protocols = Hello::without_hints().protocols();
+    handshake(address(cluster, 0), config.into()).unwrap()
+}
+
 /// Sends frames, each with its epoch, without waiting. Returns what `each` makes of their replies.
 pub fn pipeline<'a, T>(
     cluster: &Cluster,
@@ -134,7 +144,7 @@ pub fn pipeline<'a, T>(
         frames::encode(&RequestFrame::new(id, epoch, request), &mut bytes);
         count += 1;
     }
-    let (mut reader, mut writer) = tokio::io::split(raw(cluster, FRAMES));
+    let (mut reader, mut writer) = tokio::io::split(framed(cluster));
     let write = async {
         writer.write_all(&bytes).await.unwrap();
         writer.flush().await.unwrap();

@@ -16,7 +16,7 @@ use tokio_rustls::client::TlsStream;
 
 use crate::{
     common::{Cluster, wait_for, wait_until},
-    http::plain::{self, FRAMES, HTTP_2, Plain, block_on},
+    http::plain::{self, HTTP_2, Plain, block_on},
 };
 
 #[test]
@@ -198,7 +198,7 @@ struct Framed {
 impl Framed {
     fn new(cluster: &Cluster) -> Self {
         Self {
-            stream: plain::raw(cluster, FRAMES),
+            stream: plain::framed(cluster),
             input: Vec::new(),
             unread: BTreeMap::new(),
         }
@@ -236,7 +236,7 @@ impl Framed {
                         .map(|it| (it.name, it.version, it.deleted));
                     Ok((changes.collect(), through))
                 }
-                Reply::Error(error) => Err(error.code),
+                Reply::Refused(error, _) => Err(error.code),
                 _ => panic!("a watch gets only changes and errors"),
             };
             self.unread.entry(id).or_default().push_back(heard);

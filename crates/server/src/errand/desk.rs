@@ -114,6 +114,7 @@ impl Desk {
         match *errand {
             Errand::Usage => Ok(self.front.get().map(|it| in_pieces(&it.usages()))),
             Errand::SlowRequests => Ok(self.front.get().map(|it| in_pieces(&it.slow_requests()))),
+            Errand::OldClients => Ok(self.front.get().map(|it| in_pieces(&it.old_clients()))),
             Errand::Audit(ref seen, since_ms) => {
                 let failed = |error| format!("it cannot read its trail: {error}");
                 let old = (self.past).before(since_ms, &self.audit, &self.gate.audit_keys());
@@ -139,7 +140,9 @@ impl Desk {
         }
         let duty = match errand {
             Errand::Backup { .. } => Duty::Backup,
-            Errand::Audit(..) | Errand::Usage | Errand::SlowRequests => Duty::Audit,
+            Errand::Audit(..) | Errand::Usage | Errand::SlowRequests | Errand::OldClients => {
+                Duty::Audit
+            }
         };
         let policy = standing.view.as_ref().map(|view| &view.policy);
         match policy.is_some_and(|it| it.admins.keys.contains(key) || it.custody.has(key, &duty)) {

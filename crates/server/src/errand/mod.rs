@@ -31,6 +31,8 @@ pub enum Errand {
     Usage,
     /// They are a list of [`SlowRequest`](kedge_core::usage::SlowRequest).
     SlowRequests,
+    /// They are a list of [`OldClient`](kedge_core::usage::OldClient). Only for a node that reads format 7.
+    OldClients,
 }
 
 #[derive(Serialize, Deserialize)]

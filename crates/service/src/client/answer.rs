@@ -41,6 +41,7 @@ impl Client {
         call: Call,
         ticket: Option<&Ticket>,
     ) -> Result<Answer, Error> {
+        self.check_release(request)?;
         let is_recorded = matches!(
             request,
             Request::Get { .. }

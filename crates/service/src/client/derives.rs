@@ -219,7 +219,8 @@ impl Client {
         count: usize,
         unix_ms: u64,
     ) -> Result<Option<Keys<'_>>, Error> {
-        if lease == 0 || !self.admit_keys(count)? {
+        // † A leased derive does not pass through `answer`, which tells such a client to upgrade.
+        if lease == 0 || self.is_cut_off() || !self.admit_keys(count)? {
             return Ok(None);
         }
         let keys = self.allowed(lease, count, unix_ms);

@@ -7,7 +7,6 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use kedge_core::{
     error::{Code, Error},
-    format::Format,
     ids::IncarnationId,
     policy::Caller,
     query::Query,
@@ -110,7 +109,7 @@ impl Client {
         let app = lane.app((!was_barred).then_some(&caller.app));
         let place = app.memory.hold(super::REQUEST_BYTES + bytes)?;
         let mut guest = Self::seated(lane, caller, app, was_barred, place);
-        (guest.is_guest, guest.format) = (true, Format::NEWEST);
+        guest.is_guest = true;
         Some(guest)
     }
 

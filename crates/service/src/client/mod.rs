@@ -11,6 +11,7 @@ mod leases;
 mod loans;
 mod named;
 mod reads;
+mod release;
 mod request;
 mod slow;
 mod stamps;
@@ -122,6 +123,7 @@ impl Client {
         };
         let mut client = Self::seated(lane, caller.into(), app, was_barred, place);
         client.format = format;
+        client.note_if_old();
         Some(Arc::new(client))
     }
 
@@ -152,7 +154,7 @@ impl Client {
             was_denied: AtomicBool::new(false),
             is_a_sessions: false,
             is_guest: false,
-            format: Format::V4,
+            format: Format::NEWEST,
             derived: AtomicU64::new(0),
             last_active: AtomicU64::new(lane.seconds()),
             heard_ms: AtomicU64::new(lane.service.gate.time_ms()),

@@ -7,8 +7,6 @@ use kedge_core::{
     error::{Code, Error},
     format::Format,
     named::KeyChange,
-    query::{Found, Query, Values},
-    revise::copied_from,
     trace::Phase,
     write::{Action, Outcome, Write, WriteId},
 };
@@ -45,7 +43,6 @@ impl Client {
             write.check()?;
         }
         self.check_branch(call)?;
-        self.check_release()?;
         let allow = || self.allow_write(write);
         // † Confirmed before the value is read, so that it never enters a revoked node.
         let mut floor = match self.stamped_floor(call) {
@@ -54,9 +51,6 @@ impl Client {
             _ => self.floor(call).await?,
         };
         allow()?;
-        if let (Action::Put { .. }, Some((name, _))) = (&write.action, copied_from(&write.name)) {
-            Box::pin(self.spare_history(name, call)).await?;
-        }
         (self.payer().account).spend(Rate::Writes, 1, Step::current().began)?;
         if let Some(body) = body.take() {
             trace::enter(Phase::Body);
@@ -117,38 +111,9 @@ impl Client {
         self.lane.rounds.write(forward, call.deadline()).await
     }
 
-    /// † Earlier agents mark no repeats, and send AWS's delete and restore as Vault's.
-    fn check_release(&self) -> Result<(), Error> {
-        let is_raised =
-            || (self.gate().standing().view.as_ref()).is_some_and(|it| it.format >= Format::V6);
-        if self.format < Format::V6 && is_raised() {
-            let why = "nothing was changed: this cluster has format 6, and takes writes only from release 0.6.0 on; upgrade this agent, library or command";
-            return Err(Error::new(Code::Invalid, why));
-        }
-        Ok(())
-    }
-
     fn allow_write(&self, write: &Write) -> Result<(), Error> {
         let allow = |right, name| self.gate().allow(&self.caller, right, name).map(drop);
         Verb::each(write).try_for_each(|(verb, name)| allow(verb.right(), name))
-    }
-
-    /// To delete softly, an agent of release 0.1.0 copies two values and then erases the secret. It
-    /// stops if a copy is refused.
-    async fn spare_history(&self, name: &str, call: Call) -> Result<(), Error> {
-        let (name, values) = (name.into(), Values::None);
-        match self
-            .find(&Query::History { name, values }, 0, call, None)
-            .await
-        {
-            Ok(Found::History(Some(it))) if it.settings.is_some() || it.revisions.len() > 2 => {
-                let why = "an agent of release 0.1.0 would erase this secret's history; upgrade the agent";
-                Err(Error::new(Code::Invalid, why))
-            }
-            // A client that may not read the secret may not delete it either.
-            Err(error) if error.code != Code::Forbidden => Err(error),
-            _ => Ok(()),
-        }
     }
 
     /// The epoch of a plain client's lease.

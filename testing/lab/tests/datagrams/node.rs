@@ -58,7 +58,7 @@ fn frame(request: Request<'_>) -> Vec<u8> {
 
 impl Raw {
     fn connect(cluster: &Cluster) -> Result<Self> {
-        Self::offering(cluster, vec![frames::ALPN.into()])
+        Self::offering(cluster, Hello::without_hints().protocols())
     }
 
     fn offering(cluster: &Cluster, protocols: Vec<Vec<u8>>) -> Result<Self> {
@@ -149,14 +149,19 @@ fn an_address_gets_answers_only_once_it_has_sent_back_its_own_token() -> Result<
 
 #[test]
 fn after_a_stall_a_node_calls_back_the_sessions_that_can_read_a_call() -> Result<()> {
-    let (mut cluster, mut old) = start()?;
+    let (mut cluster, _) = start()?;
+    let mut old = Raw::offering(&cluster, vec![frames::ALPN.into()])?;
     let mut new = Raw::offering(&cluster, Hello::new(None, Need::Only).protocols())?;
     let (olds, news, node) = (socket(1)?, socket(1)?, cluster.nodes()[0]);
     for (raw, own) in [(&mut old, &olds), (&mut new, &news)] {
         raw.prove(own)?;
         raw.ask(own, READ)?;
-        raw.expect(own, is_secret)?;
     }
+    new.expect(&news, is_secret)?;
+    old.expect(
+        &olds,
+        |it| matches!(it, Reply::Error(error) if error.message.contains("upgrade this")),
+    )?;
     // The new client's own datagrams may as well have been lost.
     cluster[node].pause();
     for _ in 0..200 {
@@ -237,7 +242,7 @@ fn a_replayed_or_altered_datagram_is_neither_answered_nor_counted() -> Result<()
     raw.ask(&own, Request::Watch { prefix, after })?;
     raw.expect(
         &own,
-        |it| matches!(it, Reply::Error(error) if error.code == Code::Invalid),
+        |it| matches!(it, Reply::Refused(error, _) if error.code == Code::Invalid),
     )
 }
 
@@ -266,7 +271,7 @@ fn a_session_outlives_its_connection_only_if_it_was_used_and_never_its_process()
 
 #[test]
 fn a_lease_comes_with_a_spacing_that_grows_with_the_nodes_clients() -> Result<()> {
-    let (cluster, _old) = start()?;
+    let (cluster, _first) = start()?;
     let mut new = Raw::offering(&cluster, Hello::new(None, Need::Only).protocols())?;
     let own = socket(1)?;
     new.prove(&own)?;

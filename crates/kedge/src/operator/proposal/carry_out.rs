@@ -23,6 +23,7 @@ use crate::{
     operator::{
         Operator, RELEASES, Registry,
         machine::{self, Custodian, NodeOptions, Papers},
+        migration, old_clients,
         profile::{ISSUER_PROFILE, Settings},
     },
     report::{Report, count, quoted},
@@ -39,6 +40,12 @@ impl Proposal {
                 all.into_iter().for_each(|it| logbook.note_rosters(it));
             }
             return submit_recovery(operator, &logbook, order, terms);
+        }
+        if let Some(order) = self.change.order()
+            && let Action::RaiseFormat(_) = order.statement.action
+        {
+            migration::carry_out(operator, order)?;
+            old_clients::check_none_run(operator, &self.cut_off)?;
         }
         self.change.carry_out(operator, out)
     }

@@ -23,7 +23,7 @@ use serde_json::json;
 
 use super::{propose, recovered, saved::await_saved};
 use crate::{
-    operator::{Operator, Registry, migration, origin, proposal::Change},
+    operator::{Operator, Registry, origin, proposal::Change},
     report::{Report, count},
 };
 
@@ -32,9 +32,6 @@ const CARRIED_OUT: &str =
 
 pub fn submit(operator: &mut Operator, order: &Endorsed<Order>) -> Result<Report> {
     let action = &order.statement.action;
-    if let Action::RaiseFormat(_) = action {
-        migration::carry_out(operator, order)?;
-    }
     let registry = Registry::connect(operator)?;
     let status = registry.status(operator)?;
     // Another CA may have been revoked since this was proposed, which the registry checks only from format 6.
