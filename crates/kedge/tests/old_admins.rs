@@ -1,6 +1,6 @@
-//! `admin set` in a cluster of release 0.5.0, beside one of this release.
+//! `admin set` in a cluster of release 0.6.0, beside one of this release.
 
-use crate::common::{Cluster, Run, kedge, old::Old};
+use crate::common::{Cluster, KEDGE, Run, kedge, old::Old};
 
 /// Whether the proposer, and the last signer, are told that a departing admin's clients stay in.
 fn are_told(cluster: &Cluster, options: &str) -> [bool; 2] {
@@ -29,11 +29,11 @@ fn are_told(cluster: &Cluster, options: &str) -> [bool; 2] {
 
 #[test]
 fn admin_set_says_when_the_departing_admins_clients_stay_in() {
-    let old = Cluster::of_release(&Old::of_format(5).executable);
-    assert_eq!(are_told(&old, ""), [true; 2]);
-    drop(old);
+    let old = Old::of_format(6).executable;
     for (options, stay) in [("", false), ("--keep-clients", true)] {
-        let cluster = Cluster::with(&["--nodes", "1"]);
-        assert_eq!(are_told(&cluster, options), [stay; 2]);
+        for release in [&*old, KEDGE.as_ref()] {
+            let cluster = Cluster::of_release_with(release, &["--nodes", "1"]);
+            assert_eq!(are_told(&cluster, options), [stay; 2]);
+        }
     }
 }

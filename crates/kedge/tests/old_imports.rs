@@ -1,6 +1,6 @@
-//! Imports of histories that meet release 0.5.0, or what it has left.
+//! Imports of histories that meet what release 0.5.0 has left.
 
-use crate::common::{Cluster, Ran, Run, old::Old};
+use crate::common::{Cluster, Ran};
 use kedge_client::{Action, Client, Condition, Profile, Revise, Write};
 use kedge_core::revise::{Amendment, Copied, CopiedRevision};
 use serde_json::{Value, json};
@@ -9,17 +9,17 @@ const TIME: &str = "2020-01-01T00:00:00Z";
 const TIME_S: u32 = 1_577_836_800;
 
 /// Stores version 1 as an import does, but with no note.
-fn copy_first(cluster: &Cluster, updated_s: u32, deleted_s: Option<u32>) {
+fn copy_first(cluster: &Cluster) {
     let first = CopiedRevision {
         number: 1,
         created_s: TIME_S,
-        deleted_s,
+        deleted_s: None,
         is_destroyed: false,
     };
     let copied = Copied {
         revisions: vec![first],
         created_s: TIME_S,
-        updated_s,
+        updated_s: TIME_S,
         ..Copied::default()
     };
     let amendment = Amendment {
@@ -67,18 +67,6 @@ fn import(cluster: &Cluster, are_destroyed: &'static [bool]) -> Ran {
 #[test]
 fn a_copy_without_a_note_or_a_value_to_compare_is_a_conflict() {
     let cluster = Cluster::start();
-    copy_first(&cluster, TIME_S, None);
+    copy_first(&cluster);
     assert_eq!(import(&cluster, &[true]).code, Some(4));
-}
-
-#[test]
-fn an_import_that_an_old_sequencer_finishes_has_all_its_versions() {
-    let cluster = Cluster::of_release(&Old::of_format(5).executable);
-    copy_first(&cluster, Copied::UNFINISHED, Some(Copied::UNFINISHED));
-    import(&cluster, &[false, false]).ok();
-    cluster
-        .kedge("demo")
-        .args(["get", "db", "--version", "previous"])
-        .run()
-        .ok();
 }

@@ -1,4 +1,4 @@
-//! The rolling upgrade from the real releases 0.4.0 and 0.5.0, under load from their own clients.
+//! The rolling upgrade from the real release 0.6.0, under load from its own clients.
 
 use std::{
     fs,
@@ -9,7 +9,7 @@ use std::{
 };
 
 use crate::common::{
-    Cluster, Curl, KEDGE, Run, Running, Server,
+    Cluster, Curl, KEDGE, Run, Running, Server, archive, metric,
     old::{Facts, Old, await_log, hand_out, servers, start_as},
     wait_for, wait_until,
 };
@@ -111,6 +111,8 @@ impl Drop for SetOnDrop<'_> {
 
 fn restart_as(cluster: &mut Cluster, index: usize, executable: &Path) -> Server {
     let server = servers(cluster).swap_remove(index);
+    let unreadable = metric(&server, "kedge_link_unreadable_messages_total");
+    assert_eq!(unreadable, Some(0.0), "{}", server.log.display());
     cluster.stop(&server, Signal::TERM);
     start_as(cluster, &server, executable);
     server
@@ -118,38 +120,63 @@ fn restart_as(cluster: &mut Cluster, index: usize, executable: &Path) -> Server 
 
 #[test]
 fn a_cluster_rolls_from_the_last_release_and_back_and_then_raises_its_format() {
-    let old = Old::of_format(5);
+    let old = Old::of_format(6);
     roll_back_and_forth_and_raise(&old, Cluster::of_release(&old.executable));
 }
 
+/// Its trust root is of format 1, and its logs begin at format 4.
 #[test]
-fn so_does_a_cluster_of_the_release_before_it() {
-    let old = Old::of_format(4);
-    roll_back_and_forth_and_raise(&old, Cluster::of_release(&old.executable));
+fn so_does_a_cluster_of_the_first_release_that_the_last_has_migrated() {
+    let old = Old::of_format(6);
+    let cluster = archive::open_with(&archive::archives().join("0.1.0.tar.gz"), &old.executable);
+    wait_until("format 6", || {
+        old.admin(&cluster, &["format", "raise"]).code == Some(0)
+    });
+    old.admin(&cluster, &["status", "--wait", "2m"]).ok();
+    let read = |cluster: &Cluster| cluster.curl("demo", 0).get("db/password").ok();
+    let before = read(&cluster);
+    assert_eq!(read(&roll_back_and_forth_and_raise(&old, cluster)), before);
 }
 
-/// Its trust root is of format 1, and its logs still begin there.
+/// A roll leaves out all that servers store and send only after a power cut, or in a recovery.
 #[test]
-fn so_does_a_cluster_that_each_earlier_release_has_raised() {
-    let mut cluster = Cluster::of_release(&Old::of_format(1).executable);
-    cluster.curl("demo", 0).put("of-format/1", "1").ok();
-    for old in [2, 3, 4].map(Old::of_format) {
-        cluster.run_again(&old.executable);
-        wait_until("the raise", || {
-            old.admin(&cluster, &["format", "raise"]).code == Some(0)
-        });
-        old.admin(&cluster, &["status", "--wait", "2m"]).ok();
-        let format = old.format.to_string();
-        (cluster
-            .curl("demo", 0)
-            .put(&format!("of-format/{format}"), &format))
-        .ok();
+fn the_last_release_goes_on_from_this_ones_cold_start_and_recovery() {
+    let old = Old::of_format(6);
+    let mut cluster = Cluster::of_release(&old.executable);
+    for (round, executable) in [KEDGE.as_ref(), &*old.executable]
+        .repeat(2)
+        .iter()
+        .enumerate()
+    {
+        let facts = Facts::write(&cluster);
+        cluster.run_again(executable);
+        cluster.await_safe();
+        if round == 2 {
+            for replica in cluster.manifest.registry.clone() {
+                cluster.kill(&replica);
+                fs::remove_dir_all(&replica.data).unwrap();
+            }
+            for replica in cluster.manifest.registry.clone() {
+                cluster.restart(&replica);
+            }
+            wait_until("the advice", || {
+                cluster.admin(&["status"]).text().contains("kedge recover")
+            });
+            cluster.admin(&["recover", "--accept-empty"]).ok();
+            cluster.await_safe();
+        }
+        facts.check(&cluster);
+        assert_eq!(cluster.status()["format"], 6);
+        old.admin(&cluster, &["admin", "log"]).ok();
     }
-    let cluster = roll_back_and_forth_and_raise(&Old::of_format(4), cluster);
-    for format in ["1", "2", "3", "4"] {
-        let read = cluster.curl("demo", 0).get(&format!("of-format/{format}"));
-        assert_eq!(read.ok(), format);
-    }
+}
+
+/// What the old command reads from the key nodes themselves.
+fn run_errands(old: &Old, cluster: &Cluster, file: &str) {
+    old.admin(cluster, &["app", "usage"]).ok();
+    old.admin(cluster, &["audit", "export"]).ok();
+    old.admin(cluster, &["backup", "--out", file]).ok();
+    old.admin(cluster, &["backup", "verify", file]).ok();
 }
 
 fn roll_back_and_forth_and_raise(old: &Old, mut cluster: Cluster) -> Cluster {
@@ -173,6 +200,7 @@ fn roll_back_and_forth_and_raise(old: &Old, mut cluster: Cluster) -> Cluster {
                 await_progress();
             }
             facts.check(cluster);
+            run_errands(old, cluster, &format!("backup-{orders}"));
         };
         let raise = |cluster: &Cluster| cluster.admin(&["format", "raise"]);
         cluster.restart_authority_as(new);
@@ -187,7 +215,7 @@ fn roll_back_and_forth_and_raise(old: &Old, mut cluster: Cluster) -> Cluster {
         let refused = wait_for("the replicas to ask the authority again", || {
             Some(raise(cluster)).filter(|it| !it.stderr.contains("the authority at"))
         });
-        refused.fails(1, "not known to read format 6");
+        refused.fails(1, "not known to read format 7");
         roll(cluster, &[4], new);
         assert_eq!(cluster.status()["format"], old.format);
         let names_risks = |cluster: &Cluster| {
@@ -198,22 +226,21 @@ fn roll_back_and_forth_and_raise(old: &Old, mut cluster: Cluster) -> Cluster {
         wait_for("the raise", || {
             (raise(cluster).code == Some(0)).then_some(())
         });
-        assert_eq!(cluster.status()["format"], 6);
+        assert_eq!(cluster.status()["format"], 7);
         assert!(!names_risks(cluster));
         await_progress();
         facts.check(cluster);
 
-        let sayings = match old.format {
-            4 => ["format version 5 is not known"; 2],
-            _ => [
-                "can't read this cluster's format, 6",
-                "the log file has format 6",
-            ],
-        };
+        let sayings = [
+            "can't read this cluster's format, 7",
+            "the log file has format 7",
+        ];
         for (index, saying) in sayings.into_iter().enumerate() {
             await_log(&restart_as(cluster, index, &old.executable), saying);
             await_progress();
-            restart_as(cluster, index, new);
+            let server = servers(cluster).swap_remove(index);
+            cluster.stop(&server, Signal::TERM);
+            start_as(cluster, &server, new);
             cluster.await_safe();
         }
     });
@@ -229,17 +256,8 @@ fn roll_back_and_forth_and_raise(old: &Old, mut cluster: Cluster) -> Cluster {
 
 #[test]
 fn the_last_releases_clients_work_with_a_new_cluster() {
-    clients_work_with_a_new_cluster(&Old::of_format(5));
-}
-
-#[test]
-fn so_do_the_clients_of_the_release_before_it() {
-    clients_work_with_a_new_cluster(&Old::of_format(4));
-}
-
-fn clients_work_with_a_new_cluster(old: &Old) {
-    let mut cluster = Cluster::start();
-    assert_eq!(cluster.status()["format"], 6);
+    let (old, mut cluster) = (&Old::of_format(6), Cluster::start());
+    assert_eq!(cluster.status()["format"], 7);
     under_load(old, &mut cluster, |cluster, _| {
         let derive = |mut kedge: Command| kedge.args(["derive", "db/main"]).run().ok();
         let profile = &cluster.manifest.apps["demo"].profile;
@@ -263,25 +281,22 @@ fn clients_work_with_a_new_cluster(old: &Old) {
 
 #[test]
 fn an_earlier_releases_audit_cursor_goes_on_after_a_cold_start() {
-    for old in [4, 5].map(Old::of_format) {
-        let mut cluster = Cluster::of_release(&old.executable);
-        cluster.run_again(&old.executable);
-        let export = ["audit", "export", "--cursor", "place"];
-        cluster.curl("demo", 0).put("before", "1").ok();
-        wait_until("its record", || {
-            old.admin(&cluster, &export).ok().contains("before")
-        });
-        cluster.run_again(KEDGE);
-        cluster.curl("demo", 0).put("after", "2").ok();
-        wait_until("the next record", || {
-            let lines = cluster.admin(&export).ok();
-            assert!(!lines.contains(r#""before""#));
-            lines.contains(r#""after""#)
-        });
-        if old.format == 5 {
-            cluster.kill(&cluster.manifest.nodes[2].clone());
-            cluster.admin(&export).fails(5, "gave no trail");
-            old.admin(&cluster, &export).fails(5, "gave no trail");
-        }
-    }
+    let old = Old::of_format(6);
+    let mut cluster = Cluster::of_release(&old.executable);
+    cluster.run_again(&old.executable);
+    let export = ["audit", "export", "--cursor", "place"];
+    cluster.curl("demo", 0).put("before", "1").ok();
+    wait_until("its record", || {
+        old.admin(&cluster, &export).ok().contains("before")
+    });
+    cluster.run_again(KEDGE);
+    cluster.curl("demo", 0).put("after", "2").ok();
+    wait_until("the next record", || {
+        let lines = cluster.admin(&export).ok();
+        assert!(!lines.contains(r#""before""#));
+        lines.contains(r#""after""#)
+    });
+    cluster.kill(&cluster.manifest.nodes[2].clone());
+    cluster.admin(&export).fails(5, "gave no trail");
+    old.admin(&cluster, &export).fails(5, "gave no trail");
 }

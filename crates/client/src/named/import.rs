@@ -105,7 +105,7 @@ impl Client {
         let adds = |it: &&KeyImport| it.versions.last().map(|it| it.number) > joint;
         let what = match parts.iter().filter(adds).count() {
             _ if import.needs_format_6() => "this import",
-            // † Nothing would mark the key as unfinished between those writes.
+            // Nothing would mark the key as unfinished between those writes.
             writes if writes > 1 => {
                 "an import or restore of over eight versions, or of over seven into a key that exists,"
             }

@@ -26,6 +26,10 @@ pub fn tar(cluster: &Cluster, arguments: &[&str], archive: &Path, paths: &[&str]
 
 /// Runs the archived cluster on the ports of a new one, since its own may be taken.
 pub fn open(archive: &Path) -> Cluster {
+    open_with(archive, KEDGE.as_ref())
+}
+
+pub fn open_with(archive: &Path, executable: &Path) -> Cluster {
     let mut cluster = Cluster::start();
     cluster.dev.stop(Signal::TERM);
     let first_port = |cluster: &Cluster| {
@@ -59,6 +63,6 @@ pub fn open(archive: &Path) -> Cluster {
         }
         fs::write(file, text.replace(":~", ":")).unwrap();
     }
-    cluster.run_again(KEDGE);
+    cluster.run_again(executable);
     cluster
 }

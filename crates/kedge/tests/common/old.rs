@@ -16,8 +16,9 @@ pub struct Old {
 impl Old {
     /// The release that introduced this format.
     pub fn of_format(format: u8) -> Self {
-        let commit =
-            ["aac122a", "60f6308", "9fd50b1", "22fe5257", "15fab2f7"][usize::from(format) - 1];
+        let commit = [
+            "aac122a", "60f6308", "9fd50b1", "22fe5257", "15fab2f7", "51c9e582",
+        ][usize::from(format) - 1];
         let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testing/build-release");
         let executable = Command::new(script).arg(commit).run().ok().trim().into();
         Self { executable, format }
