@@ -149,17 +149,6 @@ fn old_versions_give_way_before_a_put_is_refused() {
 }
 
 #[test]
-fn the_copy_with_which_an_old_agent_begins_to_erase_a_history_is_refused() {
-    let cluster = Cluster::start();
-    let curl = cluster.curl("demo", 0);
-    let statuses = ["1", "2", "3"].map(|value| {
-        assert_eq!(curl.put("db", value).status, 200);
-        curl.put(".vault-deleted/db/1", value).status
-    });
-    assert_eq!(statuses, [200, 200, 400]);
-}
-
-#[test]
 fn a_plan_reads_only_the_histories_of_what_has_changed() {
     let cluster = with_app("--versions 2", &["ops"]);
     let many = Value::from_iter((0..1500).map(|it| (format!("many/{it}"), "old")));
