@@ -11,6 +11,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The layout](the-layout.md)
 - [Migrating clusters from before format 4](migrating-old-clusters.md)
 - [The registry serves only formats 4 and 5](one-format-in-the-registry.md)
+- [Agents and libraries from before 0.6.0](old-clients.md)
 
 ## The registry
 - [Take Raft's core from a library, and nothing around it](raft-library.md)
@@ -443,6 +444,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [An issuer with a new name and all new keys ended its revocations](bugs/an-issuer-with-a-new-name-and-keys.md)
 - [A PSS signature with an unusual salt was called false](bugs/an-odd-salt-was-called-false.md)
 - [An old agent erased a history again](bugs/an-old-agent-erased-a-history-again.md)
+- [An old agent's write could mean two things](bugs/old-agents-writes-meant-two-things.md)
 - [One old entry let replicas follow their clocks' step back](bugs/an-old-entry-bore-out-a-step-back.md)
 - [An order for a new mapping brought back withdrawn keys](bugs/an-old-file-undid-a-keepers-keys.md)
 - [An earlier render passed for current](bugs/an-old-folder-passed-for-current.md)
