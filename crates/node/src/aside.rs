@@ -7,7 +7,7 @@
 //! | `unread-ERA-HEIGHT` | For files that the node had no key for or could not open, once it has caught up without them | Only by hand |
 //! | `copy-ERA-HEIGHT` | Before a copy over a usable state, whose source may die half way, or when a damaged store goes on without an app | Once a later state of that era is whole and on disk, or the disk can't hold both |
 //!
-//! A folder's label [can end](set_aside) in `+2` and so on. It goes with the first.
+//! A folder's label gets `+damaged` if its state lacks records, and [can end](set_aside) in `+2` and so on. It goes with the first.
 
 use std::sync::Arc;
 
@@ -18,8 +18,12 @@ use kedge_core::{
 };
 use kedge_store::{Disk, Store, is_store_file, set_aside};
 
-use crate::sealed_files::{KEYS_FILE, MARK_FILE, SECRET_FILE, VIEW_FILE};
+use crate::{
+    parting::shared_version,
+    sealed_files::{KEYS_FILE, MARK_FILE, SECRET_FILE, VIEW_FILE},
+};
 
+const DAMAGED: &str = "+damaged";
 /// With these, what is set aside boots as a data folder.
 const OTHER_FILES: &[&str] = &[SECRET_FILE, VIEW_FILE, KEYS_FILE];
 
@@ -29,6 +33,8 @@ pub(crate) struct Asides {
     era: u32,
     /// The label and the state of what was set aside for a recovery, until that state comes again.
     in_doubt: Option<(String, Digest)>,
+    /// The version above which recoveries have given up the store's writes, until it copies.
+    given_up_above: Option<u64>,
     /// Labels whose states came again.
     cleared: Vec<String>,
     /// Files that the store had no key for, or could not open.
@@ -66,6 +72,16 @@ fn move_aside(disk: &dyn Disk, label: &str, names: &[String]) -> std::io::Result
         .filter(|it| is_store_file(it))
         .try_for_each(|it| disk.remove(it))?;
     disk.sync()
+}
+
+/// Returns the folder's name, which tells the admins whether going back to it would bring every app back.
+fn keep(store: &mut Store, label: &str) -> String {
+    let folder = match store.has_all_records() && store.lost_app().is_none() {
+        true => label.to_owned(),
+        false => format!("{label}{DAMAGED}"),
+    };
+    store.set_aside(folder.clone(), OTHER_FILES);
+    folder
 }
 
 fn copy_prefix(era: u32) -> String {
@@ -111,6 +127,7 @@ impl Asides {
             era: (store.applied().version >> ERA_SHIFT) as u32,
             unread: store.unread_files().to_vec(),
             in_doubt: None,
+            given_up_above: None,
             cleared: Vec::new(),
             may_have_copies: true,
             whole_at: None,
@@ -125,11 +142,14 @@ impl Asides {
             |it: &&Header| it.digest == tip.digest && it.height > 0 && was_passed(it, view);
         if era > self.era && tip.height > 0 && ![tip, store.applied()].iter().any(is_kept) {
             let label = format!("recovery-{era}-{}-{:.8}", tip.height, tip.head().hash);
+            let folder = keep(store, &label);
             tracing::warn!(
-                "keeps its data in set-aside/{label}, which goes only if the recovery has kept all of it"
+                "keeps its data in set-aside/{folder}, which goes only if the recovery has kept all of it"
             );
-            store.set_aside(label.clone(), OTHER_FILES);
             self.in_doubt = Some((label, tip.digest));
+        }
+        if era > self.era {
+            self.given_up_above = shared_version(store, view);
         }
         self.era = self.era.max(era);
     }
@@ -140,16 +160,21 @@ impl Asides {
         if height > 0 && store.has_all_records() && self.in_doubt.is_none() {
             self.keep_until_whole(store);
         }
+        // † By their higher versions, those records would replace the right ones at peers that lack an app.
+        if let Some(shared) = self.given_up_above.take() {
+            store.give_up_above(shared);
+        }
     }
 
     pub fn keep_until_whole(&mut self, store: &mut Store) {
         let height = store.applied().height;
-        store.set_aside(format!("{}{height}", copy_prefix(self.era)), OTHER_FILES);
+        keep(store, &format!("{}{height}", copy_prefix(self.era)));
         self.may_have_copies = true;
     }
 
     /// `header` is anchored in the present era.
     pub fn on_reached(&mut self, header: &Header) {
+        self.given_up_above = None;
         let cleared = (self.in_doubt).take_if(|(_, digest)| *digest == header.digest);
         self.whole_at.take_if(|_| cleared.is_some());
         self.cleared.extend(cleared.map(|(label, _)| label));

@@ -23,6 +23,7 @@ mod message;
 mod node;
 mod opening;
 mod parked;
+mod parting;
 mod pauses;
 mod proofs;
 mod replicas;

@@ -225,24 +225,31 @@ fn with_junk(nodes: usize, settles: Duration) -> Checked<World> {
 fn hit_frames(world: &mut World, is_hit: impl Fn(&str, usize, usize) -> bool) {
     let mut hits = 0;
     for (machine, disk) in copy_disks(world, world.nodes()) {
-        for (name, bytes) in disk.contents() {
-            let field = |at: usize| u32::from_le_bytes(bytes[at..][..4].try_into().unwrap());
-            let (mut at, mut number) = (0, 0);
-            while name.contains("-v1-") && at < bytes.len() {
-                let [frame, values] = [8, 12].map(|it| field(at + it) as usize);
-                if is_hit(&name, number, values) {
-                    hits += usize::from(disk.corrupt(&name, at as u64 + 20));
-                    // A checkpoint may have the records already, so the values must go too.
-                    if values > 0 {
-                        disk.corrupt(&name, (at + 16 + frame + values / 2) as u64);
-                    }
-                }
-                (at, number) = (at + 16 + frame + values, number + 1);
-            }
-        }
+        hits += hit_frames_of(&disk, &is_hit);
         restart_from(world, machine, &disk);
     }
     assert!(hits >= 3);
+}
+
+/// `is_hit` gets a file's name, a frame's number in it, and the size of its values.
+pub(crate) fn hit_frames_of(disk: &MemDisk, is_hit: impl Fn(&str, usize, usize) -> bool) -> usize {
+    let mut hits = 0;
+    for (name, bytes) in disk.contents() {
+        let field = |at: usize| u32::from_le_bytes(bytes[at..][..4].try_into().unwrap());
+        let (mut at, mut number) = (0, 0);
+        while name.contains("-v1-") && at < bytes.len() {
+            let [frame, values] = [8, 12].map(|it| field(at + it) as usize);
+            if is_hit(&name, number, values) {
+                hits += usize::from(disk.corrupt(&name, at as u64 + 20));
+                // A checkpoint may have the records already, so the values must go too.
+                if values > 0 {
+                    disk.corrupt(&name, (at + 16 + frame + values / 2) as u64);
+                }
+            }
+            (at, number) = (at + 16 + frame + values, number + 1);
+        }
+    }
+    hits
 }
 
 #[test]

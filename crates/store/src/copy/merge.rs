@@ -163,6 +163,13 @@ impl Store {
         }
     }
 
+    pub(super) fn merge_in_batches(&mut self, mut changes: Vec<Change>) {
+        while !changes.is_empty() {
+            let rest = changes.len().saturating_sub(self.shared.tuning.batch_items);
+            self.merge_changes(changes.split_off(rest));
+        }
+    }
+
     /// Returns what is left of the range.
     fn splice(&mut self, question: &Question, new: Leaves, lack: Option<Lack>) -> Vec<Question> {
         let (start, end) = (question.start.clone(), new.end);

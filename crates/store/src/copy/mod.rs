@@ -5,6 +5,7 @@
 //! key that one of them wrote is already right, and every other key is as the peer has it.
 //! Large differences come as spans, with their values. Any value that is still missing comes last.
 
+mod given_up;
 mod lost;
 mod lost_app;
 mod merge;

@@ -186,10 +186,7 @@ impl Store {
                 }),
             );
         }
-        while !changes.is_empty() {
-            let rest = changes.len().saturating_sub(self.shared.tuning.batch_items);
-            self.merge_changes(changes.split_off(rest));
-        }
+        self.merge_in_batches(changes);
         self.check_digest();
         self.has_all_records()
     }

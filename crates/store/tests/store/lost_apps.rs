@@ -74,6 +74,16 @@ fn compare(node: &mut Node, source: &Node) {
     (0..50).for_each(|_| _ = node.copy_from(source));
 }
 
+fn pool(node: &mut Node, peer: &Node) -> bool {
+    let mut pool = Pool::new(&node.store);
+    pool.turn_to_next_peer();
+    while let Some(request) = pool.next_request(&node.store) {
+        let (reply, _) = peer.answer(&request).unwrap();
+        assert!(pool.take(&node.store, request, reply));
+    }
+    node.store.mend(&pool)
+}
+
 #[test]
 fn a_lost_create_put_or_delete_fails_only_its_app_until_a_whole_disk_returns() {
     for write in [Write::Put(901, 9), Write::Put(LOST, 9), Write::Delete(LOST)] {
@@ -179,13 +189,55 @@ fn other_apps_records_are_pooled_beside_a_lost_app() {
         .map(|n| truth.block(&puts([n])).head().height)
         .into_iter();
     let [mut one, two] = nodes.map(|it| damage(it, &truth, &[heights.next().unwrap()]));
-    let mut pool = Pool::new(&one.store);
-    pool.turn_to_next_peer();
-    while let Some(request) = pool.next_request(&one.store) {
-        let (reply, _) = two.answer(&request).unwrap();
-        assert!(pool.take(&one.store, request, reply));
-    }
-    assert!(one.store.mend(&pool));
+    assert!(pool(&mut one, &two));
     assert_eq!(one.store.lost_app(), Some(key(LOST).app));
     assert_eq!(one.store.record(&key(0)).as_ref(), truth.state.get(&key(0)));
+}
+
+/// A store that has these writes too, and has begun to copy from the history that gave them up.
+fn given_up(shared: &Truth, writes: &[Write], kept: &Truth) -> Node {
+    let mut node = Node::with(2, &shared.fork(writes));
+    node.store.give_up_above(shared.header.version);
+    node.store.begin_copy(&kept.header);
+    node.sync();
+    node.crash();
+    node
+}
+
+#[test]
+fn a_disk_mends_the_app_although_its_later_writes_were_given_up() {
+    let later = (4..400).step_by(9).flat_map(|n| {
+        let (put, create) = (Write::Put(n, 9), Write::Put(n + 900, 9));
+        [put, create, Write::Delete(n + 3)]
+    });
+    let later = Vec::from_iter(later);
+    let (shared, heights) = truth_with(&[&puts([LOST])]);
+    let mut truth = shared.clone();
+    (0..3).for_each(|_| drop(truth.block(&[])));
+    for is_pooled in [false, true] {
+        let mut node = damaged(1, &truth, &heights);
+        let mut holder = given_up(&shared, &later, &truth);
+        if is_pooled {
+            assert!(pool(&mut node, &holder));
+        } else {
+            write_off(&mut node);
+            holder.copy_from(&node);
+        }
+        compare(&mut node, &holder);
+        node.assert_holds(&truth);
+    }
+}
+
+#[test]
+fn a_given_up_record_keeps_its_earlier_values() {
+    let (shared, _) = truth_with(&[&puts([LOST])]);
+    let mut truth = shared.clone();
+    (0..3).for_each(|_| drop(truth.block(&[])));
+    let mut holder = given_up(&shared, &puts([LOST]), &truth);
+    let right = &truth.state[&key(LOST)];
+    let own = holder.store.record(&key(LOST)).unwrap();
+    assert!(own.version < right.version);
+    assert!(own.values().any(|it| it.version == right.version));
+    compare(&mut holder, &Node::with(3, &truth));
+    holder.assert_holds(&truth);
 }

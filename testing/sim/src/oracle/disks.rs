@@ -162,7 +162,7 @@ impl World {
         })
     }
 
-    pub(super) fn open(&self, machine: MachineId, disk: &MemDisk) -> Option<Store> {
+    pub(crate) fn open(&self, machine: MachineId, disk: &MemDisk) -> Option<Store> {
         let disk = disk.after_power_loss();
         let digest_key = self.secret_on(machine, &disk)?.digest_key();
         let (keys, tuning) = (self.disk_keys(machine)?, self.layout.tuning.clone());

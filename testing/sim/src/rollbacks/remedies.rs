@@ -86,7 +86,8 @@ impl Stage {
         let whole_folder = |machine: MachineId| {
             let disk = &world.machines[machine].disk;
             let labels = disk.list_aside().ok()?;
-            let mut folders = labels.iter().filter_map(|label| disk.aside(label));
+            let labels = labels.iter().filter(|it| !it.contains("+damaged"));
+            let mut folders = labels.filter_map(|label| disk.aside(label));
             Some((
                 machine,
                 folders.find(|it| world.has_whole_state(machine, it))?,

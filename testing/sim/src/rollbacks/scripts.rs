@@ -2,6 +2,7 @@
 
 mod clients;
 mod foundings;
+mod given_up_records;
 mod hearing;
 mod losses;
 mod rivals;

@@ -1,0 +1,65 @@
+//! Disks that an accepted loss did without come back, with the only copies of a record.
+
+use std::time::Duration;
+
+use kedge_core::named::KeyChange;
+
+use super::{ANY, LARGE, excused};
+use crate::{
+    clients::{Kind, PROBE_CLIENT},
+    disk_faults::hit_frames_of,
+    progress::PATIENCE,
+    rollbacks::stage::{SECOND, Stage, change_the_key},
+    violation::Checked,
+    world::MachineId,
+};
+
+/// Three of five nodes go back to just after a write, and lose its record. The other two have written on for so long, and are off.
+/// The damage must come once the registry has dropped the block, and before its echo.
+fn lose_a_record(written_on: Duration) -> Checked<Stage> {
+    for twentieths in (4..12).rev() {
+        let mut stage = excused(5, 0)?;
+        let world = &mut stage.world;
+        world.run_for(2 * SECOND)?;
+        let junk = Kind::Write(world.put("junk".into(), LARGE));
+        world.begin(PROBE_CLIENT, junk, None);
+        world.run_for(twentieths * SECOND / 20)?;
+        let early = stage.mark();
+        (stage.world).begin(PROBE_CLIENT, change_the_key(KeyChange::Rotate), None);
+        stage.pass(written_on)?;
+        stage.strike_as(early, "bbb bbboo");
+        for machine in stage.world.nodes().take(3) {
+            stage.stop(machine);
+            hit_frames_of(&stage.world.machines[machine].disk, |_, _, it| it >= LARGE);
+            stage.world.forks().node_is_damaged(machine, false);
+            stage.world.has_stopped(machine);
+            stage.start(machine);
+        }
+        stage.are_writing = false;
+        stage.pass(15 * SECOND)?;
+        let has_lost = |it: MachineId| {
+            let store = stage.world.open(it, &stage.world.machines[it].disk);
+            store.is_some_and(|it| it.lost_app().is_some())
+        };
+        if stage.world.nodes().take(3).all(has_lost) {
+            return Ok(stage);
+        }
+    }
+    panic!("no record was lost");
+}
+
+/// After the longer time, the nodes no longer have the block at which the histories part.
+#[test]
+fn a_given_up_disk_mends_a_lost_record_and_replaces_no_right_one() -> Checked {
+    for written_on in [SECOND / 2, 30 * SECOND] {
+        let mut stage = lose_a_record(written_on)?;
+        stage.office.incident.is_hasty = true;
+        stage.accept_a_loss(None)?;
+        stage.follow_while_it_moves(PATIENCE, |it| it.office.incident.order.is_some())?;
+        stage.demand_recovery()?;
+        let counts = &stage.world.forks().counts;
+        let recoveries = counts.iter().filter(|it| it.0.starts_with(ANY));
+        assert_eq!(recoveries.map(|it| it.1).sum::<u64>(), 1, "{counts:?}");
+    }
+    Ok(())
+}
