@@ -94,13 +94,14 @@ class Past:
                 self.revoked.pop(call.client, None)
 
     def _settle(self, disaster: Disaster, states: list[dict[str, int]]) -> None:
-        state, self.end = states[0], disaster.end
+        state = states[0]
         for other in states:
             self.verdict.require("P2", other == state, "nodes differ after", disaster)
         last = Call("batch", "", via="all", sent=disaster.mended, ended=disaster.end)
         for name in self.known.keys() | self.lost:
             self._read(disaster, last, name, name in state)
         self.lost = (self.lost | self.known.keys()) - state.keys()
+        self.end = disaster.end
         self.known = {
             name: self.known.get(name, (disaster.end, version))
             for name, version in state.items()

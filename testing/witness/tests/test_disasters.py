@@ -75,6 +75,13 @@ def test_a_lost_write_stays_lost():
     assert broken(calls, second, **accepted(0)) == {"P2"}
 
 
+@pytest.mark.parametrize("witnessed, due", [(inf, set()), (110, {"P2"})])
+def test_a_lost_write_returns_only_if_no_server_remembers_its_loss(witnessed, due):
+    calls = [A, state(), state(A, at=200)]
+    second = Disaster(110, mended=199, end=201, witnessed=witnessed, **FORGOTTEN)
+    assert broken(calls, second, **accepted(0)) == due
+
+
 def test_no_rollback_lets_an_agent_go_on_behind_itself():
     calls = [replace(A, via="agent"), call("get", "a", 20, 404, via="agent"), state()]
     assert broken(calls, **FORGOTTEN) == {"P2"}
