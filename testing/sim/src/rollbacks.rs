@@ -46,9 +46,13 @@ pub fn run(seed: u64) -> Report {
     // The promises hold from the raise on.
     let format = [Format::OLDEST, Format::NEWEST][usize::from(!rng.random_ratio(1, 4))];
     let mut stage = Stage::new(World::at_format(layout, format, rng));
-    let violation = violation_in(|| play(&mut stage, seed % 4 == 1, !seed.is_multiple_of(3)));
+    // The standing excuse hides every fault of the roll call, and lets more histories part.
+    let is_excused = seed.is_multiple_of(3);
+    let violation = violation_in(|| play(&mut stage, seed % 4 == 1, is_excused));
     let world = &mut stage.world;
     let mut counts = std::mem::take(&mut world.forks().counts);
+    let name = "seeds without the standing excuse";
+    counts.insert(name.to_owned(), (!is_excused).into());
     counts.insert("partings".to_owned(), world.forks().partings());
     counts.insert("library results".to_owned(), world.clients.library_results);
     Report {

@@ -6,6 +6,7 @@
 mod excuses;
 mod facts;
 mod foundings;
+mod guarantee;
 mod lines;
 mod loans;
 mod memory;
@@ -66,6 +67,7 @@ pub(crate) struct Forks {
     /// What each recovery must not have brought back, by the first epoch after it.
     banished: HashMap<u64, BTreeSet<Fact>>,
     excuses: excuses::Excuses,
+    keepers: guarantee::Keepers,
     look: Option<foundings::Look>,
     /// Found while a machine was stopped, and reported at the next look.
     broken: Option<crate::Violation>,
@@ -86,6 +88,7 @@ pub(crate) struct Forks {
 impl Forks {
     pub(super) fn note_view(&mut self, view: &View, now: Duration) {
         self.excuses.note_view(view);
+        self.keepers.note_view(view, now);
         (self.registered).extend(view.incarnations().map(|it| it.2.id));
         for slot in view.slots.values() {
             self.seated.insert(slot.node);

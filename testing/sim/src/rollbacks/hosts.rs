@@ -86,6 +86,7 @@ impl Stage {
             self.befall(machine, *lot);
         }
         self.keep_one_sound_disk();
+        self.world.look_at_disks();
         let replicas = &lots[self.world.replicas()];
         if let Some(moment) = replicas[0].back_to
             && (replicas.iter())

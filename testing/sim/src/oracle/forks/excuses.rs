@@ -1,4 +1,4 @@
-//! The one excuse for an older answer: each server that could have told went back, or the admins signed it away.
+//! What the admins have signed away, and whom the cluster must hear beyond [the guarantee](super::guarantee).
 //!
 //! It goes by what the hosts did and the admins signed. Whether the cluster admits a node, or awaits it, is no ground.
 
@@ -32,6 +32,11 @@ pub(super) struct Excuses {
 }
 
 impl Excuses {
+    /// Whether the admins have given up what only this node has, of what was done by then.
+    pub fn covers(&self, node: &NodeId, done_at: Duration) -> bool {
+        self.is_standing || self.losses.get(node) >= Some(&done_at)
+    }
+
     pub fn note_view(&mut self, view: &View) {
         let members = (view.slots.values()).filter(|it| it.state == SlotState::Member);
         (self.rolls.entry(view.branches.since_epoch()))
@@ -70,7 +75,7 @@ impl Forks {
 }
 
 impl World {
-    /// Why the cluster should have stopped, rather than serve without the fact.
+    /// Why the cluster should have stopped all the same. This holds for orders too, and for nodes that joined later.
     pub(super) fn who_could_tell(
         &self,
         fact: &Fact,
@@ -79,10 +84,6 @@ impl World {
     ) -> Option<String> {
         let forks = self.known_forks();
         let (standing, excuses) = (&forks.facts[fact], &forks.excuses);
-        // A request that was under way may have had its confirm before the replicas got these disks.
-        if standing.is_in_registry && forks.registry.setbacks.last() < Some(&began) {
-            return Some("the registry has not lost it".to_owned());
-        }
         let knowing = forks.nodes.iter().filter(|(machine, memory)| {
             forks.knew(memory, fact, view, began)
                 && self.has_a_say(**machine, view)

@@ -210,6 +210,7 @@ impl World {
             (headers.filter_map(|it| store.block(&it.head().hash)))
                 .for_each(|it| forks.note_block(&it));
         }
+        forks.note_disk(machine, store.as_ref(), now);
         let writes = store.and_then(|it| forks.tree.writes_through(&it.applied().head().hash));
         let memory = forks.nodes.entry(machine).or_default();
         memory.writes = writes.unwrap_or_default();

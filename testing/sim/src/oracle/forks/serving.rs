@@ -69,8 +69,9 @@ impl World {
         self.generation_gives_one_key(pid)?;
         self.no_former_admins_order_counts(&view)?;
 
-        let forks = self.forks();
+        let (now, forks) = (self.now, self.forks());
         forks.excuses.note_view(&view);
+        forks.keepers.note_view(&view, now);
         let loan = forks
             .loan_of(pid, &shown.versions, began)
             .filter(|_| !is_write);
@@ -109,7 +110,8 @@ impl World {
         let lacking = due.filter(|it| lacks(it.0, it.1)).map(|it| it.0.clone());
         let lacking = Vec::from_iter(lacking.filter(|it| !forks.has_given_up(view.founding(), it)));
         for fact in &lacking {
-            let telling = self.who_could_tell(fact, &view, began);
+            let telling = (self.why_it_is_guaranteed(fact, &view, began))
+                .or_else(|| self.who_could_tell(fact, &view, began));
             require!(
                 P2Saved,
                 telling.is_none(),
