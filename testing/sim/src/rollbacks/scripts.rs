@@ -2,7 +2,7 @@
 
 mod clients;
 mod foundings;
-mod given_up_records;
+mod given_up;
 mod hearing;
 mod losses;
 mod rivals;

@@ -1,13 +1,14 @@
-//! Disks that an accepted loss did without come back, with the only copies of a record.
+//! Disks come back with the writes that an accepted loss gave up.
 
 use std::time::Duration;
 
 use kedge_core::named::KeyChange;
 
-use super::{ANY, LARGE, excused};
+use super::{ANY, LARGE, cluster, excused};
 use crate::{
-    clients::{Kind, PROBE_CLIENT},
+    clients::{Kind, PROBE_CLIENT, Served},
     disk_faults::hit_frames_of,
+    oracle::forks::name_of,
     progress::PATIENCE,
     rollbacks::stage::{SECOND, Stage, change_the_key},
     violation::Checked,
@@ -62,4 +63,31 @@ fn a_given_up_disk_mends_a_lost_record_and_replaces_no_right_one() -> Checked {
         assert_eq!(recoveries.map(|it| it.1).sum::<u64>(), 1, "{counts:?}");
     }
     Ok(())
+}
+
+/// A limit. The servers would have the same disks after a power cut at that moment, and must then keep the write.
+#[test]
+#[should_panic(expected = "a write that was given up is back")]
+fn known_issue_given_up_writes_return_when_every_disk_goes_back() {
+    let is_read = |stage: &mut Stage, write| -> Checked<bool> {
+        stage.demand_recovery()?;
+        let read = (stage.world).begin(PROBE_CLIENT, Kind::Get(name_of(write)), None);
+        stage.pass(SECOND)?;
+        match &stage.world.clients.operations[read].answer {
+            Some(Served::Value(found)) => Ok(found.is_some()),
+            _ => panic!("the read failed"),
+        }
+    };
+    let play = || -> Checked<bool> {
+        let mut stage = cluster(3, 0)?;
+        let before = stage.mark();
+        let write = stage.write()?;
+        stage.pass(SECOND)?;
+        let after = stage.mark();
+        stage.strike_as(before, "rrr bbb");
+        assert!(!is_read(&mut stage, write)?, "no loss was accepted");
+        stage.strike_as(after, "bbb bbb");
+        is_read(&mut stage, write)
+    };
+    assert!(!play().unwrap(), "a write that was given up is back");
 }
