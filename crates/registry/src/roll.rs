@@ -117,7 +117,8 @@ fn has_majority_run_on(proven: &View, answer: impl Fn(&NodeId) -> Option<Answer>
     // † Members can lose their slots unawares, down to the minimum. The others must be no majority of so many.
     let staying = members(proven).filter(|it| !it.leaving).count();
     let fewest = staying.min(proven.policy.min_nodes.into());
-    let others = members(proven).filter(|it| !has_run_on(it) && !it.is_removed());
+    // † A removal can be cancelled, so those that are leaving count among them.
+    let others = members(proven).filter(|it| !has_run_on(it));
     are_most(members(proven), has_run_on) && 2 * others.count() <= fewest
 }
 
