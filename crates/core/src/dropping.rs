@@ -26,8 +26,12 @@ impl View {
 
     /// Whether more than `min_nodes` members stay.
     pub fn has_spare_member(&self) -> bool {
+        self.has_more_members_than(self.policy.min_nodes)
+    }
+
+    pub fn has_more_members_than(&self, minimum: u16) -> bool {
         let staying = self.lasting_members().filter(|(_, it)| !it.leaving);
-        staying.count() > usize::from(self.policy.min_nodes.max(1))
+        staying.count() > usize::from(minimum.max(1))
     }
 
     /// As many of the members that `should_go` as leave `floor` others, and writes in two regions.

@@ -231,9 +231,13 @@ impl World {
                 tracing::info!("the admin makes it again: {action}");
                 errand.order = None;
             }
+            (Answer::Refused(why), Action::Remove(nodes)) if why.contains("--accept-loss") => {
+                tracing::info!("the admin agrees: {why}");
+                (errand.action, errand.order) = (Action::RemoveWithLoss(nodes.clone()), None);
+            }
             (Answer::Refused(why), action) => {
                 tracing::info!("refused: {action}: {why}");
-                if let Action::Remove(nodes) = action {
+                if let Action::Remove(nodes) | Action::RemoveWithLoss(nodes) = action {
                     for machine in self
                         .machines
                         .iter_mut()

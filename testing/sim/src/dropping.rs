@@ -1,5 +1,7 @@
 //! Most key nodes die or fall silent, after `kedge node minimum N --drop-silent`.
 
+mod clones;
+
 use std::time::Duration;
 
 use kedge_core::{
@@ -466,74 +468,24 @@ fn members_that_admins_ousted_during_a_cut_serve_nothing_under_old_replicas() ->
     Ok(())
 }
 
-/// A limit. The two that run on would see the same if the replicas had restarted beside one dead node.
+/// Two of three, which would otherwise skip the roll call under old replicas.
 #[test]
-#[should_panic(expected = "P2")]
-fn known_issue_a_process_that_ran_on_does_not_know_what_its_twin_stored() {
-    let play = || {
-        let mut world = without_an_issuer(3)?;
-        let [doubled, away, keeper] = [0, 1, 2].map(|it| world.nodes().start + it);
-        world.befall(Fate::CutOff, &[away]);
-        world.befall(Fate::Paused, &[doubled]);
-        world.machines[doubled].clock.set_rate(world.now, 0);
-        world.run_for(SECOND)?;
-        let old = copy_disks(&world, world.replicas());
-        let disk = (*world.machines[doubled].disk).clone();
-        // The host runs the twin's clock, and puts the first one's back afterwards.
-        let stopped = world.machines[doubled].clock.clone();
-        world.machines[doubled].clock.mend(world.now);
-        let twin = world.boot_from(doubled, disk.into());
-        world.run_for(3 * SECOND)?;
-        world.await_a_write(&[keeper])?;
-        world.end(twin, Ending::Kill);
-        world.befall(Fate::Killed, &[keeper]);
-        (old.iter()).for_each(|(machine, disk)| restart_from(&mut world, *machine, disk));
-        world.run_for(SECOND)?;
-        let first = world.machines[doubled].running[0];
-        world.processes[first].backlog = Some(Vec::new());
-        world.machines[doubled].clock = stopped;
-        world.machines[doubled].clock.mend(world.now);
-        world.revive(&[doubled, away]);
-        world.set_load(Some(Load::Mixed(STEP)));
-        world.run_for(20 * SECOND)
-    };
-    play().unwrap();
-}
-
-/// A limit. The first replicas never start cold, so they call no roll.
-#[test]
-#[should_panic(expected = "P2")]
-fn known_issue_replicas_that_were_cloned_call_no_roll() {
-    let play = || {
-        let mut world = without_an_issuer(3)?;
-        let (nodes, replicas) = (
-            Vec::from_iter(world.nodes()),
-            Vec::from_iter(world.replicas()),
-        );
-        let old = copy_disks(&world, world.nodes());
-        world.befall(Fate::Paused, &replicas);
-        // The hosts send all traffic to the clones.
-        let first = (replicas.iter()).map(|it| std::mem::take(&mut world.machines[*it].running));
-        let first = Vec::from_iter(first);
-        let clones = copy_disks(&world, world.replicas()).into_iter();
-        let clones = Vec::from_iter(clones.map(|(it, disk)| world.boot_from(it, disk.into())));
-        world.befall(Fate::Killed, &nodes[..1]);
-        world.run_for(5 * SECOND)?;
-        world.await_a_write(&nodes[1..])?;
-        clones
-            .into_iter()
-            .for_each(|it| world.end(it, Ending::Kill));
-        world.befall(Fate::Killed, &nodes[1..]);
-        for (machine, running) in first.into_iter().enumerate() {
-            world.processes[running[0]].backlog = Some(Vec::new());
-            world.machines[machine].running = running;
-        }
-        restart_from(&mut world, old[1].0, &old[1].1);
-        world.revive(&[&replicas[..], &nodes[..1]].concat());
-        world.set_load(Some(Load::Mixed(STEP)));
-        world.run_for(20 * SECOND)
-    };
-    play().unwrap();
+fn a_minimum_that_was_lowered_during_a_cut_drops_no_majority() -> Checked {
+    let mut world = without_an_issuer(3)?;
+    let mut survivor = Vec::from_iter(world.nodes());
+    let victims = survivor.split_off(1);
+    world.befall(Fate::CutOff, &victims);
+    world.run_for(SECOND)?;
+    let old = copy_disks(&world, world.replicas());
+    world.order(Action::DropSilentAbove(1));
+    world.set_load(Some(Load::Mixed(STEP)));
+    world.run_for(20 * SECOND)?;
+    world.befall(Fate::Killed, &survivor);
+    (old.iter()).for_each(|(machine, disk)| restart_from(&mut world, *machine, disk));
+    world.run_for(SECOND)?;
+    world.revive(&victims);
+    world.run_for(10 * SECOND)?;
+    world.await_a_write(&victims).map(drop)
 }
 
 type Ousting = fn(&mut World, &[MachineId]) -> Checked;

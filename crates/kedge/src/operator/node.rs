@@ -54,7 +54,7 @@ pub enum Command {
         cancel: bool,
         // Lets such a member go. Off, since the value goes with it. Use it when its disk is lost for good. See
         // journal/bugs/lost-values-and-removals.md.
-        /// Give up what only these members may have: a value that the others have lost, or writes that a restarted cluster waits to hear of
+        /// Give up what only these members may have: a value that the others have lost, or writes that a restarted cluster waits to hear of. Also needed to go far below the minimum
         #[arg(long, conflicts_with = "cancel")]
         accept_loss: bool,
     },

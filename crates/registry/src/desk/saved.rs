@@ -25,8 +25,9 @@ impl Registry {
             node.is_storing(now) && saved.is_some_and(|it| (epoch..=view.epoch).contains(&it))
         };
         let savers = self.census.members().filter(|(_, it)| has_saved(it));
+        let has_effect = !self.state().holds_minimum_from(epoch);
         // † A recovery hears a majority, and so one of these.
-        if 2 * savers.count() > self.census.members().count() {
+        if 2 * savers.count() > self.census.members().count() && has_effect {
             return Some(Answer::Saved(true));
         }
         is_late.then(|| match self.census.can_anchor(view, now) {

@@ -98,7 +98,7 @@ impl Departures {
         let since = |node| (node, *self.vacant_since.get(&node).unwrap_or(&cx.now));
         self.vacant_since = vacant.map(|it| since(it.node)).collect();
 
-        let Some(floor) = view.drop_floor().filter(|_| state.drops_silent()) else {
+        let Some(floor) = state.drop_floor().filter(|_| state.drops_silent()) else {
             return self.could_go_on = (false, cx.now);
         };
         let heard = (cx.census).storers(view, cx.now, |it| self.is_heard(cx, it));

@@ -85,6 +85,7 @@ impl State {
         }
         self.promote(storers, anchor.floor);
         self.judge_by(anchor.floor);
+        self.release_minimum(anchor.floor);
         true
     }
 

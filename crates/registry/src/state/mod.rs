@@ -14,6 +14,7 @@ mod heirs;
 mod history;
 mod judging;
 mod log;
+mod minimum;
 mod orders;
 mod proposals;
 mod records;
@@ -125,6 +126,8 @@ pub(crate) struct State {
     /// Those of them that were joiners, and were sent back to waiting.
     #[serde(with = "kedge_core::format::since_6")]
     trails_paused: BTreeSet<NodeId>,
+    #[serde(with = "kedge_core::format::since_7")]
+    former_minimum: Option<minimum::FormerMinimum>,
     #[serde(skip)]
     record_index: RecordIndex,
     #[serde(skip)]
@@ -244,6 +247,7 @@ impl State {
             dropped: VecDeque::new(),
             trails_ended_ms: BTreeMap::new(),
             trails_paused: BTreeSet::new(),
+            former_minimum: None,
             record_index: RecordIndex::new(),
             history: History::default(),
             rehearsal: RefCell::default(),

@@ -40,7 +40,7 @@ impl State {
     pub(super) fn retire_banned(&mut self) {
         for seat in self.seats_where(|slot| !slot.leaving && self.view.is_banned(slot)) {
             // † Or one admin could shrink the majority to a single machine.
-            if self.view.has_spare_member() {
+            if self.has_spare_member() {
                 self.start_removal(seat);
             }
         }

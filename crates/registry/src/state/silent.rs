@@ -49,7 +49,7 @@ impl State {
         if silent.is_empty() {
             return;
         }
-        let floor = self.view.drop_floor().filter(|_| self.drops_silent());
+        let floor = self.drop_floor().filter(|_| self.drops_silent());
         let spare = floor.map(|floor| self.view.spare_among(floor, |it| it.is_silent));
         for seat in silent {
             let leaves = spare.as_ref().is_some_and(|it| it.contains(seat));

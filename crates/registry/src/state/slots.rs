@@ -97,7 +97,7 @@ impl State {
     }
 
     pub fn may_leave(&self, id: &IncarnationId) -> bool {
-        let is_spare = self.view.has_spare_member();
+        let is_spare = self.has_spare_member();
         self.slot_of(id)
             .is_some_and(|(_, slot)| slot.state != SlotState::Member || (is_spare && !slot.leaving))
     }

@@ -55,7 +55,7 @@ fn scale_up(world: &mut World, issuer: &Endorsed<Issuer>, count: usize) {
 }
 
 /// Three of the admins' nodes, and six of the issuer's, which fill its cap.
-fn scaled() -> (World, Endorsed<Issuer>) {
+pub fn scaled() -> (World, Endorsed<Issuer>) {
     let mut world = World::serving(3);
     let issuer = issuer(&world, 6);
     scale_up(&mut world, &issuer, 6);
@@ -64,7 +64,7 @@ fn scaled() -> (World, Endorsed<Issuer>) {
 }
 
 /// Returns the refusal, or what the removal waits for.
-fn remove_as(world: &mut World, issuer: &Endorsed<Issuer>, nodes: Range<usize>) -> String {
+pub fn remove_as(world: &mut World, issuer: &Endorsed<Issuer>, nodes: Range<usize>) -> String {
     let ids = nodes.map(|it| world.nodes[it].id()).collect();
     let action = Action::RemoveAsIssuer(Box::new(issuer.clone()), ids);
     let nonce = Nonce(u128::from(world.now).to_le_bytes());

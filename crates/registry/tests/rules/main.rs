@@ -18,6 +18,7 @@ mod held_orders;
 mod joining;
 mod keeping;
 mod losses;
+mod minimum;
 mod orders;
 mod papers;
 mod plans;

@@ -136,6 +136,11 @@ impl Stage {
                     return Ok(true);
                 }
                 Some(Answer::Refused(why)) => {
+                    if let Action::Remove(nodes) = &order.statement.action
+                        && why.contains("--accept-loss")
+                    {
+                        return self.order(team, Action::RemoveWithLoss(nodes.clone()));
+                    }
                     // If the key nodes went back too, heirs look like admins who never took office.
                     let key = self.office.teams[team].admins.keys[0].public();
                     let is_in_doubt = |it: &Status| {

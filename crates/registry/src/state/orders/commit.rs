@@ -92,6 +92,10 @@ impl State {
             }
             Step::GuardDisks => self.guard_disks(),
             Step::EvictRevoked => self.evict_revoked(),
+            Step::SetMinimum(count) => {
+                self.hold_minimum(count);
+                self.set(PolicyChange::MinNodes(count));
+            }
             Step::RetireBanned => self.retire_banned(),
             Step::Readmit(seats) => {
                 for seat in seats {

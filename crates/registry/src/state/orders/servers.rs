@@ -73,7 +73,7 @@ impl Planner<'_> {
             self.takes_away(["the dropping of silent members".into()]);
         }
         require(count > 0, "min_nodes must be at least 1")?;
-        let mut steps = vec![Step::Set(PolicyChange::MinNodes(count)), Step::RetireBanned];
+        let mut steps = vec![Step::SetMinimum(count), Step::RetireBanned];
         let drop_silent = Step::Set(PolicyChange::DropSilentAbove(drop_above));
         steps.extend((before.1 != drop_above).then_some(drop_silent));
         Ok(steps)
@@ -87,7 +87,7 @@ impl Planner<'_> {
             let why = format!("node {node} is not this issuer's, or has left already");
             return Err(Refusal::Unfit(why));
         }
-        let floor = (self.view.drop_floor()).unwrap_or(self.policy.min_nodes.into());
+        let floor = (self.state.drop_floor()).unwrap_or(self.state.minimum().into());
         let goes = |it: &Slot| {
             it.state == SlotState::Member && !it.is_removed() && nodes.contains(&it.node)
         };
@@ -135,9 +135,36 @@ impl Planner<'_> {
             staying > 0 || !view.secret.is_anchored(),
             "that would leave no member, and so no data: add nodes first",
         )?;
+        match self.shrinks_the_majority(nodes) {
+            Some(_) if accepts_loss => self.takes_away([
+                "later writes, if the replicas go back to before this removal and the removed nodes have not heard of it".into(),
+            ]),
+            Some(why) => return Err(Refusal::Unfit(why)),
+            None => {}
+        }
         let mut steps = vec![Step::Remove(nodes.into())];
         steps.extend(accepts_loss.then(|| Step::AcceptLoss(nodes.into())));
         Ok(steps)
+    }
+
+    /// Why only an accepted loss can remove these nodes.
+    fn shrinks_the_majority(&self, nodes: &[NodeId]) -> Option<String> {
+        let lasts = |it: &Slot| it.state == SlotState::Member && !it.is_removed();
+        let left = (self.state).count(|it| lasts(it) && !nodes.contains(&it.node));
+        let minimum = self.state.minimum();
+        // † So few could store a write while the removed run on unawares, and those would skip the roll call under old replicas.
+        let is_smaller = left / 2 < usize::from(minimum) / 2;
+        let is_due = self.view.format >= Format::V7 && self.view.secret.is_anchored();
+        let remedy = match minimum > self.policy.min_nodes {
+            true => "Most members have not yet saved the lower minimum: bring them back",
+            false => "Add nodes first, or lower `kedge node minimum` while most members run",
+        };
+        (is_due && is_smaller && left < self.state.count(lasts)).then(|| {
+            format!(
+                "that would leave {left} of at least {minimum} members, and a rollback of the registry could \
+                 then lose their writes unnoticed. {remedy}, or agree to that with --accept-loss"
+            )
+        })
     }
 
     pub(super) fn excuse_absent(&mut self, stands: bool) -> Planned {

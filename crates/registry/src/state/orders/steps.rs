@@ -41,6 +41,7 @@ pub(super) enum Step {
     Raise(Format),
     GuardDisks,
     EvictRevoked,
+    SetMinimum(u16),
     RetireBanned,
     /// Calls off the removal of those that are no longer banned.
     Readmit(Vec<Seat>),
