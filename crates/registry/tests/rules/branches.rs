@@ -1107,7 +1107,7 @@ fn most_nodes_do_not_outvote_the_loss_that_gave_them_up() {
     accept_loss(&mut world);
     let first = world.view().first_version();
     let loss = world.view().branches.last().cloned().unwrap();
-    world.must(Action::Remove(vec![
+    world.must(Action::RemoveWithLoss(vec![
         world.nodes[1].id(),
         world.nodes[2].id(),
     ]));
