@@ -11,6 +11,7 @@ pub mod foundings;
 pub mod genesis;
 pub mod membership;
 pub mod registry;
+pub mod roll;
 pub mod rotation;
 
 mod case;
@@ -31,6 +32,7 @@ pub fn cases() -> Vec<Case> {
         early::cases,
         rotation::cases,
         foundings::cases,
+        roll::cases,
     ];
     models.into_iter().flat_map(|cases| cases()).collect()
 }

@@ -1,7 +1,7 @@
 //! Every model is safe with all its rules on, and has a counterexample with any one of them off.
 
 use kedge_models::{
-    Case, anchor, dropping, early, foundings, genesis, membership, registry, rotation,
+    Case, anchor, dropping, early, foundings, genesis, membership, registry, roll, rotation,
 };
 
 #[test]
@@ -48,6 +48,11 @@ fn rotations_are_safe_and_need_each_rule() {
 #[test]
 fn foundings_are_safe_and_need_each_rule() {
     check(foundings::cases());
+}
+
+#[test]
+fn the_roll_call_keeps_the_guarantee_and_needs_each_rule() {
+    check(roll::cases());
 }
 
 fn check(cases: Vec<Case>) {

@@ -1,0 +1,329 @@
+//! The roll call, held to the guarantee of `docs/trust-model.md`.
+//!
+//! The registry is one state, and goes back to any earlier one. Its history is a set of events: writes, and changes of the
+//! members or their minimum. A node that is off or cut off is one that a step leaves out.
+
+use stateright::{Model, Property};
+
+use crate::set::Set;
+use crate::{Case, Rules};
+
+const KEPT: &str = "nothing is served without a write that an unexcused member of that moment has";
+const SKIPPED: &str = "a restart goes on beside a dead member";
+const LOST: &str = "a write is lost, beyond the guarantee";
+const NODES: usize = 5;
+const FIRST_MINIMUM: u8 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Rule {
+    NodesObject,
+    CallTheRoll,
+    OnlyUnbrokenHaveRunOn,
+    /// The roll is skipped only if the others are no majority of the minimum.
+    OthersAreTooFew,
+    AwaitStoredWrites,
+    KeepTheMinimumsMajority,
+    LowerMinimumIsStored,
+    /// The last two are conditions of the guarantee, and no rules of the product.
+    NoTwins,
+    OnlyMembersOfThatMoment,
+}
+
+#[derive(Clone, Copy)]
+pub struct Size {
+    pub nodes: u8,
+    pub members: u8,
+    pub events: u8,
+    pub cold_starts: u8,
+}
+
+#[derive(Clone)]
+pub struct Roll {
+    size: Size,
+    rules: Rules<Rule>,
+}
+
+pub fn cases() -> Vec<Case> {
+    let size = |nodes, members, events, cold_starts| Size {
+        nodes,
+        members,
+        events,
+        cold_starts,
+    };
+    let safe = |name: &str, size| {
+        let rules = Rules::all();
+        Case::safe(
+            &format!("roll/{name}"),
+            Roll { size, rules },
+            &[SKIPPED, LOST],
+        )
+    };
+    let needs = |rule, size| Case::needs("roll", rule, KEPT, |rules| Roll { size, rules });
+    let (three, five) = (size(3, 3, 3, 1), size(5, 5, 2, 1));
+    vec![
+        safe("three-nodes", size(3, 3, 3, 2)),
+        safe("one-joiner", size(4, 3, 3, 1)),
+        safe("five-nodes", five),
+        safe("three-events", size(5, 5, 3, 1)).large(),
+        safe("two-cold-starts", size(5, 5, 2, 2)).large(),
+        needs(Rule::NodesObject, three),
+        needs(Rule::CallTheRoll, three),
+        needs(Rule::OnlyUnbrokenHaveRunOn, three),
+        needs(Rule::OthersAreTooFew, five),
+        needs(Rule::AwaitStoredWrites, three),
+        needs(Rule::KeepTheMinimumsMajority, three),
+        needs(Rule::LowerMinimumIsStored, three),
+        needs(Rule::NoTwins, three),
+        needs(Rule::OnlyMembersOfThatMoment, size(4, 3, 2, 1)),
+    ]
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+struct Registry {
+    events: Set,
+    members: Set,
+    minimum: u8,
+    /// The nodes whose seated process still runs.
+    run_on: Set,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+struct Node {
+    /// The events that it knows to have happened.
+    knows: Set,
+    /// The writes in its log. It need not have heard that the last was anchored.
+    stored: Set,
+}
+
+#[derive(Clone, Debug, Default, Hash, PartialEq)]
+pub struct State {
+    registry: Registry,
+    copy: Option<Registry>,
+    is_cold: bool,
+    nodes: [Node; NODES],
+    acknowledged: Set,
+    events: u8,
+    cold_starts: u8,
+    has_skipped: bool,
+    /// Once a write is lost: whether the guarantee covered it.
+    loss: Option<bool>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Step {
+    /// A twin's part of a quorum is on no disk that comes back.
+    Write {
+        storers: Set,
+    },
+    Join {
+        storers: Set,
+        node: u8,
+    },
+    Remove {
+        storers: Set,
+        rest: Set,
+    },
+    LowerTheMinimum {
+        storers: Set,
+    },
+    CopyTheReplicas,
+    RestartTheReplicas,
+    RollTheReplicasBack,
+    Restart(u8),
+    Empty(u8),
+    /// Unless the roll is skipped, the admins have signed for the members that are not heard.
+    Serve {
+        heard: Set,
+        awaited: Set,
+    },
+}
+
+impl Model for Roll {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let members = Set::below(self.size.members);
+        let registry = Registry {
+            events: Set::default(),
+            members,
+            minimum: FIRST_MINIMUM,
+            run_on: members,
+        };
+        vec![State {
+            registry,
+            ..State::default()
+        }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        if state.is_cold {
+            return self.cold_steps(state, steps);
+        }
+        if state.cold_starts < self.size.cold_starts {
+            steps.extend([Step::CopyTheReplicas, Step::RestartTheReplicas]);
+            steps.extend(state.copy.map(|_| Step::RollTheReplicasBack));
+            if state.events < self.size.events {
+                self.events(state, steps);
+            }
+        }
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut next = state.clone();
+        match step {
+            Step::Write { storers } => next.anchor(storers, true),
+            Step::Join { storers, node } => {
+                next.anchor(storers.with(node), false);
+                next.registry.members = state.registry.members.with(node);
+            }
+            Step::Remove { storers, rest } => {
+                next.anchor(storers, false);
+                next.registry.members = rest;
+            }
+            Step::LowerTheMinimum { storers } => {
+                next.anchor(storers, false);
+                next.registry.minimum = 1;
+            }
+            Step::CopyTheReplicas => next.copy = Some(state.registry),
+            Step::RestartTheReplicas => next.start_cold(state.registry),
+            Step::RollTheReplicasBack => next.start_cold(state.copy?),
+            Step::Restart(node) => next.restart(node),
+            Step::Empty(node) => {
+                next.restart(node);
+                next.nodes[usize::from(node)] = Node::default();
+            }
+            Step::Serve { heard, awaited } => self.serve(&mut next, heard, awaited),
+        }
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always(KEPT, |_, state| state.loss != Some(true)),
+            Property::<Self>::sometimes(SKIPPED, |_, state| state.has_skipped),
+            Property::<Self>::sometimes(LOST, |_, state| state.loss == Some(false)),
+        ]
+    }
+}
+
+impl Roll {
+    /// Those that know of nothing which the registry lacks.
+    fn followers(&self, state: &State) -> Set {
+        let nodes = &state.nodes[..self.size.nodes.into()];
+        Set::positions(nodes, |it| state.registry.events.includes(it.knows))
+    }
+
+    fn events(&self, state: &State, steps: &mut Vec<Step>) {
+        let (
+            Registry {
+                members, minimum, ..
+            },
+            followers,
+        ) = (state.registry, self.followers(state));
+        let quorums = |of: Set| {
+            let subsets = of.intersection(followers).subsets();
+            subsets.filter(move |it| it.is_majority_of(of))
+        };
+        for storers in quorums(members) {
+            steps.push(Step::Write { storers });
+            let twins = storers.iter().filter(|_| !self.rules.on(Rule::NoTwins));
+            steps.extend(twins.map(|it| Step::Write {
+                storers: storers.without(it),
+            }));
+            let joiners = followers.minus(members).iter();
+            steps.extend(joiners.map(|node| Step::Join { storers, node }));
+            if minimum > 1 {
+                let storers = storers.filter(|_| self.rules.on(Rule::LowerMinimumIsStored));
+                steps.push(Step::LowerTheMinimum { storers });
+            }
+        }
+        let is_enough = |rest: &Set| {
+            rest.len() / 2 >= minimum / 2 || !self.rules.on(Rule::KeepTheMinimumsMajority)
+        };
+        for rest in members
+            .subsets()
+            .filter(|it| *it != members)
+            .filter(is_enough)
+        {
+            steps.extend(quorums(rest).map(|storers| Step::Remove { storers, rest }));
+        }
+    }
+
+    /// A node's restart or loss before the cold start has the same effect as one here.
+    fn cold_steps(&self, state: &State, steps: &mut Vec<Step>) {
+        steps.extend((0..self.size.nodes).flat_map(|it| [Step::Restart(it), Step::Empty(it)]));
+        let members = state.registry.members;
+        let content = match self.rules.on(Rule::NodesObject) {
+            true => members.intersection(self.followers(state)),
+            false => members,
+        };
+        for heard in content.subsets().filter(|it| it.is_majority_of(members)) {
+            let may_do = |it: &Set| *it == heard || !self.rules.on(Rule::AwaitStoredWrites);
+            steps.extend(
+                heard
+                    .subsets()
+                    .filter(may_do)
+                    .map(|awaited| Step::Serve { heard, awaited }),
+            );
+        }
+    }
+
+    fn may_skip(&self, registry: Registry, heard: Set) -> bool {
+        let is_unbroken =
+            |node| registry.run_on.has(node) || !self.rules.on(Rule::OnlyUnbrokenHaveRunOn);
+        let (members, run_on) = (registry.members, heard.filter(is_unbroken));
+        let are_too_few = 2 * members.minus(run_on).len() <= registry.minimum.min(members.len());
+        !self.rules.on(Rule::CallTheRoll)
+            || (run_on.is_majority_of(members)
+                && (are_too_few || !self.rules.on(Rule::OthersAreTooFew)))
+    }
+
+    fn serve(&self, state: &mut State, heard: Set, awaited: Set) {
+        let (members, skips) = (state.registry.members, self.may_skip(state.registry, heard));
+        for node in awaited.intersection(self.followers(state)).iter() {
+            let stored = state.nodes[usize::from(node)].stored;
+            state.registry.events = state.registry.events.union(stored);
+        }
+        let lost = state.acknowledged.minus(state.registry.events);
+        let counted = match self.rules.on(Rule::OnlyMembersOfThatMoment) {
+            true => members,
+            false => Set::below(self.size.nodes),
+        };
+        let excused = members.minus(heard).filter(|_| !skips);
+        let keepers = Set::positions(&state.nodes, |it| !it.stored.intersection(lost).is_empty());
+        let is_covered = !keepers.intersection(counted).minus(excused).is_empty();
+        state.loss = (!lost.is_empty()).then_some(is_covered);
+        state.has_skipped = skips && heard != members;
+        (state.acknowledged, state.is_cold) = (state.acknowledged.minus(lost), false);
+    }
+}
+
+impl State {
+    /// Each storer hears of all that came before the block, and of a change that it was made under.
+    fn anchor(&mut self, storers: Set, is_write: bool) {
+        let (before, event) = (self.registry.events, Set::default().with(self.events));
+        let write = event.filter(|_| is_write);
+        for node in storers.iter() {
+            self.nodes[usize::from(node)] = Node {
+                knows: before.union(event.minus(write)),
+                stored: before.intersection(self.acknowledged).union(write),
+            };
+        }
+        self.registry.run_on = self.registry.run_on.union(storers);
+        (self.registry.events, self.events) = (before.union(event), self.events + 1);
+        self.acknowledged = self.acknowledged.union(write);
+    }
+
+    fn start_cold(&mut self, registry: Registry) {
+        (self.registry, self.is_cold) = (registry, true);
+        (self.has_skipped, self.loss) = (false, None);
+        self.cold_starts += 1;
+    }
+
+    fn restart(&mut self, node: u8) {
+        for registry in self.copy.iter_mut().chain([&mut self.registry]) {
+            registry.run_on = registry.run_on.without(node);
+        }
+    }
+}
