@@ -115,3 +115,6 @@ class Admin:
             await self._run(agreeing[1].split(), int(shown[1]) if shown else 0)
         elif "--accept-empty" in done.stderr and "--accept-empty" not in words:
             await self._run([*words, "--accept-empty"], after)
+        elif "or agree to that with --accept-loss" in done.stderr:
+            # It covers only a later rollback, so it excuses nothing here.
+            await attempt(*self.cluster.admin_command, *words, "--accept-loss")
