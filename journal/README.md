@@ -32,6 +32,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Dropping silent members](dropping-silent-members.md)
 - [Starved servers](starved-servers.md)
 - [Two roll calls after a cold start, and why neither was merged](two-roll-calls.md)
+- [One guarantee against rollbacks](the-guarantee.md)
 - [An oracle with one excuse](an-oracle-with-one-excuse.md)
 
 ## Writes
@@ -690,6 +691,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A restored node had no say in a recovery](bugs/a-restored-node-had-no-say.md)
 - [Old disks silenced a restored node for good](bugs/old-disks-silenced-a-restored-node.md)
 - [One app's lost record stopped every app](bugs/one-apps-lost-record-stopped-the-others.md)
+- [Given-up records replaced right ones](bugs/given-up-records-replaced-right-ones.md)
 - [A recovery left a disk shut that it could have opened](bugs/a-recovery-left-a-disk-shut.md)
 - [A borrowed read was answered after a long pause](bugs/a-loan-outlasted-a-pause.md)
 - [Python's long write never ended on a narrow link](bugs/a-long-write-timed-out-in-python.md)
