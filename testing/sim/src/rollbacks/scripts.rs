@@ -325,16 +325,17 @@ fn a_write_that_was_only_read_outlasts_a_power_loss_in_which_the_registry_goes_b
             stage.world.run_for(SECOND / 5000)?;
         }
         if stage.world.clients.operations[write].answer.is_some() {
-            return Ok(());
+            return Ok(false);
         }
         for machine in stage.world.nodes() {
             stage.world.end_all(machine, Ending::PowerLoss);
         }
         stage.strike_as(before, "bbb rrr");
         stage.demand_recovery()?;
-        stage.reads_back(write)
+        stage.reads_back(write).map(|()| true)
     };
-    (0..30).try_for_each(play).unwrap();
+    let played = (0..30).filter(|&seed| play(seed).unwrap()).count();
+    assert!(played > 0, "every write was answered before it was read");
 }
 
 /// The third node alone has the last writes, and is off during a plain recovery.
@@ -698,4 +699,19 @@ fn a_leavers_values_can_be_given_up_on_probation() -> Checked {
         stage.strike_as(0, "rrr oooo");
         Ok(())
     })
+}
+
+/// A hasty admin has been about to give that member up.
+#[test]
+fn an_awaited_member_that_starts_at_the_last_moment_is_not_given_up() -> Checked {
+    let mut stage = cluster(3, 0)?;
+    stage.strike_as(0, "rrr rro");
+    stage.office.incident.is_hasty = true;
+    while stage.office.incident.awaited_since.is_none() {
+        stage.follow_status(SECOND / 2)?;
+    }
+    stage.pass(6 * SECOND)?;
+    let last = stage.world.nodes().end - 1;
+    stage.world.machines[last].open_delay = 2 * SECOND;
+    stage.demand_recovery()
 }

@@ -108,6 +108,8 @@ impl Stage {
         if self.world.machines[machine].running.is_empty() {
             self.world.boot(machine);
             self.world.has_started(machine);
+            // Nobody gives up a member that has only just been started.
+            self.office.incident.awaited_since = None;
         }
     }
 

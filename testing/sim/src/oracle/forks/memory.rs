@@ -235,7 +235,9 @@ impl World {
     pub(crate) fn admins_on_sound_disk(&self, machine: MachineId) -> Option<Line> {
         let forks = self.known_forks();
         let last = forks.nodes[&machine].newest.last()?;
-        let is_fit = self.has_a_say(machine, last) && self.has_sound_disk(machine);
+        let is_fit = forks.nodes[&machine].saved.is_some()
+            && self.has_a_say(machine, last)
+            && self.has_sound_disk(machine);
         is_fit.then(|| Line::in_office(last))
     }
 
