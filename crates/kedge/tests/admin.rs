@@ -280,7 +280,9 @@ fn removing_a_dead_majority_restores_service() {
     cluster.kill(b);
     wait_until("a write", || survivor.put("other", "value").status == 200);
     cluster.kill(c);
-    cluster.admin(&["node", "remove", &b.id, &c.id]).ok();
+    let removal = ["node", "remove", &b.id, &c.id, "--accept-loss"];
+    cluster.admin(&removal[..4]).fails(1, "would leave 1 of");
+    cluster.admin(&removal).ok();
     wait_until("a write", || survivor.put("later", "value").status == 200);
     assert_eq!(survivor.get("kept").ok(), "value");
 }
