@@ -131,6 +131,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Rotating the master secret](rotation.md)
 - [Named keys](named-keys.md)
 - [Leased decrypts](leased-decrypts.md)
+- [Derives without leases](derives-without-leases.md)
 - [Small jobs stay small](small-jobs-stay-small.md)
 - [Safe deletes](safe-deletes.md)
 - [Rotating on a period](rotating-on-a-period.md)

@@ -1,6 +1,6 @@
 # A revoked client still derives at a frozen node
 
-This bug is open.
+It is now a limit of the trust model, which an app can [avoid at a price](../derives-without-leases.md).
 
 ## Symptom
 Found by a model, as a tester of the promises. A host stops a node's clocks and cuts it off from the registry. A client that is then revoked repeats its old stamp, and gets its app's keys 30 s later.

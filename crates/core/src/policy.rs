@@ -151,6 +151,11 @@ pub struct App {
     /// node. Name the keys that a request's path waits for. See journal/leased-decrypts.md.
     #[serde(with = "crate::format::since_5")]
     pub leased_decrypts: BTreeSet<String>,
+    /// Every key waits for a confirm, so a revoked client gets none from a frozen node. It is off at first, since a
+    /// derive across regions then takes a round trip, and waits out an election. Turn it on for an app whose thief
+    /// must not choose paths after its revocation. See journal/derives-without-leases.md.
+    #[serde(with = "crate::format::since_7")]
+    pub confirms_derives: bool,
 }
 
 /// Whether a revoked app's keys and secrets are to go for good.
@@ -337,6 +342,7 @@ pub enum PolicyChange {
     DropSilentAbove(Option<u16>),
     LeasedDecrypts(AppName, BTreeSet<String>),
     ExcuseAbsent(bool),
+    ConfirmDerives(AppName, bool),
 }
 
 impl Policy {
@@ -526,6 +532,9 @@ impl Policy {
             PolicyChange::CorrectedAtHeight(height) => self.corrected_at_height = height,
             PolicyChange::Rates(name, rates) => self.app_mut(name).rates = rates,
             PolicyChange::LeasedDecrypts(name, all) => self.app_mut(name).leased_decrypts = all,
+            PolicyChange::ConfirmDerives(name, is_on) => {
+                self.app_mut(name).confirms_derives = is_on
+            }
         }
     }
 
@@ -540,6 +549,7 @@ impl Policy {
             roles: BTreeMap::new(),
             shares: BTreeMap::new(),
             leased_decrypts: BTreeSet::new(),
+            confirms_derives: false,
         })
     }
 }

@@ -41,6 +41,8 @@ pub struct AppEntry {
     pub keep_deleted: Option<Spanned<String>>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub leased_decrypts: Texts,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub leased_derives: Option<bool>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub rates: BTreeMap<Rate, NonZeroU32>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
@@ -130,6 +132,7 @@ impl AppEntry {
             min_destroy_wait: Some(unplaced(spell_seconds(quota.min_destroy_wait_s.0))),
             keep_deleted: Some(unplaced(spell_seconds(quota.keep_deleted_s))),
             leased_decrypts: texts(&app.leased_decrypts),
+            leased_derives: app.confirms_derives.then_some(false),
             rates: rates.collect(),
             roles: app.roles.iter().map(role).collect(),
             shares: app.shares.iter().filter_map(share).collect(),

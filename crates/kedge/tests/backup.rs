@@ -63,6 +63,7 @@ fn every_machine_is_lost_and_two_of_three_holders_bring_the_cluster_back() {
     put(&old, "other", "kept", "of another app");
     admin(&old, "app issue demo --instance gone --out gone.toml").ok();
     admin(&old, "app lease-decrypts demo card/ root").ok();
+    admin(&old, "app lease-derives other off").ok();
     let key = old.kedge("demo").args(["derive", "db/main"]).run().ok();
     assert!(admin(&old, "status").text().contains("there is no backup"));
     let load = Load::start(&old.manifest.apps["other"].profile);
@@ -158,6 +159,7 @@ fn every_machine_is_lost_and_two_of_three_holders_bring_the_cluster_back() {
     });
     let leased = new_admin("app role demo --json").json()["leased_decrypts"].take();
     assert_eq!(leased, serde_json::json!(["card/"]));
+    assert!((new_admin("app list").ok()).contains("App other has its leases turned off"));
     new_admin("repoint demo.toml gone.toml").ok();
     // The joiner must have it all too.
     servers[4].stop(Signal::KILL);

@@ -322,3 +322,30 @@ fn proposal_show_notices_a_setting_that_changed_and_came_back() {
     office.sign(&stale).fails(1, "has changed since");
     assert!(shown.contains("has changed since"), "it looks fresh");
 }
+
+#[test]
+fn leases_are_turned_off_by_an_order_or_a_file_and_no_missing_line_turns_them_on() {
+    let office = Office::with_threshold(1);
+    let derive = || office.0.kedge("demo").args(["derive", "a"]).run().ok();
+    let is_off =
+        || (office.run("a", "app list").ok()).contains("App demo has its leases turned off");
+    let key = derive();
+    office
+        .run("a", "app lease-derives nobody off")
+        .fails(3, "no app nobody");
+    office.run("a", "app lease-derives demo off").ok();
+    assert!(is_off() && derive() == key);
+    office.policy("plan", office.export()).ok();
+    office
+        .policy("apply --yes", "[apps.demo]")
+        .fails(1, "leased_derives = false");
+    for are_leased in [true, false] {
+        office
+            .policy(
+                "apply --yes",
+                format!("[apps.demo]\nleased_derives = {are_leased}"),
+            )
+            .ok();
+        assert_eq!(is_off(), !are_leased);
+    }
+}

@@ -314,6 +314,8 @@ pub enum Action {
     ApplyPolicy(Settings),
     /// Whether restarts and recoveries go on without the members that are off, from now on.
     ExcuseAbsent(bool),
+    /// Whether nodes give the app's keys under a lease, or only after a confirm.
+    LeaseDerives(AppName, bool),
 }
 
 impl Action {
@@ -325,6 +327,7 @@ impl Action {
             Self::DropSilentAbove(_) | Self::RemoveAsIssuer(..) => Format::V5,
             Self::LeaseDecrypts(..) | Self::ApplyPolicy(_) => Format::V5,
             Self::ExcuseAbsent(_) => Format::V6,
+            Self::LeaseDerives(..) => Format::V7,
             Self::Custody(
                 CustodyChange::Disown(_)
                 | CustodyChange::MarkRenewals(..)
@@ -524,6 +527,14 @@ impl fmt::Display for Action {
                 "lease decrypts with the keys {prefixes:?} of app {app}, so that a revoked client may still get {} from each frozen process",
                 kedge_core::limits::MAX_LEASED_DECRYPTS
             ),
+            Self::LeaseDerives(app, true) => write!(
+                f,
+                "turn leases on for app {app}, so that a revoked client may still get some keys from each frozen process"
+            ),
+            Self::LeaseDerives(app, false) => write!(
+                f,
+                "turn leases off for app {app}, so that each of its keys waits for the registry"
+            ),
             Self::Withdraw(order) => write!(f, "withdraw the proposal {order}"),
             Self::Prune { clock_ms } => write!(
                 f,
@@ -556,6 +567,7 @@ impl fmt::Display for Setting {
             Self::Role(app, name, role) => Action::SetRole(app, name, role),
             Self::Share(owner, with, prefixes) => Action::Share(owner, with, prefixes),
             Self::LeasedDecrypts(app, prefixes) => Action::LeaseDecrypts(app, prefixes),
+            Self::LeasedDerives(app, are_leased) => Action::LeaseDerives(app, are_leased),
             Self::Mappings(ca, mappings) => {
                 return write!(
                     f,

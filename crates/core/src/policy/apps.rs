@@ -165,7 +165,7 @@ impl App {
 
     /// Whether the admins let this named key decrypt under a lease.
     pub fn leases_decrypts(&self, key: &str) -> bool {
-        self.leased_decrypts.iter().any(|it| key.starts_with(it))
+        !self.confirms_derives && self.leased_decrypts.iter().any(|it| key.starts_with(it))
     }
 }
 

@@ -103,6 +103,55 @@ fn known_issue_a_node_that_hears_no_news_derives_for_a_client_that_claims_a_leas
     assert!(!has_key, "a revoked client would get it too");
 }
 
+#[test]
+fn a_node_that_hears_no_news_gives_no_key_of_an_app_without_leases() {
+    let mut port = Port::start();
+    port.script.unix_ms = u64::MAX / 2;
+    port.store_under(
+        [Key::named(caller().app.id(), "k")],
+        "a seed of just thirty-two bytes.",
+    );
+    let derive = DeriveRequest {
+        path: "a",
+        context: "",
+        length: 32,
+        generation: 0,
+    };
+    let requests = || {
+        let uses = vec![KeyUse::new(KeyOp::Encrypt, "k", "", "")];
+        [
+            frames::Request::Derive(derive),
+            frames::Request::Batch(vec![derive; 3]),
+            frames::Request::Query(Query::Use(KeyUses { uses, seen: (0, 0) })),
+        ]
+    };
+    for confirms in [false, true, false] {
+        (port.script).change_policy(PolicyChange::ConfirmDerives(caller().app, confirms));
+        port.script.confirm();
+        let cut_off = requests().map(|it| is_answered(&mut port, it, Some(Refusal::NoRegistry)));
+        assert_eq!(cut_off, [!confirms; 3]);
+        assert_eq!(
+            requests().map(|it| is_answered(&mut port, it, None)),
+            [true; 3]
+        );
+    }
+}
+
+#[test]
+fn no_stamp_spares_an_app_without_leases_its_confirm() {
+    let mut plain = Plain::start();
+    for change in [
+        PolicyChange::LeasedDecrypts(caller().app, ["k".into()].into()),
+        PolicyChange::ConfirmDerives(caller().app, true),
+    ] {
+        plain.port.script.change_policy(change);
+        plain.port.script.confirm();
+    }
+    for op in ["encrypt", "encrypt", "decrypt"] {
+        assert_eq!(plain.confirms_of(op, "Kedge-Time: 1000"), 1, "{op}");
+    }
+}
+
 /// The frames that come for a read of a missing secret under this lease, without the notices of a queue.
 fn replies_to_a_miss(port: &mut Port, epoch: u64) -> Vec<Result<u64, String>> {
     let hello = Hello::new(None, Need::Only);

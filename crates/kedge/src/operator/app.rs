@@ -56,6 +56,14 @@ pub enum Command {
     Share(Share),
     /// Let some named keys decrypt without waiting for other regions. A revoked client may then still get 16 decrypts from each frozen node
     LeaseDecrypts(LeaseDecrypts),
+    /// `off` makes each key wait for the registry, so that a revoked client gets none even from a frozen node. Across regions that takes a round trip
+    LeaseDerives {
+        #[arg(value_name = "NAME")]
+        app: AppName,
+        #[arg(value_name = "on|off", action = clap::ArgAction::Set)]
+        #[arg(value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true)]
+        are_leased: bool,
+    },
     /// Say whether a client may do something, and why
     Can(Can),
     /// Change what an app may store, and how soon its keys and deleted secrets can be erased
@@ -130,6 +138,9 @@ impl Command {
             Self::Role(role) => role.run(operator),
             Self::Share(share) => share.run(operator),
             Self::LeaseDecrypts(lease) => lease.run(operator),
+            Self::LeaseDerives { app, are_leased } => change(operator, &app, |_, _| {
+                Ok(Action::LeaseDerives(app.clone(), are_leased))
+            }),
             Self::Can(can) => can.run(operator),
             Self::Rates { app, rates } => change(operator, &app, |_, now| {
                 Ok(Action::SetRates(app.clone(), rates.over(now.rates)))
@@ -195,6 +206,9 @@ fn list(status: &Status) -> Report {
     for (name, app) in (policy.apps.iter()).filter(|it| !it.1.leased_decrypts.is_empty()) {
         let (before, keys) = (text.trim_end(), &app.leased_decrypts);
         text = format!("{before}\nApp {name} leases decrypts with the keys {keys:?}");
+    }
+    for (name, _) in policy.apps.iter().filter(|it| it.1.confirms_derives) {
+        text = format!("{}\nApp {name} has its leases turned off", text.trim_end());
     }
     json["revoked_uris"] = uris.into();
     Report::new(text, json)

@@ -372,8 +372,8 @@ impl Gate {
     }
 
     /// Lets a client whose lease names `epoch` derive `keys` keys at once. `None` means that this
-    /// node's view is older than the lease, or that the node has just woken from a long pause, and the
-    /// request needs a [`Permit`].
+    /// node's view is older than the lease, that the node has just woken from a long pause, or that the
+    /// app has no leases, and the request needs a [`Permit`].
     pub fn leased<'a>(
         &self,
         caller: &'a Caller,
@@ -383,7 +383,8 @@ impl Gate {
     ) -> Result<Option<Keys<'a>>, Error> {
         let keys = self.keys(caller, keys)?;
         let view = keys.standing.view.as_ref();
-        let is_current = view.is_some_and(|view| view.epoch >= epoch);
+        // † Only a confirm after the request shows that this node has not slept through a revocation.
+        let is_current = keys.may_be_leased && view.is_some_and(|view| view.epoch >= epoch);
         Ok((is_current && unix_ms < self.lapses_ms.load(SeqCst)).then_some(keys))
     }
 
@@ -465,6 +466,7 @@ impl Gate {
         let view = standing.deriving()?.1;
         let app = self.judge(view, caller)?;
         let role = view.policy.role_for_keys(app, caller)?.cloned();
+        let may_be_leased = !app.confirms_derives;
         if self.budget.fetch_sub(count as i64, SeqCst) < count as i64 {
             let why = "this node has answered all that it may without news from the registry; try another node";
             return Err(Error::new(Code::Unavailable, why));
@@ -473,6 +475,7 @@ impl Gate {
             standing,
             app: &caller.app,
             role,
+            may_be_leased,
         })
     }
 
@@ -512,6 +515,7 @@ pub struct Keys<'a> {
     standing: Guard<Arc<Standing>>,
     app: &'a AppName,
     role: Option<Role>,
+    may_be_leased: bool,
 }
 
 impl Keys<'_> {

@@ -23,7 +23,7 @@ const DEFLATE_LEVEL: u8 = 4;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings(Bytes);
 
-/// All but the last do what the order with the same fields does. None revokes, restores or destroys.
+/// All but `Mappings` do what the order with the same fields does. None revokes, restores or destroys.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Setting {
     NewApp(AppName, Quota),
@@ -34,6 +34,7 @@ pub enum Setting {
     LeasedDecrypts(AppName, BTreeSet<String>),
     /// Of a trusted CA. Its keys stay, so its keeper may replace them meanwhile.
     Mappings(Hash, Vec<UriMapping>),
+    LeasedDerives(AppName, bool),
 }
 
 impl Setting {
@@ -44,13 +45,16 @@ impl Setting {
             | Self::Rates(app, _)
             | Self::Role(app, ..)
             | Self::Share(app, ..)
-            | Self::LeasedDecrypts(app, _) => Some(app),
+            | Self::LeasedDecrypts(app, _)
+            | Self::LeasedDerives(app, _) => Some(app),
             Self::Mappings(..) => None,
         }
     }
 }
 
 impl Settings {
+    pub(crate) const UNREADABLE: &str = "one proposal has at most 50,000 changes, of 12 MB, or 1 MB when compressed: apply a file with fewer of the apps first";
+
     pub fn new(settings: &[Setting]) -> Self {
         Self(compress_to_vec(&wire::encode(settings), DEFLATE_LEVEL).into())
     }
@@ -58,9 +62,8 @@ impl Settings {
     pub fn list(&self) -> Result<Vec<Setting>, &'static str> {
         let bytes = decompress_to_vec_with_limit(&self.0, MAX_BYTES).ok();
         let list = bytes.and_then(|it| wire::decode::<Vec<Setting>>(&it).ok());
-        (list.filter(|it| it.len() <= MAX_SETTINGS && self.0.len() <= MAX_DEFLATED_BYTES)).ok_or(
-            "one proposal has at most 50,000 changes, of 12 MB, or 1 MB when compressed: apply a file with fewer of the apps first",
-        )
+        (list.filter(|it| it.len() <= MAX_SETTINGS && self.0.len() <= MAX_DEFLATED_BYTES))
+            .ok_or(Self::UNREADABLE)
     }
 
     pub(crate) fn describe(list: &[Setting]) -> String {

@@ -104,6 +104,7 @@ impl Action {
             | Self::SetRates(..)
             | Self::Share(..)
             | Self::LeaseDecrypts(..)
+            | Self::LeaseDerives(..)
             | Self::Destroy(_, Destruction::Announce { .. } | Destruction::Confirm { .. })
             | Self::DeprecateRelease(_)
             | Self::ReplaceReplica { .. }

@@ -1,7 +1,7 @@
 //! The format rises only once every server reads it, and older releases stay out afterwards.
 
-use kedge_core::{format::Format, status::Refusal};
-use kedge_registry::admin::Action;
+use kedge_core::{format::Format, ids::AppName, policy::Quota, status::Refusal};
+use kedge_registry::admin::{Action, Setting, Settings};
 
 use crate::world::{OLD_RELEASE, World};
 use kedge_testkit::keys::RELEASE;
@@ -67,4 +67,23 @@ fn the_format_rises_only_once_every_replica_reads_it_and_then_marks_their_logs()
 
     reboot_replica(&mut world, 2, OLD_RELEASE);
     assert!(world.status().replicas[2].processes.is_empty());
+}
+
+#[test]
+fn leases_are_turned_off_only_after_the_raise_whether_by_an_order_or_by_a_file() {
+    let (mut world, app) = (before_the_raise(), "pay".parse::<AppName>().unwrap());
+    world.must(Action::CreateApps(vec![(app.clone(), Quota::of_new_app())]));
+    let file = |on| Action::ApplyPolicy(Settings::new(&[Setting::LeasedDerives(app.clone(), on)]));
+    world.must_refuse(Action::LeaseDerives(app.clone(), false), "needs format 7");
+    world.must_refuse(file(false), "at most 50,000 changes");
+    let refusal = file(false).outlook(&world.view()).refusal;
+    assert!(refusal.unwrap().contains("needs format 7"));
+    world.must(RAISE);
+    for (order, confirms) in [
+        (Action::LeaseDerives(app.clone(), false), true),
+        (file(true), false),
+    ] {
+        world.must(order);
+        assert_eq!(world.view().policy.apps[&app].confirms_derives, confirms);
+    }
 }

@@ -132,12 +132,12 @@ impl Client {
 
     /// Spares the allowances a try that would be in vain. [`kedge_node::Keys::unlock`] decides.
     pub fn needs_confirm(&self, uses: &[KeyUse]) -> bool {
-        let leases = |key: &str| {
-            let standing = self.gate().standing();
-            let app = (standing.view.as_ref()).and_then(|it| it.policy.apps.get(&self.caller.app));
-            app.is_some_and(|it| it.leases_decrypts(key))
-        };
-        decrypts(uses) > MAX_LEASED_DECRYPTS || uses.iter().any(|it| it.needs_confirm(leases))
+        let standing = self.gate().standing();
+        let app = (standing.view.as_ref()).and_then(|it| it.policy.apps.get(&self.caller.app));
+        let leases = |key: &str| app.is_some_and(|it| it.leases_decrypts(key));
+        app.is_some_and(|it| it.confirms_derives)
+            || decrypts(uses) > MAX_LEASED_DECRYPTS
+            || uses.iter().any(|it| it.needs_confirm(leases))
     }
 
     /// `None` if they need a confirm.

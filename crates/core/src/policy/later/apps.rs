@@ -48,6 +48,7 @@ impl App {
             roles,
             shares,
             leased_decrypts,
+            confirms_derives,
             id: _,
             quota: _,
             rates: _,
@@ -81,6 +82,9 @@ impl App {
         }
         if narrow(leased_decrypts, &later.leased_decrypts) {
             lost.push("the decrypts that are no longer leased".into());
+        }
+        if later.confirms_derives && !std::mem::replace(confirms_derives, true) {
+            lost.push("its leases".into());
         }
         lost
     }

@@ -54,6 +54,7 @@ impl Difference {
             difference.compare_limits(name, entry, now)?;
             difference.compare_roles(name, entry, now)?;
             difference.compare_prefixes(name, entry, now)?;
+            difference.compare_leases(name, entry, now)?;
         }
         for (id, entry) in &file.cas {
             difference.compare_mappings(id, entry, policy)?;
@@ -218,6 +219,28 @@ impl Difference {
                 app,
                 Setting::LeasedDecrypts(app.get_ref().clone(), prefixes),
             );
+        }
+        Ok(())
+    }
+
+    fn compare_leases(
+        &mut self,
+        app: &Spanned<AppName>,
+        entry: &AppEntry,
+        now: Option<&App>,
+    ) -> Result<(), Mistake> {
+        let (name, are_leased) = (app.get_ref(), !now.is_some_and(|it| it.confirms_derives));
+        match entry.leased_derives {
+            None if !are_leased => {
+                let why = format!(
+                    "app {name} has `leased_derives = false`, which the file leaves out; add that, or give `true` if you mean to turn leases on"
+                );
+                return Err(Mistake::new(app, why));
+            }
+            Some(wanted) if wanted != are_leased => {
+                self.add(app, Setting::LeasedDerives(name.clone(), wanted));
+            }
+            _ => {}
         }
         Ok(())
     }

@@ -182,6 +182,7 @@ impl Planner<'_> {
             Action::SetRole(app, name, role) => self.set_role(app, name, role.as_ref()),
             Action::Share(owner, with, prefixes) => self.share(owner, with, prefixes),
             Action::LeaseDecrypts(app, prefixes) => self.lease_decrypts(app, prefixes),
+            Action::LeaseDerives(app, are_leased) => self.lease_derives(app, *are_leased),
             Action::ApplyPolicy(settings) => self.apply_policy(settings),
             Action::Destroy(app, step) => self.destroy(app, step),
             Action::AddClientCa(ca) => self.add_client_ca(ca),

@@ -88,6 +88,19 @@ impl Planner<'_> {
         Ok(vec![Step::Set(change)])
     }
 
+    pub(super) fn lease_derives(&mut self, app: &AppName, are_leased: bool) -> Planned {
+        self.about(format!("leased derives {app}"));
+        self.replaces(
+            self.policy.apps.get(app).map(|it| !it.confirms_derives),
+            are_leased,
+        );
+        self.app(app)?;
+        Ok(vec![Step::Set(PolicyChange::ConfirmDerives(
+            app.clone(),
+            !are_leased,
+        ))])
+    }
+
     fn check_room<'a>(
         &self,
         app: &AppName,

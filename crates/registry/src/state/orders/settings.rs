@@ -12,11 +12,21 @@ use super::{
     plan::{Plan, Planned, Planner, Refusal, Step},
     roles::check_growth,
 };
-use crate::admin::{Outlook, Setting, Settings};
+use crate::admin::{Action, Outlook, Setting, Settings};
 
 impl Planner<'_> {
     pub(super) fn apply_policy(&mut self, settings: &Settings) -> Planned {
         let settings = settings.list()?;
+        for setting in &settings {
+            if let Setting::LeasedDerives(app, are_leased) = setting {
+                let order = Action::LeaseDerives(app.clone(), *are_leased);
+                // A replica of 0.6.0 can't decode the list, and both must log the same refusal.
+                (order.check_format(self.view.format)).map_err(|why| match self.is_preview {
+                    true => why,
+                    false => Settings::UNREADABLE.into(),
+                })?;
+            }
+        }
         self.plan.description = Some(Settings::describe(&settings));
         let (mut new_apps, mut others) = (Vec::new(), Vec::new());
         for setting in &settings {
@@ -86,6 +96,7 @@ impl Planner<'_> {
             Setting::Role(app, name, role) => self.set_role(app, name, role.as_ref()),
             Setting::Share(owner, with, prefixes) => self.share(owner, with, prefixes),
             Setting::LeasedDecrypts(app, prefixes) => self.lease_decrypts(app, prefixes),
+            Setting::LeasedDerives(app, are_leased) => self.lease_derives(app, *are_leased),
             Setting::Mappings(ca, mappings) => self.set_mappings(*ca, mappings),
         }
     }
