@@ -12,6 +12,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Migrating clusters from before format 4](migrating-old-clusters.md)
 - [The registry serves only formats 4 and 5](one-format-in-the-registry.md)
 - [Agents and libraries from before 0.6.0](old-clients.md)
+- [Serving only formats 6 and 7](serving-only-formats-6-and-7.md)
 
 ## The registry
 - [Take Raft's core from a library, and nothing around it](raft-library.md)
@@ -321,7 +322,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A recovery asked leave to drop writes that were never anchored](bugs/a-loss-was-asked-for-unanchored-writes.md)
 - [A recovery that lost nothing pinned a returning node's old state](bugs/a-lossless-recovery-pinned-a-disk.md)
 - [An accepted loss did not list a generation whose seed it gave up](bugs/a-lost-generation-was-not-listed.md)
-- [A migration shuts out a replica, by an order that never passed (open)](bugs/a-migration-shuts-out-a-replica.md)
+- [A migration shuts out a replica, by an order that never passed](bugs/a-migration-shuts-out-a-replica.md)
 - [After a cold start, cosign could not verify with a new key](bugs/a-new-key-had-no-version-one.md)
 - [A new key took the numbers of the destroyed one whose name it had](bugs/a-new-key-took-a-destroyed-ones-numbers.md)
 - [A new secret passed for the deleted one of its name](bugs/a-new-secret-passed-for-the-deleted-one.md)

@@ -43,12 +43,10 @@ fn the_cluster_of_every_release_opens_whole() {
     for archive in archives {
         let cluster = open(&archive);
         // `kedge dev` raises the format only where it must migrate, since that ends the way back.
-        let format = if archive.ends_with("0.4.0.tar.gz") {
-            4
-        } else if archive.ends_with("0.5.0.tar.gz") {
-            5
-        } else {
+        let format = if archive.ends_with("0.6.0.tar.gz") {
             6
+        } else {
+            7
         };
         assert_eq!(cluster.status()["format"], format);
         let known: Value =

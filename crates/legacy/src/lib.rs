@@ -4,7 +4,7 @@
 //! effects have changed since. [`open_log`] replays them by the frozen rules in `state`.
 //!
 //! If the log was never raised to format 4, its replica is *held*: it serves nothing and writes nothing, and
-//! [`Held`] answers for it until the admins order the migration. `docs/formats.md` has the steps.
+//! [`OldLog`] answers for it until the admins order the migration. The registry then takes it on from format 4.
 
 mod held;
 mod log;
@@ -12,5 +12,5 @@ mod state;
 #[cfg(test)]
 mod tests;
 
-pub use held::{HELD, Held, is_held};
+pub use held::OldLog;
 pub use log::open_log;

@@ -3,14 +3,14 @@
 use kedge_consensus::{BadSnapshot, StartError, StoredLog};
 use kedge_core::{format::Format, view::View, wire};
 
-use crate::{Held, state::State};
+use crate::{OldLog, state::State};
 
 /// Rewrites a log's `records`, in memory, so that they begin at format 4. If that takes a migration, they must be
-/// neither stored nor served until the [`Held`] that this returns has the admins' order.
+/// neither stored nor served until the [`OldLog`] that this returns has the admins' order.
 ///
 /// Each replica migrates all of its own log, since no replica can tell which of its last entries were committed.
 /// The log keeps its rank, so the cold start that follows chooses the same one as it would have.
-pub fn open_log(records: &mut Vec<Vec<u8>>) -> Result<Option<Held>, StartError> {
+pub fn open_log(records: &mut Vec<Vec<u8>>) -> Result<Option<OldLog>, StartError> {
     let Some(log) = StoredLog::load(records)? else {
         return Ok(None);
     };
@@ -24,7 +24,7 @@ pub fn open_log(records: &mut Vec<Vec<u8>>) -> Result<Option<Held>, StartError> 
     // † A raise that is not known to be committed may never have taken effect, so it is no order to migrate.
     let held = match state.blank || (is_raised && replayed <= log.committed()) {
         true => None,
-        false => Some(Held::new(replay(&log, log.committed())?.0)),
+        false => Some(OldLog(replay(&log, log.committed())?.0)),
     };
     if !is_raised {
         state.migrate();

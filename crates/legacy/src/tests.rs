@@ -2,22 +2,18 @@ use std::sync::Arc;
 
 use kedge_consensus::StoredLog;
 use kedge_core::{
-    attest::{Enclave, Role},
     crypto::{SecretKey, SigningKey},
     format::Format,
-    ids::{Hash, IncarnationId, Nonce},
+    ids::{Hash, Nonce},
     trust::{Endorsed, TrustRoot},
     wire,
 };
 use kedge_registry::{
-    Config, Registry,
     admin::{Action, Order},
-    edit_log,
+    held::Held,
 };
-use kedge_testkit::keys::{Keys, RELEASE, seed};
-use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
-use crate::{Held, open_log, state::State};
+use crate::{OldLog, open_log, state::State};
 
 /// A command that a release applied in its simulator or its tests.
 struct Recorded {
@@ -117,60 +113,6 @@ fn logs_of_one_rank_migrate_to_the_same_bytes_whatever_each_knows_to_be_committe
     }
 }
 
-/// A replica that starts on these records, as the server starts it.
-fn replica_on(records: &mut Vec<Vec<u8>>) -> Registry {
-    let mut rng = ChaCha20Rng::seed_from_u64(0);
-    let (keys, id) = (Keys::new(3, &mut rng), IncarnationId([1; 32]));
-    let credential = keys.credential(seed("replica", 0), "a", Role::Replica { slot: 0 });
-    let enclave = keys.enclave(&credential, &keys.release(RELEASE));
-    let config = Config {
-        trust: keys.trust.clone(),
-        root: keys.root.clone(),
-        sealing_key: enclave.sealing_key(),
-        incarnation: id,
-        attestation: keys.attest(&enclave, id, Format::NEWEST.in_nonce()),
-        seed: seed("boot", 0),
-    };
-    let held = open_log(records).unwrap();
-    let (log, ()) = edit_log(&config, &[], &mut rng, |it| {
-        it.clone_from(records);
-        Ok(())
-    })
-    .unwrap();
-    (Registry::new(config, &log).unwrap()).migrated_from(held.as_ref().map(Held::view))
-}
-
-fn assert_hears_both_replicas(committed: usize, restarts: usize) {
-    let order = named("ReplaceReplica/changed=true");
-    let mut state = State::decode(&order.before).unwrap();
-    let before = state.view.policy.replicas.clone();
-    state.apply(&order.command).unwrap();
-    let mut records = log(BASE, &order.before, &[Some(&order.command)], committed as _);
-    (0..restarts).for_each(|_| drop(replica_on(&mut records)));
-    let replica = replica_on(&mut records).remembering(&[], &[], &Default::default());
-    let hears = |all: &[_]| {
-        (0..)
-            .zip(all)
-            .all(|(slot, it)| replica.admits_replica(slot, it))
-    };
-    assert!(replica.committed_view().is_none() && hears(&state.view.policy.replicas));
-    assert_eq!(hears(&before), committed == 0, "the slot's earlier replica");
-}
-
-#[test]
-fn a_migrated_replica_hears_both_sides_of_a_replacement_unless_that_was_committed() {
-    assert_hears_both_replicas(0, 0);
-    assert_hears_both_replicas(1, 0);
-    assert_hears_both_replicas(1, 1);
-}
-
-/// A known issue: see docs/known-issues.md. Its log no longer says what was committed.
-#[test]
-#[should_panic(expected = "the slot's earlier replica")]
-fn known_issue_a_restart_within_the_migration_pins_a_replacement_that_never_committed() {
-    assert_hears_both_replicas(0, 1);
-}
-
 #[test]
 fn only_the_thresholds_raise_to_a_later_format_than_4_orders_a_migration() {
     let keys = [1, 2, 3].map(|it| SigningKey::from_seed(&SecretKey::from_bytes([it; 32])));
@@ -181,7 +123,7 @@ fn only_the_thresholds_raise_to_a_later_format_than_4_orders_a_migration() {
         let mut state = State::decode(&named("RaiseFormat/3to4").before).unwrap();
         let view = Arc::make_mut(&mut state.view);
         (view.era, Arc::make_mut(&mut view.policy).admins) = (1, admins);
-        Held::new(state)
+        OldLog(state)
     };
     let order = |action, era, signers: &[usize]| {
         let order = Order {

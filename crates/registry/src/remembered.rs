@@ -2,10 +2,7 @@
 
 use kedge_core::{ids::NodeId, roots::Roots, trust::Succession, view::View};
 
-use crate::Registry;
-
-/// The group that a migration names, and that no cold start forms.
-const MIGRATED_GROUP: Option<u64> = Some(0);
+use crate::{Registry, state::MIGRATED_GROUP};
 
 impl Registry {
     /// Its host may have changed any of this. It adds only what the admins have signed, or a platform that holds the root.
@@ -36,11 +33,10 @@ impl Registry {
     }
 
     /// Until the cold start has chosen a log, nobody knows whether a replacement at this one's end has passed. So it
-    /// hears the replicas of both that end and what it had `committed` before.
-    pub fn migrated_from(mut self, committed: Option<&View>) -> Self {
+    /// hears both the replicas at that end and those that it had `committed` before.
+    pub fn migrated_from(mut self, committed: Vec<NodeId>) -> Self {
         if self.committed_view().is_none() {
-            let views = committed.into_iter().chain([&*self.state().view]);
-            self.fellows.unsettled = views.map(|it| it.policy.replicas.clone()).collect();
+            self.fellows.unsettled = vec![committed, self.state().view.policy.replicas.clone()];
         }
         self
     }

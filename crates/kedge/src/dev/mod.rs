@@ -148,7 +148,7 @@ fn await_service(
 ) -> Result<Status> {
     let mut operator = Operator::load(&layout.admin)?;
     let registry = Registry::connect(&operator)?;
-    let mut migration = Migration::of(layout, &operator);
+    let mut migration = Migration::default();
     let deadline = Instant::now() + PATIENCE;
     loop {
         let obstacle = match registry.any_status() {

@@ -22,7 +22,7 @@ pub enum Command {
     Raise {
         // Migrates without one replica. Off, since that replica's log may be the newest, or it may still run the old
         // release. Use it when the machine is destroyed. See journal/migrating-old-clusters.md.
-        /// In a migration from before 0.4.0: a registry slot that is gone for good
+        /// In a migration from before format 6: a registry slot that is gone for good
         #[arg(long, value_name = "SLOT")]
         dead: Vec<u8>,
         #[command(flatten)]

@@ -11,8 +11,10 @@ use kedge_core::{
     ids::Hash,
     trust::Endorsed,
 };
-use kedge_legacy::is_held;
-use kedge_registry::admin::{Answer, Call, Order, Status};
+use kedge_registry::{
+    admin::{Answer, Call, Order, Status},
+    held::is_held,
+};
 use kedge_server::overview::Overview;
 
 use super::{Operator, Registry, registry::is_serving};
@@ -89,7 +91,7 @@ pub fn carry_out(operator: &Operator, order: &Endorsed<Order>) -> Result<()> {
     bail!(Error::new(Code::OutcomeUnknown, why))
 }
 
-/// A held replica knows only of itself, so each of the others is asked for its own row.
+/// A held replica may know only of itself, so each of the others is asked for its own row.
 pub fn with_every_replica(mut status: Status, registry: &Registry, operator: &Operator) -> Status {
     if is_held(&status) {
         for other in status_of_each(registry, operator) {

@@ -19,11 +19,11 @@ use kedge_core::{
     roots::Roots,
     trust::{Endorsed, Succession, TrustRoot},
 };
-use kedge_legacy::{HELD, is_held};
 use kedge_registry::admin::{
     Action, ActionRecord, Answer, Call, FOR_NOW, Footing, GOES_ON_SOON, Member, Members, NO_ADMIN,
     NOT_TAKEN_UP, Order, Outlook, Status, Trail,
 };
+use kedge_registry::held::{HELD, is_held};
 use kedge_server::{
     admin::Admin,
     errand::{Errand, Pieces},
@@ -157,7 +157,7 @@ impl Registry {
         let status = self.status_at_any_format(operator)?;
         let format = status.view.format;
         ensure!(
-            format >= Format::OLDEST_REPLAYED,
+            format >= Format::OLDEST,
             "the cluster is at format {format}, which this release does not serve: use the release that it runs, or migrate it as docs/formats.md says"
         );
         Ok(status)

@@ -102,7 +102,7 @@ pub fn allow(operator: &mut Operator, measurement: Hash, offline: bool) -> Resul
         let status = Registry::connect(operator)?.status_at_any_format(operator);
         let status = status.map_err(|it| it.context("if the cluster is stopped, add --offline"))?;
         // A cluster that must be migrated takes no order from this release. The signed file is enough for that.
-        if status.view.format >= Format::OLDEST_REPLAYED {
+        if status.view.format >= Format::OLDEST {
             order = Some(proposal::draft(Action::AllowRelease(measurement), &status));
             release.awaits_order = true;
         }

@@ -30,6 +30,13 @@ pub fn open(archive: &Path) -> Cluster {
 }
 
 pub fn open_with(archive: &Path, executable: &Path) -> Cluster {
+    let mut cluster = unpack(archive);
+    cluster.run_again(executable);
+    cluster
+}
+
+/// Like [`open`], but starts nothing.
+pub fn unpack(archive: &Path) -> Cluster {
     let mut cluster = Cluster::start();
     cluster.dev.stop(Signal::TERM);
     let first_port = |cluster: &Cluster| {
@@ -63,6 +70,5 @@ pub fn open_with(archive: &Path, executable: &Path) -> Cluster {
         }
         fs::write(file, text.replace(":~", ":")).unwrap();
     }
-    cluster.run_again(executable);
     cluster
 }

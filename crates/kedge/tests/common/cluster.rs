@@ -162,6 +162,10 @@ impl Cluster {
 
     pub fn restart_authority_as(&mut self, executable: &Path) {
         self.end(self.manifest.authority.pid, Signal::TERM);
+        self.start_authority_as(executable);
+    }
+
+    pub fn start_authority_as(&mut self, executable: &Path) {
         let mut command = Command::new(executable);
         let arguments = &self.manifest.authority.command[1..];
         command.args(arguments).arg("--stop-with-stdin");

@@ -65,6 +65,7 @@ pub fn await_log(server: &Server, saying: &str) {
 }
 
 /// What no upgrade may change: each app's key, and the values and versions of secrets at rest.
+#[derive(serde::Serialize, serde::Deserialize)]
 pub struct Facts(Vec<String>);
 
 impl Facts {

@@ -23,6 +23,14 @@ pub fn run_the_drill(cluster: &Cluster) -> [Running; 3] {
     let servers = ["authority", "registry", "node"]
         .map(|role| Running::serve(role, &cluster.path(&format!("drill/{role}-0"))));
     let (admin, checker) = (cluster.path("drill/admin.toml"), cluster.path(CHECKER));
+    wait_until("the drill's registry", || {
+        let status = kedge(&admin).args(["status", "--json"]).run();
+        let status = serde_json::from_slice::<Value>(&status.stdout).unwrap_or_default();
+        let Some(format) = status["format"].as_u64() else {
+            return false;
+        };
+        format >= 6 || kedge(&admin).args(["format", "raise"]).run().code == Some(0)
+    });
     if !checker.exists() {
         let issue = ["app", "issue", "demo", "--lifetime", "10y", "--out"];
         kedge(admin).args(issue).arg(&checker).run().ok();

@@ -8,6 +8,7 @@ use std::{
 use kedge_core::{
     branches::are_near,
     carry::CarriedBlock,
+    format::Format,
     log::Header,
     session::{Confirmed, Fenced, Stamp, ToNode, ToRegistry},
     status::Refusal,
@@ -226,6 +227,12 @@ impl Node {
             return false;
         }
         if let Some(view) = update.and_then(|it| self.knowledge.next_view(it, known, &self.cx)) {
+            // † An earlier release may run that cluster, and could not read what this node would write.
+            if view.format < Format::OLDEST && view.secret.is_anchored() {
+                let why = "this release does not serve the cluster's format: run the cluster's own, or migrate it";
+                self.enrolment.on_denied(Refusal::Rejected(why.into()));
+                return false;
+            }
             self.on_view(view);
         }
         let view = &self.cx.view;

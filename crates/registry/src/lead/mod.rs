@@ -128,6 +128,16 @@ impl Registry {
     }
 }
 
+/// The branch that this group would begin.
+pub(crate) fn new_branch(cx: &Context, rng: &mut ChaCha20Rng) -> Option<(Leap, Cause)> {
+    let leap = Leap::new(cx.group.group()?, cx.wall_clocks().max()?, rng);
+    // Release 0.4.0 stopped just after it had raised an older cluster.
+    match cx.state().is_unnamed() && cx.trust.charter.format < Format::OLDEST_REPLAYED {
+        true => Some((leap, Cause::Raise)),
+        false => Some((leap, Cause::ColdStart)),
+    }
+}
+
 impl Leader {
     pub fn new(state: &State, census: &Census, rng: ChaCha20Rng, now: Duration) -> Self {
         Self {
@@ -309,16 +319,7 @@ impl Leader {
     }
 
     fn branch(&mut self, cx: &Context) -> Option<Command> {
-        let is_raised = cx.state().is_unnamed() && cx.trust.charter.format < Format::V4;
-        let cause = if is_raised {
-            Cause::Raise
-        } else {
-            Cause::ColdStart
-        };
-        Some(Command::Branch(
-            Leap::new(cx.group.group()?, cx.wall_clocks().max()?, &mut self.rng),
-            cause,
-        ))
+        new_branch(cx, &mut self.rng).map(|(leap, cause)| Command::Branch(leap, cause))
     }
 
     fn note_parting_heads(&mut self, cx: &Context) {

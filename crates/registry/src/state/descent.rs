@@ -31,7 +31,7 @@ const MAX_TERM_ENDS: usize = 256;
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Descent {
     /// The one that the present branch belongs to.
-    group: Option<u64>,
+    pub(super) group: Option<u64>,
     /// The highest in the head's block.
     pub version: Version,
     /// The last anchored block of each recent term. A disk that has one may never have marked it so.

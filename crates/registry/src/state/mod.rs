@@ -14,6 +14,7 @@ mod heirs;
 mod history;
 mod judging;
 mod log;
+mod migration;
 mod minimum;
 mod orders;
 mod proposals;
@@ -53,6 +54,7 @@ use kedge_core::{
     view::{Change, Storers, View},
     wire,
 };
+pub(crate) use migration::{MIGRATED_GROUP, raising};
 pub use orders::Rehearsal;
 pub(crate) use orders::{SignedOrder, check_nodes};
 use records::{RecordIndex, Volumes};
@@ -128,6 +130,9 @@ pub(crate) struct State {
     trails_paused: BTreeSet<NodeId>,
     #[serde(with = "kedge_core::format::since_7")]
     former_minimum: Option<minimum::FormerMinimum>,
+    /// By [`Command::Migrate`], which a log may still hold.
+    #[serde(with = "kedge_core::format::since_7")]
+    pub is_migrated: bool,
     #[serde(skip)]
     record_index: RecordIndex,
     #[serde(skip)]
@@ -171,6 +176,8 @@ pub(crate) enum Command {
         u64,
         #[serde(with = "kedge_core::format::since_6")] BTreeSet<NodeId>,
     ),
+    /// The only one that this release proposes at format 4 or 5.
+    Migrate(Leap, Cause),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -209,9 +216,7 @@ pub(crate) struct Decided {
 
 impl State {
     pub fn first(trust: &TrustRoot) -> Self {
-        let mut view = View::first(trust);
-        view.apply(Change::Format(Format::OLDEST_REPLAYED));
-        Self::with_view(Arc::new(view))
+        Self::with_view(Arc::new(View::first(trust)))
     }
 
     fn with_view(view: Arc<View>) -> Self {
@@ -248,6 +253,7 @@ impl State {
             trails_ended_ms: BTreeMap::new(),
             trails_paused: BTreeSet::new(),
             former_minimum: None,
+            is_migrated: false,
             record_index: RecordIndex::new(),
             history: History::default(),
             rehearsal: RefCell::default(),
@@ -256,9 +262,11 @@ impl State {
     }
 
     pub fn blank(trust: &TrustRoot) -> Self {
+        let mut view = View::first(trust);
+        view.format = view.format.max(Format::OLDEST);
         Self {
             blank: true,
-            ..Self::first(trust)
+            ..Self::with_view(Arc::new(view))
         }
     }
 
@@ -309,6 +317,7 @@ impl State {
             Command::AuditHeads(heads) => self.anchor_audit_heads(heads),
             Command::Shelved(slot, name) => self.note_shelved(slot, name),
             Command::Object(node, seen) => self.object(node, seen),
+            Command::Migrate(leap, cause) => self.migrate(leap, cause),
             _ if !self.is_open() => {}
             Command::Branch(leap, cause) => self.with_new_numbers(|it| it.start_group(leap, cause)),
             Command::Term { after, sequencer } => self.grant(after, sequencer),

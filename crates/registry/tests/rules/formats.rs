@@ -18,7 +18,13 @@ fn reboot_node(world: &mut World, node: usize, release: kedge_core::ids::Hash) {
     world.run(2000);
 }
 
-fn reboot_replica(world: &mut World, slot: usize, release: kedge_core::ids::Hash) {
+/// The format that each replica's log names.
+pub fn sealed_as(world: &World) -> Vec<u8> {
+    let logs = world.replicas.iter().map(|replica| &replica.disk);
+    Vec::from_iter(logs.map(|log| log["kedge registry log\n".len()]))
+}
+
+pub fn reboot_replica(world: &mut World, slot: usize, release: kedge_core::ids::Hash) {
     world.replicas[slot].release = release;
     world.start_replica(slot);
     world.run(4000);
@@ -50,20 +56,16 @@ fn the_format_rises_only_once_every_node_reads_it_and_then_keeps_old_nodes_out()
 #[test]
 fn the_format_rises_only_once_every_replica_reads_it_and_then_marks_their_logs() {
     let mut world = before_the_raise();
-    let formats = |world: &World| {
-        let logs = world.replicas.iter().map(|replica| &replica.disk);
-        Vec::from_iter(logs.map(|log| log["kedge registry log\n".len()]))
-    };
     world.kill_replica(2);
     world.run(3000);
     world.must_refuse(RAISE, "registry slot 2");
     reboot_replica(&mut world, 2, OLD_RELEASE);
     world.must_refuse(RAISE, "registry slot 2");
     reboot_replica(&mut world, 2, RELEASE);
-    assert_eq!(formats(&world), [6, 6, 6]);
+    assert_eq!(sealed_as(&world), [6, 6, 6]);
     world.must(RAISE);
     world.run(500);
-    assert_eq!(formats(&world), [7, 7, 7]);
+    assert_eq!(sealed_as(&world), [7, 7, 7]);
 
     reboot_replica(&mut world, 2, OLD_RELEASE);
     assert!(world.status().replicas[2].processes.is_empty());

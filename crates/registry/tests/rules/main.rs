@@ -14,6 +14,7 @@ mod formats;
 mod foundings;
 mod given_up;
 mod hearing;
+mod held;
 mod held_orders;
 mod joining;
 mod keeping;

@@ -260,11 +260,10 @@ fn add_bundle(name: &str, key: u8) -> Action {
     Action::AddClientCa(ClientCa::named(bundle, Vec::new()))
 }
 
-/// Replicas of release 0.5.0 take it, and must stay in step.
 #[test]
-fn the_log_bars_a_keeper_under_its_issuers_other_name_only_from_format_6() {
+fn the_log_bars_a_keeper_under_its_issuers_other_name() {
     use kedge_core::format::Format;
-    for (format, is_taken) in [(Format::V5, true), (Format::V6, false)] {
+    for format in [Format::OLDEST, Format::NEWEST] {
         let mut world = World::at_format(3, format).with_members(3);
         world.must(crate::orders::create(&["pay"]));
         for name in ["old", "new"] {
@@ -285,10 +284,7 @@ fn the_log_bars_a_keeper_under_its_issuers_other_name_only_from_format_6() {
             as_of_ms,
         }));
         world.run(500);
-        assert_eq!(
-            world.view().policy.listings().any(|it| it.1.as_of_ms == 1),
-            is_taken
-        );
+        assert!(!world.view().policy.listings().any(|it| it.1.as_of_ms == 1));
     }
 }
 

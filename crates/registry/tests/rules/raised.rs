@@ -47,7 +47,7 @@ fn admits(world: &mut World, node: usize) -> bool {
 
 #[test]
 fn a_raise_whose_last_signer_leaves_out_the_admins_lets_no_new_node_in() {
-    let mut world = World::at_format(3, Format::OLDEST_REPLAYED);
+    let mut world = World::at_format(3, Format::OLDEST);
     let keys = world.keys.trust.admins.keys[..2].to_vec();
     // As sets were numbered before format 4.
     let admins = AdminSet {
@@ -77,7 +77,7 @@ fn a_raise_whose_last_signer_leaves_out_the_admins_lets_no_new_node_in() {
 
 #[test]
 fn the_next_order_sets_an_end_for_what_earlier_certifiers_issued() {
-    let mut world = World::at_format(3, Format::OLDEST_REPLAYED);
+    let mut world = World::at_format(3, Format::OLDEST);
     let (certifier, duty) = (CERTIFIER, Duty::Certify("pay".parse().unwrap()));
     let changes = [
         CustodyChange::Grant(certifier, [duty].into()),

@@ -716,20 +716,3 @@ fn nor_one_that_has_ended_beside_a_slow_clock() {
     let answer = world.submit(&earlier, 10);
     assert!(matches!(answer, Answer::Refused(_)), "it is carried out");
 }
-
-/// Replicas of release 0.4.0 refuse it, and all must apply one log alike.
-#[test]
-fn at_format_4_no_plain_recovery_follows_a_loss_with_a_later_clock() {
-    let mut world = World::at_format(5, kedge_core::format::Format::V4).with_members(3);
-    world.kill_replica(4);
-    let earlier = world.recovery(|it| it.dead = vec![4]);
-    world.start_replica(4);
-    world.run(3000);
-    let later = world.recovery(|it| it.accept_loss = true);
-    await_done(&mut world, &later);
-    world.kill_replica(4);
-    world.run(3000);
-    let answer = world.submit(&earlier, 10);
-    let is_refused = matches!(&answer, Answer::Refused(why) if why.contains("a later"));
-    assert!(is_refused, "{answer:?}");
-}

@@ -1,12 +1,14 @@
 //! What a cluster lacks until `kedge format raise`.
 
 use kedge_core::format::Format;
-use kedge_legacy::{HELD, is_held};
-use kedge_registry::admin::Status;
+use kedge_registry::{
+    admin::Status,
+    held::{HELD, is_held},
+};
 
 use super::finding::{Finding, Health, finding};
 
-/// A held replica hears no other server, so this is all that its status shows.
+/// A held replica hears no key node, so this is all that its status shows.
 pub fn of_held(status: &Status) -> Option<Finding> {
     let remedy = "run that once every server has this release, or start the earlier release again";
     is_held(status).then(|| finding(Health::Down, HELD, remedy))
@@ -14,7 +16,7 @@ pub fn of_held(status: &Status) -> Option<Finding> {
 
 /// Only a note: an upgrade waits for a safe cluster after each server, before the raise.
 pub fn findings(format: Format) -> Option<Finding> {
-    let remedy = match format < Format::OLDEST_REPLAYED {
+    let remedy = match format < Format::OLDEST {
         true => {
             "allow this release, stop every server, start each with it, and run `kedge format raise`"
         }

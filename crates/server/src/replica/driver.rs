@@ -14,7 +14,7 @@ use kedge_core::{
     wire,
 };
 use kedge_net::Network;
-use kedge_registry::{Admit, Clock, Output, Registry, admin};
+use kedge_registry::{Admit, Clock, Output, Registry, admin, held::turn_away};
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot};
 
@@ -131,7 +131,7 @@ impl Driver {
             if clock.since_boot >= status_due {
                 status_due = clock.since_boot + page::REFRESH;
                 self.registry.set_keeps_note(self.disks.note.is_kept());
-                self.health.status.set(self.registry.status());
+                self.health.status.set(self.registry.status_unless_held());
             }
             tokio::select! {
                 biased;
@@ -143,6 +143,10 @@ impl Driver {
 
     fn feed(&mut self, clock: Clock, input: Input) -> Result<()> {
         match input {
+            // † Its state is of a format whose rules no key node has any more.
+            Input::Node(from, message, _) if self.registry.is_held() => {
+                turn_away(&message).inspect(|answer| self.send(from, answer));
+            }
             Input::Node(from, ToRegistry::Register(registration), _)
                 if let Err(refusal) = self.registry.check_papers(&registration) =>
             {
@@ -158,9 +162,9 @@ impl Driver {
                 (self.registry).reject(from, &registration, Refusal::Rejected(why.into()));
             }
             Input::Replica(from, message) => self.registry.receive_replica(clock, from, message),
-            Input::Admin(from, request, _charge) => {
-                self.registry.receive_admin(clock, from, request)
-            }
+            Input::Admin(from, request, _charge) => self
+                .registry
+                .receive_admin_unless_held(clock, from, request),
             Input::ReplicaLinked(peer) => self.registry.replica_connected(peer),
             Input::Unlinked(peer) => {
                 self.registry.disconnected(peer);
@@ -299,6 +303,8 @@ impl Driver {
     }
 
     fn report(&self) {
+        self.health
+            .set_held(self.registry.awaits_order_to_migrate());
         let (ready, leading) = (self.registry.is_ready(), self.registry.is_leading());
         match (self.health.ready.set(ready.into()), ready) {
             (0, true) => tracing::info!("reaches a quorum"),

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock, atomic::Ordering::Relaxed};
 use kedge_api::monitor::Monitor;
 use kedge_net::Network;
 use kedge_registry::Registry;
+use kedge_registry::held::HELD;
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
 
 use crate::{metrics, notary::Counts, overview::page::Newest};
@@ -96,11 +97,17 @@ impl Health {
         self.status.add_pages(monitor)
     }
 
+    pub fn set_held(&self, is_held: bool) {
+        if self.held.set(is_held.into()) == 0 && is_held {
+            tracing::warn!("{HELD}");
+        }
+    }
+
     /// Why it is not ready, apart from its vote.
     pub fn as_last_known(&self) -> Result<(), String> {
         let why = match self.network.get() {
             None => "no authority has attested it",
-            _ if self.held.get() == 1 => kedge_legacy::HELD,
+            _ if self.held.get() == 1 => HELD,
             _ if self.ready.get() == 0 => NO_QUORUM,
             _ if self.is_fetching_log.load(Relaxed) => {
                 "it is still checking or fetching the admin log's files"

@@ -1,4 +1,5 @@
-//! The start of a replica whose log an earlier release wrote: it is held until the admins order the migration.
+//! The start of a replica whose log is from before format 4. Its registry has that log only in a new form, which the
+//! earlier release can't read, so it must not run before the admins order the migration.
 
 use std::{
     collections::BTreeSet,
@@ -7,15 +8,17 @@ use std::{
 
 use anyhow::Result;
 use kedge_core::{
-    format::Format,
+    format::{Format, since_7},
+    ids::NodeId,
     trust::{Endorsed, TrustRoot},
     wire,
 };
-use kedge_legacy::{HELD, Held};
+use kedge_legacy::OldLog;
 use kedge_net::Network;
 use kedge_registry::{
     Config, Registry,
     admin::{Order, Reply},
+    held::{Held, turn_away},
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -25,7 +28,13 @@ use crate::files::Stored;
 
 /// The order to migrate. It is kept outside the data folder, so that neither a crash nor an old disk needs it again.
 #[derive(Serialize, Deserialize)]
-pub struct MigrationOrder(pub Endorsed<Order>);
+pub struct MigrationOrder {
+    pub order: Endorsed<Order>,
+    /// As the old log had committed them, which its new form does not tell. A host that changes them gains no more
+    /// than from an old disk.
+    #[serde(with = "since_7")]
+    pub replicas: Vec<NodeId>,
+}
 
 impl Stored for MigrationOrder {
     const KIND: &'static str = "migration order";
@@ -39,7 +48,7 @@ impl MigrationOrder {
 }
 
 pub(super) struct Hold {
-    held: Held,
+    log: OldLog,
     trust: TrustRoot,
     order_path: PathBuf,
 }
@@ -48,23 +57,29 @@ pub(super) struct Hold {
 pub(super) fn open(setup: Config, log: &[u8], folder: &Path) -> Result<(Registry, Option<Hold>)> {
     let trust = setup.trust.clone();
     let order_path = MigrationOrder::path(folder, &trust);
-    let (log, held) =
+    let saved = MigrationOrder::read(&order_path).ok();
+    let (log, old) =
         kedge_registry::edit_log(&setup, log, &mut rand::rng(), kedge_legacy::open_log)?;
-    let mut registry = Registry::new(setup, &log)?.migrated_from(held.as_ref().map(Held::view));
-    // Release 0.4.0 would take a migrated log and an old one of the same rank for the same state.
-    if held.is_some() || order_path.exists() {
-        registry = registry.bound_for(Format::V5);
-    }
-    let is_ordered = |held: &Held| {
-        // † The folder is the host's, so only the signatures in it count.
-        MigrationOrder::read(&order_path).is_ok_and(|it| held.check_order(&it.0, &trust).is_ok())
+    let registry = Registry::new(setup, &log)?;
+    let Some(log) = old else {
+        // † It may have crashed after it stored its new log, and before any group chose one.
+        let committed = saved.map(|it| it.replicas).unwrap_or_default();
+        return Ok((registry.migrated_from(committed), None));
     };
-    let hold = held.filter(|it| !is_ordered(it)).map(|held| Hold {
-        held,
+    let mut registry = registry.migrated_from(log.view().policy.replicas.clone());
+    // Release 0.4.0 would take the new log and an old one of the same rank for the same state.
+    registry.bind_to(Format::V5);
+    // † The folder is the host's, so only the signatures in it count.
+    if let Some(saved) = saved.filter(|it| log.check_order(&it.order, &trust).is_ok()) {
+        registry.take_order_to_migrate(&saved.order);
+        return Ok((registry, None));
+    }
+    let hold = Hold {
+        log,
         trust,
         order_path,
-    });
-    Ok((registry, hold))
+    };
+    Ok((registry, Some(hold)))
 }
 
 impl Hold {
@@ -75,25 +90,23 @@ impl Hold {
         network: &Network,
         health: &Health,
     ) {
-        tracing::warn!("{HELD}");
-        let status = self.held.status(registry.status());
-        health.status.set(status.clone());
-        health.held.set(1);
+        health.set_held(true);
+        health.status.set(self.log.status(registry.status()));
         let mut replicas = BTreeSet::new();
         while let Some(input) = queue.recv().await {
             match input {
                 Input::Admin(from, request, _charge) => {
-                    let id = request.id;
-                    let (answer, order) =
-                        self.held.answer_admin(from, request, &self.trust, &status);
+                    let (id, status) = (request.id, registry.status());
+                    let (answer, order) = self.log.answer(from, request, &self.trust, status);
                     network.reply(from, wire::encode(&Reply { id, answer }).into());
                     if let Some(order) = order {
+                        registry.take_order_to_migrate(&order);
                         self.save(order);
                         break;
                     }
                 }
                 Input::Node(from, message, _charge) => {
-                    if let Some(answer) = Held::answer_node(&message) {
+                    if let Some(answer) = turn_away(&message) {
                         network.reply(from, wire::encode(&answer).into());
                     }
                 }
@@ -104,14 +117,16 @@ impl Hold {
                 _ => {}
             }
         }
-        health.held.set(0);
         (replicas.into_iter()).for_each(|peer| registry.replica_connected(peer));
     }
 
     fn save(&self, order: Endorsed<Order>) {
-        tracing::info!(order = %order.statement.hash(), "migrating its log, as the admins have ordered");
-        if let Err(error) = MigrationOrder(order).write(&self.order_path) {
+        let replicas = self.log.view().policy.replicas.clone();
+        if let Err(error) = (MigrationOrder { order, replicas }).write(&self.order_path) {
             tracing::warn!("after a crash now, run `kedge format raise` again: {error:#}");
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -6,7 +6,7 @@ use kedge_core::{
     format::Format,
     keying::Keying,
     policy::{PolicyChange, Subject},
-    view::{Change, View},
+    view::View,
 };
 
 use super::{Review, histories::Choice, witnesses::is_undone};
@@ -100,12 +100,12 @@ impl Review<'_> {
             keying.add_to(&mut view, self.cx.trust);
         }
         // A node may have saved its view before a raise, which then only the signers may remember.
-        let known = self
-            .terms()
-            .map_or(Format::OLDEST_REPLAYED, |it| it.known.format);
-        view.apply(Change::Format(
-            known.clamp(Format::OLDEST_REPLAYED, Format::NEWEST),
-        ));
+        let known = self.terms().map_or(Format::OLDEST, |it| it.known.format);
+        // † Nothing is served at the format of disks that were never migrated.
+        let format = known.clamp(Format::OLDEST, Format::NEWEST);
+        if view.format < format {
+            crate::state::raising(&view, format).for_each(|change| view.apply(change));
+        }
         view
     }
 

@@ -1,9 +1,6 @@
 //! Carrying out a plan, and recording it in the admin log.
 
-use kedge_core::{
-    custody::CustodyChange, format::Format, ids::Hash, policy::PolicyChange, roots::RootChange,
-    view::Change,
-};
+use kedge_core::{ids::Hash, policy::PolicyChange, view::Change};
 
 use super::{
     plan::{Plan, Refusal, Step},
@@ -79,17 +76,7 @@ impl State {
             Step::SetAll(changes, view) => (self.batch, self.view) = (changes, view.into()),
             Step::Say(change) => self.say(change),
             Step::RotateKeys => self.change(Change::RotateKeys),
-            Step::Raise(format) => {
-                self.change(Change::Format(format));
-                self.end_undated_trails();
-                // Until now that number stood for plain HTTP clients too.
-                let roots = &self.view.policy.custody.roots;
-                if format >= Format::V6 && roots.ca_given == 0 && roots.moved > 0 {
-                    self.set(PolicyChange::Custody(CustodyChange::Roots(
-                        RootChange::GaveCa(roots.moved),
-                    )));
-                }
-            }
+            Step::Raise(format) => self.raise(format),
             Step::GuardDisks => self.guard_disks(),
             Step::EvictRevoked => self.evict_revoked(),
             Step::SetMinimum(count) => {

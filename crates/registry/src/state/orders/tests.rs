@@ -68,6 +68,29 @@ fn a_withdrawal_that_one_signer_repeats_counts_for_the_signers_before() {
     assert_eq!(Vec::from_iter(have), [true, true, false]);
 }
 
+/// Replicas of release 0.4.0 refused it, and a replay must too.
+#[test]
+fn at_format_4_no_plain_recovery_follows_a_loss_with_a_later_clock() {
+    let begins = [Format::V4, Format::V5].map(|format| {
+        let mut state = state_at(format);
+        let loss = crate::state::Leap::new(1, 0, &mut rand::rng());
+        state.branch(
+            state.stamp(0).mark(),
+            loss,
+            kedge_core::branches::Cause::Loss,
+        );
+        let branch = &mut Arc::make_mut(&mut state.view).branches.0[0];
+        (branch.era, branch.weighed.founding) = (1, 2000);
+        let earlier = crate::admin::Recover {
+            clock_ms: 1000,
+            ..Default::default()
+        };
+        state.obey(by_all(&state, Action::Recover(earlier)));
+        state.recovery.is_some()
+    });
+    assert_eq!(begins, [false, true]);
+}
+
 #[test]
 fn a_snapshot_from_before_the_oldest_format_is_refused() {
     for format in Format::all() {
