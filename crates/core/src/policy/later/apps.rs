@@ -102,7 +102,14 @@ impl Role {
         };
         let grants =
             (self.0.iter()).flat_map(|own| other.0.iter().filter_map(move |it| common(own, it)));
-        Self(BTreeSet::from_iter(grants).into_iter().collect())
+        let grants = BTreeSet::from_iter(grants);
+        // Or a role that was only narrowed could be too long for any order to repeat.
+        let is_needed = |own: &&Grant| {
+            let covers =
+                |it: &Grant| it.right.includes(own.right) && own.prefix.starts_with(&it.prefix);
+            !grants.iter().any(|it| it != *own && covers(it))
+        };
+        Self(grants.iter().filter(is_needed).cloned().collect())
     }
 }
 
@@ -192,6 +199,22 @@ mod tests {
                 assert_eq!(taken.len(), usize::from(has_lost));
             }
         }
+    }
+
+    #[test]
+    fn a_role_that_was_only_narrowed_is_restored_with_no_further_grants() {
+        let with = |grants: &[(Right, &str)]| {
+            let grant = |&(right, prefix): &(_, &str)| Grant {
+                right,
+                prefix: prefix.into(),
+            };
+            let role = Role(grants.iter().map(grant).collect());
+            policy([PolicyChange::Role(pay(), pay(), Some(role))])
+        };
+        let mut restored = with(&[(Right::Write, ""), (Right::List, "")]);
+        let later = with(&[(Right::List, "a"), (Right::List, "b")]);
+        restored.cut_off_as(&later, Moment::default());
+        assert_eq!(restored.apps, later.apps);
     }
 
     #[test]
