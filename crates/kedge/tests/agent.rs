@@ -172,6 +172,32 @@ fn an_agent_sends_no_write_that_it_cannot_note() {
 }
 
 #[test]
+fn an_agent_replaces_no_other_file_with_its_calls() {
+    let cluster = Cluster::start();
+    let (token, pipe) = (cluster.path("token"), cluster.path("pipe"));
+    std::fs::write(&token, "precious").unwrap();
+    assert!(
+        std::process::Command::new("mkfifo")
+            .arg(&pipe)
+            .status()
+            .unwrap()
+            .success()
+    );
+    for path in [&token, &pipe] {
+        let (mut command, log) = (cluster.kedge("demo"), cluster.path("agent.log"));
+        command
+            .args(["agent", "--socket"])
+            .arg(cluster.path("agent.sock"));
+        let _running = Running::start(command.arg("--calls-file").arg(path), &log);
+        let refusal = format!("cannot use {path:?} as --calls-file");
+        wait_until("the refusal", || {
+            std::fs::read_to_string(&log).unwrap().contains(&refusal)
+        });
+    }
+    assert_eq!(std::fs::read(&token).unwrap(), b"precious");
+}
+
+#[test]
 fn a_failed_first_notice_fails_readyz_and_not_servingz() {
     let cluster = Cluster::start();
     let render = format!("--render=db/={}", cluster.path("files").display());

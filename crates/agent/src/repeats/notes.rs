@@ -3,7 +3,7 @@
 use std::{
     collections::HashSet,
     fs::{File, OpenOptions},
-    io::{self, Write as _},
+    io::{self, Read as _, Write as _},
     os::unix::{
         ffi::OsStrExt,
         fs::{MetadataExt, OpenOptionsExt},
@@ -39,8 +39,13 @@ pub struct CallsFile {
 }
 
 impl CallsFile {
-    pub fn only(path: PathBuf) -> Self {
-        Self { path, spare: None }
+    /// † Fails if something else is there, since the first note would replace it.
+    pub fn only(path: PathBuf) -> io::Result<Self> {
+        let is_note = |line| serde_json::from_str::<Note>(line).is_ok();
+        match text_of(&path)?.lines().next().is_none_or(is_note) {
+            true => Ok(Self { path, spare: None }),
+            false => Err(io::Error::other("it holds something else")),
+        }
     }
 
     /// For a path that nobody has chosen, and that may be on a read-only mount.
@@ -104,6 +109,8 @@ impl Notes {
             while let Some((note, done)) = queue.blocking_recv() {
                 count += 1;
                 let kept = open.take().filter(|_| !count.is_multiple_of(2 * CALLS));
+                // † The next agent can't find a file that has been removed.
+                let kept = kept.filter(|it: &File| it.metadata().is_ok_and(|it| it.nlink() > 0));
                 let line = note.line();
                 let added = kept.filter(|mut it: &File| it.write_all(line.as_bytes()).is_ok());
                 let written = added.map_or_else(|| file.start_anew(&line), Ok);
@@ -137,10 +144,7 @@ impl Note {
 
 /// Those that still count, oldest first.
 fn read(path: &Path) -> io::Result<Vec<Note>> {
-    let text = match open(path, OpenOptions::new().read(true)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
-        file => io::read_to_string(file?)?,
-    };
+    let text = text_of(path)?;
     let (now, mut seen) = (uptime(), HashSet::new());
     let recent = now.saturating_sub(IDEMPOTENCY_WINDOW)..=now;
     let notes = (text.lines().rev())
@@ -151,10 +155,47 @@ fn read(path: &Path) -> io::Result<Vec<Note>> {
     Ok(notes)
 }
 
+/// A damaged line costs only itself.
+fn text_of(path: &Path) -> io::Result<String> {
+    let mut file = match open(path, OpenOptions::new().read(true)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(String::new()),
+        file => file?,
+    };
+    if !file.metadata()?.is_file() {
+        return Err(io::Error::other("it is not a regular file"));
+    }
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    Ok(String::from_utf8_lossy(&bytes).into())
+}
+
 /// Other users may be able to put a link or a pipe there.
 fn open(path: &Path, options: &mut OpenOptions) -> io::Result<File> {
     let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK;
     options.custom_flags(flags.bits() as i32).open(path)
+}
+
+#[cfg(test)]
+fn note() -> Note {
+    Note {
+        id: CallId::default(),
+        app: "pay".into(),
+        at: Some(uptime()),
+    }
+}
+
+#[tokio::test]
+async fn the_next_agent_finds_a_note_after_the_file_was_damaged_or_removed() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("calls");
+    let file = || CallsFile::only(path.clone()).unwrap();
+    std::fs::write(&path, [note().line().as_bytes(), b"\xff\n"].concat()).unwrap();
+    assert_eq!(file().read().len(), 1);
+    let notes = Notes::at(file());
+    assert!(notes.add(note()).await);
+    std::fs::remove_file(&path).unwrap();
+    assert!(notes.add(note()).await);
+    assert_eq!(file().read().len(), 1);
 }
 
 #[tokio::test]
@@ -163,11 +204,6 @@ async fn the_next_agent_finds_a_note_that_only_the_spare_took() {
     let file = |name| CallsFile {
         path: folder.path().join(name),
         spare: Some(folder.path().join("spare")),
-    };
-    let note = || Note {
-        id: CallId::default(),
-        app: "pay".into(),
-        at: Some(uptime()),
     };
     // A folder can't be read as notes.
     assert!(!Notes::at(file("")).add(note()).await);

@@ -148,6 +148,11 @@ impl Agent {
             let home = env::home_dir().context("there is no home folder; pass --socket")?;
             listeners.push(Listener::unix(&home.join(".kedge/agent.sock")).await?);
         }
+        let calls = self.calls_file.map(|path| {
+            CallsFile::only(path.clone())
+                .with_context(|| format!("cannot use {path:?} as --calls-file; name a new file"))
+        });
+        let calls = calls.transpose()?;
         let urls = Vec::from_iter(listeners.iter().map(Listener::url));
         let _duties = duties.start(&client);
         // It may go to the same full disk as the log.
@@ -177,7 +182,6 @@ impl Agent {
                 _ = interrupt.recv() => {}
             }
         };
-        let calls = self.calls_file.map(CallsFile::only);
         kedge_agent::serve(listeners, client, caching, mounts, calls, stop).await;
         Ok(())
     }
