@@ -191,6 +191,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Rights' lives](rights-lives.md)
 - [Leads on recovery, upgrades, disks, rights and audit](leads-on-recovery-and-access.md)
 - [Leads on revocations and the audit trail](leads-on-access.md)
+- [Testing 0.7.0: reads, restores, the agent and leases](testing-0.7.0-reads-restores-and-the-agent.md)
 
 ## Measuring
 - [An honest measure](an-honest-measure.md)
@@ -856,6 +857,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A late `cancel` undid transit's delete](bugs/a-late-cancel-undid-a-transit-delete.md)
 - [Two disaster seeds that stay open](bugs/two-disaster-seeds-that-stay-open.md)
 - [A call that the agent could not note entered the next app](bugs/an-unnoted-call-entered-the-next-app.md)
+- [The agent's file of calls trusted its path](bugs/the-file-of-calls-trusted-its-path.md)
 - [A third call let a late attempt in](bugs/a-third-call-let-a-late-attempt-in.md)
 - [An import replaced a twin that was made here](bugs/an-import-replaced-a-twin.md)
 - [A deleted secret hid its stages](bugs/a-deleted-secret-hid-its-stages.md)

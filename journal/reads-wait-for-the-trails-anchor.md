@@ -29,7 +29,7 @@ One run each of the lab, with a debug build on a busy machine: five nodes and th
 | All three replicas are paused, and later every server loses power for 4 s | None was late after either had ended |
 
 ## Costs, and what stays
-Reads now stop after 4 s if most replicas' disks hang while those replicas still answer. They went on before. The node can't tell that from hosts that hide reads, and writes have stopped by then too.
+Reads now stop after 4 s if most replicas' disks hang while those replicas still answer. They went on before. The node can't tell that from hosts that hide reads, and writes have stopped by then too. Under syncs of 2 s, though, [reads stop first](testing-0.7.0-reads-restores-and-the-agent.md).
 
 If most replicas' clocks stand still, so does cluster time, and the bound with it. Derives, refusals and logins don't wait.
 A chain is closed at a planned stop and at a new key. Within the 6 s after that, a host can hide the kill too. Waiting for an open chain's anchor would end that, and make each change of keys hold up every node's reads.
