@@ -32,6 +32,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A recovery proves that it keeps every whole state, or the admins name one](keep-every-whole-state.md)
 - [Dropping silent members](dropping-silent-members.md)
 - [Starved servers](starved-servers.md)
+- [No time-out gives up a member](no-time-out-gives-up-a-member.md)
 - [Two roll calls after a cold start, and why neither was merged](two-roll-calls.md)
 - [One guarantee against rollbacks](the-guarantee.md)
 - [An oracle with one excuse](an-oracle-with-one-excuse.md)
@@ -250,6 +251,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A cold start gave up on each log before it had arrived](bugs/a-cold-start-gave-up-on-each-log.md)
 - [A drill or a development copy took over real clients](bugs/a-copy-took-real-clients.md)
 - [After a cut, a node waited a second for a replica that was behind](bugs/a-cut-made-a-node-too-patient.md)
+- [One cut-off holder stopped a connected majority](bugs/a-cut-off-holder-stopped-a-majority.md)
 - [One wrong bit made a replica's log count as empty](bugs/a-damaged-note-stopped-a-cold-start.md)
 - [A dead process's late vote took the place of its successor's](bugs/a-dead-process-outvoted-its-successor.md)
 - [A deleted or destroyed password was read from a copy](bugs/a-deleted-password-had-a-copy.md)
@@ -309,6 +311,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A key refused the KMS blobs of its restored copy](bugs/a-key-refused-its-copys-blobs.md)
 - [A killed node's trail passed for whole](bugs/a-killed-nodes-trail-passed-for-whole.md)
 - [A lab test failed now and then for a taken port](bugs/a-lab-test-took-the-other-labs-port.md)
+- [A large tail never landed over narrow links](bugs/a-large-tail-never-landed.md)
 - [A late KMS change undid a later one](bugs/a-late-kms-change-undid-a-later-one.md)
 - [A late `transit/restore` retired versions again](bugs/a-late-restore-retired-versions-again.md)
 - [A cache hid a write that applied after its 504](bugs/a-late-write-left-the-cache.md)
@@ -340,6 +343,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A recovery asked for admins whom its registry refused](bugs/a-recovery-asked-for-admins-whom-it-refused.md)
 - [A plain recovery passed over a node whose disk it kept shut](bugs/a-recovery-passed-over-a-shut-disk.md)
 - [Survivors could not step over a recovery's empty blocks](bugs/a-recovery-stopped-the-step.md)
+- [A recovery renewed a secret that reads had found ended](bugs/a-recovery-took-a-void-tail.md)
 - [A repeat applied in two apps](bugs/a-repeat-applied-in-two-apps.md)
 - [At format 5 a repeated create with a period was refused](bugs/a-repeated-create-was-refused.md)
 - [A restart made an agent ready while its service had old secrets](bugs/a-restart-made-an-agent-ready.md)
@@ -479,6 +483,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [After a cold start, survivors with every write were said to lack the data](bugs/cold-survivors-were-said-to-lack-the-data.md)
 - [Compaction filled short disks, and freed nothing on full ones](bugs/compaction-ignored-the-room.md)
 - [Custody left the first admin's CAs and delegates](bugs/custody-leaves-a-way-in.md)
+- [Members that were cut off skipped the roll call](bugs/cut-off-members-skipped-the-roll-call.md)
 - [A node that was cut off stranded the clients of a new app](bugs/cut-off-node-stranded-a-new-app.md)
 - [With over seven nodes, `status` missed large cuts](bugs/cuts-unseen-in-a-large-cluster.md)
 - [One altered byte in a replica's log kept it down](bugs/damaged-format-byte-stops-a-replica.md)
@@ -768,6 +773,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Behind random cuts, writes waited longer than the tests admitted](bugs/slow-behind-random-cuts.md)
 - [On a slow link a node never caught up](bugs/slow-link-never-catches-up.md)
 - [Slow look-ups stopped backups](bugs/slow-look-ups-stopped-backups.md)
+- [Stores that opened slowly stopped the cluster for good](bugs/slow-stores-stopped-the-cluster.md)
 - [One damaged byte in each disk's checkpoint stopped a small cluster](bugs/small-checkpoint-one-frame.md)
 - [A small file that could not be read was taken for a missing or foreign one](bugs/small-files-taken-for-foreign.md)
 - [A replica that was cut off refused a new admin for everyone](bugs/stale-replica-refuses-the-admin.md)

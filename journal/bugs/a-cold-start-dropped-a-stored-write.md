@@ -20,7 +20,7 @@ So it needs format 6, where reads wait. A branch now also notes the time at whic
 A model, as a tester, then lost the write by cutting its holder from its peers for 6 s: the leader passed over a holder that had failed as sequencer. It now waits, unless most members have run on without that block, which shows that it was never acknowledged.
 Ordinary seed 5008969 renewed an expired secret once more. Its block was made after the cold start, beside reads, by a sequencer that then failed. The registry saw that term end, so such a block is no tail.
 
-**What stays.** A restart must end without an admin. So the leader does without a member that stops again after its answer, or has no whole state within 15 s. That loses a write only if every other disk with it went back.
+**What stayed in 0.6.0,** and has since been [replaced](../no-time-out-gives-up-a-member.md). A restart must end without an admin. So the leader does without a member that stops again after its answer, or has no whole state within 15 s. That loses a write only if every other disk with it went back.
 If no block can be anchored for 15 s, reads begin without the members that have not answered. A tail that one brings after that [is dropped](a-late-stored-write-renewed-a-secret.md).
 
 **Cost.** After a power cut, reads and writes wait for the slowest member to open its store, for up to 15 s. While a tail is known and nothing can be anchored, as on full disks, nothing is read.

@@ -30,6 +30,7 @@ pub mod frozen;
 pub mod generations;
 pub mod genesis;
 pub mod guard;
+pub mod handover;
 pub mod hello;
 pub mod ids;
 pub mod keying;

@@ -15,6 +15,7 @@ use crate::{
     clock::Span,
     crypto::SecretKey,
     format::{since_2, since_3, since_4, since_6},
+    handover::Handover,
     ids::{Hash, IncarnationId, NodeId, Nonce},
     keying::Keying,
     lag::Starved,
@@ -82,6 +83,8 @@ pub enum ToRegistry {
     Object(Mark),
     /// At format 7, from a node that is turned away or fenced. The registry may have forgotten that view.
     Prove(Box<Proof>),
+    /// At format 7, for that member.
+    Handover(IncarnationId, Handover),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -232,6 +235,8 @@ pub enum ToNode {
     /// At format 6, after [`Self::Carried`], while the log stands still: the last block that a majority has stored,
     /// if that has no effects. A node that has its state goes on from it, though all who stored it may be gone.
     Idle(Box<Header>),
+    /// At format 7, from that member.
+    Handover(IncarnationId, Handover),
 }
 
 pub const FOLLOW_FOR: Duration = Duration::from_millis(1500);

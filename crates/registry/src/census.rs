@@ -125,7 +125,8 @@ impl Census {
 
     /// The members without whose word a registry that has started cold lets nothing be served.
     pub fn awaited(&self, state: &State) -> Vec<NodeId> {
-        match state.view.policy.excuses_absent {
+        // A sequencer shows that some leader has heard enough.
+        match state.view.policy.excuses_absent || state.sequencer.is_some() {
             true => Vec::new(),
             false => self.unheard(state),
         }
@@ -133,7 +134,9 @@ impl Census {
 
     /// Whether it goes on without some member only by the standing excuse.
     pub fn relies_on_the_excuse(&self, state: &State) -> bool {
-        state.view.policy.excuses_absent && !self.unheard(state).is_empty()
+        state.view.policy.excuses_absent
+            && state.sequencer.is_none()
+            && !self.unheard(state).is_empty()
     }
 
     /// For a status: those, or else the ones whose stored writes it waits for.
@@ -233,6 +236,10 @@ impl Seated {
     pub fn silence(&self, now: Duration) -> Duration {
         let reported = self.report.as_ref().map_or(self.since, |&(_, at)| at);
         now.saturating_sub(reported.max(self.acked_at.unwrap_or_default()))
+    }
+
+    pub fn is_live(&self, now: Duration) -> bool {
+        self.live_report(now).is_some()
     }
 
     pub fn live_report(&self, now: Duration) -> Option<&Report> {

@@ -152,6 +152,7 @@ impl Registry {
             ToRegistry::FetchCarriedAbove(height) => self.ask(from, true, Ask::Carried(height)),
             ToRegistry::Follow => _ = self.nodes.followers.insert(from, self.now() + FOLLOW_FOR),
             ToRegistry::Links(links) => self.links(from, links),
+            ToRegistry::Handover(to, message) => self.pass_on(from, to, message),
             ToRegistry::Anchor(anchor)
                 if anchor.term < self.state().term
                     || anchor.head.height <= self.state().stored() =>
@@ -216,6 +217,7 @@ impl Registry {
         if self.news.links.len() < MAX_SLOTS {
             self.news.links.push((from, links));
         }
+        self.offer_tail_of(from);
     }
 
     /// Answers each node's last report of its links, as soon as those of the others make a majority with it.

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{
+    branches::are_near,
     seats::{Seat, Seats},
     session::{Links, Reach},
     view::{SlotState, View},
@@ -39,6 +40,11 @@ impl Graph {
         self.stuck.contains_key(&seat)
     }
 
+    /// Whether the seat's present process has lately said so.
+    pub fn tells_of_no_tail(&self, seat: Seat) -> bool {
+        (self.stuck.get(&seat)).is_some_and(|(it, _)| !it.is_unchecked && it.tail_version.is_none())
+    }
+
     pub fn stuck_at(&self, seat: Seat) -> Option<Duration> {
         self.stuck_at.get(&seat).copied()
     }
@@ -67,7 +73,9 @@ impl Graph {
     pub fn review(&mut self, view: &View, now: Duration) {
         (self.stuck).retain(|&seat, (links, at)| {
             // Whoever has yet to see the present branch may object to it.
-            let is_current = links.epoch >= view.branches.since_epoch();
+            // And a replica that has yet to see it knows nothing of its roll call.
+            let is_current =
+                links.epoch >= view.branches.since_epoch() && are_near(links.epoch, view.epoch);
             now < *at + COUNTS_FOR && is_current && view.seated_since(seat, links.epoch)
         });
         // † A disk that is not yet checked may show the registry to be behind, which matters to reads.

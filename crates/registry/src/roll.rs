@@ -2,10 +2,12 @@
 //!
 //! Silence is not consent. A member that is off may be the only one whose disk did not go back.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kedge_core::{
-    format::Format,
     ids::{IncarnationId, NodeId},
     view::{Slot, SlotState, View},
 };
@@ -34,6 +36,10 @@ pub(crate) struct Roll {
     answers: BTreeMap<NodeId, (Answer, Log)>,
     /// When this replica first found that enough had answered.
     pub ended_at: Option<Duration>,
+    /// And that enough had opened their stores.
+    pub opened_at: Option<Duration>,
+    /// Those that have told of a tail at any time. Others may have taken it since, and be yet to say so.
+    holders: BTreeSet<NodeId>,
 }
 
 impl Roll {
@@ -42,7 +48,8 @@ impl Roll {
         let branch = view.branches.since_epoch();
         if std::mem::replace(&mut self.branch, branch) != branch {
             self.answers.clear();
-            self.ended_at = None;
+            self.holders.clear();
+            (self.ended_at, self.opened_at) = (None, None);
         }
     }
 
@@ -51,6 +58,12 @@ impl Roll {
         if (self.branch..=self.epoch).contains(&epoch) {
             let known = self.answers.entry(node).or_insert((answer, log));
             (known.0.unbroken, known.1) = (known.0.unbroken.or(answer.unbroken), log);
+            if let Log::Read {
+                tail_version: Some(_),
+            } = log
+            {
+                self.holders.insert(node);
+            }
         }
     }
 
@@ -62,9 +75,13 @@ impl Roll {
         self.answers.get(node).map_or(Log::Unread, |it| it.1)
     }
 
-    /// Whether those that have answered are most members, or most of those that stay.
-    pub fn has_quorum(&self, view: &View) -> bool {
-        let has_answered = |it: &Slot| self.answers.contains_key(&it.node);
+    pub fn has_no_tail(&self, node: &NodeId) -> bool {
+        self.log_of(node) == Log::Read { tail_version: None } && !self.holders.contains(node)
+    }
+
+    /// Whether those whose answer `counts` are most members, or most of those that stay.
+    pub fn has_quorum(&self, view: &View, counts: impl Fn(Log) -> bool) -> bool {
+        let has_answered = |it: &Slot| self.answers.get(&it.node).is_some_and(|it| counts(it.1));
         are_most(members(view), has_answered)
             || are_most(members(view).filter(|it| !it.leaving), has_answered)
     }
@@ -79,14 +96,13 @@ impl Roll {
         })
     }
 
-    /// After a cold start. A sequencer shows that some leader has heard enough.
+    /// After a cold start.
     pub fn unheard(
         &self,
         state: &State,
         has_no_say: impl Fn(&NodeId, &View) -> bool,
     ) -> Vec<NodeId> {
-        let is_due = state.is_open() && state.sequencer.is_none();
-        let Some(proven) = state.proven_view().filter(|_| is_due) else {
+        let Some(proven) = state.proven_view().filter(|_| state.is_open()) else {
             return Vec::new();
         };
         unheard(proven, &state.view, |node| {
@@ -129,7 +145,7 @@ pub(crate) fn unheard(
     view: &View,
     answer: impl Fn(&NodeId) -> Option<Answer>,
 ) -> Vec<NodeId> {
-    if has_majority_run_on(proven, &answer) || view.format < Format::V5 {
+    if has_majority_run_on(proven, &answer) {
         return Vec::new();
     }
     let members = (proven.slots.iter()).filter(|(_, it)| it.state == SlotState::Member);

@@ -99,9 +99,8 @@ impl Registry {
         (processes.iter().filter(is_hung).map(|it| it.peer.slot)).collect()
     }
 
-    /// False at a format that has no word for it.
     pub(crate) fn lacks_note(&self) -> bool {
-        !self.keeps_note && self.state().view.format >= kedge_core::format::Format::V5
+        !self.keeps_note
     }
 
     fn without_note(&self, processes: &[ProcessStatus]) -> Vec<u8> {

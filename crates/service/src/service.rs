@@ -156,6 +156,7 @@ impl Service {
         // † A node that serves through its peers does not stand in for one of them.
         self.plain_refusal()
             .or(own.filter(|_| !self.gate.is_spare()))
+            .or((!self.gate.do_writes_commit()).then_some(Refusal::NoMajority))
     }
 
     pub fn begin_draining(&self) {

@@ -9,16 +9,12 @@ use crate::{
     progress::PATIENCE,
     regressions::cluster,
     violation::Checked,
-    world::{Ending, MachineId, World},
+    world::{MachineId, World},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
 
 impl World {
-    fn cut_power(&mut self, machines: impl IntoIterator<Item = MachineId>) {
-        (machines.into_iter()).for_each(|it| self.end_all(it, Ending::PowerLoss));
-    }
-
     fn boot_all(&mut self, machines: impl IntoIterator<Item = MachineId>) {
         machines.into_iter().for_each(|it| _ = self.boot(it));
     }

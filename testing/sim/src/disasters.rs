@@ -11,6 +11,7 @@ use rand::{
 };
 
 use crate::{
+    cold_starts::Outage,
     faults::{Fault, Nemesis},
     progress::PATIENCE,
     violation::Checked,
@@ -24,14 +25,16 @@ pub(crate) enum Disaster {
     MostNodesLost,
     NeedlessRecovery,
     RevokedInTheDark,
+    PowerCutUnderWrites,
 }
 
-pub(crate) const DISASTERS: [Disaster; 5] = [
+pub(crate) const DISASTERS: [Disaster; 6] = [
     Disaster::NodesRolledBack,
     Disaster::RegistryRolledBack,
     Disaster::MostNodesLost,
     Disaster::NeedlessRecovery,
     Disaster::RevokedInTheDark,
+    Disaster::PowerCutUnderWrites,
 ];
 
 impl Disaster {
@@ -44,6 +47,7 @@ impl Disaster {
                 recover(world, nemesis, are_empty)
             }
             Self::RevokedInTheDark => revoke_in_the_dark(world, nemesis),
+            Self::PowerCutUnderWrites => Outage::draw(world).strike(world),
             Self::NeedlessRecovery => recover(world, nemesis, false),
         }
     }

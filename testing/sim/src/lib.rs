@@ -9,6 +9,7 @@
 mod absent;
 mod admin;
 mod clients;
+mod cold_starts;
 #[cfg(test)]
 mod cuts;
 mod disasters;

@@ -112,6 +112,7 @@ impl Node {
             }
             ToNode::Reach(reach) => self.on_reach(reach),
             ToNode::Carried(blocks) => self.on_carried(&blocks),
+            ToNode::Handover(from, message) => self.on_handover(slot, from, message),
             ToNode::Idle(header) => self.on_idle(&header),
             ToNode::Fence { attempt } => self.on_fence(attempt, slot),
             ToNode::Unfence { attempt } => {

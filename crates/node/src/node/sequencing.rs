@@ -2,9 +2,11 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use kedge_core::{ids::IncarnationId, seats::Seats, session::ToRegistry};
+use kedge_core::{
+    format::Format, ids::IncarnationId, log::Block, seats::Seats, session::ToRegistry,
+};
 
-use super::{Node, role::Role};
+use super::{Node, handover::Taking, role::Role};
 use crate::{
     Output,
     join::secret::Secret,
@@ -12,7 +14,7 @@ use crate::{
     write::{
         ledger::Ledger,
         sequencer::{Facts, Sequencer},
-        tail::Tail,
+        tail::{self, Tail},
     },
 };
 
@@ -31,6 +33,9 @@ pub(super) struct Succession {
     pub predecessor: Option<IncarnationId>,
     next_resignation: Duration,
     pub next_fetch: Duration,
+    /// The last term for whose sequencer it has copied its own tail.
+    copied_term: u64,
+    pub taking: Option<Taking>,
 }
 
 pub(super) struct Stop {
@@ -75,6 +80,7 @@ impl Node {
 
     pub(super) fn sequence(&mut self) {
         let stamp = self.knowledge.stamp;
+        self.copy_the_tail();
         if stamp.sequencer != Some(self.cx.me) || stamp.term < self.relay.term() {
             return;
         }
@@ -183,13 +189,47 @@ impl Node {
             self.tuning.heavy_rate,
             &self.cx,
         ));
-        sequencer.begin_with(self.tail().in_term(stamp.term, self.cx.view.epoch));
+        sequencer.begin_with(self.first_blocks(stamp.term));
         self.role = Role::Sequencer(sequencer);
     }
 
     pub(super) fn tail(&self) -> Tail {
+        // † Release 0.6.0 lets reads begin without some members' word. Once they have, no tail may apply.
+        let is_void = self.cx.view.format < Format::V7 && self.reaching.has_reached();
         let of = |it: &Ledger| Tail::of(&it.store, &self.cx.view, &self.knowledge.stamp);
-        self.disk.ledger().map(of).unwrap_or_default()
+        (self.disk.ledger().filter(|_| !is_void).map(of)).unwrap_or_default()
+    }
+
+    /// Those that propose its tail again, if it has one.
+    fn first_blocks(&mut self, term: u64) -> Vec<Block> {
+        let (tail, view) = (self.tail(), &self.cx.view);
+        match self.disk.ledger_mut() {
+            Some(ledger) if view.format >= Format::V7 => {
+                let last = tail.copy_into(ledger, view);
+                Vec::from_iter(last.map(|it| tail::cap(&it, term, view.epoch)))
+            }
+            Some(ledger) => tail.in_term(term, view.epoch, &ledger.store),
+            None => Vec::new(),
+        }
+    }
+
+    /// Once a sequencer's block shows a gap, and not before: a recovery would take copies for a later term's writes.
+    fn copy_the_tail(&mut self) {
+        let stamp = self.knowledge.stamp;
+        let has_gap = |it: &Ledger| it.applied() == stamp.head && it.has_gap();
+        if self.succession.copied_term < stamp.term
+            && self.relay.term() == stamp.term
+            && self.cx.view.format >= Format::V7
+            && self.cx.view.branches.on_probation(stamp.stored).is_some()
+            && self.may_vote()
+            && self.disk.ledger().is_some_and(has_gap)
+        {
+            let tail = self.tail();
+            if let Some(ledger) = self.disk.checked_mut() {
+                self.succession.copied_term = stamp.term;
+                tail.copy_into(ledger, &self.cx.view);
+            }
+        }
     }
 
     fn go_on_from_the_tail(&mut self) {

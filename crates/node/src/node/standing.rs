@@ -78,7 +78,11 @@ impl Published {
 impl Node {
     pub(super) fn publish(&mut self) {
         let company = &mut self.published.company;
-        company.follow(&self.knowledge.stamp, self.knowledge.confirmed_at);
+        company.follow(
+            &self.knowledge.stamp,
+            self.knowledge.confirmed_at,
+            self.cx.now,
+        );
         let good_for = company.good_for(self.cx.now);
         let (derive_refusal, refusal, may_borrow) = self.refusals();
         let good_for_ms = good_for
@@ -163,6 +167,17 @@ impl Node {
         // After the view that came with it, which may bar a client whose allowance this renews.
         (self.cx.gate.answered_round).store(self.rounds.answered(), SeqCst);
         self.review_spare();
+        self.review_commits();
+    }
+
+    fn review_commits(&self) {
+        let (gate, stored) = (&self.cx.gate, self.knowledge.stamp.stored);
+        // † Otherwise a rolling restart goes on, and a probe shows nothing, while no write can commit.
+        let commits = self.published.company.does_log_move(self.cx.now)
+            && self.cx.view.branches.on_probation(stored).is_none();
+        if commits != gate.do_writes_commit() {
+            gate.do_writes_commit.store(commits, SeqCst);
+        }
     }
 
     fn overdue_apps(&self, store: &Store) -> Vec<AppId> {

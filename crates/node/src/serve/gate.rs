@@ -70,6 +70,7 @@ pub struct Gate {
     pub(crate) is_starved: AtomicBool,
     pub(crate) is_behind: AtomicBool,
     pub(crate) is_spare: AtomicBool,
+    pub(crate) do_writes_commit: AtomicBool,
     pub(crate) is_verdict_wanted: AtomicBool,
     pub(crate) audit_keys: ArcSwap<Vec<AuditKey>>,
     past_blocks: Mutex<Option<PastBlocks>>,
@@ -260,6 +261,7 @@ impl Gate {
             is_cut_off: AtomicBool::new(false),
             is_behind: AtomicBool::new(false),
             is_spare: AtomicBool::new(false),
+            do_writes_commit: AtomicBool::new(false),
             is_verdict_wanted: AtomicBool::new(false),
             audit_keys: ArcSwap::default(),
             past_blocks: Mutex::default(),
@@ -365,6 +367,11 @@ impl Gate {
     /// Whether this is a joiner for which the cluster can spare a member, although it has yet to get the data.
     pub fn is_spare(&self) -> bool {
         self.is_spare.load(SeqCst)
+    }
+
+    /// Whether a majority has lately stored a block. A node may serve reads and keys without that.
+    pub fn do_writes_commit(&self) -> bool {
+        self.do_writes_commit.load(SeqCst)
     }
 
     pub(crate) fn note_borrowed(&self, version: u64) {

@@ -2,13 +2,20 @@
 //!
 //! They may have been in flight when it stopped, or it may have anchored them and gone back since. Nothing tells
 //! which, and either way their writes may apply. So its first sequencer proposes them again, before any other.
+//!
+//! From format 7 it first *copies* them into the branch's first term, which no sequencer gets. Every node makes the
+//! same copies, so those that have the blocks need none sent. The others fetch them, and keep what has landed however
+//! many terms that takes. The sequencer's own first block is an empty one on top, whose anchor covers them all.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use kedge_core::{
     audit::WriteRecord,
     branches::are_near,
-    format::Format,
+    ids::Hash,
     log::{Block, ERA_SHIFT, Header, Key, Space},
     session::{MAX_LIFETIME_LAG_MS, Stamp},
     timing::MAX_SEQUENCER_SLOW_FOR,
@@ -17,26 +24,27 @@ use kedge_core::{
 };
 use kedge_store::Store;
 
+use crate::write::ledger::Ledger;
+
 /// One chain from the head, lowest first, whose last block has effects.
 #[derive(Default)]
 pub(crate) struct Tail(Vec<Block>);
 
 impl Tail {
     pub fn of(store: &Store, view: &View, stamp: &Stamp) -> Self {
-        // Until format 6 the registry lets nodes read meanwhile, and they may see a lifetime end that these blocks renew.
-        let first = view.branches.on_probation(stamp.stored);
-        let Some(first) = first.filter(|_| view.format >= Format::V6) else {
+        let Some(first) = view.branches.on_probation(stamp.stored) else {
             return Self::default();
         };
+        let starts = || view.branches.0.iter().filter(|it| it.epoch >= first.epoch);
+        let is_copy = |block: &Header| starts().any(|it| it.term == block.term);
         // The cold start that ended a block's term, unless the registry saw that end.
         let cut_short_by = |block: &Header| {
-            let mut starts = view.branches.0.iter().filter(|it| it.epoch >= first.epoch);
-            let start = starts.rfind(|it| it.after.term <= block.term)?;
+            let start = starts().rfind(|it| it.after.term <= block.term)?;
             (!are_near(start.term, block.term)).then_some(start)
         };
         let mut stored = store.stored_headers();
         // † A term that the registry saw end anchored nothing more, and revocations have relied on that.
-        stored.retain(|it| cut_short_by(it).is_some());
+        stored.retain(|it| cut_short_by(it).is_some() || is_copy(it));
         stored.retain(|it| it.version >> ERA_SHIFT <= view.era.into());
         stored.sort_by_key(|it| it.height);
         let mut joined = BTreeMap::new();
@@ -46,9 +54,9 @@ impl Tail {
                 joined.extend(store.block(&hash).map(|block| (hash, block)));
             }
         }
-        // By version, since a later term may have proposed only a part of it again.
+        // By version, since a later term may have only a part of it. A handover must not change over to the copies.
         let written = joined.values().filter(|it| it.entries().len() > 0);
-        let last = written.max_by_key(|it| it.header().version);
+        let last = written.max_by_key(|it| (it.header().version, Reverse(it.header().term)));
         let chain = std::iter::successors(last, |it| joined.get(&it.header().parent));
         let mut chain = Vec::from_iter(chain.cloned());
         chain.reverse();
@@ -68,8 +76,26 @@ impl Tail {
         self.0.last().map(|it| it.header().version)
     }
 
+    /// The default, if it is empty.
+    pub fn last_hash(&self) -> Hash {
+        self.0.last().map(|it| it.head().hash).unwrap_or_default()
+    }
+
+    /// The next blocks after that one, or else its first, until they reach `bytes`.
+    pub fn after(&self, hash: Hash, bytes: usize) -> &[Block] {
+        let known = self.0.iter().position(|it| it.head().hash == hash);
+        let rest = &self.0[known.map_or(0, |it| it + 1)..];
+        let mut taken = 0;
+        let fits = |it: &&Block| {
+            let before = taken;
+            taken += it.bytes().len();
+            before < bytes
+        };
+        &rest[..rest.iter().take_while(fits).count()]
+    }
+
     /// The same writes, with their versions and receipts, in blocks of this term.
-    pub fn in_term(self, term: u64, floor: u64) -> Vec<Block> {
+    pub fn in_term(self, term: u64, floor: u64, store: &Store) -> Vec<Block> {
         let mut blocks = Vec::<Block>::new();
         for old in self.0 {
             let header = Header {
@@ -80,12 +106,36 @@ impl Tail {
                 floor,
                 ..old.header().clone()
             };
-            let body = &old.bytes()[old.listing()[0].len()..];
-            let bytes = [&wire::encode(&header)[..], body].concat();
-            blocks.push(Block::decode(bytes.into()).expect("its body has been decoded before"));
+            let make = || {
+                let body = &old.bytes()[old.listing()[0].len()..];
+                let bytes = [&wire::encode(&header)[..], body].concat();
+                Block::decode(bytes.into()).expect("its body has been decoded before")
+            };
+            blocks.push(store.block(&header.head().hash).unwrap_or_else(make));
         }
         blocks
     }
+
+    /// Gives the ledger its copies, and returns the last. Each new term takes them from there, but not from the store.
+    pub fn copy_into(self, ledger: &mut Ledger, view: &View) -> Option<Block> {
+        let branch = view.branches.last()?;
+        // † With anything of the present term or view in them, each term would start from nothing.
+        let copies = self.in_term(branch.term, branch.epoch, &ledger.store);
+        copies.iter().for_each(|it| ledger.add(it.clone()));
+        copies.last().cloned()
+    }
+}
+
+/// The empty block with which a sequencer takes up the copies.
+pub(crate) fn cap(last: &Block, term: u64, floor: u64) -> Block {
+    let header = Header {
+        height: last.head().height + 1,
+        parent: last.head().hash,
+        term,
+        floor,
+        ..last.header().clone()
+    };
+    Block::new(header, Vec::new(), Vec::new())
 }
 
 /// † Whether the registry would no longer have anchored it when it stopped, so that reads may have relied on that.

@@ -1,10 +1,15 @@
 //! After a cold start: which members have stored writes above the head, and so must make the first blocks.
 //!
 //! A registry that went back has forgotten that it anchored those, and a member that never heard of that can't object.
+//! So no time-out gives a member up. Only arithmetic does, or the admins' signature.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use kedge_core::{ids::NodeId, status::Refusal};
+use kedge_core::{
+    format::Format,
+    ids::{IncarnationId, NodeId},
+    status::Refusal,
+};
 
 use super::{Census, Seated};
 use crate::{
@@ -12,147 +17,166 @@ use crate::{
     state::State,
 };
 
-/// For an excused member to read its disk, and to have a whole state. `status` names any other after this long.
-const PATIENCE: Duration = Duration::from_secs(15);
+/// The standing excuse covers every member. One that runs still gets this long, once most have opened their stores.
+const COURTESY: Duration = Duration::from_secs(15);
+/// A holder that can lead has usually anchored its tail by then.
+const HANDS_OVER_AFTER: Duration = Duration::from_secs(2);
+/// Until then `status` names only members that are off.
+const NAMED_AFTER: Duration = Duration::from_secs(3);
+/// For a member that has yet to tell.
+const ANY_VERSION: u64 = u64::MAX;
 
-pub(crate) enum Tails {
-    /// Some member has yet to tell.
-    Unknown,
-    /// The highest version of each running member that has any.
-    Known(Vec<(u64, NodeId)>),
-}
+/// The highest version that each awaited member may have stored. `None` until the roll call has ended.
+pub(crate) struct Tails(Option<Vec<(u64, NodeId)>>);
 
 impl Tails {
     /// Whether no member may have stored later writes than this one.
     pub fn lets_lead(&self, node: &NodeId) -> bool {
-        let Self::Known(all) = self else {
-            return false;
-        };
-        let own = all.iter().find(|it| it.1 == *node).map(|it| it.0);
-        own >= all.iter().map(|it| it.0).max()
+        match self.latest() {
+            Some(version) => version != ANY_VERSION && self.holders().any(|it| it == *node),
+            None => self.0.is_some(),
+        }
+    }
+
+    fn latest(&self) -> Option<u64> {
+        self.0.iter().flatten().map(|it| it.0).max()
+    }
+
+    fn holders(&self) -> impl Iterator<Item = NodeId> {
+        let latest = self.latest();
+        (self.0.iter().flatten()).filter_map(move |it| (Some(it.0) == latest).then_some(it.1))
     }
 }
 
 impl Census {
     pub fn review_roll(&mut self, state: &State, now: Duration) {
+        if !state.is_on_probation() {
+            return;
+        }
+        let view = &state.view;
         if self.roll.ended_at.is_none()
-            && state.is_on_probation()
-            && self.roll.has_quorum(&state.view)
+            && self.roll.has_quorum(view, |_| true)
             && self.awaited(state).is_empty()
         {
             self.roll.ended_at = Some(now);
         }
-    }
-
-    /// Whether nodes may read before a block is anchored. A member that is yet to answer may still bring a tail.
-    pub fn lets_read(&self, state: &State) -> bool {
-        !state.may_have_tails()
-            || self
-                .possible_holders(state)
-                .is_subset(&state.descent.passed_over)
-    }
-
-    /// The members that reads have waited for long enough, unless one is known to have a tail.
-    pub fn to_pass_over(&self, state: &State, now: Duration) -> Option<BTreeSet<NodeId>> {
-        if self.lets_read(state)
-            || now < self.roll.ended_at? + PATIENCE
-            || self.owed(state).next().is_some()
-        {
-            return None;
+        if self.roll.opened_at.is_none() && self.roll.has_quorum(view, |it| it != Log::Unread) {
+            self.roll.opened_at = Some(now);
         }
-        let has_no_claim = |it: &NodeId| {
-            self.roll.log_of(it) == Log::Unread || state.descent.passed_over.contains(it)
-        };
-        Some(self.possible_holders(state)).filter(|all| all.iter().all(has_no_claim))
     }
 
-    /// † The members that have answered, and may have an acknowledged write above the head. Only admins give one up.
-    fn owed<'a>(&'a self, state: &'a State) -> impl Iterator<Item = (u64, NodeId)> + 'a {
-        let is_due = state.may_have_tails() && !state.view.policy.excuses_absent;
-        let slots = members(&state.view).filter(move |it| is_due && !it.accepts_loss);
-        slots.map(|it| it.node).filter_map(|node| {
-            let version = match self.roll.log_of(&node) {
-                // A log that its disk can't give back is as lost as an emptied one.
-                Log::Unread if self.has_failed_disk(&node) => return None,
-                Log::Unread => u64::MAX,
-                Log::Read { tail_version } => tail_version?,
-            };
-            let is_moot = self.roll.disproves(state.proven_view()?, version)
-                || self.strangers.contains_key(&node)
-                || self.comes_too_late(state, &node);
-            (self.roll.has_answered(&node) && !is_moot).then_some((version, node))
-        })
+    /// Whether nodes may read before a block is anchored. Only that anchor ends the tail of a member that was given up,
+    /// or revoked. Until then it could come back and lead, and renew a secret that a read has found ended.
+    pub fn lets_read(&self, state: &State) -> bool {
+        let mut nodes = members(&state.view).map(|it| it.node);
+        !state.is_on_probation()
+            || nodes.all(|it| self.roll.has_no_tail(&it) || state.has_passed_over(&it))
     }
 
-    fn has_failed_disk(&self, node: &NodeId) -> bool {
-        let own = self.members().find(|it| it.1.slot.node == *node);
-        let report = own.and_then(|it| it.1.report.as_ref());
-        report.is_some_and(|it| matches!(it.0.refusal, Some(Refusal::Disk(_))))
-    }
-
-    /// Those of them that hold everything up.
-    pub fn overdue(&self, state: &State, now: Duration) -> Vec<NodeId> {
-        let is_late = (self.roll.ended_at).is_some_and(|at| now >= at + PATIENCE);
-        let last = self.owed(state).map(|it| it.0).max().filter(|_| is_late);
-        let owed = self.owed(state).filter(|it| Some(it.0) == last);
-        owed.map(|it| it.1).collect()
-    }
-
-    /// Whether it may have a tail that reads have gone on without.
-    pub fn comes_too_late(&self, state: &State, node: &NodeId) -> bool {
-        state.descent.passed_over.contains(node) && self.may_hold_a_tail(node)
-    }
-
-    fn may_hold_a_tail(&self, node: &NodeId) -> bool {
-        self.roll.log_of(node) != Log::Read { tail_version: None }
-    }
-
-    /// A revoked member too, since it can be restored.
-    fn possible_holders(&self, state: &State) -> BTreeSet<NodeId> {
-        let nodes = members(&state.view).map(|it| it.node);
-        nodes.filter(|it| self.may_hold_a_tail(it)).collect()
+    /// Whether it would lead with a tail that release 0.6.0 has let reads go on without. It drops that once it hears of them.
+    pub fn comes_too_late(&self, state: &State, member: &Seated) -> bool {
+        state.has_passed_over(&member.slot.node) && !self.graph.tells_of_no_tail(member.seat)
     }
 
     pub fn tails(&self, state: &State, now: Duration) -> Tails {
-        let Some(proven) = state.proven_view().filter(|_| state.may_have_tails()) else {
-            return Tails::Known(Vec::new());
+        let Some(proven) = state.proven_view() else {
+            return Tails(Some(Vec::new()));
         };
-        let Some(is_patient) = self.roll.ended_at.map(|at| now < at + PATIENCE) else {
-            return Tails::Unknown;
-        };
-        let mut all = Vec::from_iter(self.owed(state));
-        if all.iter().any(|it| it.0 == u64::MAX) {
-            return Tails::Unknown;
-        }
-        for (_, member) in self.members().filter(|it| may_come_to_store(it.1, now)) {
-            let is_whole = member
-                .live_report(now)
-                .is_some_and(|it| it.height.is_some());
-            match self.roll.log_of(&member.slot.node) {
-                _ if self.comes_too_late(state, &member.slot.node) => {}
-                Log::Unread if is_patient && !self.roll.disproves(proven, u64::MAX) => {
-                    return Tails::Unknown;
-                }
-                // One that is only cut off from its peers is waited for, however long that takes.
-                Log::Read {
-                    tail_version: Some(version),
-                } if (is_patient || is_whole) && !self.roll.disproves(proven, version) => {
-                    all.push((version, member.slot.node))
-                }
-                _ => {}
-            }
-        }
-        Tails::Known(all)
+        // † Whatever another leader has heard, this one does not know what those have stored.
+        let unheard = self.unheard(state);
+        let owed = members(&state.view).filter_map(|slot| {
+            let node = slot.node;
+            let version = match self.roll.log_of(&node) {
+                Log::Unread => ANY_VERSION,
+                Log::Read { tail_version } => tail_version?,
+            };
+            let is_moot = self.roll.disproves(proven, version)
+                || self.strangers.contains_key(&node)
+                || state.has_passed_over(&node)
+                || (version == ANY_VERSION && self.has_lost_its_log(&node));
+            // † However long it takes, and whether or not it still runs.
+            let is_awaited = match state.view.policy.excuses_absent {
+                true => self.deserves_courtesy(&node, version, now),
+                false => self.roll.has_answered(&node) || unheard.contains(&node),
+            };
+            (is_awaited && !is_moot && !slot.accepts_loss).then_some((version, node))
+        });
+        Tails(self.roll.ended_at.map(|_| owed.collect()))
     }
-}
 
-fn may_come_to_store(member: &Seated, now: Duration) -> bool {
-    let is_out = |it: &Refusal| {
-        it.is_stranger()
-            || matches!(
-                it,
-                Refusal::Disk(_) | Refusal::Stopping | Refusal::AwaitingSecret
-            )
-    };
-    (member.live_report(now)).is_some_and(|it| !it.refusal.as_ref().is_some_and(is_out))
+    /// By its own word, which is as good as that of an emptied disk.
+    fn has_lost_its_log(&self, node: &NodeId) -> bool {
+        let report = self.member(node).and_then(|it| it.report.as_ref());
+        self.roll.has_answered(node)
+            && report.is_some_and(|it| matches!(it.0.refusal, Some(Refusal::Disk(_))))
+    }
+
+    fn deserves_courtesy(&self, node: &NodeId, version: u64, now: Duration) -> bool {
+        let is_out = |it: &Refusal| {
+            it.is_stranger()
+                || matches!(
+                    it,
+                    Refusal::Disk(_) | Refusal::Stopping | Refusal::AwaitingSecret
+                )
+        };
+        let is_early = (self.roll.opened_at).is_none_or(|at| now < at + COURTESY);
+        let report = self.member(node).and_then(|it| it.live_report(now));
+        report.is_some_and(|it| {
+            let has_told = version != ANY_VERSION && it.height.is_some();
+            (is_early || has_told) && !it.refusal.as_ref().is_some_and(is_out)
+        })
+    }
+
+    /// The member that is to get the holder's tail through the registry, among those that this replica `reaches`.
+    /// They take turns until one can lead with it, so no fault of the holder or of its links stops them.
+    pub fn taker_for(
+        &self,
+        holder: &IncarnationId,
+        state: &State,
+        now: Duration,
+        reaches: impl Fn(&IncarnationId) -> bool,
+    ) -> Option<IncarnationId> {
+        let is_late = (self.roll.opened_at).is_some_and(|at| now >= at + HANDS_OVER_AFTER);
+        if !is_late || !state.is_on_probation() || state.view.format < Format::V7 {
+            return None;
+        }
+        let tails = self.tails(state, now);
+        let runs = |it: &NodeId| self.member(it).is_some_and(|it| it.is_live(now));
+        if tails.holders().find(runs)? != self.seated.get(holder)?.slot.node {
+            return None;
+        }
+        let is_linked = |it: &Seated| self.graph.majority().map(|all| all.contains(it.seat));
+        let takers = self.lacking(&tails, now).filter(|it| reaches(it.0));
+        let best = takers.max_by_key(|(_, it)| (is_linked(it), it.seat));
+        best.map(|it| *it.0)
+    }
+
+    /// The members that could store the latest tail, and have only a part of it or none.
+    fn lacking(
+        &self,
+        tails: &Tails,
+        now: Duration,
+    ) -> impl Iterator<Item = (&IncarnationId, &Seated)> {
+        let latest = tails.latest().filter(|&it| it != ANY_VERSION);
+        self.members().filter(move |(_, it)| {
+            let log = self.roll.log_of(&it.slot.node);
+            it.is_storing(now) && matches!(log, Log::Read { tail_version } if tail_version < latest)
+        })
+    }
+
+    /// The members whose stores or stored writes hold everything up.
+    pub fn overdue(&self, state: &State, now: Duration) -> Vec<NodeId> {
+        let tails = self.tails(state, now);
+        let is_late = (self.roll.ended_at).is_some_and(|at| now >= at + NAMED_AFTER);
+        let is_off = |it: &NodeId| !self.member(it).is_some_and(|it| it.is_live(now));
+        // Otherwise it is not their fault that nothing is anchored.
+        let is_needed = tails.latest() == Some(ANY_VERSION)
+            || (self.can_anchor(&state.view, now) && self.lacking(&tails, now).next().is_some());
+        let is_due = tails.holders().all(|it| is_off(&it)) || (is_late && is_needed);
+        tails.holders().filter(|_| is_due).collect()
+    }
+
+    fn member(&self, node: &NodeId) -> Option<&Seated> {
+        (self.members().map(|it| it.1)).find(|it| it.slot.node == *node)
+    }
 }

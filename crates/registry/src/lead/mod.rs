@@ -289,10 +289,6 @@ impl Leader {
         if cx.state().is_open() {
             // † A sequencer's first anchor would end the probation.
             if cx.census.awaited(cx.state()).is_empty() {
-                self.decide(cx, Lane::Term, |_, cx| {
-                    let members = cx.census.to_pass_over(cx.state(), cx.now)?;
-                    Some(Command::PassOver(cx.state().term, members))
-                });
                 self.decide(cx, Lane::Term, |it, cx| it.terms.review(cx, it.since));
             }
             self.decide(cx, Lane::Term, |it, cx| it.judging.review(cx));

@@ -58,7 +58,7 @@ pub(super) struct Terms {
 pub(super) fn after_lost_region(cx: &mut Context, is_linked: bool) -> Option<Command> {
     let (state, term) = (cx.state(), cx.state().term);
     // † This choice knows nothing of stored writes.
-    if state.may_have_tails() {
+    if state.is_on_probation() {
         return None;
     }
     let region = &cx.census.seated.get(&state.sequencer?)?.slot.region;
@@ -322,7 +322,7 @@ impl Terms {
         let has_longest_log = |it: &Seated| tails.lets_lead(&it.slot.node);
         let members = cx.census.members().filter(|it| has_longest_log(it.1));
         // † Reads have shown that its writes did not apply.
-        let members = members.filter(|it| !cx.census.comes_too_late(cx.state(), &it.1.slot.node));
+        let members = members.filter(|it| !cx.census.comes_too_late(cx.state(), it.1));
         let ranked = members.filter_map(|(&id, node)| {
             let report = node.live_report(cx.now)?;
             let height = report.height.filter(|_| node.is_storing(cx.now))?;

@@ -14,7 +14,7 @@ use kedge_core::{
     format::Format,
     foundings::Relation,
     ids::NodeId,
-    log::Head,
+    log::{Head, Header},
     session::Stamp,
     trust::AdminSet,
     view::View,
@@ -48,7 +48,7 @@ pub(crate) struct Descent {
     pub has_adopted: bool,
     /// What each remembers, and this history lacks. Only a recovery ends them.
     pub objections: BTreeMap<NodeId, Mark>,
-    /// On probation: the members without whose word reads have begun. What only they have stored must not apply.
+    /// See [`State::has_passed_over`].
     #[serde(with = "kedge_core::format::since_6")]
     pub passed_over: BTreeSet<NodeId>,
 }
@@ -93,9 +93,16 @@ impl State {
         self.descent.proven.is_some()
     }
 
-    /// Whether a sequencer would begin with the blocks that it has stored above the head.
-    pub fn may_have_tails(&self) -> bool {
-        self.is_on_probation() && self.view.format >= Format::V6
+    /// Whether a leader of release 0.6.0 has let reads begin without this member's word, on this probation. What it has
+    /// stored above the head must not apply. No later release does that, and no raise happens on probation.
+    pub fn has_passed_over(&self, node: &NodeId) -> bool {
+        self.descent.passed_over.contains(node)
+    }
+
+    /// Whether it did, and this block above the head is from before that cold start.
+    pub fn has_voided(&self, block: &Header) -> bool {
+        let first = self.view.branches.on_probation(self.stored());
+        !self.descent.passed_over.is_empty() && first.is_some_and(|it| block.term < it.term)
     }
 
     /// While on probation: the last view that the key nodes bore out.
@@ -182,7 +189,7 @@ impl State {
         }
     }
 
-    /// It ends the term, whose sequencer may be one of them.
+    /// Only release 0.6.0 proposes it. It ends the term, whose sequencer may be one of them.
     pub(super) fn pass_over(&mut self, term: u64, members: BTreeSet<NodeId>) {
         if term == self.term && self.is_on_probation() {
             self.descent.passed_over = members;

@@ -1,6 +1,10 @@
 //! Who must be heard after a cold start, and in a recovery.
 
-use kedge_core::{format::Format, ids::NodeId, session::ToNode};
+use kedge_core::{
+    format::Format,
+    ids::NodeId,
+    session::{Links, ToNode, ToRegistry},
+};
 use kedge_registry::admin::{Action, Answer, Logbook, Revocation};
 
 use crate::{
@@ -251,29 +255,111 @@ fn has_read(world: &World) -> Option<bool> {
     reads.max()
 }
 
+/// Each could come back with a tail, and lead with it.
 #[test]
-fn a_member_that_reads_went_on_without_leads_only_if_it_has_no_stored_write() {
-    for (tail_version, restarts) in [(Some(7), false), (Some(7), true), (None, false)] {
+fn no_read_goes_ahead_of_the_first_anchor_without_a_members_word() {
+    for how in ["standing excuse", "accepted loss", "revoked"] {
         let mut world = World::serving(3);
-        world.excuse_the_absent();
+        let node = world.nodes[2].id();
         write_up_to(&mut world, 10);
-        world.script(0..3, |it| (it.reaches_all, it.anchors) = (true, false));
-        world.script(0..2, |it| it.disk_fails = true);
-        world.script([2], |it| it.tail_version = tail_version);
-        power_cut(&mut world, 2);
-        assert_eq!(has_read(&world), Some(false));
-        world.until(20_000, |it| has_read(it) == Some(true));
-        match restarts {
-            true => power_cut(&mut world, 3),
-            false => drop(world.reboot(2)),
+        match how {
+            "standing excuse" => world.excuse_the_absent(),
+            "revoked" => world.must(Action::Revoke(Revocation::Node(node))),
+            _ => {}
         }
-        world.run(5000);
-        assert_eq!(world.sequencer() == Some(2), tail_version.is_none());
-        world.script(0..3, |it| (it.disk_fails, it.anchors) = (false, true));
+        world.run(1000);
+        world.script(0..3, |it| {
+            (it.reaches_all, it.disk_fails, it.anchors) = (true, true, false)
+        });
+        power_cut(&mut world, 2);
+        if how == "accepted loss" {
+            world.must(Action::RemoveWithLoss(vec![node]));
+        }
+        world.run(60_000);
+        assert_eq!(has_read(&world), Some(false), "{how}");
+        world.script(0..2, |it| (it.disk_fails, it.anchors) = (false, true));
         world.await_anchors(5000);
-        world.script(0..2, |it| it.anchors = false);
-        world.until(30_000, |it| it.sequencer() == Some(2));
     }
+}
+
+/// Another member may have taken that tail, and be yet to say so.
+#[test]
+fn no_read_goes_ahead_of_the_first_anchor_once_a_tail_was_told_of() {
+    let mut world = World::serving(3);
+    write_up_to(&mut world, 10);
+    world.script(0..3, |it| {
+        (it.reaches_all, it.disk_fails, it.anchors) = (true, true, false)
+    });
+    world.script([2], |it| it.tail_version = Some(7));
+    power_cut(&mut world, 3);
+    world.script([2], |it| it.tail_version = None);
+    world.run(5000);
+    assert_eq!(has_read(&world), Some(false));
+}
+
+#[test]
+fn stores_that_all_open_slowly_are_waited_for_and_named() {
+    for is_excused in [false, true] {
+        let mut world = World::serving(3);
+        if is_excused {
+            world.excuse_the_absent();
+        }
+        world.script(0..3, |it| (it.tail_version, it.opens) = (Some(7), false));
+        world.script([2], |it| it.tail_version = Some(8));
+        power_cut(&mut world, 3);
+        world.run(60_000);
+        assert_eq!(world.ask_status().awaited().len(), 3);
+        world.script(0..2, |it| it.opens = true);
+        waits_for(&mut world, 2);
+        world.script([2], |it| it.opens = true);
+        world.until(3000, |it| it.sequencer().is_some());
+        assert_eq!(world.sequencer(), Some(2));
+        world.await_anchors(3000);
+    }
+}
+
+#[test]
+fn a_member_that_stops_again_before_its_store_opens_is_waited_for() {
+    let mut world = World::serving(3);
+    world.script([2], |it| it.opens = false);
+    power_cut(&mut world, 3);
+    world.stop_nodes([2]);
+    world.run(60_000);
+    waits_for(&mut world, 2);
+    world.script([2], |it| it.opens = true);
+    world.reboot(2);
+    world.await_anchors(3000);
+}
+
+/// The scripted nodes answer the roll call only while there is no sequencer, and real ones while it anchors nothing.
+fn tell_of_tail(world: &mut World, node: usize, tail_version: Option<u64>) {
+    let links = Links {
+        id: 0,
+        epoch: world.view().epoch,
+        answered: Default::default(),
+        is_unchecked: false,
+        was_paused: false,
+        tail_version,
+    };
+    world.send(node, ToRegistry::Links(links));
+}
+
+#[test]
+fn a_leader_that_never_heard_the_holder_waits_for_it_too() {
+    let mut world = World::serving(3);
+    world.script([2], |it| (it.tail_version, it.anchors) = (Some(7), false));
+    power_cut(&mut world, 3);
+    let head = world.stamp().head;
+    world.stop_nodes([2]);
+    for slot in 0..world.replicas.len() {
+        world.kill_replica(slot);
+        world.start_replica(slot);
+        world.run(5000);
+    }
+    (0..2).for_each(|node| tell_of_tail(&mut world, node, None));
+    world.run(20_000);
+    assert_eq!(world.stamp().head, head);
+    assert_eq!(world.ask_status().awaited(), [world.nodes[2].id()]);
 }
 
 #[test]
@@ -297,7 +383,7 @@ fn a_new_leader_leaves_the_term_with_the_member_that_has_a_stored_write() {
 }
 
 #[test]
-fn a_member_with_a_stored_write_that_cannot_anchor_is_passed_over_only_if_the_rest_have_run_on() {
+fn a_member_with_a_stored_write_that_cannot_anchor_is_given_up_only_if_the_rest_have_run_on() {
     for have_run_on in [false, true] {
         let mut world = World::serving(3);
         world.script([2], |it| (it.tail_version, it.anchors) = (Some(7), false));
@@ -361,4 +447,37 @@ fn known_issue_an_abandoned_removal_holds_up_a_plain_recovery() {
     assert!(recovers_after_abandoning_the_removal_of(&[]));
     let is_done = recovers_after_abandoning_the_removal_of(&[0, 1]);
     assert!(is_done, "it needs --accept-loss");
+}
+
+#[test]
+fn a_tail_that_is_not_anchored_is_offered_to_another_member_from_format_7() {
+    for format in [Format::V6, Format::V7] {
+        let mut world = World::at_format(5, format).with_members(3);
+        world.script([2], |it| (it.tail_version, it.anchors) = (Some(7), false));
+        power_cut(&mut world, 3);
+        let (holder, home) = (world.nodes[2].boot.id, world.nodes[2].boot.home);
+        (0..2).for_each(|node| world.nodes[node].boot.move_to(home));
+        world.run(2000);
+        tell_of_tail(&mut world, 2, Some(7));
+        world.run(100);
+        let heard = world.nodes.iter().flat_map(|it| &it.boot.heard);
+        let offers = heard.filter(|it| matches!(it, ToNode::Handover(from, _) if *from == holder));
+        assert_eq!(offers.count() > 0, format == Format::V7);
+        assert_eq!(world.ask_status().awaited(), [world.nodes[2].id()]);
+    }
+}
+
+/// See docs/known-issues.md.
+#[test]
+#[should_panic(expected = "reads wait for an anchor")]
+fn known_issue_full_disks_and_an_absent_member_stop_reads() {
+    let mut world = World::serving(3);
+    world.excuse_the_absent();
+    write_up_to(&mut world, 10);
+    world.script(0..3, |it| {
+        (it.reaches_all, it.disk_fails, it.anchors) = (true, true, false)
+    });
+    power_cut(&mut world, 2);
+    world.run(60_000);
+    assert!(has_read(&world) == Some(true), "reads wait for an anchor");
 }

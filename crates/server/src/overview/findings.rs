@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_core::{
-    format::Format,
     policy::{Fate, ReleaseState},
     status::{Refusal, Report},
     view::SlotState,
@@ -429,7 +428,7 @@ fn of_nodes(status: &Status, nodes: &[Node]) -> Vec<Finding> {
 fn of_issuers(status: &Status) -> Option<Finding> {
     let view = &status.view;
     let has_issuer = view.slots.values().any(|it| it.issuer.is_some());
-    (has_issuer && view.format >= Format::V5 && view.drop_floor().is_none()).then(|| {
+    (has_issuer && view.drop_floor().is_none()).then(|| {
         finding(
             Health::Safe,
             "an issuer's nodes that die count against the majority and its cap until they are removed",

@@ -1,6 +1,7 @@
 //! The members that a restarted cluster waits for.
 
 use kedge_core::{
+    ids::NodeId,
     status::{Refusal, Report},
     view::SlotState,
 };
@@ -10,6 +11,7 @@ use super::finding::{Finding, Health, finding, some_of};
 
 pub(super) fn of_awaited(status: &Status) -> Option<Finding> {
     let (step, awaited) = (status.roll_call()?, status.awaited());
+    let runs = |node: &NodeId| status.nodes.iter().any(|it| it.node == *node && it.live);
     let problem = format!(
         "the cluster has restarted, and waits for {}, which may be the only one to remember the last writes",
         some_of(&awaited)
@@ -19,8 +21,34 @@ pub(super) fn of_awaited(status: &Status) -> Option<Finding> {
         let may_stay = it.state == SlotState::Member && !it.leaving && !status.view.is_banned(it);
         may_stay && !awaited.contains(&it.node)
     });
+    if awaited.iter().all(runs) {
+        return Some(finding(
+            Health::Down,
+            problem,
+            step_while_they_run(status, &awaited, would_one_stay),
+        ));
+    }
     let step = format!("{step}{}", way_past_a_removal(status));
     would_one_stay.then(|| finding(Health::Down, problem, step))
+}
+
+/// Their stores are still opening, or their stored writes are on their way.
+fn step_while_they_run(status: &Status, awaited: &[NodeId], may_go: bool) -> String {
+    let nodes = status.nodes.iter().filter(|it| awaited.contains(&it.node));
+    let mut refusals = nodes.filter_map(|it| it.report.as_ref()?.refusal.as_ref());
+    let wait = match refusals.find(|it| matches!(it, Refusal::Opening | Refusal::Disk(_))) {
+        Some(_) => "wait until each has opened its store, or mend a disk that hangs or fails",
+        None => {
+            "wait until each has answered and handed its stored writes over, or mend its links to the other key nodes"
+        }
+    };
+    let ids = String::from_iter(awaited.iter().map(|it| format!(" {it:.12}")));
+    match may_go {
+        true => format!(
+            "{wait}; only if that fails, give up whatever only they have with `kedge node remove --accept-loss{ids}`"
+        ),
+        false => wait.into(),
+    }
 }
 
 /// More advice, if no node has caught up since a cold start. A removal then can't end, unless they lack only empty blocks.

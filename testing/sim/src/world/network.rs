@@ -30,12 +30,34 @@ pub(crate) struct Network {
     /// Until when each such path is busy, and all the bytes that have crossed one.
     oceans: [[Duration; 3]; 3],
     pub ocean_bytes: u64,
+    pub narrows: Option<Narrows>,
     /// Without these, every link is open and as fast as its machine.
     pub connections: Option<Connections>,
     /// Each machine's region, and until when its interface is busy.
     ports: Vec<(usize, Duration)>,
     /// If set, a machine takes in large messages no faster than it can send them. These are the times taken, in order.
     pub intakes: Option<BTreeMap<MachineId, Vec<Range<Duration>>>>,
+}
+
+/// One queue for all that these machines send to each other.
+pub(crate) struct Narrows {
+    machines: Range<MachineId>,
+    mbit_s: u64,
+    busy_until: Duration,
+}
+
+impl Narrows {
+    pub fn new(machines: Range<MachineId>, mbit_s: u64) -> Self {
+        Self {
+            machines,
+            mbit_s,
+            busy_until: Duration::ZERO,
+        }
+    }
+}
+
+fn at_rate(bytes: usize, mbit_s: u64) -> Duration {
+    Duration::from_nanos(8000 * bytes as u64 / mbit_s)
 }
 
 /// Stops what `from` sends to `to`.
@@ -100,7 +122,7 @@ impl Network {
             self.ocean_bytes += bytes as u64;
             if let Some(limit) = self.ocean_limit.filter(|_| bytes > LARGE_BYTES) {
                 let busy = &mut self.oceans[region][far];
-                *busy = sent.max(*busy) + Duration::from_nanos(8000 * bytes as u64 / limit);
+                *busy = sent.max(*busy) + at_rate(bytes, limit);
                 sent = *busy;
             }
         }
@@ -112,6 +134,13 @@ impl Network {
                 }
                 sent = sent.max(cut.until);
             }
+        }
+        if let Some(it) = &mut self.narrows
+            && it.machines.contains(&from)
+            && it.machines.contains(&to)
+        {
+            it.busy_until = it.busy_until.max(now) + at_rate(bytes, it.mbit_s);
+            sent = sent.max(it.busy_until);
         }
         let (mut due, weather) = (sent + one_way(region, self.ports[to].0), &self.weather);
         if let Some(intakes) = self.intakes.as_mut().filter(|_| bytes > LARGE_BYTES) {

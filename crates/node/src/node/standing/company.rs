@@ -16,6 +16,8 @@ pub(crate) struct Company {
     stored: Option<(u32, u64)>,
     /// When the last round that showed no more than that started.
     confirmed_at: Option<Duration>,
+    /// When this node last heard that height rise.
+    rose_at: Option<Duration>,
     /// A term in which a majority stored a block, and a time before it did.
     anchor: Option<(u64, Duration)>,
     /// A term whose tree reached this node, and when.
@@ -38,13 +40,14 @@ impl Company {
     }
 
     /// `confirmed_at` is when the last answered round started.
-    pub fn follow(&mut self, stamp: &Stamp, confirmed_at: Option<Duration>) {
+    pub fn follow(&mut self, stamp: &Stamp, confirmed_at: Option<Duration>, now: Duration) {
         match self.stored.replace((stamp.era, stamp.stored)) {
             Some((era, _)) if era != stamp.era => {
                 (self.anchor, self.proven_at, self.for_keys_at) = (None, None, None)
             }
             Some((_, stored)) if stored < stamp.stored => {
                 self.anchor = self.confirmed_at.map(|at| (stamp.term, at));
+                self.rose_at = Some(now);
             }
             _ => {}
         }
@@ -73,6 +76,11 @@ impl Company {
     pub fn anchors_since(&self, since: Duration) -> u64 {
         let (count, at) = self.anchors;
         if at >= since { count } else { 0 }
+    }
+
+    /// Whether the log moves, so that it would be proven without any pings.
+    pub fn does_log_move(&self, now: Duration) -> bool {
+        self.rose_at.is_some_and(|at| now < at + MAJORITY_PROOF_FOR)
     }
 
     pub fn is_proven(&self, cx: &mut Context) -> bool {

@@ -5,7 +5,6 @@ use std::{collections::VecDeque, time::Duration};
 
 use kedge_core::{
     carry::{CarryKey, MAX_CARRIED_BYTES},
-    format::Format,
     log::{Block, Head},
     session::{Anchor, Stamp, ToRegistry},
 };
@@ -99,7 +98,7 @@ impl Anchoring {
         (self.requested, self.stored) = (Some((head.height, since)), self.stored.max(head.height));
         cx.due(since + RETRY);
         let block = flight.get(flight.partition_point(|it| it.head().height < head.height));
-        let idle = block.filter(|it| it.entries().len() == 0 && cx.view.format >= Format::V6);
+        let idle = block.filter(|it| it.entries().len() == 0);
         let anchor = ToRegistry::Anchor(Anchor {
             version: block.map(|it| it.header().version),
             term: self.term,

@@ -1,5 +1,7 @@
 //! Writes that a node has stored above the head of a registry that starts cold.
 
+use kedge_core::{format::Format, session::Reach};
+
 use super::*;
 
 impl Scene {
@@ -15,8 +17,28 @@ impl Scene {
     fn lead_after_a_cold_start(&mut self, stopped_ms: u64) {
         self.script.start_cold(1 << 24);
         self.script.view.branches.0[0].stopped_ms = stopped_ms;
+        // No sequencer gets a branch's first term.
+        self.script.stamp.term += 1;
         self.script.outputs.clear();
         self.set_time(stopped_ms + DAY);
+    }
+
+    fn told_tail(&mut self) -> Option<u64> {
+        self.script.await_new(|it| match it {
+            Output::Registry {
+                message: ToRegistry::Links(it),
+                ..
+            } => Some(it.tail_version),
+            _ => None,
+        })
+    }
+
+    fn at_format_6() -> Self {
+        let mut scene = Self::new();
+        scene.script = Script::serving_at(Format::V6);
+        scene.script.begin_term(ME);
+        scene.set_time(START);
+        scene
     }
 
     fn keeps(&mut self, stored: &Block) -> bool {
@@ -26,7 +48,7 @@ impl Scene {
 
 #[test]
 fn the_first_sequencer_anchors_all_that_it_had_stored_at_once_and_goes_on_from_there() {
-    let mut scene = Scene::new();
+    let mut scene = Scene::at_format_6();
     scene.run();
     let [first, last] = ["first", "last"].map(|it| scene.store(put(it, None)));
     scene.lead_after_a_cold_start(START);
@@ -122,12 +144,84 @@ fn it_tells_of_a_block_that_only_its_older_state_makes_seem_too_late() {
     scene.script.anchor(&missed);
     scene.script.stamp.sequencer = None;
     scene.lead_after_a_cold_start(START + 15_000);
-    let told = scene.script.await_new(|it| match it {
-        Output::Registry {
-            message: ToRegistry::Links(it),
-            ..
-        } => Some(it.tail_version),
-        _ => None,
-    });
-    assert_eq!(told, Some(header.version), "it denies its tail");
+    assert_eq!(
+        scene.told_tail(),
+        Some(header.version),
+        "it denies its tail"
+    );
+}
+
+#[test]
+fn each_term_sends_only_an_empty_block_on_the_same_copies() {
+    let mut scene = Scene::new();
+    scene.run();
+    let [_, last] = ["first", "last"].map(|it| scene.store(put(it, None)));
+    scene.lead_after_a_cold_start(START);
+    let cap = scene.script.last_block().unwrap();
+    assert_eq!(cap.header().version, last.header().version);
+    scene.script.change_policy(PolicyChange::MinNodes(2));
+    scene.script.confirm();
+    scene.script.begin_term(ME);
+    let next = scene.script.last_block().unwrap();
+    assert!(cap.is_empty() && next.is_empty() && next.header().term > cap.header().term);
+    assert_eq!(next.header().parent, cap.header().parent);
+    assert!(scene.keeps(&last));
+}
+
+#[test]
+fn a_member_that_has_the_tail_needs_none_of_it_sent_in_any_term() {
+    let mut scene = Scene::new();
+    scene.run();
+    let stored = scene.store(put("name", None));
+    scene.script.stamp.sequencer = None;
+    scene.lead_after_a_cold_start(START);
+    let branch = scene.script.view.branches.0[0].clone();
+    let copy = kedge_core::log::Header {
+        term: branch.term,
+        floor: branch.epoch,
+        ..stored.header().clone()
+    };
+    for _ in 0..2 {
+        scene.script.begin_term(SEQUENCER);
+        let cap = block(kedge_core::log::Header {
+            term: scene.script.stamp.term,
+            ..child_of(&copy).header().clone()
+        });
+        scene.script.spread(&cap);
+        scene.script.pass(5 * MOMENT);
+        assert!(scene.script.has_acked(&cap));
+    }
+}
+
+/// Release 0.6.0 lets reads begin without the word of members whose stores open slowly.
+#[test]
+fn it_leads_without_its_tail_once_reads_have_begun() {
+    let mut scene = Scene::at_format_6();
+    scene.run();
+    let stored = scene.store(put("name", None));
+    scene.script.stamp.sequencer = None;
+    scene.lead_after_a_cold_start(START);
+    assert!(scene.told_tail().is_some());
+    scene.script.tell(ToNode::Reach(Reach {
+        id: scene.script.clock().since_boot.as_micros() as u64,
+        seats: Default::default(),
+        is_for_keys_only: false,
+    }));
+    assert_eq!(scene.told_tail(), None);
+    scene.script.begin_term(ME);
+    assert!(!scene.keeps(&stored));
+}
+
+#[test]
+fn it_does_not_say_that_writes_commit_while_nothing_is_anchored() {
+    let mut scene = Scene::new();
+    scene.run();
+    let commits = |scene: &Scene| scene.script.node.gate().do_writes_commit();
+    assert!(commits(&scene));
+    scene.script.pass(kedge_core::timing::MAJORITY_PROOF_FOR);
+    assert!(!commits(&scene));
+    scene.run();
+    assert!(commits(&scene));
+    scene.lead_after_a_cold_start(START + 10_000);
+    assert!(!commits(&scene));
 }

@@ -131,6 +131,8 @@ impl Review<'_> {
 
         // † Those who are missing may have given the versions of later blocks to other writes, and other seeds.
         let is_cut = verdict.loses.is_some() || !is_vouched;
+        // † Reads have gone on without those blocks, and may have found a secret ended that they renew.
+        let is_cut = is_cut || (verdict.kept.head == state.head && state.has_voided(tip));
         let onset = match way.is_carried_on {
             true => Onset::Carried,
             false if is_cut => onset_at(&verdict),

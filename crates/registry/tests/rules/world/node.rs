@@ -180,7 +180,7 @@ impl Node {
     pub fn hear(&mut self, now: u64, replica: usize, message: ToNode) {
         let boot = &mut self.boot;
         match &message {
-            ToNode::Ruling(..) | ToNode::Disputed | ToNode::Idle(_) => {}
+            ToNode::Ruling(..) | ToNode::Disputed | ToNode::Idle(_) | ToNode::Handover(..) => {}
             ToNode::Pong { nonce, .. } if replica == boot.home && boot.nonce != Some(*nonce) => {
                 (boot.nonce, boot.talk_at) = (Some(*nonce), now);
             }

@@ -1,0 +1,11 @@
+# A large tail never landed over narrow links
+
+**Found by** a model, as a tester of 0.6.0 on real processes, in 7 of 7 runs at 15 to 100 Mbit/s.
+
+**How it showed.** The power failed during a bulk load. Nothing was read or written for the 90 s that were watched, and each node's data grew by 2 MiB a second.
+
+**Cause.** The sequencer sent up to 48 MiB again, all of which had to land within one term of at most 6 s. Each term gave the blocks new hashes, so it started from nothing.
+
+**Fix.** From format 7 the blocks get [the same headers in every term](../no-time-out-gives-up-a-member.md#keeping-what-has-landed), and nodes that have the bodies need none sent. Format 6 keeps the bug, since nodes of 0.6.0 don't count such copies as stored writes.
+
+**Tests.** `a_large_tail_lands_over_narrow_links` in the simulator and on real processes, and the node's `lifetimes/tails.rs`. The simulator's seeds now narrow the links after a power cut.
