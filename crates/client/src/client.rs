@@ -136,12 +136,6 @@ impl Client {
         *self.learnt.format.lock()
     }
 
-    /// Ask before sending what a node of release 0.4.0 can't read.
-    #[doc(hidden)]
-    pub async fn has_format_5(&self) -> Result<bool, Error> {
-        self.has_format(Format::V5).await
-    }
-
     /// If not, the cluster lacked it at some moment during this call.
     #[doc(hidden)]
     pub async fn has_format(&self, format: Format) -> Result<bool, Error> {
@@ -155,14 +149,6 @@ impl Client {
     #[doc(hidden)]
     pub async fn renew_lease(&self) -> Result<(), Error> {
         self.call(Operation::Format(uptime())).await.map(drop)
-    }
-
-    pub(crate) async fn needs_format_5(&self, what: &str) -> Result<(), Error> {
-        if self.has_format_5().await? {
-            return Ok(());
-        }
-        let why = format!("{what} needs format 5; ask an admin to run `kedge format raise`");
-        Err(Error::new(Code::Invalid, why))
     }
 
     /// A clone for the requests of another program, which has told this Unix time.
@@ -357,11 +343,6 @@ impl Client {
         nonce: Option<SharedNonce>,
     ) -> Result<Written, Error> {
         write.check()?;
-        if let Action::Batch(_) = write.action {
-            Box::pin(self.needs_format_5("a write of several secrets")).await?;
-        } else if let Action::Key(crate::KeyChange::RotateEvery(_)) = write.action {
-            Box::pin(self.needs_format_5("rotating on a period")).await?;
-        }
         let is_of_key = matches!(write.action, Action::Key(_) | Action::ImportKey(_));
         self.writes.fetch_add(1, Relaxed);
         let answer = self.call(Operation::write(write, nonce, &self.asker)).await;
@@ -449,9 +430,6 @@ impl Client {
     #[doc(hidden)]
     pub async fn query(&self, mut query: Query) -> Result<Found, Error> {
         if let Query::Use(uses) = &mut query {
-            if uses.needs_format_5() {
-                Box::pin(self.needs_format_5("a digest, or a choice of hash or padding,")).await?;
-            }
             uses.seen.1 = self.changed_keys.load(Relaxed);
         }
         query.check()?;

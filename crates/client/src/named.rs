@@ -31,11 +31,7 @@ impl Client {
 
     /// Unlike [`Self::key`], it takes no longer for a key with many versions.
     pub async fn key_state(&self, name: &str) -> Result<KeyState, Error> {
-        let query = match self.has_format_5().await? {
-            true => Query::KeyState,
-            false => Query::Key,
-        };
-        Ok(self.describe(query(name.into())).await?.state)
+        Ok(self.describe(Query::KeyState(name.into())).await?.state)
     }
 
     async fn describe(&self, query: Query) -> Result<KeyInfo, Error> {
@@ -53,7 +49,6 @@ impl Client {
 
     /// The same, of the keys that are to be destroyed. A page may be empty, and not be the last.
     pub async fn doomed_keys(&self, prefix: &str, after: Option<&str>) -> Result<Page, Error> {
-        self.needs_format_5("this listing").await?;
         let (prefix, after) = (prefix.into(), after.map(Into::into));
         self.key_names(Query::DoomedKeys { prefix, after }).await
     }

@@ -7,7 +7,6 @@ use std::{pin::pin, time::Duration};
 
 use futures_util::{StreamExt as _, stream};
 use kedge_core::{
-    format::Format,
     limits::{MAX_LONG_PAGE, MAX_PAGE},
     query::{Found, Query},
 };
@@ -138,20 +137,6 @@ impl Client {
     /// For a query that secrets answer.
     #[doc(hidden)]
     pub async fn page_of(&self, query: Query) -> Result<Secrets, Error> {
-        if let Query::Batched(_, version) = query
-            && !self.has_format_5().await?
-        {
-            return Ok(Secrets {
-                version,
-                ..Secrets::default()
-            });
-        }
-        if let Query::Changed(..) = query
-            && !self.has_format(Format::V6).await?
-        {
-            let why = "these secrets change too fast to be read before format 6; read fewer, or ask an admin to run `kedge format raise`";
-            return Err(Error::new(Code::TooOld, why));
-        }
         match self.query(query).await? {
             Found::Secrets(page) => Ok(page),
             _ => unreachable!("the driver matches answers to operations"),

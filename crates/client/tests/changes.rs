@@ -102,15 +102,51 @@ async fn a_job_of_several_requests_does_not_go_on_in_the_next_app() {
 
 #[tokio::test]
 async fn a_raise_is_known_at_once_even_with_an_older_lease_on_its_way() {
-    let cluster = Cluster::begun_at(Format::V4, &["a"]).await;
-    cluster.state.lock().format = Format::V4;
+    let cluster = Cluster::begun_at(Format::V6, &["a"]).await;
+    cluster.state.lock().format = Format::V6;
     let (client, node) = (cluster.client(), &cluster.nodes[0]);
-    assert!(!client.has_format_5().await.unwrap());
+    assert!(!client.has_format(Format::V7).await.unwrap());
     node.set(Mood::Far(Duration::from_millis(250)));
     let leases = node.seen.lock().leases;
     until("a renewal", async || node.seen.lock().leases > leases).await;
-    cluster.state.lock().format = Format::V5;
-    assert!(client.has_format_5().await.unwrap());
+    cluster.state.lock().format = Format::V7;
+    assert!(client.has_format(Format::V7).await.unwrap());
+}
+
+#[tokio::test]
+async fn a_revoked_seed_cannot_feign_a_raise() {
+    let cluster = Cluster::begun_at(Format::V6, &["a", "a"]).await;
+    cluster.state.lock().format = Format::V6;
+    cluster.revoke(&cluster.nodes[0]);
+    cluster.nodes[0].set(Mood::NamesFormat(Format::V7));
+    let client = cluster.client();
+    client.derive("path", "", 16).await.unwrap();
+    assert!(!client.has_format(Format::V7).await.unwrap());
+}
+
+#[tokio::test]
+async fn a_cluster_of_an_older_format_gets_no_read_or_write_until_its_raise() {
+    for format in [Format::V4, Format::V5] {
+        let cluster = Cluster::begun_at(format, &["a"]).await;
+        cluster.state.lock().format = format;
+        let node = &cluster.nodes[0];
+        let client = Client::new(Config {
+            seeds: [node.entry.address.clone(), cluster.beacon().await].into(),
+            timeout: Duration::from_secs(2),
+            ..cluster.config()
+        });
+        let put = || client.put("name", "value");
+        let (read, written) = tokio::join!(client.get("name"), put());
+        for error in [read.err().unwrap(), written.unwrap_err()] {
+            assert_eq!(error.code, Code::Unavailable);
+            let why = format!("the cluster has format {format}");
+            assert!(error.message.contains(&why), "{error}");
+        }
+        assert_eq!(node.seen.lock().requests, 0);
+
+        cluster.state.lock().format = Format::V6;
+        until("a write is taken", async || put().await.is_ok()).await;
+    }
 }
 
 #[tokio::test]

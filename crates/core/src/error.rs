@@ -70,23 +70,6 @@ impl Error {
         self
     }
 
-    /// For an error from a node of release 0.4.0, which states reasons only in these words.
-    pub fn with_reason_from_text(mut self) -> Self {
-        let message = &self.message;
-        self.reason = match self.code {
-            _ if message == LEASE_IS_STALE => Some(Reason::StaleLease),
-            Code::Forbidden if message.contains("; connect again") => Some(Reason::Reconnect),
-            Code::Unavailable if message.contains(LOST_VALUE) || message == LOST_RECORD => {
-                Some(Reason::LostValue)
-            }
-            Code::Overloaded => (message.rsplit_once(TRY_IN))
-                .and_then(|(_, wait)| wait.strip_suffix(" s")?.parse().ok())
-                .map(Reason::past_rate),
-            _ => None,
-        };
-        self
-    }
-
     /// How long to wait after this error, if it is [`Code::Overloaded`].
     pub fn retry_after(&self) -> Option<Duration> {
         self.code.retry_after(self.reason)

@@ -38,7 +38,7 @@ pub enum Query {
     Use(KeyUses),
     /// Answered by [`Found::Timeline`], from a node's memory. Nodes before release 0.4.0 can't read this.
     Timeline(Period),
-    /// Answered by [`Found::History`], with no values: that of a key or an alias. This one and those after it need format 5.
+    /// Answered by [`Found::History`], with no values: that of a key or an alias.
     KeyLabels(String),
     /// Answered by [`Found::Names`].
     Aliases {
@@ -55,13 +55,13 @@ pub enum Query {
         prefix: String,
         after: Option<String>,
     },
-    /// Answered by [`Found::Key`], with no versions. It needs format 5.
+    /// Answered by [`Found::Key`], with no versions.
     KeyState(String),
     /// Answered by one page of [`Found::Secrets`]: those of the selection that a batch has written after this version.
     /// Laid over pages that were read since, it leaves no batch shown in part.
     Batched(Selection, u64),
     /// Answered by pages of [`Found::Secrets`]: those of the selection that have changed after one version and through
-    /// another, as they were then. A page with a higher version has later values in place of some that are gone. It needs format 6.
+    /// another, as they were then. A page with a higher version has later values in place of some that are gone.
     Changed(Selection, (u64, u64)),
 }
 

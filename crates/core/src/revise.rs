@@ -75,14 +75,13 @@ pub enum Revise {
         version: u64,
         value: Bytes,
     },
-    /// Stores the kind of the newest value, so that it can be destroyed. It needs format 5.
+    /// Stores the kind of the newest value, so that it can be destroyed.
     NoteKind {
         kind: ValueKind,
         unchanged_since: u64,
     },
-    /// It needs format 5.
     Amend(Box<Amendment>),
-    /// Like `Delete(None)`, which an agent of 0.5.0 also sends for AWS's delete. It needs format 6.
+    /// Like `Delete(None)`, which an agent of 0.5.0 also sends for AWS's delete.
     DeleteNewest,
 }
 

@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     error::{Code, Error},
-    format::Format,
     ids::Nonce,
     limits,
     named::{KeyChange, KeyImport, KeyRefusal, Kind},
@@ -41,7 +40,7 @@ pub enum Action {
     /// The write's name is a key's. It needs format 3.
     Key(KeyChange),
     /// Replaces the labels under a key's name. A name that has labels and no key is an *alias*, which ends
-    /// with its labels. It needs format 5.
+    /// with its labels.
     LabelKey {
         labels: Bytes,
         /// A [`History::version`](crate::query::History::version), or 0 for a name that is free.
@@ -50,9 +49,9 @@ pub enum Action {
         #[serde(with = "crate::format::since_6")]
         creates: Option<Kind>,
     },
-    /// One of [`KeyImport::parts`]. It needs format 5.
+    /// One of [`KeyImport::parts`].
     ImportKey(Box<KeyImport>),
-    /// The write has no name or condition of its own. It needs format 5.
+    /// The write has no name or condition of its own.
     Batch(Vec<Part>),
 }
 
@@ -74,33 +73,6 @@ impl Part {
 }
 
 impl Action {
-    /// The oldest served format at which it may be sent.
-    pub fn format(&self) -> Format {
-        match self {
-            Self::Batch(parts) if parts.iter().any(|it| it.restore.is_some()) => Format::V6,
-            Self::LabelKey {
-                creates: Some(_), ..
-            } => Format::V6,
-            Self::Revise(Revise::DeleteNewest) => Format::V6,
-            Self::Key(change) if change.needs_format_6() => Format::V6,
-            Self::ImportKey(import) if import.needs_format_6() => Format::V6,
-            _ if self.needs_format_5() => Format::V5,
-            _ => Format::OLDEST_REPLAYED,
-        }
-    }
-
-    /// Release 0.4.0 can't decode it.
-    pub fn needs_format_5(&self) -> bool {
-        matches!(
-            self,
-            Self::Revise(Revise::NoteKind { .. } | Revise::Amend(_))
-                | Self::LabelKey { .. }
-                | Self::ImportKey(_)
-                | Self::Batch(_)
-                | Self::Key(KeyChange::Label | KeyChange::Import | KeyChange::RotateEvery(_))
-        ) || matches!(self, Self::Key(KeyChange::Create(kind)) if kind.needs_format_5())
-    }
-
     /// A put with no lifetime.
     pub fn put(value: impl Into<Bytes>) -> Self {
         Self::Put {

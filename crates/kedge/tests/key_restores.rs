@@ -12,10 +12,7 @@ use kedge_client::{
     Action, Algorithm, Client, Condition, ImportedVersion, KeyImport, Kind, Material, Profile,
     Write,
 };
-use kedge_core::{
-    format::Format,
-    named::{ContextUse, with_context},
-};
+use kedge_core::named::{ContextUse, with_context};
 use tokio::runtime::Runtime;
 
 fn library(runtime: &Runtime, cluster: &Cluster) -> Client {
@@ -76,7 +73,7 @@ fn a_key_in_use_signs_between_the_writes_that_add_a_few_versions() {
     let (cluster, runtime) = (Cluster::start(), Runtime::new().unwrap());
     let client = library(&runtime, &cluster);
     (runtime.block_on(client.import_key("k", &signing_key(1..=7)))).unwrap();
-    for part in signing_key(1..=14).parts(Some(7), Format::V6) {
+    for part in signing_key(1..=14).parts(Some(7)) {
         let write = Write::new("k", Action::ImportKey(part.into()), Condition::Always);
         runtime.block_on(client.write(write)).unwrap();
         keys(&cluster, "sign k", "m").ok();
@@ -112,7 +109,7 @@ fn a_half_imported_key_neither_signs_nor_calls_a_signature_false() {
     let import_as = |name| runtime.block_on(client.import_key(name, &import)).unwrap();
     import_as("whole");
     let verify = format!("verify k {}", keys(&cluster, "sign whole", "m").ok().trim());
-    let first = Action::ImportKey(import.parts(None, Format::V6).remove(0).into());
+    let first = Action::ImportKey(import.parts(None).remove(0).into());
     (runtime.block_on(client.write(Write::new("k", first, Condition::Always)))).unwrap();
 
     for line in ["sign k", "hmac k", "public k", "jwks k", &verify] {

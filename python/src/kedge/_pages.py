@@ -9,7 +9,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import copy_context
 from typing import Any
 
-from ._errors import Invalid, KedgeError, TooOld
+from ._errors import KedgeError, TooOld
 
 Page = dict[str, Any]
 
@@ -60,17 +60,11 @@ def overlays(first: int, last: int, read: Callable[[Page], Page]) -> Iterator[Pa
         try:
             yield read({"batched_after": first})
             return
-        except Invalid:
-            # A server of release 0.4.0 refuses the field.
-            return
         except TooOld:
             span, after = [first, last], None
         first, has_more = last, first < last
         while has_more:
-            try:
-                yield (page := read({"changed": span, "after": after}))
-            except Invalid:
-                raise TooOld("a server of release 0.5.0 refuses the field") from None
+            yield (page := read({"changed": span, "after": after}))
             last, after = max(last, page["version"]), page["next"]
             has_more = after is not None
         if first == last:

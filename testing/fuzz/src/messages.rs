@@ -117,7 +117,7 @@ pub fn frames(input: &[u8]) {
             };
         }
         if let Ok(Some((ReplyFrame { reply, .. }, _))) = frames::decode(bytes)
-            && let Reply::Lease { lease, roster } = reply
+            && let Reply::Lease { lease, roster } | Reply::Leased { lease, roster, .. } = reply
         {
             let (nonce, trust) = (Nonce::default(), &KEYS.trust);
             assert!((lease.verify(&nonce, &trust.registry, &trust.cluster())).is_err());

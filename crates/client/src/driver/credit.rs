@@ -107,7 +107,7 @@ pub(super) struct Credit {
     is_awaited: bool,
     /// Since then, a node has been found to serve.
     has_news: bool,
-    /// Unknown with nodes of release 0.4.0.
+    /// Unknown until the first lease.
     spacing: Option<Duration>,
     /// How much longer this client waits before a silence of all its nodes makes it dial.
     pub dial_delay: Duration,

@@ -31,7 +31,7 @@ const RETRY: Duration = Duration::from_millis(500);
 pub(super) struct Leaseholder {
     trust: Arc<Trust>,
     held: Option<Held>,
-    /// The least that the cluster has, as a member last said with a lease. Until then its first will do, if that takes dates.
+    /// The least that the cluster has, as a member last said with a lease. Until then its first will do, if that is served.
     pub format: Option<Format>,
     /// Stands in for the first lease.
     vouched: Option<(Vouched, Duration)>,
@@ -60,7 +60,7 @@ struct Held {
 impl Leaseholder {
     pub fn new(trust: Arc<Trust>, now: Instant) -> Self {
         Self {
-            format: Some(trust.first_format).filter(|it| *it >= Format::V5),
+            format: Some(trust.first_format).filter(|it| *it >= Format::OLDEST),
             trust,
             held: None,
             vouched: None,

@@ -82,7 +82,7 @@ impl Kept {
         self.staying.wish.0
     }
 
-    /// Dials if the node has closed it, as those of release 0.4.0 do.
+    /// Dials if the node has closed it.
     pub(super) async fn open_or<E>(
         self,
         dial: impl Future<Output = Result<Box<Connection>, E>>,

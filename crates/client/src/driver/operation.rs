@@ -8,7 +8,6 @@ use std::{
 use bytes::Bytes;
 use kedge_core::{
     derive::DeriveRequest,
-    format::Format,
     frames::{Reply, Request, Which},
     ids::{NodeId, Nonce},
     limits::MAX_VALUE_BYTES,
@@ -166,19 +165,13 @@ impl Operation {
         match self {
             Self::Lease => true,
             Self::Format(_) => false,
-            // † The beacon does not name the format, which decides whether nodes take a date.
-            _ if lease.format.is_none() && self.is_dated() => false,
-            _ if lease.format < Some(Format::V6) && self.may_be_repeated() => lease.is_held(),
+            // † The beacon does not name the format, and nodes of an older one would misread a read or a write.
+            _ if lease.format.is_none() && matches!(self.pace(), Pace::Read | Pace::Write) => false,
             _ => lease.is_good(),
         }
     }
 
-    /// Whether it is another program's write, which nothing ties to that program's next attempt.
-    fn may_be_repeated(&self) -> bool {
-        matches!(self, Self::Write(it) if it.may_be_repeated)
-    }
-
-    /// Whether it tells a time that needs format 5: a read's, or that of a keyed write's present attempt.
+    /// Whether it tells a time: a read's, or that of a keyed write's present attempt.
     fn is_dated(&self) -> bool {
         match self {
             Self::Write(it) => it.write.idempotency_key.is_some(),
@@ -187,9 +180,8 @@ impl Operation {
     }
 
     /// Derives have no audit records of their own.
-    pub(super) fn takes_id(&self, lease: &Leaseholder) -> bool {
-        // † A node of release 0.4.0 would end the connection.
-        lease.format >= Some(Format::V5) && !matches!(self, Self::Derive(_) | Self::Batch(_))
+    pub(super) fn takes_id(&self) -> bool {
+        !matches!(self, Self::Derive(_) | Self::Batch(_))
     }
 
     /// It tells `date_ms`, or else this machine's time.
@@ -199,11 +191,10 @@ impl Operation {
         lease: &mut Leaseholder,
         date_ms: Option<u64>,
     ) -> Request<'_> {
-        let tells_time = self.is_dated() && lease.format >= Some(Format::V5);
-        let may_be_repeated = self.may_be_repeated();
+        let tells_time = self.is_dated();
         // A watch outlasts any one date, so it goes by this machine's clock.
         if let Self::Watch { .. } = self
-            && let Some(clock_ms) = unix_ms().filter(|_| tells_time)
+            && let Some(clock_ms) = unix_ms()
         {
             link.send(0, lease.epoch(), Request::clock(clock_ms));
         }
@@ -231,7 +222,7 @@ impl Operation {
                         .attempted_at(now_ms.filter(|_| tells_time));
                     let shared = write.nonce.as_ref();
                     let nonce = shared.map_or(id.nonce, |it| *it.get_or_init(|| id.nonce));
-                    let may_be_repeated = may_be_repeated && lease.format >= Some(Format::V6);
+                    let may_be_repeated = write.may_be_repeated;
                     WriteId {
                         nonce,
                         may_be_repeated,

@@ -310,6 +310,14 @@ impl Driver {
     fn handle_lease(&mut self, index: usize, id: u64, reply: Reply<'_>, now: Instant) {
         let (link, had_lease) = (self.pool.links[index].id, self.lease.is_good());
         let accepted = match reply {
+            // † With this lease, the client would send what such a cluster's nodes can't read.
+            Reply::Leased { format, .. } if format < Format::OLDEST => {
+                let why = format!(
+                    "the cluster has format {format}, and this release needs {} or later; use release 0.6.0 until an admin has run `kedge format raise`",
+                    Format::OLDEST
+                );
+                Err(Error::new(Code::Unavailable, why))
+            }
             Reply::Leased {
                 lease,
                 roster,
@@ -452,8 +460,7 @@ impl Driver {
         if !fed {
             self.watches.remove(&(link.id, id));
             link.send(id, self.lease.epoch(), Request::Cancel);
-        } else if self.lease.format >= Some(Format::V5)
-            && link.heard - link.told_time >= TELL_TIME_EVERY
+        } else if link.heard - link.told_time >= TELL_TIME_EVERY
             && let Some(clock_ms) = unix_ms()
         {
             link.told_time = link.heard;

@@ -1,7 +1,6 @@
 //! Importing a named key, in as many writes as it takes.
 
 use kedge_core::{
-    format::Format,
     named::{KeyImport, KeyInfo, KeyRefusal},
     revise::MAX_KEPT,
 };
@@ -10,7 +9,7 @@ use crate::{Action, Client, Code, Condition, Error, Write, Written};
 
 impl Client {
     /// Makes a key from material that exists elsewhere, or adds the versions that the key lacks.
-    /// Up to eight versions are one atomic write. A longer import needs format 6. If it fails part way,
+    /// Up to eight versions are one atomic write. If a longer import fails part way,
     /// the key is [unfinished](KeyInfo::is_unfinished) until it is repeated.
     pub async fn import_key(&self, name: &str, import: &KeyImport) -> Result<u32, Error> {
         self.import_by(name, import, |it| self.write(it)).await
@@ -57,12 +56,11 @@ impl Client {
         send: impl Fn(Write) -> F,
     ) -> Result<u32, Error> {
         import.check()?;
-        self.needs_format_5("an import").await?;
         let parts = self.parts_of(name, import).await?;
         let write =
             |part: KeyImport| Write::new(name, Action::ImportKey(part.into()), Condition::Always);
         // † A refusal part way would leave a key that no repeat can finish.
-        if parts.len() > 1 && !import.is_trial && self.format() >= Some(Format::V6) {
+        if parts.len() > 1 && !import.is_trial {
             for part in parts.iter().cloned() {
                 let is_trial = true;
                 send(write(KeyImport { is_trial, ..part })).await?;
@@ -98,21 +96,8 @@ impl Client {
         } else if held.len() + gained > MAX_KEPT as usize {
             let why = "a key has at most 1,000 versions, retired ones too, and this import would give it more; choose another name";
             return Err(Error::new(Code::VersionMismatch, why));
-        } else if self.has_format(Format::V6).await? {
-            return Ok(import.parts(joint, Format::V6));
         }
-        let parts = import.parts(joint, Format::V5);
-        let adds = |it: &&KeyImport| it.versions.last().map(|it| it.number) > joint;
-        let what = match parts.iter().filter(adds).count() {
-            _ if import.needs_format_6() => "this import",
-            // Nothing would mark the key as unfinished between those writes.
-            writes if writes > 1 => {
-                "an import or restore of over eight versions, or of over seven into a key that exists,"
-            }
-            _ => return Ok(parts),
-        };
-        let why = format!("{what} needs format 6; ask an admin to run `kedge format raise`");
-        Err(Error::new(Code::Invalid, why))
+        Ok(import.parts(joint))
     }
 
     /// Fails if versions that the source uses are retired here.

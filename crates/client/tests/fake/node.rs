@@ -292,10 +292,6 @@ impl Node {
         let (mut state, id) = (self.state.lock(), frame.id);
         let (request, clock_ms) = frame.request.undated();
         frame.request = request;
-        // As release 0.4.0 does with what it can't decode.
-        if clock_ms.is_some() && state.format < Format::V5 {
-            return None;
-        }
         let mut step = None;
         match frame.request {
             Request::Ping | Request::Clock { .. } => {}

@@ -4,13 +4,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Algorithm, ContextUse, Kind, ciphertext::invalid, material::Material};
-use crate::{
-    error::Error,
-    format::{Format, since_6},
-    generations::NEWEST,
-    revise::MAX_KEPT,
-};
+use super::{Kind, ciphertext::invalid, material::Material};
+use crate::{error::Error, format::since_6, generations::NEWEST, revise::MAX_KEPT};
 
 /// Each version is an effect that repeats the key's whole record, so more would make large blocks.
 const VERSIONS_IN_A_WRITE: usize = 8;
@@ -22,7 +17,7 @@ pub struct KeyImport {
     pub versions: Vec<ImportedVersion>,
     /// For a new key's [`KeyState::allows_deletion`](super::KeyState::allows_deletion).
     pub allows_deletion: bool,
-    /// It changes nothing, and is refused if the import would be for what the name holds or has held. It needs format 6.
+    /// It changes nothing, and is refused if the import would be for what the name holds or has held.
     #[serde(with = "since_6")]
     pub is_trial: bool,
 }
@@ -68,7 +63,7 @@ impl KeyImport {
 
     /// One for each write. Each starts with the version that the one before ends with.
     /// One starts at the key's `newest`, so that a key in use gains a few versions at once.
-    pub fn parts(&self, newest: Option<u32>, format: Format) -> Vec<Self> {
+    pub fn parts(&self, newest: Option<u32>) -> Vec<Self> {
         let count = self.versions.len();
         let joint = (self.versions.iter()).position(|it| Some(it.number) == newest);
         let (mut parts, mut start) = (Vec::new(), 0);
@@ -76,12 +71,8 @@ impl KeyImport {
             let full = start + VERSIONS_IN_A_WRITE - 1;
             let last = joint.filter(|it| *it > start).unwrap_or(full).min(full);
             let part = self.only(start..last + 1);
-            parts.push(match format >= Format::V6 {
-                // † Or an interrupted import would pass for the whole key.
-                true => part.unfinished(),
-                // Release 0.5.0 would leave that version retired.
-                false => part,
-            });
+            // † Or an interrupted import would pass for the whole key.
+            parts.push(part.unfinished());
             start = last;
         }
         parts.push(self.only(start..count));
@@ -97,21 +88,11 @@ impl KeyImport {
     }
 
     /// The same, but the key stays [unfinished](super::KeyInfo::is_unfinished) until its last version is imported again.
-    /// It needs format 6.
     pub fn unfinished(mut self) -> Self {
         if let Some(last) = self.versions.last_mut() {
             last.is_retired = true;
         }
         self
-    }
-
-    /// Release 0.5.0 knows no trial, and would bind each seed's context.
-    pub fn needs_format_6(&self) -> bool {
-        let mut schemes = self.versions.iter().map(|it| it.material.scheme);
-        self.is_trial
-            || schemes.any(|it| {
-                matches!(it.algorithm, Algorithm::Seed(_)) && it.context != ContextUse::Bound
-            })
     }
 
     pub fn kind(&self) -> Kind {

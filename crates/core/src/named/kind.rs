@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::method::Sha;
 
-/// Every kind also makes and checks HMACs. A new one goes last, and those after `P256` need format 5.
+/// Every kind also makes and checks HMACs. A new one goes last.
 #[derive(
     Debug,
     Clone,
@@ -44,10 +44,6 @@ pub enum Kind {
 
 impl Kind {
     pub const ALL: &[Self] = <Self as strum::VariantArray>::VARIANTS;
-
-    pub fn needs_format_5(self) -> bool {
-        self > Self::P256
-    }
 
     pub fn signs(self) -> bool {
         self == Self::Ed25519 || self.usual_hash().is_some()

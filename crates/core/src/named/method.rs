@@ -3,7 +3,7 @@
 use aws_lc_rs::{digest, hmac};
 use serde::{Deserialize, Serialize};
 
-/// What is `None` is the kind's usual one. Anything else needs format 5.
+/// What is `None` is the kind's usual one.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Method {
     /// Of a signature, an HMAC or OAEP.

@@ -75,7 +75,7 @@ pub enum KeyChange {
     Label,
     /// The same for an [`Action::ImportKey`](crate::write::Action::ImportKey).
     Import,
-    /// It rotates by itself once its newest version is so many seconds old, or with 0 never. It needs format 5.
+    /// It rotates by itself once its newest version is so many seconds old, or with 0 never.
     RotateEvery(u32),
     /// [`Self::Create`] and [`Self::RotateEvery`] in one write.
     #[strum(serialize = "create")]
@@ -83,13 +83,6 @@ pub enum KeyChange {
     /// [`Self::Cancel`] and [`Self::Disable`] in one write.
     #[strum(serialize = "cancel")]
     CancelDisabled,
-}
-
-impl KeyChange {
-    /// Release 0.5.0 can't decode it.
-    pub fn needs_format_6(self) -> bool {
-        matches!(self, Self::CreateRotating(..) | Self::CancelDisabled)
-    }
 }
 
 /// Why the sequencer did not make a change.
@@ -188,7 +181,7 @@ pub enum KeyOp {
     CheckHmac,
     Sign,
     Verify,
-    /// [`Self::Sign`] with ECDSA or RSA, of a message that is given as its hash. It needs format 5.
+    /// [`Self::Sign`] with ECDSA or RSA, of a message that is given as its hash.
     SignDigest,
     /// The same for [`Self::Verify`].
     VerifyDigest,
@@ -435,13 +428,6 @@ impl KeyUse {
 }
 
 impl KeyUses {
-    /// Release 0.4.0 can't decode it.
-    pub fn needs_format_5(&self) -> bool {
-        self.uses
-            .iter()
-            .any(|it| it.op.of_message() != it.op || it.method != Method::default())
-    }
-
     pub fn check(&self) -> Result<(), Error> {
         let bytes = self
             .uses

@@ -44,7 +44,7 @@ pub enum Right {
     Sign,
     Verify,
     Manage,
-    /// [`Self::Manage`] includes it. It needs format 5.
+    /// [`Self::Manage`] includes it.
     Rotate,
 }
 

@@ -78,7 +78,6 @@ impl Part {
         }
     }
 
-    /// It needs format 6.
     pub fn restore(name: &str, restore: Restore) -> Self {
         Self {
             restore: Some(restore.into()),

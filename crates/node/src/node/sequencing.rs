@@ -123,7 +123,6 @@ impl Node {
             let facts = Facts {
                 store: &ledger.store,
                 policy: &view.policy,
-                format: view.format,
                 disk_room: self.gauges.room(&ledger.store),
                 receipts_since: self.receipts.since(),
                 large_batch_bytes: self.tuning.large_batch_bytes,

@@ -430,13 +430,7 @@ impl Gate {
     /// Makes a write ready for [`crate::Request::Write`], which also judges its caller.
     pub fn take_write(&self, write: Write) -> Result<TakenWrite, Error> {
         let standing = self.standing();
-        let (keys, view) = standing.writing()?;
-        let format = write.action.format();
-        if view.format < format {
-            let why =
-                format!("this write needs format {format}; try again, or run `kedge format raise`");
-            return Err(Error::new(Code::Unavailable, why));
-        }
+        let (keys, _) = standing.writing()?;
         TakenWrite::new(write, &keys.digest_key)
     }
 

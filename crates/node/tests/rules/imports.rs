@@ -1,7 +1,6 @@
 //! What a sequencer makes of imported keys.
 
 use kedge_core::{
-    format::Format,
     named::{Algorithm, ImportedVersion, KeyChange, KeyImport, KeyRefusal, Kind, Material},
     write::{Action, Outcome},
 };
@@ -98,7 +97,7 @@ fn only_the_first_rotation_after_an_import_leaps() {
 #[test]
 fn nothing_but_its_last_part_finishes_a_key() {
     let (mut scene, key) = (Scene::new(), key_of(&Vec::from_iter((1..=20).zip(1..))));
-    let parts = key.parts(None, Format::V6);
+    let parts = key.parts(None);
     // It is interrupted after two, and repeated.
     for place in [0, 1, 0, 1] {
         send(&mut scene, parts[place].clone()).unwrap();

@@ -4,7 +4,6 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{
     error::{Code, Error},
-    format::Format,
     frames::{Change, Which},
     limits::{MAX_ANSWER_BYTES, MAX_NAME_BYTES, MAX_PAGE},
     policy::{Caller, Right},
@@ -145,15 +144,6 @@ impl Client {
         }
         page.next = end.filter(|_| has_more);
         Ok(Found::Secrets(page))
-    }
-
-    /// Before format 6, a peer that answers for this node may be unable to read the question.
-    pub(super) fn check_changed(&self) -> Result<(), Error> {
-        let format = self.gate().standing().view.as_ref().map(|it| it.format);
-        format
-            .is_none_or(|it| it >= Format::V6)
-            .then_some(())
-            .ok_or_else(unsettled)
     }
 
     async fn page_of(

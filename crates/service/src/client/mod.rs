@@ -112,7 +112,7 @@ impl Client {
         let view = view_for(&lane.service.gate, &caller);
         let was_barred = view.is_err();
         // This node may not hear of that key's dismissal.
-        if matches!(view, Ok(Some(it)) if it.format >= kedge_core::format::Format::V6) {
+        if matches!(view, Ok(Some(_))) {
             caller.chain.forwarded_certifier = caller.chain.certifier;
         }
         let app = lane.app((!was_barred).then_some(&caller.app));

@@ -4,7 +4,6 @@
 use kedge_audit::Event;
 use kedge_core::{
     error::{Code, Error},
-    format::Format,
     limits::MAX_LEASED_DECRYPTS,
     named::{KeyOp, KeyUse, KeyUses, Unlocked, Used},
     policy::Caller,
@@ -70,12 +69,6 @@ impl Client {
         call: Call,
         ticket: Option<&Ticket>,
     ) -> Result<Vec<Result<Used, Error>>, Error> {
-        let format = || self.gate().standing().view.as_ref().map(|view| view.format);
-        // A peer of release 0.4.0 may have to answer it.
-        if asked.needs_format_5() && format().is_some_and(|it| it < Format::V5) {
-            let why = "a digest, or a choice of hash or padding, needs format 5; ask an admin to run `kedge format raise`";
-            return Err(Error::new(Code::Invalid, why));
-        }
         let uses = &asked.uses[..];
         let seen = (asked.seen.0.max(confirmed_height), asked.seen.1);
         let mut unlocked = Vec::with_capacity(uses.len());

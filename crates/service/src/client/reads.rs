@@ -182,9 +182,6 @@ impl Client {
         ticket: Option<&Ticket>,
     ) -> Result<Found, Error> {
         query.check()?;
-        if let Query::Changed(..) = query {
-            self.check_changed()?;
-        }
         Ok(match query {
             Query::Use(uses) => Found::Used(self.use_keys(uses, height, call, ticket).await?),
             Query::Timeline(period) => Found::Timeline(self.timeline(period, call).await?),

@@ -2,7 +2,6 @@
 
 use kedge_core::{
     error::{Code, Error},
-    format::Format,
     named::{KeyChange, KeyImport, Material},
     query::{Found, Query},
 };
@@ -40,9 +39,7 @@ impl Client {
         change: KeyChange,
         call: Call,
     ) -> Result<Option<Material>, Error> {
-        let format = self.gate().standing().view.as_ref().map(|view| view.format);
         let kind = match change {
-            _ if format < Some(Format::V5) => return Ok(None),
             KeyChange::Create(kind) => kind,
             // It is part of a write, so it costs no read. Any right over a key allows it.
             KeyChange::Rotate => match self.query(&Query::KeyState(name.into()), 0, call).await {

@@ -5,7 +5,6 @@ use std::pin::Pin;
 use kedge_core::{
     audit::Verb,
     error::{Code, Error},
-    format::Format,
     named::KeyChange,
     trace::Phase,
     write::{Action, Outcome, Write, WriteId},
@@ -90,15 +89,7 @@ impl Client {
             write.bring(generated);
         }
         write.clock_ms = clock_ms;
-        let format = || self.gate().standing().view.as_ref().map(|view| view.format);
-        let stamp = call.stamp.filter(|_| format() >= Some(Format::V5));
-        write.attempt_ms = stamp.map(|seconds| 1000 * u64::from(seconds));
-        // A sequencer of release 0.5.0 could read none of the writes that travel with it.
-        let id = id.map(|id| WriteId {
-            may_be_repeated: id.may_be_repeated && format() >= Some(Format::V6),
-            call: id.call.filter(|_| format() >= Some(Format::V6)),
-            ..id
-        });
+        write.attempt_ms = call.stamp.map(|seconds| 1000 * u64::from(seconds));
         let caller = self.caller.clone();
         let forward = Forward {
             write,

@@ -31,7 +31,6 @@ use hashbrown::HashMap;
 use kedge_core::{
     clock::Span,
     crypto::SecretKey,
-    format::Format,
     generations::{last_client_version, term_start},
     ids::{AppId, AppName, Hash, Nonce},
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
@@ -61,7 +60,6 @@ use crate::{
 pub(crate) struct Facts<'a> {
     pub store: &'a Store,
     pub policy: &'a Policy,
-    pub format: Format,
     /// What most members' disks can still take.
     pub disk_room: u64,
     pub receipts_since: u64,

@@ -51,10 +51,6 @@ impl Draft {
         let HashedWrite {
             write, value_hash, ..
         } = &*job.hashed;
-        // Its node knew of the raise before this sequencer did.
-        if facts.format < write.action.format() {
-            return None;
-        }
         let key = match write.action {
             Action::Key(change) => return self.change_key((app, quota), change, job, facts),
             Action::LabelKey {
