@@ -13,6 +13,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The registry serves only formats 4 and 5](one-format-in-the-registry.md)
 - [Agents and libraries from before 0.6.0](old-clients.md)
 - [Serving only formats 6 and 7](serving-only-formats-6-and-7.md)
+- [The library and clusters below format 6](deleting-the-clients-format-checks.md)
 
 ## The registry
 - [Take Raft's core from a library, and nothing around it](raft-library.md)
