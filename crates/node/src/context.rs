@@ -11,7 +11,6 @@ use std::{
 
 use kedge_core::{
     crypto::SecretKey,
-    format::Format,
     ids::{ClusterId, IncarnationId},
     lag::Starved,
     seats::{Seat, Seats},
@@ -94,7 +93,7 @@ impl Context {
 
     /// False at a format that has no word for it.
     pub fn was_paused(&self) -> bool {
-        self.pauses.was_paused() && self.view.format >= Format::V6
+        self.pauses.was_paused()
     }
 
     /// Whether `deadline` has come. If not, the node wakes for it.

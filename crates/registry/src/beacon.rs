@@ -6,7 +6,6 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use kedge_core::{
     beacon::{self, Answer, DATAGRAM_BYTES, Finding, MAX_NODES, Query, Stand, Testimony},
     crypto::SigningKey,
-    format::Format,
     ids::ClusterId,
     lease::{MerkleTree, Roster, RosterEntry},
     view::View,
@@ -95,7 +94,7 @@ impl Bearing {
         let find = |query: &Query| {
             let asked = (roster.iter().zip(&places)).filter(|(_, it)| query.places.contains(it));
             let mut pause = Duration::ZERO;
-            if query.takes_pause && self.view.format >= Format::V5 {
+            if query.takes_pause {
                 pause = std::mem::replace(line, LONGEST_LINE.min(*line + TURN));
             }
             Finding {

@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_core::{
-    format::Format,
     ids::IncarnationId,
     log::{ERA_LEAP, ERA_SHIFT},
     view::{Slot, SlotState, View},
@@ -45,10 +44,7 @@ impl Losses {
     ) {
         let store = &ledger.store;
         let has_records = store.has_all_records();
-        let is_lacking = match has_records {
-            true => store.missing_values() > 0 && !store.has_lost_values(),
-            false => cx.view.format >= Format::V6,
-        };
+        let is_lacking = !has_records || (store.missing_values() > 0 && !store.has_lost_values());
         let Some(height) = ledger.height().filter(|_| is_lacking) else {
             return self.attempt = None;
         };

@@ -6,7 +6,6 @@ use kedge_core::{
     attest::Attestation,
     audit::AuditKey,
     crypto::SecretKey,
-    format::Format,
     guard::Guard,
     session::{Admission, NO_SLOT, Registration, ToRegistry},
     status::Refusal,
@@ -165,8 +164,7 @@ impl Enrolment {
         let is_stale = age >= RENEWAL || self.is_expired;
         let newest = cx.view.policy.custody.roots.newest();
         // An admission from before the raise to format 6 has only the first root's.
-        let has_audit_keys =
-            self.has_later_audit_keys || newest == 0 || cx.view.format < Format::V6;
+        let has_audit_keys = self.has_later_audit_keys || newest == 0;
         let is_certified =
             self.certified_by >= newest && has_audit_keys && !cx.proofs.lacks_one_for(&cx.view);
         if self.refusal.is_none() && has_keys && is_certified && !is_stale {

@@ -3,7 +3,6 @@
 use kedge_backup::{Base, Label, Writer};
 use kedge_core::{
     branches::Mark,
-    format::Format,
     ids::Nonce,
     policy::{PolicyChange, Standing, Subject},
     trust::TrustRoot,
@@ -78,10 +77,7 @@ impl Gate {
             version: header.version,
             time_ms: self.time_ms(),
             base: base.as_ref().map(|it| it.id),
-            mean_stretch: match view.format >= Format::V5 {
-                true => kedge_backup::mean_stretch(snapshot.records, base.as_ref()),
-                false => 0,
-            },
+            mean_stretch: kedge_backup::mean_stretch(snapshot.records, base.as_ref()),
             escrow,
             lost_values: snapshot.leave_out_lost(),
         };

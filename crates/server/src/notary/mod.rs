@@ -12,7 +12,6 @@ use kedge_core::{
     clock::{Span, in_doubt},
     crypto::{Signed, UnsealKey},
     error::{Code, Error},
-    format::Format,
     ids::Hash,
     login::{Envelope, Minute, Petition, PetitionKey, Plea, Publication, Ruling, Verdict, Wish},
     policy::{CaName, Caller, ClientCa, ClientUri, Named, bind_uri},
@@ -303,8 +302,7 @@ fn renewal(caller: &Caller, certificate: &[u8], view: &View) -> Result<Online, E
         serial: Some(old.serial),
         certifier: old.certifier,
         lifetime: old.grant.lifetime,
-        // A replica of release 0.5.0 would take it for part of the lifetime.
-        has_leeway: view.format >= Format::V6,
+        has_leeway: true,
     })
 }
 
