@@ -35,3 +35,8 @@ A raise took `ca_given` from `moved` whenever its target was format 6 or later. 
 - A held replica at format 4 or 5 rewrites its log file, with the same state. Only its key nodes' folders stay byte for byte.
 - The tests that go back from the held state use 0.6.0, the only earlier release that CI builds.
 - A replica of this release that is rolled into a serving cluster at format 4 or 5 tells admins that the cluster is held, though the other replicas serve.
+- The order to migrate is the raise itself. If the command stalls between a replica's status and its call until every node has restarted, that replica takes it as a plain raise to 7, without the wait for old clients.
+
+## A race in the command
+On a busy machine, two tests failed with "registry slot 1 refuses". The first replica's copy of the order had migrated the whole group, so the second took its copy as a plain raise, before the nodes had restarted.
+Replicas that were held alone could never do that. A refusal now counts only from a replica that is still held.

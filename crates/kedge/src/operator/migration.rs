@@ -65,8 +65,16 @@ pub fn carry_out(operator: &Operator, order: &Endorsed<Order>) -> Result<()> {
             .filter(|it| is_held(it))
             .map(|it| it.replica)
         {
+            // Another replica's copy may have migrated their group meanwhile.
+            let is_still_held = || {
+                registry
+                    .status_from(Some(slot))
+                    .is_ok_and(|it| is_held(&it))
+            };
             match registry.call(Some(slot), Call::Order(Box::new(order.clone()))) {
-                Ok(Answer::Refused(why)) => bail!("registry slot {slot} refuses: {why}"),
+                Ok(Answer::Refused(why)) if is_still_held() => {
+                    bail!("registry slot {slot} refuses: {why}")
+                }
                 _ => crate::exit::note_change(),
             }
         }

@@ -142,6 +142,13 @@ fn it_is_refused_while_a_replica_is_old_or_silent_unless_that_is_dead(name: &str
     let (old, others) = all.split_last().unwrap();
     (others.iter()).for_each(|it| start_as(&mut cluster, it, KEDGE));
     start_as(&mut cluster, old, &last.executable);
+    // While they join a group that 0.6.0 leads, they can't yet tell that they are held.
+    wait_until("the registry to settle", || {
+        let has_formed = |it: &Server| page(it, "/metrics").contains("kedge_registry_ready 1");
+        let is_held = |it: &Server| page(it, "/readyz").contains(HELD);
+        let replicas = &cluster.manifest.registry;
+        (known.format < 4 || has_formed(&replicas[2])) && replicas[..2].iter().all(is_held)
+    });
     (cluster.admin(&["format", "raise"])).fails(1, "registry slot 2 runs another release");
     cluster.kill(&cluster.manifest.registry[2].clone());
     (cluster.admin(&["format", "raise"])).fails(1, "registry slot 2 is silent");
