@@ -468,19 +468,22 @@ fn members_that_admins_ousted_during_a_cut_serve_nothing_under_old_replicas() ->
     Ok(())
 }
 
-/// Two of three, which would otherwise skip the roll call under old replicas.
+/// Six of nine, which would otherwise skip the roll call under old replicas.
 #[test]
 fn a_minimum_that_was_lowered_during_a_cut_drops_no_majority() -> Checked {
-    let mut world = without_an_issuer(3)?;
-    let mut survivor = Vec::from_iter(world.nodes());
-    let victims = survivor.split_off(1);
+    let mut world = without_an_issuer(9)?;
+    world.order(Action::SetMinNodes(9));
+    world.await_orders()?;
+    world.run_for(SECOND)?;
+    let mut survivors = Vec::from_iter(world.nodes());
+    let victims = survivors.split_off(3);
     world.befall(Fate::CutOff, &victims);
     world.run_for(SECOND)?;
     let old = copy_disks(&world, world.replicas());
-    world.order(Action::DropSilentAbove(1));
+    world.order(Action::DropSilentAbove(3));
     world.set_load(Some(Load::Mixed(STEP)));
     world.run_for(20 * SECOND)?;
-    world.befall(Fate::Killed, &survivor);
+    world.befall(Fate::Killed, &survivors);
     (old.iter()).for_each(|(machine, disk)| restart_from(&mut world, *machine, disk));
     world.run_for(SECOND)?;
     world.revive(&victims);
