@@ -701,6 +701,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Old disks silenced a restored node for good](bugs/old-disks-silenced-a-restored-node.md)
 - [One app's lost record stopped every app](bugs/one-apps-lost-record-stopped-the-others.md)
 - [Given-up records replaced right ones](bugs/given-up-records-replaced-right-ones.md)
+- [A lone member with a given-up disk said that it was not registered](bugs/a-lone-given-up-disk-said-it-was-not-registered.md)
 - [A recovery left a disk shut that it could have opened](bugs/a-recovery-left-a-disk-shut.md)
 - [A borrowed read was answered after a long pause](bugs/a-loan-outlasted-a-pause.md)
 - [Python's long write never ended on a narrow link](bugs/a-long-write-timed-out-in-python.md)

@@ -323,6 +323,9 @@ impl Node {
         }
         require(!self.knowledge.is_disputed, Refusal::Disputed)?;
         self.reason_to_stay_out().map_or(enrolment, Err)?;
+        // Alone, it keeps that disk for good, and `status` must then advise a recovery.
+        let is_given_up = self.disk.is_given_up() && self.cx.is_member();
+        require(!is_given_up, Refusal::DataMissing)?;
         require(
             self.knowledge.confirmed_at.is_some() && self.cx.seat.is_some(),
             Refusal::Registering,

@@ -10,7 +10,10 @@ use crate::{
     disk_faults::hit_frames_of,
     oracle::forks::name_of,
     progress::PATIENCE,
-    rollbacks::stage::{SECOND, Stage, change_the_key},
+    rollbacks::{
+        go_on_without_the_site,
+        stage::{SECOND, Stage, change_the_key},
+    },
     violation::Checked,
     world::MachineId,
 };
@@ -90,4 +93,21 @@ fn known_issue_given_up_writes_return_when_every_disk_goes_back() {
         is_read(&mut stage, write)
     };
     assert!(!play().unwrap(), "a write that was given up is back");
+}
+
+/// It keeps that disk while it runs alone, so only another recovery can help.
+#[test]
+fn status_leads_on_when_the_only_member_gets_a_disk_whose_keys_were_given_up() -> Checked {
+    let mut stage = cluster(3, 0)?;
+    let early = stage.mark();
+    stage.replace_admins()?;
+    stage.pass(2 * SECOND)?;
+    let late = stage.mark();
+    stage.replace_admins()?;
+    stage.pass(2 * SECOND)?;
+    stage.strike_as(early, "eee boo");
+    go_on_without_the_site(&mut stage)?;
+    stage.pass(2 * SECOND)?;
+    stage.strike_as(late, "... b..");
+    stage.demand_recovery()
 }
