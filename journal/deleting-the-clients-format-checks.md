@@ -27,3 +27,5 @@ Python's package lost two fallbacks, which took a 400 for an old server. One of 
 
 ## Found on the way
 Two mutations of the old clients' refusal had never been run. One named a match arm and the other half a call, so the mutated copy did not build, for any mutation. `run.py check` sees only that the text is there.
+
+A third survived: its test's node had no lease of its own, so no derive there took the shortcut that the rule guards. A new test grants no confirm, and first shows that a client of 0.6.0 gets its key all the same.

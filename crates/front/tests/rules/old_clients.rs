@@ -1,5 +1,7 @@
 //! Clients whose hello names a format before 6.
 
+use std::io::Write as _;
+
 use kedge_core::{
     derive::DeriveRequest,
     error::{Code, Error},
@@ -72,6 +74,29 @@ fn an_old_client_reads_and_derives_until_format_7() {
                 }
             }
         }
+    }
+}
+
+#[test]
+fn at_format_7_an_old_client_gets_no_key_that_needs_no_confirm() {
+    let mut port = Port::of(Script::serving_at(Format::V7));
+    // Or this machine's clock would end the node's lease.
+    port.script.unix_ms = u64::MAX / 2;
+    port.script.pass(script::MOMENT);
+    port.script.confirm();
+    let [derive, batch, _] = reads();
+    for request in [derive, batch] {
+        let mut bytes = Vec::new();
+        let frame = frames::RequestFrame::new(1, port.script.view.epoch, request);
+        frames::encode(&frame, &mut bytes);
+        // No confirm is granted meanwhile.
+        let ask = |hello| {
+            let mut stream = port.connect(hello);
+            stream.write_all(&bytes).unwrap();
+            next_answer(&mut stream).1
+        };
+        assert_eq!(ask(hello_of_0_6_0()), None);
+        assert!(old_hellos().map(ask).into_iter().all(says_to_upgrade));
     }
 }
 
