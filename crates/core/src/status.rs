@@ -50,7 +50,6 @@ pub enum Refusal {
     Stopping,
     #[error("the registry is behind what another node has already seen")]
     Disputed,
-    /// Sent only from format 5: see [`Self::at`].
     #[error("its disk has a history that `recover --accept-loss` has given up")]
     Stranger,
 }
@@ -61,17 +60,10 @@ impl Refusal {
         matches!(self, Self::Revoked | Self::Replaced | Self::Removed)
     }
 
-    /// As servers at that format can read it.
-    pub fn at(self, format: Format) -> Self {
-        match self {
-            Self::Stranger if format < Format::V5 => Self::Rejected(self.to_string()),
-            other => other,
-        }
-    }
-
     pub fn is_stranger(&self) -> bool {
         match self {
-            Self::Rejected(_) => *self == Self::Stranger.at(Format::V4),
+            // Release 0.6.0 says it so in a recovery that begins from disks of format 4.
+            Self::Rejected(why) => *why == Self::Stranger.to_string(),
             other => *other == Self::Stranger,
         }
     }

@@ -522,7 +522,7 @@ impl Registry {
         let refusal = match verdict.filter(|_| state.is_open()) {
             Some(refusal) => refusal,
             None if applicant.is_some_and(|it| self.census.is_stranger(&it.candidate)) => {
-                Refusal::Stranger.at(state.view.format)
+                Refusal::Stranger
             }
             None if applicant.is_some_and(|it| it.is_fresh) => Refusal::Waiting,
             None => Refusal::Registering,
