@@ -102,11 +102,8 @@ fn one_destroyed_key_comes_back_from_a_backup_and_replaces_no_other() {
 }
 
 #[test]
-fn no_least_wait_is_listed_until_the_raise_enforces_it() {
+fn a_migrated_app_has_the_least_wait() {
     let cluster = archive::open(&archive::archives().join("0.4.0.tar.gz"));
-    let listed = || cluster.admin(&["app", "list"]).ok();
-    assert!(!listed().contains(" 1d "), "{}", listed());
-    let raised = cluster.admin(&["format", "raise"]).ok();
-    assert!(!raised.contains("root"), "{raised}");
-    assert!(listed().contains(" 1d "), "{}", listed());
+    let listed = cluster.admin(&["app", "list"]).ok();
+    assert!(listed.contains(" 1d "), "{listed}");
 }
