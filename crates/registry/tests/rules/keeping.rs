@@ -58,7 +58,7 @@ fn the_kept_node_becomes_a_member_if_every_members_machine_is_gone() {
     assert!(world.is_member(3));
     world.script([3], |it| it.anchors = true);
     let gone = Vec::from_iter(world.nodes[..3].iter().map(|it| it.id()));
-    world.must(Action::Remove(gone));
+    world.must(Action::RemoveWithLoss(gone));
     world.until(10_000, |it| it.members() == 1);
     world.await_anchors(3000);
 }
