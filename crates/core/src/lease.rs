@@ -9,9 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     crypto::{BadSignature, Signature, Signed, Statement},
-    format::Format,
     ids::{ClusterId, Hash, IncarnationId, NodeId, Nonce, PublicKey},
-    view::{Slot, SlotState, View},
+    view::View,
 };
 
 /// How long a lease lasts, on the client's clock, from when the client made its nonce.
@@ -138,16 +137,9 @@ pub struct RosterEntry {
 }
 
 impl Roster {
-    /// Whether a slot's process may serve. From format 5 a joiner may, since it can read through a member.
-    pub fn admits(slot: &Slot, view: &View) -> bool {
-        slot.state == SlotState::Member || view.format >= Format::V5
-    }
-
+    /// Joiners too, since they can read through a member.
     pub fn of(view: &View) -> Self {
-        let serving = view
-            .incarnations()
-            .filter(|(_, slot, _)| Self::admits(slot, view));
-        let mut entries: Vec<_> = serving
+        let mut entries: Vec<_> = (view.incarnations())
             .map(|(_, slot, current)| RosterEntry {
                 node: slot.node,
                 incarnation: current.id,

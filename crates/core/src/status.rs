@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     audit::AuditHead,
     error::{Code, Error},
-    format::{Format, since_2, since_3},
+    format::{since_2, since_3},
     ids::AppName,
 };
 
@@ -194,20 +194,6 @@ pub struct Report {
     /// A few of the apps that have a named key whose rotation is overdue.
     #[serde(with = "crate::format::since_6")]
     pub overdue: Vec<crate::ids::AppId>,
-}
-
-impl Report {
-    /// As a registry at that format understands it.
-    pub fn at(mut self, format: Format) -> Self {
-        // Format 4 has no word for idle, and counts on the acks of every joiner that is past `Opening`.
-        if format < Format::V5 && std::mem::take(&mut self.is_idle) {
-            self.refusal = Some(Refusal::Opening);
-        }
-        self.lag.take_if(|_| format < Format::V5);
-        self.doomed_keys.take_if(|_| format < Format::V5);
-        self.overdue.retain(|_| format >= Format::V6);
-        self
-    }
 }
 
 /// Who has left a node's pings unanswered for some seconds.

@@ -7,9 +7,7 @@ use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 
 use kedge_core::{
     branches::Cause,
-    format::Format,
     ids::AppId,
-    lease::Roster,
     status::{Refusal, Report, Served, Unheard, Waits},
     timing::OUT_OF_TOUCH,
     view::View,
@@ -203,7 +201,7 @@ impl Node {
         // The registry takes these two, or a height, for a joiner's word that it stores blocks, unless it is idle.
         let is_behind = matches!(refusal, Some(Refusal::Copying | Refusal::CatchingUp));
         let is_idle = self.join.is_idle();
-        let report = Report {
+        Report {
             saved_epoch: self.knowledge.saved_epoch,
             lacks_newest: self.published.seeds.lacks_newest(&self.cx.view),
             unheard: Unheard {
@@ -230,8 +228,7 @@ impl Node {
             stalled_term: self.published.stalled_term,
             audit: self.cx.gate.audit_head(),
             disk: self.gauges.own,
-        };
-        report.at(self.cx.view.format)
+        }
     }
 
     fn offered_height(&self) -> Option<u64> {
@@ -295,8 +292,7 @@ impl Node {
             true => for_keys,
             false => to_read.clone(),
         };
-        let may_borrow =
-            lacks_only_state && to_derive.is_none() && self.cx.view.format >= Format::V5;
+        let may_borrow = lacks_only_state && to_derive.is_none();
         (to_derive, to_read, may_borrow)
     }
 
@@ -384,9 +380,7 @@ impl Node {
             is_proven(&self.published.company, &mut self.cx),
             Refusal::NoMajority,
         )?;
-        let view = &self.cx.view;
-        let is_listed = (self.cx.seat).is_some_and(|it| Roster::admits(&view.slots[&it], view));
-        require(is_listed, Refusal::CatchingUp)
+        require(self.cx.seat.is_some(), Refusal::CatchingUp)
     }
 }
 
