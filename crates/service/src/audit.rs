@@ -41,6 +41,10 @@ impl Log {
     pub async fn await_seal(&self, deadline: Instant) -> Result<(), Error> {
         let deadline = deadline.min(Instant::now() + SEAL_PATIENCE);
         while self.is_overdue() {
+            // Such a node gets no anchor, and would refuse the read anyway.
+            if let Some(refusal) = self.gate.standing().derive_refusal() {
+                return Err(refusal.clone().into());
+            }
             if Instant::now() >= deadline {
                 let why = "this node's audit trail is stalled; try another node";
                 return Err(Error::new(Code::Unavailable, why));
