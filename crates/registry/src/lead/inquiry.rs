@@ -172,6 +172,15 @@ impl Inquiry {
 
 impl Review<'_> {
     fn next_step(&self) -> Result<Command, Wait> {
+        // † A plain recovery would keep another history, and the command would say that it is done.
+        if let Some(node) = self.terms().and_then(|it| it.keep)
+            && self.recovery.accept_loss
+            && !self.inquiry.may_lose
+        {
+            self.accept_loss(format!(
+                "the order to keep node {node} has lapsed: wait for its replica"
+            ))?;
+        }
         let choice = self.histories().choose()?;
         let (source, view) = (choice.seal, choice.view);
         self.require_one_secret(view)?;

@@ -153,3 +153,29 @@ fn an_accepted_loss_ends_with_the_process_that_took_it() {
         assert!(note.contains("--accept-loss` again"), "{note}");
     }
 }
+
+/// Without the stranger, the others could go on by a plain recovery.
+#[test]
+fn an_order_to_keep_a_node_does_not_end_without_it_once_it_has_lapsed() {
+    let mut world = with_app(3);
+    world.excuse_the_absent();
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    go_back(&mut world, &old, 0..3);
+    write_up_to(&mut world, 20);
+    let theirs = world.nodes[2].tip.clone().unwrap();
+    go_back(&mut world, &old, 0..2);
+    let first = accept_loss(&mut world);
+    write_up_to(&mut world, first + 5);
+    world.reboot(2);
+    let (era, kept) = (world.view().era, world.nodes[2].id());
+    let order = world.recovery(|it| (it.accept_loss, it.keep) = (true, Some(kept)));
+    world.submit(&order, 3);
+    world.start_replica(4);
+    world.run(30_000);
+    assert_eq!(world.view().era, era);
+    let note = world.status().recovery.unwrap();
+    assert!(note.contains(&format!("--keep {kept}` again")), "{note}");
+    keep(&mut world, 2);
+    assert_eq!(world.stamp().head, theirs.head());
+}
