@@ -3,6 +3,7 @@
 use kedge_core::{
     branches::Mark,
     ids::Hash,
+    log::Header,
     session::{Fenced, ToRegistry},
     status::Refusal,
     view::SignedView,
@@ -12,7 +13,7 @@ use kedge_testkit::keys::{RELEASE, key};
 
 use crate::{
     branches::{go_back, snapshot, write_up_to},
-    orders::replace_admins,
+    orders::{create, replace_admins},
     recovery::{await_done, disks, restart_from, stays_pending},
     witnesses::forged_restoration,
     world::World,
@@ -110,6 +111,16 @@ fn a_plain_recovery_waits_for_a_shut_disk_but_not_for_an_empty_one() {
     world.reboot(3);
     let order = world.recovery(|_| {});
     await_done(&mut world, &order);
+}
+
+/// Its disk is there, so only a certificate can spare the admins the loss.
+#[test]
+fn an_objector_without_its_view_that_is_turned_away_is_to_be_certified() {
+    let mut world = with_a_node_turned_away();
+    assert!(is_heard(&mut world, objection()));
+    (world.nodes[3].view, world.nodes[3].boot.stamp) = (None, Some(world.stamp()));
+    let order = world.recovery(|_| {});
+    stays_pending(&mut world, &order, "certify it");
 }
 
 #[test]
@@ -271,4 +282,26 @@ fn a_removed_stranger_stops_nothing_before_it_has_attested_again() {
         let seen = Mark::of_epoch(0, 1 << 35).dated(Some(time_ms));
         assert_eq!(is_heard(&mut world, ToRegistry::Object(seen)), counts);
     }
+}
+
+/// It starts too late to object, and only its blocks name the later epoch.
+#[test]
+fn a_plain_recovery_drops_no_orders_that_a_node_without_its_view_has_followed() {
+    let mut world = World::serving(3);
+    write_up_to(&mut world, 10);
+    let old = snapshot(&world);
+    world.must(create(&["later"]));
+    write_up_to(&mut world, 20);
+    let floor = world.view().epoch;
+    go_back(&mut world, &old, 0..2);
+    let order = world.recovery(|_| {});
+    world.submit(&order, 3);
+    let node = &mut world.nodes[2];
+    let tip = Header {
+        floor,
+        ..node.tip.clone().unwrap()
+    };
+    (node.view, node.applied, node.tip) = (None, Some(tip.head()), Some(tip));
+    world.reboot(2);
+    stays_pending(&mut world, &order, "later orders");
 }

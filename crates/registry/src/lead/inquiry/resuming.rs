@@ -116,8 +116,9 @@ impl Review<'_> {
         }
         let risks = [
             self.risk_of_a_revoked_witness(choice),
-            self.risk_of_rivals(choice),
+            // Status names only the first, and this one has a remedy that may end the next.
             self.risk_of_a_shut_disk(choice),
+            self.risk_of_rivals(choice),
             self.risk_of_a_leaver(&verdict),
             risk_of_loss(&verdict, tip),
             doubt,
@@ -310,7 +311,10 @@ impl Review<'_> {
         };
         let is_unheard = |seen: &Mark| !views().any(|it| has_passed(it, seen.era, seen.epoch));
         let has_view = |node| (self.panel.witnesses.get(&node)).is_some_and(|it| it.view.is_some());
-        let mut silent = self.objections().filter(|it| !has_view(it.0));
+        // † A node objects only with its first mark, and not during a recovery. Its last block names an epoch too.
+        let blocks = (self.panel.witnesses.values())
+            .filter_map(|it| Some((it.node, Mark::of_block(it.applied()?))));
+        let mut silent = (self.objections().chain(blocks)).filter(|it| !has_view(it.0));
         // A founding under which no block was stored is no rival, but its strangers have not been heard.
         let undoes_founding = self.panel.judge.founding() > choice.view.founding();
         let risk = if !choice.rivals.is_empty() || undoes_founding {
