@@ -181,6 +181,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Record what a release stores and sends](record-what-a-release-stores.md)
 - [Freezing 0.6.0, with a recorder that stays](freezing-0.6.0.md)
 - [CI in half the time](ci-in-half-the-time.md)
+- [Testing 0.7.0: proofs, kept nodes and leaping clocks](testing-0.7.0-rollbacks.md)
 - [A model of a secret, and what it found](secret-lives.md)
 - [Keys' lives, and transit beside Vault](key-lives.md)
 - [The leads on clients, caches, watches and folders](leads-on-clients.md)
@@ -241,6 +242,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A stranger's objection asked for a loss that was already accepted](bugs/a-strangers-objection-outlived-its-disk.md)
 - [An accepted loss dropped writes that whole nodes had](bugs/an-accepted-loss-dropped-a-whole-nodes-writes.md)
 - [An `--accept-loss` outlived the restart that should have ended it](bugs/an-accepted-loss-outlived-a-restart.md)
+- [A lapsed `--keep` kept the other history, and said that it was done](bugs/a-lapsed-keep-kept-the-other-history.md)
+- [A plain recovery dropped orders that a node's blocks told of](bugs/a-recovery-dropped-orders-that-blocks-told-of.md)
+- [Status advised a loss where a certificate would do](bugs/status-advised-a-loss-before-a-certificate.md)
+- [A node that could not serve blamed its audit trail](bugs/a-node-that-could-not-serve-blamed-its-trail.md)
 - [A root that every server forgets takes its audit records along](bugs/a-forgotten-root-takes-audit-records.md)
 - [A restore gave back rights that had ended](bugs/a-restore-gave-back-ended-rights.md)
 - [A short boot served reads, and left no trace](bugs/a-short-boot-left-no-trace.md)
