@@ -244,6 +244,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [An `--accept-loss` outlived the restart that should have ended it](bugs/an-accepted-loss-outlived-a-restart.md)
 - [A lapsed `--keep` kept the other history, and said that it was done](bugs/a-lapsed-keep-kept-the-other-history.md)
 - [A plain recovery dropped orders that a node's blocks told of](bugs/a-recovery-dropped-orders-that-blocks-told-of.md)
+- [A proof outlived the raise, and kept its node from being heard](bugs/a-proof-outlived-the-raise.md)
 - [Status advised a loss where a certificate would do](bugs/status-advised-a-loss-before-a-certificate.md)
 - [A node that could not serve blamed its audit trail](bugs/a-node-that-could-not-serve-blamed-its-trail.md)
 - [A root that every server forgets takes its audit records along](bugs/a-forgotten-root-takes-audit-records.md)

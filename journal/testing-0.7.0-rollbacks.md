@@ -5,6 +5,7 @@ A model that wrote none of it read the code behind [proofs](signed-evidence.md),
 ## What was found
 - [A lapsed `--keep` kept the other history](bugs/a-lapsed-keep-kept-the-other-history.md)
 - [A plain recovery dropped orders that a node's blocks told of](bugs/a-recovery-dropped-orders-that-blocks-told-of.md)
+- [A proof outlived the raise](bugs/a-proof-outlived-the-raise.md)
 - [Status advised a loss where a certificate would do](bugs/status-advised-a-loss-before-a-certificate.md)
 - [A node that could not serve blamed its audit trail](bugs/a-node-that-could-not-serve-blamed-its-trail.md)
 

@@ -33,7 +33,12 @@ impl Proofs {
 
     /// † A probation that no block has followed proves nothing: it may be that of old disks.
     pub fn on_anchored(&mut self, block: &Header, view: &View) {
-        if block.floor >= view.branches.since_epoch()
+        let is_of_this_branch = block.floor >= view.branches.since_epoch();
+        // † A founding can give up the raise. No later proof then comes, and this one would keep the view from being shown.
+        if view.format < Format::V7 && is_of_this_branch {
+            self.kept = None;
+        }
+        if is_of_this_branch
             && let Some(given) = self.given_on_branch_of(view)
             && self.kept.as_deref() != Some(given)
         {

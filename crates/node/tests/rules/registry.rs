@@ -235,15 +235,35 @@ fn a_node_shows_no_proof_of_a_probation_that_no_block_has_followed() {
     // A block from before the cold start is still marked meanwhile.
     script.commit();
     script.pass(SECOND);
+    assert_eq!(branch_of_its_proof(&mut script), Some(proven));
+}
+
+/// As after an accepted loss of the raise. The node then has to show its view.
+#[test]
+fn a_node_drops_its_proof_once_it_follows_a_history_that_gives_none() {
+    let mut script = Script::serving();
+    script.view.format = kedge_core::format::Format::V6;
+    script.start_cold(1 << 21);
+    script.reboot();
+    script.confirm();
+    for _ in 0..2 {
+        script.commit_in_term();
+        script.confirm();
+    }
+    script.pass(SECOND);
+    assert_eq!(branch_of_its_proof(&mut script), None);
+}
+
+/// Revokes the node, so that it shows it.
+fn branch_of_its_proof(script: &mut Script) -> Option<kedge_core::branches::BranchId> {
     script.tell(ToNode::Denied(kedge_core::status::Refusal::Revoked));
-    let shown = script.outputs.iter().find_map(|it| match it {
+    script.outputs.iter().find_map(|it| match it {
         kedge_node::Output::Registry {
             message: kedge_core::session::ToRegistry::Prove(proof),
             ..
         } => proof.seating.view.branch,
         _ => None,
-    });
-    assert_eq!(shown, Some(proven));
+    })
 }
 
 #[test]
