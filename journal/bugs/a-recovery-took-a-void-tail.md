@@ -9,4 +9,6 @@
 **Fix.** [Reads no longer go ahead of a tail](../no-time-out-gives-up-a-member.md), so this release never gets there. For a log of 0.6.0 that has the list, a recovery goes on from the registry's head if no node has applied more,
 and the chain's last block is from before the cold start.
 
+**What failed.** My first version looked for that cold start in the view. By then the recovery has adopted the view from before it, so the lock still came back. It now goes by the term that the recovery noted at its start.
+
 **Tests.** In `cold_starts.rs`, one test checks that the first read after a slow restart already has the renewal. Another brings a real 0.6.0 into that state, and recovers with upgraded replicas.

@@ -99,10 +99,10 @@ impl State {
         self.descent.passed_over.contains(node)
     }
 
-    /// Whether it did, and this block above the head is from before that cold start.
+    /// During a recovery: whether it did, and this block above the head is from before that cold start.
     pub fn has_voided(&self, block: &Header) -> bool {
-        let first = self.view.branches.on_probation(self.stored());
-        !self.descent.passed_over.is_empty() && first.is_some_and(|it| block.term < it.term)
+        let is_older = (self.recovery.as_ref()).is_some_and(|it| block.term <= it.own_stamp.term);
+        !self.descent.passed_over.is_empty() && is_older
     }
 
     /// While on probation: the last view that the key nodes bore out.
