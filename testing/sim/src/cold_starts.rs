@@ -144,7 +144,7 @@ mod tests {
 
     /// No client repeats a write in time, so only the stored blocks can have brought the first.
     fn keeps_the_writes(nodes: usize, outage: Outage) -> Checked {
-        for seed in 0..2 {
+        for seed in 0..8 {
             let mut world = cluster(nodes, seed)?;
             world.set_load(None);
             world.run_for(2 * SECOND)?;

@@ -35,7 +35,7 @@ fn no_seed_breaks_a_promise_and_every_fault_strikes() {
     );
 
     let kinds = |prefix| counts.keys().filter(|it| it.starts_with(prefix)).count();
-    assert_eq!((kinds("fault"), kinds("disaster")), (30, 5), "{counts:#?}");
+    assert_eq!((kinds("fault"), kinds("disaster")), (30, 6), "{counts:#?}");
     assert_eq!(kinds("mistake"), 7, "{counts:#?}");
     assert!(counts["losses agreed"] > 0 && counts["library results"] > 3000);
     assert!(counts["members dropped"] > 20, "{counts:#?}");

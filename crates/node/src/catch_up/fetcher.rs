@@ -104,9 +104,19 @@ impl Fetcher {
             let supplier = self.supplier.take().filter(|&peer| !is_silent(peer));
             self.has_asked_supplier = supplier.is_some();
             let supplier = supplier.and_then(|peer| Some((cx.seat_of(&peer)?, peer)));
-            if let Some(peer) = supplier.or_else(|| peers.pick(is_far, cx)) {
+            let peer = supplier.or_else(|| peers.pick(is_far, cx));
+            // A repeat would only queue behind the first answer, and ahead of the block that must land within a term.
+            let is_repeat =
+                |peer| lacks_a_tail(ledger, cx) && peers.asked().any(|it| it.peer == peer);
+            if let Some(peer) = peer.filter(|it| !is_repeat(it.1)) {
                 peers.ask(peer, Ask::Blocks { applied, tip }, cx);
             }
         }
     }
+}
+
+/// Whether its gap is a [tail](crate::write::tail), which may be large although none of it is anchored.
+pub(super) fn lacks_a_tail(ledger: &Ledger, cx: &Context) -> bool {
+    let first = cx.view.branches.on_probation(ledger.applied().height);
+    first.is_some() && ledger.has_gap() && !ledger.lacks_anchored()
 }

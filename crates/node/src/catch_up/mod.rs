@@ -271,7 +271,7 @@ impl CatchUp {
         self.losses
             .advance(ledger, (spent, has_pooled), &mut self.peers, cx);
         self.pieces.advance(ledger, &mut self.peers, cx);
-        if !ledger.lacks_anchored() {
+        if !ledger.lacks_anchored() && !fetcher::lacks_a_tail(ledger, cx) {
             match ledger.store.is_whole() {
                 true => self.peers.on_sated(ledger.has_gap()),
                 false => self.peers.on_level(),
