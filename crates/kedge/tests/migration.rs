@@ -180,7 +180,7 @@ for_each_release! {
 fn no_acknowledged_write_is_lost_to_crashes(name: &str) {
     let (mut cluster, known) = recording::stopped(name);
     start_all(&mut cluster, KEDGE);
-    // From before the first replica has the order, to after the raise.
+    // From before the first replica has the order, to after the migration.
     for most_ms in [20, 40, 80, 160, 320, 640, 1280, 2560, 5120] {
         wait_until("every replica", || {
             let mut replicas = cluster.manifest.registry.iter();
@@ -197,6 +197,25 @@ fn no_acknowledged_write_is_lost_to_crashes(name: &str) {
         drop(raising);
         kill_all(&mut cluster);
         start_all(&mut cluster, KEDGE);
+    }
+    // And in the raise from format 6, which follows the command's wait for old clients.
+    for most_ms in [30, 100, 300] {
+        let log = cluster.path(&format!("raise-{most_ms}.log"));
+        let mut command = kedge(&cluster.manifest.admin);
+        let raising = Running::start(command.args(["format", "raise"]), &log);
+        wait_until("the wait for old clients", || {
+            std::fs::read_to_string(&log).unwrap().contains("listening")
+        });
+        let pause = Duration::from_millis(rand::random_range(most_ms / 3..most_ms));
+        eprintln!("crashing {pause:?} after the wait");
+        thread::sleep(kedge_core::timing::CLIENT_HEARD_WITHIN + pause);
+        drop(raising);
+        kill_all(&mut cluster);
+        start_all(&mut cluster, KEDGE);
+        cluster.await_safe();
+        if cluster.status()["format"] == Format::NEWEST.0 {
+            return known.check(&cluster);
+        }
     }
     raise(&cluster);
     known.check(&cluster);
