@@ -36,3 +36,6 @@ A few signatures for each admission, one more admission for each node and cold s
 ## Tests
 `proofs.rs` in the registry's rules, the simulator's `…is_heard_by_its_mark` scripts, `a_restored_node_without_its_view_stops…` on real processes, and `a_note_without_a_proof_has_the_layout_of_release_0_6_0`.
 `a_restoration_does_not_count_after_a_later_revocation_or_other_admins` expected the old rule. Its views are true ones of a lost history, so it now expects the stop.
+
+## What a second model found
+The argument about a former replica assumes a root that each replica holds whole. One replica could not forge a proof that most replicas of that time had signed, each with its own key. So it is a known issue, and no limit. That design is not built.

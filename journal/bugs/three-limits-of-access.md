@@ -22,3 +22,8 @@ Taking only the threshold of such heirs changes nothing, since they can all lack
 | B | It was restored earlier. That cluster has been recovered N times, and is gone, as is the note. The backup is restored at T |
 
 The command has the same backup and clock in both, so it picks the same first version V. For some N, run B's first cluster has passed V. Chance only makes that less likely. A clock that outran all recoveries would have to add an era of 2^40 versions for each that could have happened, and the versions below 2^53 hold 8,192 eras.
+
+## What a second model found
+It checked these proofs, and neither is whole, so both are known issues again.
+- **Heirs.** The two runs exist only because `admin set` takes effect before the heirs have receipts. With two steps, in which an heir takes office only once she has fetched hers, the registry could refuse everyone without one. Not built.
+- **The second restore.** The proof holds only for unboundedly many recoveries. The test fails after one, which a recovery that starts its versions from the admin's clock, as a restore does, would avoid. Not built.

@@ -415,6 +415,20 @@ fn a_stored_write_is_waited_for_if_its_member_stops_again() {
 
 /// See docs/known-issues.md.
 #[test]
+#[should_panic(expected = "it goes on without")]
+fn known_issue_a_member_that_cannot_read_its_log_is_not_waited_for() {
+    let mut world = World::serving(3);
+    world.script([2], |it| {
+        (it.tail_version, it.anchors) = (Some(7), false);
+        (it.opens, it.disk_fails) = (false, true);
+    });
+    power_cut(&mut world, 3);
+    world.run(20_000);
+    assert_eq!(world.sequencer(), None, "it goes on without");
+}
+
+/// See docs/known-issues.md.
+#[test]
 #[should_panic(expected = "it waits for the admins")]
 fn known_issue_a_restart_waits_for_a_member_that_stays_off() {
     let mut world = World::serving(3);

@@ -366,7 +366,7 @@ mod tests {
         assert!(first_version(0, monday_ms, u64::MAX) < 1 << 53);
     }
 
-    /// A limit: see docs/trust-model.md. Without the first one's note, a recovery leaps further than the clock goes in an hour.
+    /// See docs/known-issues.md. Without the first one's note, a recovery leaps further than the clock goes in an hour.
     #[test]
     #[should_panic(expected = "versions fall")]
     fn known_issue_a_second_restore_can_begin_below_where_the_first_has_leapt_to() {
