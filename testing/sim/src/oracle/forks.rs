@@ -57,8 +57,8 @@ pub(crate) struct Forks {
     pub key_generation: u32,
     /// Each silent member that was being dropped, and each node that was restored, with the epoch.
     may_return: BTreeSet<(NodeId, u64)>,
-    /// The epoch of the last view that was seen, and its members.
-    last_members: (u64, Vec<Arc<Slot>>),
+    /// The era and epoch of the last view that was seen, and its members.
+    last_members: (u32, u64, Vec<Arc<Slot>>),
     /// The admins of every view so far.
     took_office: BTreeSet<Line>,
     /// When each branch was first in a view, by its first epoch.
@@ -112,16 +112,16 @@ impl Forks {
     /// A leader may begin a drop just before it is lost, so that no view shows the mark.
     fn note_unseen_drops(&mut self, view: &View) {
         let members = (view.slots.values()).filter(|it| it.state == SlotState::Member);
-        let now = (view.epoch, members.cloned().collect());
-        let (epoch, before) = std::mem::replace(&mut self.last_members, now);
-        if view.drop_floor().is_none() || !view.has_been_through(epoch) {
+        let now = (view.era, view.epoch, members.cloned().collect());
+        let (era, epoch, before) = std::mem::replace(&mut self.last_members, now);
+        if view.drop_floor().is_none() || era != view.era || !view.has_been_through(epoch) {
             return;
         }
         for slot in before {
             let is_gone = (view.seat_of_node(&slot.node))
                 .is_none_or(|it| view.slots[&it].state != SlotState::Member);
             let was_ordered = self.excuses.removals.contains(&slot.node) || view.is_banned(&slot);
-            if is_gone && !was_ordered && self.is_silent(&slot) {
+            if is_gone && !was_ordered && !slot.is_removed() && self.is_silent(&slot) {
                 self.may_return.insert((slot.node, epoch));
             }
         }
