@@ -172,6 +172,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Rounds of rollbacks in the simulator](rounds-of-rollbacks.md)
 - [The long runs before 0.4.0](long-runs-before-0.4.0.md)
 - [Long runs before 0.5.0](long-runs-before-0.5.0.md)
+- [Long runs before 0.7.0](long-runs-before-0.7.0.md)
 - [What the models found](what-the-models-found.md)
 - [Which checks can fail](which-checks-can-fail.md)
 - [An independent check](an-independent-check.md)
