@@ -735,6 +735,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Python's watch ended with its certificate](bugs/a-watch-ended-with-its-certificate.md)
 - [After a long pause, a replica that had missed it vouched for the old time](bugs/a-withheld-vote-left-old-votes-standing.md)
 - [A second missed pause left the old votes standing](bugs/a-second-missed-pause-left-old-votes.md)
+- [`status` could advise moving the last disk away](bugs/status-advised-moving-the-last-disk.md)
 - [An import stopped a live key at a destroyed key's number](bugs/an-import-stopped-at-a-destroyed-number.md)
 - [A history that 0.5.0's command had imported was called a conflict](bugs/an-old-commands-import-was-a-conflict.md)
 - [An older version's undelete ended `DeleteSecret`, or brought it back](bugs/an-undelete-ended-or-revived-delete-secret.md)

@@ -377,9 +377,17 @@ fn do_only_leavers_run(status: &Status) -> bool {
     running.clone().next().is_some() && running.all(|it| it.is_removed())
 }
 
+/// By a node's own report. One that has yet to report may turn out to be empty.
+fn shows_the_data(height: Option<u64>, remedy: Option<&str>) -> bool {
+    let lacking = [Refusal::Stranger, Refusal::AwaitingSecret];
+    height.is_some() && !lacking.iter().any(|it| remedy == Some(it.remedy()))
+}
+
 fn of_nodes(status: &Status, nodes: &[Node]) -> Vec<Finding> {
     let mut by_cause = BTreeMap::<_, Vec<&Node>>::new();
-    let may_need_strangers = status.recovery.is_some() || of_lost_state(status, nodes).is_some();
+    let may_need_strangers = status.recovery.is_some()
+        || of_lost_state(status, nodes).is_some()
+        || !nodes.iter().any(|it| shows_the_data(it.height, it.remedy));
     for node in nodes {
         let behind = node
             .height
@@ -491,6 +499,14 @@ pub fn of_destructions(status: &Status) -> impl Iterator<Item = Finding> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_whole_node_with_the_secret_makes_a_strangers_disk_spare() {
+        let shows = |height, why: Refusal| shows_the_data(height, Some(why.remedy()));
+        assert!(shows_the_data(Some(9), None) && shows(Some(9), Refusal::NoMajority));
+        assert!(!shows(None, Refusal::Registering));
+        assert!(!shows(Some(0), Refusal::AwaitingSecret) && !shows(Some(9), Refusal::Stranger));
+    }
 
     #[test]
     fn no_loss_is_advised_while_a_running_member_may_have_the_data() {
