@@ -146,3 +146,14 @@ fn a_founding_lets_on_only_the_clients_of_branches_that_it_heard_of() {
     founded.0[0].weighed.extents = vec![Extent::of(&Mark::of_epoch(0, epoch))];
     assert!(!founded.has_forgotten(epoch, 11));
 }
+
+#[test]
+fn a_recovery_whose_chain_leapt_past_a_clients_version_does_not_vouch_for_it() {
+    let mut recovered = history(&[(Cause::Recovery, 50)]);
+    recovered.0[0].weighed.kept = vec![Kept {
+        epoch: 5,
+        version: 10,
+    }];
+    assert!(!recovered.has_forgotten(5, 10));
+    assert!(recovered.has_forgotten(5, 11));
+}

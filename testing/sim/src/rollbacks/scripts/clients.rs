@@ -32,13 +32,18 @@ impl Stage {
     }
 }
 
+fn with_the_library(seed: u64) -> Checked<Stage> {
+    let mut stage = cluster(3, seed)?;
+    if !stage.world.is_real(LIBRARY_CLIENT) {
+        stage.world.start_library();
+    }
+    stage.pass(SECOND)?;
+    Ok(stage)
+}
+
 fn the_library_goes_on(goes_on: bool, script: fn(&mut Stage) -> Checked) -> Checked {
     for seed in 0..3 {
-        let mut stage = cluster(3, seed)?;
-        if !stage.world.is_real(LIBRARY_CLIENT) {
-            stage.world.start_library();
-        }
-        stage.pass(SECOND)?;
+        let mut stage = with_the_library(seed)?;
         script(&mut stage)?;
         stage.demand_recovery()?;
         assert_eq!(stage.answers_the_library()?, goes_on);
@@ -47,10 +52,11 @@ fn the_library_goes_on(goes_on: bool, script: fn(&mut Stage) -> Checked) -> Chec
     Ok(())
 }
 
-/// The third node's chain leaves the client's branch too early, and leaps past its version.
+/// The third node's chain leaves the client's branch too early, and leaps past its version. No view shows its orders.
 #[test]
 fn a_client_stays_out_although_no_view_is_left_of_the_cold_start_that_lost_its_write() -> Checked {
-    the_library_goes_on(false, |stage| {
+    for seed in 0..3 {
+        let mut stage = with_the_library(seed)?;
         let before = stage.show_the_library_a_write()?;
         stage.are_writing = false;
         stage.strike_as(before, "bbb bbb");
@@ -60,8 +66,15 @@ fn a_client_stays_out_although_no_view_is_left_of_the_cold_start_that_lost_its_w
         stage.strike_as(0, "ooo ooo");
         stage.lose_view(2);
         stage.strike_as(before, "eee bbr");
-        Ok(())
-    })
+        let deadline = stage.world.now + 60 * SECOND;
+        while !stage.office.incident.last_status.contains("later orders") {
+            assert!(stage.world.now < deadline, "it has gone on");
+            stage.follow_status(SECOND / 2)?;
+        }
+        assert!(!stage.answers_the_library()?);
+        assert_eq!(stage.count(ANY), 0);
+    }
+    Ok(())
 }
 
 /// The recovery hears of the client's branch, but only from before its first block.
