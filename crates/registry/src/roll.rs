@@ -34,6 +34,8 @@ pub(crate) struct Roll {
     branch: u64,
     epoch: u64,
     answers: BTreeMap<NodeId, (Answer, Log)>,
+    /// The epoch of each one's last answer, which shows what process gave it.
+    answered_in: BTreeMap<NodeId, u64>,
     /// When this replica first found that enough had answered.
     pub ended_at: Option<Duration>,
     /// And that enough had opened their stores.
@@ -48,6 +50,7 @@ impl Roll {
         let branch = view.branches.since_epoch();
         if std::mem::replace(&mut self.branch, branch) != branch {
             self.answers.clear();
+            self.answered_in.clear();
             self.holders.clear();
             (self.ended_at, self.opened_at) = (None, None);
         }
@@ -56,6 +59,7 @@ impl Roll {
     /// From a node that has checked its memory and its log against the view of this epoch.
     pub fn record(&mut self, node: NodeId, epoch: u64, answer: Answer, log: Log) {
         if (self.branch..=self.epoch).contains(&epoch) {
+            self.answered_in.insert(node, epoch);
             let known = self.answers.entry(node).or_insert((answer, log));
             (known.0.unbroken, known.1) = (known.0.unbroken.or(answer.unbroken), log);
             if let Log::Read {
@@ -69,6 +73,12 @@ impl Roll {
 
     pub fn has_answered(&self, node: &NodeId) -> bool {
         self.answers.contains_key(node)
+    }
+
+    /// Whether its last answer is from the process that has its seat now.
+    pub fn has_present_answer(&self, view: &View, node: &NodeId) -> bool {
+        let both = view.seat_of_node(node).zip(self.answered_in.get(node));
+        both.is_some_and(|(seat, &epoch)| view.seated_since(seat, epoch))
     }
 
     pub fn log_of(&self, node: &NodeId) -> Log {

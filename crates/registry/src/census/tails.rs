@@ -73,6 +73,17 @@ impl Census {
             || nodes.all(|it| self.roll.has_no_tail(&it) || state.has_passed_over(&it))
     }
 
+    /// Whether it has told of a tail, and restarted since. It may be back with another disk.
+    pub fn may_have_lost_its_tail(&self, state: &State, node: &NodeId) -> bool {
+        let has_told = matches!(
+            self.roll.log_of(node),
+            Log::Read {
+                tail_version: Some(_)
+            }
+        );
+        state.is_on_probation() && has_told && !self.roll.has_present_answer(&state.view, node)
+    }
+
     /// Whether it would lead with a tail that release 0.6.0 has let reads go on without. It drops that once it hears of them.
     pub fn comes_too_late(&self, state: &State, member: &Seated) -> bool {
         state.has_passed_over(&member.slot.node) && !self.graph.tells_of_no_tail(member.seat)

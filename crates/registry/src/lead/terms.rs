@@ -321,6 +321,11 @@ impl Terms {
         // † Any other's first block would take the place of writes that may have been acknowledged.
         let has_longest_log = |it: &Seated| tails.lets_lead(&it.slot.node);
         let members = cx.census.members().filter(|it| has_longest_log(it.1));
+        // † Only its present process's word shows that it still has them.
+        let members = members.filter(|it| {
+            !cx.census
+                .may_have_lost_its_tail(cx.state(), &it.1.slot.node)
+        });
         // † Reads have shown that its writes did not apply.
         let members = members.filter(|it| !cx.census.comes_too_late(cx.state(), it.1));
         let ranked = members.filter_map(|(&id, node)| {

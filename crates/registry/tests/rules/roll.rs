@@ -222,6 +222,24 @@ fn the_first_sequencer_after_a_cold_start_has_the_latest_stored_write() {
 }
 
 #[test]
+fn a_member_that_restarts_leads_only_by_what_it_tells_anew() {
+    let mut world = World::serving(3);
+    world.script([0], |it| (it.tail_version, it.opens) = (Some(7), false));
+    world.script([2], |it| it.tail_version = Some(8));
+    power_cut(&mut world, 3);
+    world.script([2], |it| {
+        (it.tail_version, it.answers_roll_calls) = (None, false)
+    });
+    world.reboot(2);
+    world.script([0], |it| it.opens = true);
+    world.run(3000);
+    assert_eq!(world.sequencer(), None);
+    world.script([2], |it| it.answers_roll_calls = true);
+    world.until(3000, |it| it.sequencer().is_some());
+    assert_eq!(world.sequencer(), Some(0));
+}
+
+#[test]
 fn a_store_that_never_opens_holds_up_a_cold_start_until_it_is_excused() {
     let mut world = World::serving(3);
     world.script([2], |it| it.opens = false);

@@ -64,6 +64,7 @@ pub struct Script {
     pub withholds_registration: bool,
     pub reaches_all: bool,
     pub tail_version: Option<u64>,
+    pub answers_roll_calls: bool,
 }
 
 #[derive(Default)]
@@ -112,6 +113,7 @@ impl Default for Script {
             withholds_registration: false,
             reaches_all: false,
             tail_version: None,
+            answers_roll_calls: true,
         }
     }
 }
@@ -335,7 +337,7 @@ impl Node {
         let (view, stamp) = (&self.view.as_ref()?.view, self.boot.stamp?);
         let is_called =
             view.branches.on_probation(stamp.stored).is_some() && stamp.sequencer.is_none();
-        (is_called && !self.boot.is_rolled_back).then(|| {
+        (is_called && self.script.answers_roll_calls && !self.boot.is_rolled_back).then(|| {
             ToRegistry::Links(Links {
                 id: now,
                 epoch: view.epoch,
