@@ -9,6 +9,7 @@
 **Fix.** From format 7 the blocks get [the same headers in every term](../no-time-out-gives-up-a-member.md#keeping-what-has-landed), and nodes that have the bodies need none sent. Format 6 keeps the bug, since nodes of 0.6.0 don't count such copies as stored writes.
 
 **What failed.** At first the simulator's test passed or failed by luck. Nothing of a tail is anchored, so the fetcher took it for a gap of a few blocks: it repeated its question every 350 ms, and forgot how slow the link was. The repeated answers then filled the link.
-It now has one question open at each peer, and keeps its measure of the link.
+One open question for each peer was not enough: in ordinary seed 2101232, nine nodes at 11 Mbit/s sent each other the whole tail 29 times.
+A node now has one question open in all, gets 512 KiB at a time, and keeps its measure of the link.
 
 **Tests.** `a_large_tail_lands_over_narrow_links` in the simulator and on real processes, and the node's `lifetimes/tails.rs`. The simulator's seeds now narrow the links after a power cut.

@@ -203,6 +203,20 @@ mod tests {
         )
     }
 
+    /// Each member that has got the tail could answer each that lacks it.
+    #[test]
+    fn many_members_do_not_fill_narrow_links_with_repeats() -> Checked {
+        let (narrows, cuts_off_holder) = (Some(8), true);
+        keeps_the_writes(
+            9,
+            Outage {
+                narrows,
+                cuts_off_holder,
+                ..with_writes(40)
+            },
+        )
+    }
+
     #[test]
     fn a_holder_that_reaches_no_peer_hands_its_writes_over() -> Checked {
         for (nodes, writes) in [(3, 1), (5, 40)] {

@@ -106,9 +106,8 @@ impl Fetcher {
             let supplier = supplier.and_then(|peer| Some((cx.seat_of(&peer)?, peer)));
             let peer = supplier.or_else(|| peers.pick(is_far, cx));
             // A repeat would only queue behind the first answer, and ahead of the block that must land within a term.
-            let is_repeat =
-                |peer| lacks_a_tail(ledger, cx) && peers.asked().any(|it| it.peer == peer);
-            if let Some(peer) = peer.filter(|it| !is_repeat(it.1)) {
+            let is_repeat = lacks_a_tail(ledger, cx) && peers.asked().next().is_some();
+            if let Some(peer) = peer.filter(|_| !is_repeat) {
                 peers.ask(peer, Ask::Blocks { applied, tip }, cx);
             }
         }

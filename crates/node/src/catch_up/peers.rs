@@ -21,7 +21,7 @@ use crate::{
 pub const HEDGE: Duration = Duration::from_millis(350);
 const PATIENCE: Duration = Duration::from_secs(5);
 /// An answer of this size shows how slow a link is, and a smaller one only how slow its peer.
-const LARGE_ANSWER_BYTES: usize = 512 << 10;
+pub const LARGE_ANSWER_BYTES: usize = 512 << 10;
 /// For the largest answer, this is a link of 30 KB a second.
 const MAX_SLOWNESS: Duration = Duration::from_secs(130);
 const PAUSE: Duration = Duration::from_millis(10);

@@ -10,6 +10,7 @@ use kedge_core::{ids::IncarnationId, log::Head};
 use super::{
     blocks::Reading,
     fetcher::SHORT_GAP,
+    peers::LARGE_ANSWER_BYTES,
     task::{Lookup, Question, Task},
 };
 use crate::{
@@ -113,7 +114,11 @@ impl Source {
                     Err(secret.seal_for(process, nonce, cx).map(Answer::Secret))
                 }
                 (Ask::Blocks { applied, tip }, Some(ledger)) => {
-                    let reading = Reading::new(ledger, head, [applied, tip]);
+                    let mut reading = Reading::new(ledger, head, [applied, tip]);
+                    // A tail goes in small parts, so that answers which come too late waste little of a narrow link.
+                    if cx.view.branches.on_probation(head).is_some() && applied.height == head {
+                        reading.bytes = LARGE_ANSWER_BYTES;
+                    }
                     match reading.needs_disk() {
                         true => Ok(Lookup::Blocks(Box::new(reading))),
                         false => Err(reading.answer()),
