@@ -210,7 +210,15 @@ mod in_a_mount_namespace {
 
     fn has_the_bulk(cluster: &Cluster, node: usize) -> bool {
         let curl = cluster.curl("demo", node);
-        (0..4).any(|part| curl.get(&format!("bulk/{part}/0")).status == 200)
+        // A refusal says nothing of what is stored.
+        let read = |part| {
+            wait_for("a read", || {
+                let status = curl.get(&format!("bulk/{part}/0")).status;
+                eprintln!("part {part} of the bulk: {status}");
+                (!matches!(status, 503 | 504)).then_some(status)
+            })
+        };
+        (0..4).any(|part| read(part) == 200)
     }
 
     #[test]
