@@ -55,3 +55,16 @@ The lab's tests of the toll stay ignored: they measure a node's capacity, which 
 ## Wrong guesses
 - I expected the searches to be the longest tests. The simulator's scripted tests cost seven times as much.
 - I expected the clusters to need their four threads. They mostly wait for timers.
+
+## What whole runs showed
+| Run | Took | Failed for want of CPU |
+|---|---|---|
+| A fresh clone, on a machine at a load of 100 to 330 | 22 min | Two of the lab's promises, HAProxy's test, two of RSA's, the independent check, and a simulator's test that was taken for hung |
+| Warm, beside searches on about 14 cores | 12 min | `clients_that_keep_arriving…` |
+| A fresh clone, on an idle machine. The build took 144 s | Stopped at 7 min | `clients_that_keep_arriving…`, with 235 rounds for at most 200, and the making of an RSA key, which got 429 |
+
+So nicing was a wrong guess. A node's client threads and its slow jobs run below its own priority, and it refuses work when they wait for a core. That cause is inferred from the answers, and from the load.
+The tests that wait for real time now run after the others, with no test's limit changed. That gives up the 12 minutes: I reckon 14 from a fresh clone.
+Not tried: `SCHED_IDLE` for the other steps, or keeping them to half of the cores.
+
+HAProxy's test had failed once before with no known cause. This time a node that was not being stopped answered its probe with 503, at a moment when the registry replaced a starved sequencer, and `shutdown-sessions` cut its writes.
