@@ -1,0 +1,48 @@
+# Mending 0.6.0: what is fixed, what is open, and what to take first
+
+Models tested 0.6.0 and left ten cases on cold starts and wrong answers, with 23 prototype patches. Each fixed bug has its file in `bugs/`. This page has what belongs to no one bug.
+
+## The cases
+Eight pass, on a development build from before the last mends. Two stop in their set-up, and a reviewing model found their replacements as strict:
+
+| Case | Why its set-up stops | The project keeps |
+|---|---|---|
+| `recover-revives-an-ended-secret` | No cluster reads while it can't write any more | Two tests in `recover/cold_starts.rs`, one with a real 0.6.0 |
+| `old-agents-delete-leaves-versions` | A new cluster gives an agent of 0.5.0 nothing | `front/tests/rules/old_clients.rs` |
+
+Three kinds of older case need changing. Those that remove two of three members need `--accept-loss`. Those that revoke names which they never issued need `KEDGE_ISSUED_ELSEWHERE=1`. Those that offer a bare `kedge/1` pass for old clients. The older cases were not run.
+
+## The prototypes were leads
+Most needed more than a review. The restore's patch missed mappings, keepers and generations. The audit's left a host with a replica free to hide reads. The held order's missed orders that name no recovery. The late attempt's let one in after a replay. Two changed frozen formats.
+
+## Testers
+| Tester of | Finds | New since 0.6.0 | Mended |
+|---|---:|---:|---:|
+| Proofs, recoveries and clocks | 5 | At least 2 | 5 |
+| Reads, restores, the agent and leases | 4 | At least 2 | 4 |
+| Cold starts and migrations | 2 lost writes | 0 | 1 |
+
+The last ran 246 cold starts under load, with about 87,000 acknowledged writes, and 25 migrations with kills, and saw nothing else wrong. It did not try full disks, slow syncs or the loss of unsynced writes. No tester has seen any of the mends.
+
+## Take these first
+1. [A recovery prefers a partial copy](bugs/a-recovery-prefers-a-partial-copy.md). It loses a write on real processes, and has no test yet.
+2. A member whose log can't be read is given up after 5 s. Either wait for it, or put that exception into the guarantee.
+3. By reading: `Roll::record` keeps an earlier process's `unbroken` beside a later one's log. A member that ran on, answered, and came back emptied can then help `disproves` to void a real tail. Let it use only the unbroken process's own log.
+4. By reading: a holder that restarts, reports a height and never answers the roll call holds up every term, even under the standing excuse. Nobody has shown that this state can last.
+5. A lower minimum that a plain recovery adopts: see [the guarantee](the-guarantee.md).
+6. Three [proofs of limits](bugs/three-limits-of-access.md) did not hold, and each has a design: heirs, the second restore, and [a former replica's proof](signed-evidence.md). So has [the forgotten root](bugs/a-forgotten-root-takes-audit-records.md).
+7. [The long runs](long-runs-before-0.7.0.md) fell short, and have none of the last changes to cold starts and recoveries. On a3a0cd35 they reached 4,000 disasters and 12,000 ordinary seeds. Seed 2112515 failed as 2101232 did. Both pass on 93fa545f, where they may have been dealt anew.
+
+## Changed checks
+One model that wrote none of the changes read most of them, and another the last few. They found four that were weaker. The oracle's unseen drops and the migration's kills are restored. These are not, or were not read:
+
+| Check | What changed |
+|---|---|
+| `a_client_stays_out_although_no_view_is_left…` | Its plain recovery now rightly waits, so its check of the client says nothing. A unit test has the rule, and catches its mutation. To restore it, return the view and let the recovery end |
+| Which disasters have the standing excuse | One in three, not two. That turned it round for every seed, where a third would have done |
+| `has_the_bulk` in `recover/cold_starts.rs` | It took a refusal for a lost write, and failed in 2 of 70 repeats. In the one log that was read, the tail had landed, and service then lapsed twice on the link of 1 Mbit/s. It now waits for a definite answer, and passed 60 of 60. The refusal itself was not seen. Nobody else has checked this |
+
+The 103 mutations that are new or changed were all caught. Seven had kept the mutated copy from compiling, which `run.py check` does not notice. Of the older ones, only a few small shares were run.
+
+## Costs
+Nothing was timed against 0.6.0. Reads now wait for the audit trail's anchor, and after a cold start for a first anchor if a member is absent. Each is a known issue where it stops reads.
