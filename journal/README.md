@@ -404,6 +404,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A second import stopped a key in use](bugs/a-second-import-stopped-a-live-key.md)
 - [A second recovery hid the first one's loss from a running client](bugs/a-second-recovery-hid-the-firsts-loss.md)
 - [A second restore of one backup began below the first](bugs/a-second-restore-began-lower.md)
+- [A restore asked only one note, and what no restore can know](bugs/a-restore-asked-only-one-note.md)
 - [A service was not told of a change that another renderer made](bugs/a-service-was-not-told-beside-another-renderer.md)
 - [A serving cluster passed for dead](bugs/a-serving-cluster-passed-for-dead.md)
 - [A session that was probed too soon was lost, and its client stayed on TLS](bugs/a-session-probed-too-soon.md)

@@ -375,6 +375,47 @@ fn a_second_restore_begins_above_the_first_ones_recoveries() {
     restore("--out last --old-is-dead").ok();
 }
 
+/// The era in which a restore begins, from a copy of the backup `b` that has no file beside it.
+fn era_from_a_copy(old: &Cluster, profile: &str, out: &str, ip: &str) -> u64 {
+    let copy = tempfile::tempdir().unwrap();
+    let file = copy.path().join("b");
+    fs::copy(old.path("b"), &file).unwrap();
+    let line = format!(
+        "restore {} --share share --out {out} --old-is-dead --json \
+         --authority {ip}:7400 --registry a={ip}:7410 --node a={ip}:7443",
+        file.display()
+    );
+    let version = run(&old.path(""), Some(profile), &line).json()["first_version"].as_u64();
+    version.unwrap() >> kedge_core::log::ERA_SHIFT
+}
+
+#[test]
+fn a_restore_from_a_bare_copy_begins_above_all_that_its_profile_knows_of() {
+    let (mut old, ip) = (Cluster::start(), own_ip().to_string());
+    admin(&old, "backup --out b").ok();
+    admin(&old, "backup share b --out share").ok();
+    old.dev.stop(Signal::TERM);
+    let restore = |profile, out| era_from_a_copy(&old, profile, out, &ip);
+    let first = restore("dev/cluster/admin.toml", "first");
+    assert!(restore("dev/cluster/admin.toml", "again") >= first + 512);
+    assert!(restore("first/admin.toml", "by-its-folder") >= first + 512);
+
+    // Another admin has only her profile, until a command notes the era beside it.
+    let folder = old.path("first");
+    let servers = ["authority", "registry"]
+        .map(|role| Running::serve(role, &folder.join(format!("{role}-0"))));
+    for name in ["asks", "remembers"] {
+        fs::create_dir(old.path(name)).unwrap();
+        fs::copy(folder.join("admin.toml"), old.path(name).join("admin.toml")).unwrap();
+    }
+    wait_until("the registry", || {
+        run(&old.path("remembers"), Some("admin.toml"), "app list").code == Some(0)
+    });
+    assert!(restore("asks/admin.toml", "by-its-registry") >= first + 512);
+    drop(servers);
+    assert!(restore("remembers/admin.toml", "by-its-logbook") >= first + 512);
+}
+
 /// A limit: see docs/trust-model.md. Without a profile of the old cluster, `restore` can't reach it.
 #[test]
 #[should_panic(expected = "the old cluster takes a write")]

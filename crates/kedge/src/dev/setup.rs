@@ -140,11 +140,13 @@ pub fn restore(folder: &Path, plan: &Plan, opened: Opened<'_>) -> Result<Report>
     let nodes = (0..plan.nodes).map(|index| plan.node(index));
     let nodes = nodes.map(|(region, address)| (region, node_options(address, plan.nodes), None));
     let purpose = restore::Purpose::Development;
+    let earlier = restore::cluster::EarlierClusters::of(&opened, None, None)?;
     restore::cluster::restore(
         &init(&folder.join(CLUSTER), plan),
         nodes.collect(),
         opened,
         purpose,
+        &earlier,
     )
 }
 

@@ -78,6 +78,10 @@ impl Logbook {
         }
     }
 
+    pub fn highest(&self) -> Highest {
+        self.highest
+    }
+
     pub fn note_highest(&mut self, other: Highest) {
         self.highest = self.highest.max(other);
     }

@@ -12,14 +12,14 @@ use anyhow::{Context, Result, ensure};
 use kedge_backup::Saved;
 use kedge_core::{
     attest::{Role, sealing_key},
-    log::{ERA_SHIFT, Header},
+    log::{ERA_SHIFT, Header, SECOND_SHIFT, SECONDS_AN_ERA},
     policy::{Moment, Policy, PolicyChange, Standing, Subject},
     view::{SecretState, SignedView, Slot, SlotState, View},
 };
 use kedge_registry::Beginning;
 use kedge_store::{FsDisk, Store};
 
-use self::earlier::EarlierRestores;
+pub use self::earlier::EarlierClusters;
 use super::Purpose;
 use crate::{
     operator::{
@@ -38,8 +38,6 @@ const ERA_LEAP: u32 = 512;
 const EXACT_ERAS: u64 = 1 << (53 - ERA_SHIFT);
 /// The start of 2026, in Unix time.
 const FIRST_SECOND: u64 = 1_767_225_600;
-/// Three days of the clock make an era, of whose versions they take the lower half: two million a second.
-const SECONDS_AN_ERA: u64 = 1 << 18;
 /// Each is one frame, and one sync, of every store.
 const BATCH_BYTES: usize = 8 << 20;
 
@@ -55,16 +53,16 @@ pub fn restore(
     nodes: Vec<FirstNode>,
     mut opened: Opened<'_>,
     purpose: Purpose,
+    earlier: &EarlierClusters,
 ) -> Result<Report> {
     ensure!(
         purpose != Purpose::Replacement || !opened.contents.policy.custody.is_drill,
         "nothing was restored, since the backup is of a drill, whose writes are thrown away. Use one of the real cluster"
     );
     let label = &opened.contents.label;
-    let earlier = EarlierRestores::beside(&opened.paths[0], label.secret);
     // An earlier restore's cluster may have been recovered since, as the backup's may.
-    let (now_ms, noted) = (clock_ms()?, earlier.era()?);
-    let from = |era| first_version(label.era.max(era), label.time_ms, now_ms);
+    let (now_ms, noted) = (clock_ms()?, earlier.restored_era()?);
+    let from = |era| first_version(earlier.era.max(era), label.time_ms, now_ms);
     let version = from(noted * u32::from(purpose == Purpose::Replacement));
     ensure!(is_exact(version) || !is_exact(from(0)), earlier.used_up());
     let mut secrets = 0;
@@ -90,7 +88,7 @@ pub fn restore(
         made.text
     );
     if purpose == Purpose::Replacement
-        && let Err(error) = earlier.note((version >> ERA_SHIFT) as u32)
+        && let Err(error) = earlier.note((version >> ERA_SHIFT) as u32, &folder)
     {
         text += &format!("\n{error:#}.");
     }
@@ -205,7 +203,7 @@ fn first_version(era: u32, backup_ms: u64, now_ms: u64) -> u64 {
     // Restores of restored clusters would otherwise use up the exact numbers in 16 steps.
     let era = seconds / SECONDS_AN_ERA;
     let era = era + (EXACT_ERAS.saturating_sub(era) / 8).clamp(1, ERA_LEAP.into());
-    (era << ERA_SHIFT) + ((seconds % SECONDS_AN_ERA) << 21)
+    (era << ERA_SHIFT) + ((seconds % SECONDS_AN_ERA) << SECOND_SHIFT)
 }
 
 /// All that the old admins ruled about apps and clients stays. Who runs the cluster is new.
@@ -366,7 +364,7 @@ mod tests {
         assert!(first_version(0, monday_ms, u64::MAX) < 1 << 53);
     }
 
-    /// See docs/known-issues.md. Without the first one's note, a recovery leaps further than the clock goes in an hour.
+    /// A limit: see docs/trust-model.md. If nothing remembers the first one, its recovery leaps further than the clock goes in an hour.
     #[test]
     #[should_panic(expected = "versions fall")]
     fn known_issue_a_second_restore_can_begin_below_where_the_first_has_leapt_to() {

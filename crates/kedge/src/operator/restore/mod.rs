@@ -153,9 +153,10 @@ impl Restore {
         let contents = &mut opened.contents;
         let serves = old::serves(profile.clone(), &contents.label);
         let purpose = purpose.check(serves)?;
-        let since = revoked::Since::take(profile, &contents.label, &mut contents.policy);
+        let since = revoked::Since::take(profile.clone(), &contents.label, &mut contents.policy);
+        let earlier = cluster::EarlierClusters::of(&opened, profile, since.era)?;
         let nodes = self.nodes.into_iter().map(options).collect();
-        let mut report = cluster::restore(&init, nodes, opened, purpose)?;
+        let mut report = cluster::restore(&init, nodes, opened, purpose, &earlier)?;
         since.add_to(&mut report);
         report.json["old_cluster_serves"] = serves.into();
         Ok(report)

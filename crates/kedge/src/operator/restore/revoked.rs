@@ -20,6 +20,8 @@ pub struct Since {
     /// Those among whom the old registry has revoked some that it did not name.
     unnamed: Vec<String>,
     is_whole: bool,
+    /// That registry's, if it answered.
+    pub era: Option<u32>,
 }
 
 impl Since {
@@ -36,6 +38,7 @@ impl Since {
             taken: Arc::make_mut(policy).cut_off_as(&status.view.policy, at),
             is_whole: is_settled && unnamed.is_empty(),
             unnamed,
+            era: Some(status.view.era),
         }
     }
 
