@@ -456,6 +456,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A joiner with a full disk kept dead members from being dropped](bugs/an-idle-joiner-stopped-the-drop.md)
 - [An import filled a destroyed secret that was made here](bugs/an-import-filled-a-destroyed-secret.md)
 - [An import took a destroyed key's numbers](bugs/an-import-took-a-destroyed-keys-numbers.md)
+- [Keys that 0.5.0 destroyed left no trace](bugs/keys-that-0.5.0-destroyed.md)
 - [An import took a secret of the same second for its own copy](bugs/an-import-took-a-twin-for-its-copy.md)
 - [At format 5 an import's marks became retirements](bugs/an-imports-marks-became-retirements.md)
 - [An issuer whose nodes were all dropped was taken for a typing mistake](bugs/an-issuer-of-dropped-nodes-was-unknown.md)

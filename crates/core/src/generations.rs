@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     branches::Branches,
     error::{Code, Error},
-    format::since_5,
+    format::{Format, since_5},
     ids::{AppId, AppName, Hash},
     log::{ERA_SHIFT, Key, Record},
 };
@@ -124,7 +124,13 @@ impl Generations {
     }
 
     /// The number for a named key's new seed, which is written as `version` of the log. `None` if none is left.
-    pub fn next_version(&self, key: &Record, version: u64, chance: u64) -> Option<u32> {
+    pub fn next_version(
+        &self,
+        key: &Record,
+        version: u64,
+        chance: u64,
+        first_format: Format,
+    ) -> Option<u32> {
         let era = version >> ERA_SHIFT;
         let last = key.revisions.last().map_or(0, |it| {
             let made_in = it.value.map_or(era, |seed| seed.version >> ERA_SHIFT);
@@ -137,6 +143,8 @@ impl Generations {
         let after = match self.leaps.version {
             // † The key may have gone on where it came from: in Vault, or here after its backup.
             _ if newest.is_some_and(crate::named::was_imported) => leapt,
+            // † Before format 6, a key of this name may have been destroyed without a trace of its numbers.
+            0 if first_format < Format::V6 && past < self.floor(era as u32 + 1) => leapt,
             0 => past,
             // † A history that the disks have lost may have rotated this key, or made one of its name.
             start if newest.is_some_and(|it| it.version > start) => last,

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use kedge_core::{
     branches::{Branch, Branches, Cause, LEAPS, Mark, Version},
+    format::Format,
     generations::{
         CHOICES, Generation, GenerationChange, Generations, Leaps, PER_ERA, Rotation,
         last_client_version,
@@ -103,7 +104,9 @@ impl Cluster {
     fn rotate_key(&mut self, rng: &mut impl Rng) -> Option<u32> {
         let (name, version) = (Key::named(AppId([1; 8]), "k"), self.write());
         let old = self.key.clone().unwrap_or(Record::empty(name.clone()));
-        let number = self.generations.next_version(&old, version, rng.random())?;
+        let number = self
+            .generations
+            .next_version(&old, version, rng.random(), Format::NEWEST)?;
         let seed = ValueRef {
             version,
             len: 32,

@@ -13,6 +13,7 @@ macro_rules! for_each_release {
 }
 
 mod beside_0_6_0;
+mod destroyed_keys;
 mod recording;
 mod vault;
 

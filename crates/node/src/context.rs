@@ -11,6 +11,7 @@ use std::{
 
 use kedge_core::{
     crypto::SecretKey,
+    format::Format,
     ids::{ClusterId, IncarnationId},
     lag::Starved,
     seats::{Seat, Seats},
@@ -36,6 +37,8 @@ pub(crate) struct Context {
     /// Random at each boot, and never stored. Named keys' seeds come from it.
     pub fresh: SecretKey,
     pub cluster: ClusterId,
+    /// At which the cluster began.
+    pub first_format: Format,
     pub me: IncarnationId,
     pub region: String,
     pub gate: Arc<Gate>,
@@ -66,6 +69,7 @@ impl Context {
             rng: ChaCha20Rng::from_seed(*setup.seed.subkey("kedge node rng", &[]).expose()),
             fresh: setup.seed.subkey("kedge named keys", &[]),
             cluster: setup.root.cluster(),
+            first_format: setup.root.charter.format,
             me: IncarnationId::of_tls_key(&setup.tls_key),
             region: setup.region.clone(),
             gate: Arc::new(Gate::new(setup.node)),

@@ -145,7 +145,10 @@ impl Script {
         let mut script = Self {
             node: start_node(&root, &disk, 0),
             disk,
-            view: View::first(&root),
+            view: View {
+                format: format.max(Format::OLDEST),
+                ..View::first(&root)
+            },
             root,
             stamp: Stamp {
                 era: 0,
@@ -180,6 +183,7 @@ impl Script {
         Self::serving_at(Format::NEWEST)
     }
 
+    /// A cluster that began at this format, and has been raised only if it is no longer served.
     pub fn serving_at(format: Format) -> Self {
         let mut script = Self::joining_at(format);
         let (holder, id, nonce) = script.await_secret_question();

@@ -11,7 +11,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::{copy_data, kill_all, vault};
+use super::{copy_data, destroyed_keys, kill_all, vault};
 use crate::common::{
     Cluster, KEDGE, archive,
     old::{Facts, Old, hand_out, servers},
@@ -137,5 +137,6 @@ fn record_the_earlier_releases() {
     record("0.3.0-two-admins", (3, 3), add_an_admin);
     record("0.4.0", (4, 4), |_, _| ());
     record("0.5.0", (5, 5), |_, _| ());
+    record("0.5.0-destroyed-key", (5, 5), destroyed_keys::record);
     record("0.5.0-two-admins", (5, 5), add_an_admin);
 }

@@ -123,6 +123,7 @@ impl Node {
             let facts = Facts {
                 store: &ledger.store,
                 policy: &view.policy,
+                first_format: self.cx.first_format,
                 disk_room: self.gauges.room(&ledger.store),
                 receipts_since: self.receipts.since(),
                 large_batch_bytes: self.tuning.large_batch_bytes,

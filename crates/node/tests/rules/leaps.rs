@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use kedge_core::{
     error::Code,
-    generations::{CHOICES, Generations, TERM_GAP, last_client_version},
+    format::Format,
+    generations::{CHOICES, Generations, PER_ERA, TERM_GAP, last_client_version},
     limits::MAX_NAME_BYTES,
     log::Block,
     named::{KeyChange, KeyRefusal, Kind},
@@ -108,6 +109,22 @@ fn a_failover_skips_only_the_numbers_of_the_seeds_that_it_drops() {
     next_term(&mut scene);
     assert_eq!(change_key(&mut scene, "k", KeyChange::Rotate), Ok(5));
     assert_eq!(change_key(&mut scene, "new", create), Ok(1));
+}
+
+/// Release 0.5.0 left nothing of a key that it destroyed, and rolling upgrades need no cold start.
+#[test]
+fn a_key_leaps_once_where_an_early_release_may_have_destroyed_one_of_its_name() {
+    for (format, leaps) in [(Format::V5, true), (Format::V6, false)] {
+        let mut script = Script::serving_at(format);
+        script.begin_term(ME);
+        let mut scene = Scene::of(script);
+        let first = change_key(&mut scene, "k", KeyChange::Create(Kind::Aes256)).unwrap();
+        assert_eq!(first > PER_ERA.into(), leaps);
+        assert_eq!(
+            change_key(&mut scene, "k", KeyChange::Rotate),
+            Ok(first + 1)
+        );
+    }
 }
 
 #[test]

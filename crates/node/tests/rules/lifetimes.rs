@@ -45,8 +45,12 @@ pub struct Scene {
 
 impl Scene {
     pub fn new() -> Self {
+        Self::of(Script::sequencing())
+    }
+
+    pub fn of(script: Script) -> Self {
         let mut scene = Self {
-            script: Script::sequencing(),
+            script,
             caller: caller(),
             clock_ms: Some(START),
             now: None,

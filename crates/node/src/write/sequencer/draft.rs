@@ -31,6 +31,7 @@ use hashbrown::HashMap;
 use kedge_core::{
     clock::Span,
     crypto::SecretKey,
+    format::Format,
     generations::{last_client_version, term_start},
     ids::{AppId, AppName, Hash, Nonce},
     limits::{IDEMPOTENCY_WINDOW, MIN_IDEMPOTENCY_KEYS},
@@ -60,6 +61,8 @@ use crate::{
 pub(crate) struct Facts<'a> {
     pub store: &'a Store,
     pub policy: &'a Policy,
+    /// At which the cluster began.
+    pub first_format: Format,
     /// What most members' disks can still take.
     pub disk_room: u64,
     pub receipts_since: u64,

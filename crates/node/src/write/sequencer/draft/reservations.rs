@@ -60,7 +60,12 @@ impl Draft {
             None => self.record(&reservation, facts),
         };
         let version = self.header.version + 1;
-        let after = |last| facts.policy.generations.next_version(last, version, chance);
+        let after = |last| {
+            facts
+                .policy
+                .generations
+                .next_version(last, version, chance, facts.first_format)
+        };
         Some(after(key)?.max(after(reserved.as_ref().unwrap_or(key))?))
     }
 
